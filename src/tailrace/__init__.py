@@ -1,0 +1,53 @@
+"""Live analysis of a running parallel simulation.
+
+The public names load on first use, so that a rank never imports Dask.
+"""
+
+from importlib import import_module
+from typing import TYPE_CHECKING
+
+__version__ = "0.1.0"
+
+if TYPE_CHECKING:
+    from tailrace.analyses import alert as alert
+    from tailrace.analyses import derivative as derivative
+    from tailrace.analyses import incremental_pca as incremental_pca
+    from tailrace.bridge import Bridge as Bridge
+    from tailrace.client import Client as Client
+    from tailrace.client import Job as Job
+    from tailrace.client import Result as Result
+    from tailrace.errors import ClusterError as ClusterError
+    from tailrace.errors import JobRefused as JobRefused
+    from tailrace.errors import ResultsMissed as ResultsMissed
+    from tailrace.graph import VirtualArray as VirtualArray
+    from tailrace.graph import scan as scan
+    from tailrace.local import LocalCluster as LocalCluster
+    from tailrace.protocol.arrays import Block as Block
+
+_MODULES = {
+    "alert": "analyses",
+    "derivative": "analyses",
+    "incremental_pca": "analyses",
+    "Bridge": "bridge",
+    "Client": "client",
+    "Job": "client",
+    "Result": "client",
+    "ClusterError": "errors",
+    "JobRefused": "errors",
+    "ResultsMissed": "errors",
+    "VirtualArray": "graph",
+    "scan": "graph",
+    "LocalCluster": "local",
+    "Block": "protocol.arrays",
+}
+__all__ = list(_MODULES)
+
+
+def __getattr__(name: str) -> object:
+    if name not in _MODULES:
+        raise AttributeError(f"module 'tailrace' has no attribute {name!r}")
+    return getattr(import_module(f"tailrace.{_MODULES[name]}"), name)
+
+
+def __dir__() -> list[str]:
+    return __all__

@@ -1,0 +1,1 @@
+"""What the roles tell each other: values and pure functions, with no I/O."""

@@ -1,0 +1,82 @@
+"""Exact algebra on strided boxes of a global array."""
+
+from collections.abc import Iterable
+from math import gcd, prod
+from typing import TypeAlias
+
+Span: TypeAlias = tuple[int, int, int]
+"""Start, stop and a positive stride. Equal sets of indices have equal spans: see `span`."""
+Box: TypeAlias = tuple[Span, ...]
+
+
+def span(indices: range) -> Span:
+    """The one span for a non-empty range, in either direction."""
+    low, high = sorted((indices[0], indices[-1]))
+    return (low, high + 1, abs(indices.step) if high > low else 1)
+
+
+def dense(start: Iterable[int], shape: Iterable[int]) -> Box:
+    return tuple((first, first + length, 1) for first, length in zip(start, shape, strict=True))
+
+
+def shape(box: Box) -> tuple[int, ...]:
+    return tuple(len(range(*axis)) for axis in box)
+
+
+def size(box: Box) -> int:
+    return prod(shape(box))
+
+
+def common(a: range, b: range) -> range:
+    """The indices in both of two ascending ranges."""
+    divisor = gcd(a.step, b.step)
+    if (b.start - a.start) % divisor:
+        return range(0)
+    period = b.step // divisor
+    stride = a.step * period
+    meeting = a.start + a.step * ((b.start - a.start) // divisor * pow(a.step // divisor, -1, period))
+    low = max(a.start, b.start)
+    return range(low + (meeting - low) % stride, min(a.stop, b.stop), stride)
+
+
+def intersect(a: Box, b: Box) -> Box | None:
+    axes = [common(range(*x), range(*y)) for x, y in zip(a, b, strict=True)]
+    return tuple(map(span, axes)) if all(axes) else None
+
+
+def locate(inner: Box, outer: Box) -> tuple[slice, ...]:
+    """The index that picks `inner` from an array that holds exactly `outer`."""
+    return tuple(
+        slice((start - origin) // unit, (stop - 1 - origin) // unit + 1, max(1, stride // unit))
+        for (start, stop, stride), (origin, _, unit) in zip(inner, outer, strict=True)
+    )
+
+
+def subtract(a: Box, b: Box) -> list[Box]:
+    """Disjoint boxes that hold the elements of `a` outside `b`."""
+    shared = intersect(a, b)
+    if shared is None:
+        return [a]
+    rest: list[Box] = []
+    for axis, cut in enumerate(locate(shared, a)):
+        whole = range(*a[axis])
+        combs = range(cut.start + 1, cut.start + cut.step)
+        gaps = range(cut.start, cut.stop - 1, cut.step)
+        if len(combs) <= len(gaps):
+            between = [whole[first : cut.stop : cut.step] for first in combs]
+        else:
+            between = [whole[taken + 1 : taken + cut.step] for taken in gaps]
+        left_over = filter(None, [whole[: cut.start], *between, whole[cut.stop :]])
+        rest += [(*shared[:axis], span(indices), *a[axis + 1 :]) for indices in left_over]
+    return rest
+
+
+def disjoint(boxes: Iterable[Box]) -> list[Box]:
+    """The union of `boxes`, with each element in one box. The largest stay whole."""
+    union: list[Box] = []
+    for box in sorted(set(boxes), key=lambda box: (-size(box), box)):
+        fresh = [box]
+        for taken in union:
+            fresh = [rest for part in fresh for rest in subtract(part, taken)]
+        union += fresh
+    return union

@@ -1,0 +1,69 @@
+"""A compiled job as the cluster sees it. Only executors look inside its programs."""
+
+import sys
+from typing import Literal, TypeAlias
+
+from msgspec import Struct
+
+from tailrace.protocol.boxes import Box
+
+FOREVER = sys.maxsize
+KEEPER = -1
+"""The home of an analysis' final task. Every other home is a rank: its tasks run on its primary."""
+MAX_RESULT_BYTES = 64 << 20
+
+ResultStatus: TypeAlias = Literal["ok", "skipped", "warmup", "failed", "lost"]
+
+
+class Steps(Struct, frozen=True, array_like=True):
+    """The simulation steps that an analysis asks for."""
+
+    start: int = 0
+    stop: int = FOREVER
+    stride: int = 1
+
+    def __contains__(self, step: int) -> bool:
+        return self.start <= step < self.stop and (step - self.start) % self.stride == 0
+
+    def between(self, low: int, high: int = FOREVER) -> range:
+        low = max(low, self.start)
+        return range(low + (self.start - low) % self.stride, min(high, self.stop), self.stride)
+
+
+class Read(Struct, frozen=True, array_like=True, gc=False):
+    """Elements of one rank's block, in the global array's indices."""
+
+    array: str
+    box: Box
+
+
+class AnalysisSpec(Struct, frozen=True):
+    name: str
+    steps: Steps
+    depth: int
+    """How many earlier used steps the tasks read pieces of."""
+    reads: dict[int, list[Read]]
+    """By rank. The tasks that read a rank's pieces have that rank as their home."""
+    homes: list[int]
+    """Every home that has a task, KEEPER included."""
+    state_bytes: dict[int, int]
+    """Every home that carries state, with its estimated size."""
+    scratch_bytes: dict[int, int]
+    """By home: an estimate of the intermediate values that wait there during one step."""
+    program: bytes
+
+
+class JobSpec(Struct, frozen=True):
+    name: str
+    run: str
+    deadline_s: float
+    analyses: list[AnalysisSpec]
+
+
+class Part(Struct, frozen=True, array_like=True, gc=False):
+    """A contiguous stretch of a piece. A piece's parts are disjoint, and cover every job's reads."""
+
+    array: str
+    box: Box
+    offset: int
+    order: Literal["C", "F"]

@@ -1,0 +1,88 @@
+"""The shape of every role: a state machine that takes events and leaves actions, with no I/O.
+
+A shell feeds it messages, closed links and ticks, and then calls `flush` and carries out the actions.
+A link delivers in order until it closes. Timeouts count ticks, not seconds, so a process that was
+itself paused or starved does not blame its peers for the silence.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import Set
+from itertools import count
+from typing import NamedTuple, TypeAlias
+
+from msgspec import Struct
+
+TICK_S = 0.1
+BEAT_TICKS = 4
+SUSPECT_TICKS = 15
+
+SCHEDULER = "scheduler"
+EXECUTOR = "executor"
+"""Addresses that the shell resolves: the current scheduler, and a new executor process."""
+
+Link: TypeAlias = int
+Payload: TypeAlias = bytes | memoryview
+
+
+class Message(Struct, tag=True, array_like=True, gc=False):
+    pass
+
+
+class Dial(NamedTuple):
+    link: Link
+    address: str
+
+
+class Send(NamedTuple):
+    link: Link
+    message: Message
+    payload: Payload
+
+
+class Hangup(NamedTuple):
+    link: Link
+
+
+Action: TypeAlias = Dial | Send | Hangup
+
+
+class Machine(ABC):
+    def __init__(self) -> None:
+        self.ticks = 0
+        self._actions: list[Action] = []
+        self._dialled = count(-1, -1)  # The shell numbers accepted links from 1 upwards.
+
+    @abstractmethod
+    def receive(self, link: Link, message: Message, payload: Payload) -> None: ...
+
+    @abstractmethod
+    def closed(self, link: Link) -> None:
+        """The link broke or never opened. Not called after `hangup`."""
+
+    @abstractmethod
+    def watch(self, heard: Set[Link]) -> None:
+        """Runs on each tick. `heard` has the links on which any byte came since the last."""
+
+    @abstractmethod
+    def advance(self, now: float) -> None:
+        """Runs once after a batch of events, so that their consequences share messages."""
+
+    def tick(self, heard: Set[Link]) -> None:
+        self.ticks += 1
+        self.watch(heard)
+
+    def flush(self, now: float) -> list[Action]:
+        self.advance(now)
+        actions, self._actions = self._actions, []
+        return actions
+
+    def dial(self, address: str) -> Link:
+        link = next(self._dialled)
+        self._actions.append(Dial(link, address))
+        return link
+
+    def send(self, link: Link, message: Message, payload: Payload = b"") -> None:
+        self._actions.append(Send(link, message, payload))
+
+    def hangup(self, link: Link) -> None:
+        self._actions.append(Hangup(link))

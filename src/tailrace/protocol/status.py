@@ -1,0 +1,84 @@
+"""What `client.status()` shows. Its figures come from the workers, at no cost to the scheduler."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from tailrace.protocol.jobs import Steps
+
+
+class WorkerStatus(Struct, frozen=True):
+    name: str
+    address: str
+    machine: str
+    state: Literal["serving", "benched", "unreachable"]
+    ranks: int = 0
+    memory_bytes: int = 0
+    """The store, its pieces and its executors together."""
+    memory_limit_bytes: int = 0
+    received_bytes: int = 0
+    """Of pieces, since the worker started."""
+    cpu_s: float = 0.0
+    """Used by the store and its executors since the worker started."""
+
+
+class AnalysisStatus(Struct, frozen=True):
+    name: str
+    steps: Steps
+    committed: int
+    """Every step before this one is published."""
+
+
+class JobStatus(Struct, frozen=True):
+    name: str
+    run: str
+    state: Literal["starting", "running", "finished", "cancelled"]
+    first_step: int | None
+    contract_bytes: int
+    """Read on a step that every analysis of the job asks for."""
+    contract_share: float
+    """Those bytes over the bytes of all declared arrays."""
+    analyses: list[AnalysisStatus]
+
+
+class ArrayStatus(Struct, frozen=True):
+    name: str
+    shape: tuple[int, ...]
+    dtype: str
+
+
+class RunStatus(Struct, frozen=True):
+    id: str
+    state: Literal["running", "ended", "aborted"]
+    ranks: int
+    arrays: list[ArrayStatus]
+    step: int
+    """How many steps the fastest rank has put."""
+    accepted: int
+    skipped: int
+    stall_s: float
+    """The slowest rank's time in its latest put."""
+    reason: str = ""
+    """Why the run was aborted."""
+
+
+class Status(Struct, frozen=True):
+    state: Literal["healthy", "degraded", "recovering"]
+    """Degraded: fewer than two workers serve, so results and state have one copy."""
+    epoch: int
+    waiting_for: str
+    """What must happen before steps can flow, in words. Empty while they can."""
+    run: RunStatus | None
+    jobs: list[JobStatus]
+    workers: list[WorkerStatus]
+
+
+class SchedulerStatistics(Struct, frozen=True):
+    """Totals since the scheduler started. Messages and bytes are counted at its sockets."""
+
+    messages_in: int
+    messages_out: int
+    bytes_in: int
+    bytes_out: int
+    epochs: int
+    evictions: int

@@ -1,0 +1,104 @@
+"""Between a store and the executor of one analysis.
+
+A message may come with a payload of bytes, which the store never looks into. After `Load`, inputs
+come in any order: a piece, stamp, value or carry may precede its step's `Begin`, and may come twice.
+The first one counts.
+"""
+
+from typing import Literal, TypeAlias
+
+from tailrace.protocol.jobs import Part
+from tailrace.protocol.machine import Message
+
+
+class Load(Message):
+    """Forget all steps and inputs, and take on the tasks of some homes. Payload: the program."""
+
+    epoch: int
+    worker: int
+    primaries: list[int]
+    """The worker of each home, with KEEPER's last, so that `primaries[home]` always works."""
+    static_step: int
+    """The step number under which the pieces of static arrays arrive."""
+
+
+class Begin(Message):
+    """Run a step. `window` has the earlier used steps, latest first: fewer than `depth` in warm-up."""
+
+    step: int
+    window: list[int]
+
+
+class Arrived(Message):
+    """A rank's piece. Payload: its bytes, read-only, and valid only until `Retain` drops the step."""
+
+    step: int
+    rank: int
+    parts: list[Part]
+
+
+class Stamped(Message):
+    """The simulation time of a step."""
+
+    step: int
+    time: float
+
+
+class Carry(Message):
+    """The state that a home starts `step` from. Payload: a `Carried` one, or none for the initial state."""
+
+    step: int
+    home: int
+
+
+class Retain(Message):
+    """Steps before `first` are settled: abandon them. Of their pieces and stamps keep only `lagged`."""
+
+    first: int
+    lagged: list[int]
+
+
+class Value(Message):
+    """Payload: intermediate results. One executor emits it, and that of `worker` receives it."""
+
+    epoch: int
+    step: int
+    worker: int
+
+
+class Loaded(Message):
+    """Answers `Load`. An error (a missing module, say) means that this executor can run nothing."""
+
+    epoch: int
+    error: str = ""
+
+
+class Carried(Message):
+    """Payload: a home's state after `step`. Each home with state emits one on each step, warm-up too."""
+
+    epoch: int
+    step: int
+    home: int
+
+
+class Outcome(Message):
+    """How a step ended. Any executor may report a failure; the rest come from the KEEPER's.
+
+    "ok" and "warmup" mean that every home has made its `Carried`. Payload: the pickled value, if ok.
+    """
+
+    epoch: int
+    step: int
+    status: Literal["ok", "warmup", "failed"]
+    reason: str = ""
+
+
+class Finished(Message):
+    """This executor has emitted all that it will for the step."""
+
+    epoch: int
+    step: int
+
+
+Input: TypeAlias = Load | Begin | Arrived | Stamped | Carry | Retain | Value
+Output: TypeAlias = Loaded | Value | Carried | Outcome | Finished
