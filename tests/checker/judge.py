@@ -1,0 +1,230 @@
+"""The promises, and the rules that hold a record to them."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, NamedTuple, Protocol
+
+from tests.checker.records import Excuses, Got, RankLog, Reading, Record
+
+PROMISES = {
+    "saved": "Every contracted analysis uses each accepted chunk exactly once.",
+    "whole": "A result comes from all of its step's input, once, in step order, and never changes.",
+    "bounded": "put returns within its timeout, and everybody sees the same steps as skipped.",
+    "contracted": "No element outside the contract leaves a rank.",
+    "quiet": "The scheduler's messages and bytes per step do not grow with ranks or workers.",
+}
+USED = ("ok", "warmup")
+STATUSES = (*USED, "skipped", "failed", "lost")
+QUIET_GROWTH = 1.5
+"""Timers and wider integers move the scheduler's load a little. Growth with size moves it many times over."""
+
+
+class Violation(NamedTuple):
+    promise: str
+    step: int | None
+    what: str
+
+
+class Model(Protocol):
+    """The right answers of one analysis, as a fold over the steps that it used."""
+
+    initial: Any
+
+    def advance(self, state: Any, step: int) -> Any:
+        """The state once `step` is used too."""
+
+    def objection(self, state: Any, got: Got) -> str | None:
+        """What is wrong with `got` as the result that left `state` behind."""
+
+
+class RunningSum(NamedTuple):
+    """An exact sum over the used steps of `of_step(step)`."""
+
+    of_step: Any
+    initial: int = 0
+
+    def advance(self, state, step):
+        return state + self.of_step(step)
+
+    def objection(self, state, got):
+        return None if got.value == state else f"the running sum is {got.value}, and should be {state}"
+
+
+class Load(NamedTuple):
+    """The scheduler's traffic per step, in and out."""
+
+    ranks: int
+    workers: int
+    messages: float
+    bytes: float
+
+
+class Steps:
+    """What the ranks were told of each step."""
+
+    def __init__(self, ranks: Sequence[RankLog]) -> None:
+        self.size = len(ranks)
+        self.told: dict[int, Counter[str]] = defaultdict(Counter)
+        for (step, final), count in Counter((p.step, p.final) for log in ranks for p in log.puts).items():
+            self.told[step][final] = count
+        self.times = {put.step: put.time for put in ranks[0].puts}
+        self.put_by_all = min(len(log.puts) for log in ranks)
+        self.put_by_any = max(len(log.puts) for log in ranks)
+        self.put_by_all_closed = min((len(log.puts) for log in ranks if log.closed), default=None)
+        self.all_closed = all(log.closed for log in ranks)
+
+    def finished(self, step: int) -> bool:
+        return self.told[step]["accepted"] == self.size
+
+
+def judge(record: Record, models: Mapping[str, Model], excuses: Excuses | None = None) -> list[Violation]:
+    """Every violation in `record`. Without a model, values are only compared among readers."""
+    excuses = excuses or Excuses()
+    steps = Steps(record.ranks)
+    used = {got.step for reading in record.readings for got in reading.results if got.status in USED}
+    found = list(_one_verdict(steps))
+    for log in record.ranks:
+        found += _receipts(log, record.put_timeout_s + excuses.lateness_s)
+        found += _summary(log, excuses)
+        found += _sizes(log, used)
+    for reading in record.readings:
+        about = [*_sequence(reading, steps), *_values(reading, models.get(reading.analysis))]
+        for got in reading.results:
+            about += _form(got, steps)
+            about += _status(got, steps, excuses.lost, reading.analysis in excuses.failed)
+        found += (v._replace(what=f"{reading.analysis}: {v.what}") for v in about)
+    return found + list(_readers_agree(record.readings))
+
+
+def judge_loads(loads: Sequence[Load]) -> list[Violation]:
+    """Compares runs of the same job at the same pace with the smallest of them."""
+    small = min(loads)
+    return [
+        Violation("quiet", None, f"{unit} per step grew from {small} to {load}")
+        for load in loads
+        for unit in ("messages", "bytes")
+        if getattr(load, unit) > QUIET_GROWTH * getattr(small, unit)
+    ]
+
+
+def _one_verdict(steps: Steps) -> Iterator[Violation]:
+    for step, told in steps.told.items():
+        if told["accepted"] and told["skipped"]:
+            yield Violation("bounded", step, f"the ranks got different verdicts: {dict(told)}")
+
+
+def _receipts(log: RankLog, bound_s: float) -> Iterator[Violation]:
+    for count, put in enumerate(log.puts):
+        if put.step != count:
+            yield Violation("whole", put.step, f"this was put number {count} of rank {log.rank}")
+        if put.stall_s > bound_s:
+            yield Violation("bounded", put.step, f"rank {log.rank} spent {put.stall_s:.3f} s in put")
+        if put.final not in ("accepted", "skipped", "pending") or put.returned not in ("pending", put.final):
+            promise = "saved" if put.returned == "accepted" else "bounded"
+            yield Violation(promise, put.step, f"rank {log.rank} was told {put.returned}, then {put.final}")
+
+
+def _summary(log: RankLog, excuses: Excuses) -> Iterator[Violation]:
+    if not (closed := log.closed):
+        return
+    told = Counter(put.final for put in log.puts)
+    if (closed.accepted, closed.skipped) != (told["accepted"], told["skipped"]):
+        yield Violation("bounded", None, f"rank {log.rank} has receipts {dict(told)}, but {closed}")
+    for put in log.puts if told["pending"] else ():
+        if put.final == "pending" and put.step not in closed.undelivered:
+            yield Violation("saved", put.step, f"rank {log.rank} closed without naming this pending step")
+    if closed.undelivered and not excuses.undelivered:
+        yield Violation("saved", closed.undelivered[0], f"rank {log.rank} left {closed.undelivered} behind")
+    if closed.took_s > closed.timeout_s + excuses.lateness_s + 0.1:
+        yield Violation("bounded", None, f"rank {log.rank} overran in close: {closed}")
+
+
+def _sizes(log: RankLog, used: set[int]) -> Iterator[Violation]:
+    if (due := log.contracted_bytes) is None:
+        return
+    for put in log.puts:
+        if put.nbytes > due or (put.nbytes < due and put.final == "accepted" and put.step in used):
+            yield Violation("contracted", put.step, f"rank {log.rank} gave {put.nbytes} bytes, not {due}")
+
+
+def _sequence(reading: Reading, steps: Steps) -> Iterator[Violation]:
+    asked = range(reading.start, reading.stop, reading.stride)
+    last = -1
+    for got in reading.results:
+        if got.step <= last:
+            yield Violation("whole", got.step, f"published after step {last}")
+        if got.step not in asked:
+            yield Violation("whole", got.step, "published, but not asked for")
+        last = max(last, got.step)
+    seen = {got.step for got in reading.results}.union(reading.missed)
+    first = min(seen, default=steps.put_by_any)
+    for step in range(reading.start, min(reading.stop, max(last, steps.put_by_any)), reading.stride):
+        if step in seen:
+            continue
+        if steps.told[step]["accepted"]:
+            yield Violation("saved", step, "accepted, but never reported")
+        elif first < step < last:
+            yield Violation("whole", step, "missing from the results")
+        elif first < step < steps.put_by_all and steps.all_closed and steps.told[step]["skipped"]:
+            yield Violation("bounded", step, "skipped, but never reported")
+    if not reading.ended:
+        yield Violation("whole", None, "the results never came to an end")
+
+
+def _form(got: Got, steps: Steps) -> Iterator[Violation]:
+    if got.status not in STATUSES or (got.value is not None) != (got.status == "ok"):
+        yield Violation("whole", got.step, f"status {got.status} with value {got.value}")
+    if got.status == "failed" and not got.reason:
+        yield Violation("whole", got.step, "failed without saying why")
+    if got.status in USED and got.time != steps.times.get(got.step, got.time):
+        yield Violation("whole", got.step, f"time {got.time}, but rank 0 gave {steps.times[got.step]}")
+
+
+def _status(got: Got, steps: Steps, may_lose: bool, may_fail: bool) -> Iterator[Violation]:
+    step, told = got.step, steps.told[got.step]
+    if steps.all_closed and step >= steps.put_by_any:
+        yield Violation("whole", step, f"{got.status}, but no rank put it")
+    elif got.status in USED and steps.put_by_all_closed is not None and step >= steps.put_by_all_closed:
+        yield Violation("whole", step, "computed, but some rank never put it")
+    if got.status == "skipped" and told["accepted"]:
+        yield Violation("saved", step, f"skipped, but {told['accepted']} ranks were told accepted")
+    if got.status != "skipped" and told["skipped"]:
+        yield Violation("bounded", step, f"{got.status}, but {told['skipped']} ranks were told skipped")
+    if got.status == "lost" and steps.finished(step) and not may_lose:
+        yield Violation("saved", step, f"accepted on every rank, but lost: {got.reason}")
+    if got.status == "failed" and not may_fail:
+        yield Violation("saved", step, f"failed: {got.reason}")
+
+
+def _values(reading: Reading, model: Model | None) -> Iterator[Violation]:
+    """A loss may restart the carried state, so both histories stay open until a value rules one out."""
+    if model is None:
+        return
+    states = [model.initial]
+    unseen_from = min(reading.missed, default=reading.stop)
+    for got in reading.results:
+        if got.step > unseen_from:
+            return
+        if got.status == "lost" and states[-1] is not model.initial:
+            states.append(model.initial)
+        if got.status not in USED:
+            continue
+        states = [model.advance(state, got.step) for state in states]
+        objections = [model.objection(state, got) for state in states]
+        if all(objections):
+            yield Violation("saved", got.step, str(objections[0]))
+        else:
+            states = [state for state, objection in zip(states, objections, strict=True) if not objection]
+
+
+def _readers_agree(readings: Sequence[Reading]) -> Iterator[Violation]:
+    published: dict[tuple[str, int], Got] = {}
+    for reading in readings:
+        for got in reading.results:
+            first = published.setdefault((reading.analysis, got.step), got)
+            if first is not got and _content(first) != _content(got):
+                yield Violation("whole", got.step, f"{reading.analysis}: {first} changed to {got}")
+
+
+def _content(got: Got) -> tuple[Any, ...]:
+    return got.status, got.time, got.value

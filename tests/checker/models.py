@@ -1,0 +1,147 @@
+"""The right answers for the field, in closed form: a step costs a few operations for each rank."""
+
+from functools import cache
+
+import numpy as np
+
+from tests.checker.field import COLUMNS, LEVELS, THRESHOLD, Field, time_of
+from tests.checker.judge import Model, RunningSum
+
+COMPONENTS = 3
+CARRIED_ROWS = 16384
+TOLERANCE = 1e-4
+"""Relative, for answers that pass through float32. The running sums have none."""
+
+
+def carried_stride(rows: int) -> int:
+    """The chunked state covers every this-many-th row, which keeps it small under huge chunks."""
+    return max(1, rows // CARRIED_ROWS)
+
+
+def models_of(field: Field) -> dict[str, Model]:
+    chunks = Chunks(field)
+    return {
+        "total": RunningSum(cache(lambda step: int((chunks.levels(step) * chunks.counts).sum()))),
+        "carried": RunningSum(_weighted_sum(field)),
+        "rate": Rate(chunks),
+        "alert": Alert(chunks),
+        "modes": Modes(chunks),
+    }
+
+
+class Chunks:
+    """The pattern's histogram and moments on each rank."""
+
+    def __init__(self, field: Field) -> None:
+        self.field = field
+        lengths, kind = np.unique(field.rows, return_inverse=True)
+        patterns = [field.pattern[:length] for length in lengths]
+        self.counts = np.array([np.bincount(p.ravel(), minlength=LEVELS) for p in patterns])[kind]
+        self.sums = np.array([p.sum(axis=0, dtype=float) for p in patterns])[kind]
+        self.products = np.array([np.einsum("ij,ik->jk", p, p, dtype=float) for p in patterns])[kind]
+
+    def levels(self, step: int) -> np.ndarray:
+        """By rank, the value that each level of the pattern takes."""
+        gains, offsets = self.field.draw(step)
+        return gains[:, None] * np.arange(LEVELS) + offsets[:, None]
+
+
+def _weighted_sum(field: Field):
+    """Weights tell the rows apart, so state that returns to the wrong rank shows."""
+    ranks, rows = field.locate(np.arange(0, field.shape[0], carried_stride(field.shape[0])))
+    weights = np.arange(len(rows)) % 251 + 1
+    of_gain = np.bincount(ranks, weights * field.pattern[rows].sum(axis=1, dtype=int), field.size)
+    of_offset = np.bincount(ranks, weights * COLUMNS, field.size)
+
+    def of_step(step: int) -> int:
+        gains, offsets = field.draw(step)
+        return int(gains @ of_gain + offsets @ of_offset)
+
+    return cache(of_step)
+
+
+def _differs(name: str, got, expected, scale=None) -> str | None:
+    scale = np.abs(expected).max() if scale is None else scale
+    if np.shape(got) == np.shape(expected) and np.all(np.abs(got - expected) <= TOLERANCE * scale):
+        return None
+    return f"{name} is {got}, and should be {expected}"
+
+
+class Rate:
+    """The summed magnitude of the derivative. The state is the last two steps used."""
+
+    initial = ()
+
+    def __init__(self, chunks: Chunks) -> None:
+        self.chunks = chunks
+
+    def advance(self, state, step):
+        return (*state[-1:], step)
+
+    def objection(self, state, got):
+        if (got.status == "warmup") != (len(state) == 1):
+            return f"{got.status} when the last steps used are {state}"
+        if got.status == "warmup":
+            return None
+        before, now = state
+        change = np.abs(self.chunks.levels(now) - self.chunks.levels(before)) * self.chunks.counts
+        rate = change.sum() / np.float64(time_of(now) - time_of(before))
+        return _differs(f"the rate since step {before}", got.value, rate)
+
+
+class Alert:
+    initial = None
+
+    def __init__(self, chunks: Chunks) -> None:
+        self.chunks = chunks
+
+    def advance(self, state, step):
+        return self.chunks.levels(step)
+
+    def objection(self, levels, got):
+        if got.status != "ok":
+            return f"{got.status}, though an alert needs no earlier step"
+        field, counts = self.chunks.field, self.chunks.counts
+        count, peak = int(counts[levels > THRESHOLD].sum()), int(levels[counts > 0].max())
+        if [got.value[key] for key in ("fired", "count", "peak")] != [count > 0, count, peak]:
+            return f"{got.value} should have count {count} and peak {peak}"
+        row, column = got.value["index"]
+        rank, local = field.locate(row)
+        if not 0 <= row < field.shape[0] or levels[rank, field.pattern[local, column]] != peak:
+            return f"the peak is not at {got.value['index']}"
+        return None
+
+
+class Modes:
+    """A batch PCA of every row used. The state is their count, sum and sum of outer products."""
+
+    initial = (0, 0.0, 0.0)
+
+    def __init__(self, chunks: Chunks) -> None:
+        self.chunks = chunks
+
+    def advance(self, state, step):
+        chunks, rows = self.chunks, self.chunks.field.rows
+        gains, offsets = chunks.field.draw(step)
+        cross = (gains * offsets) @ chunks.sums
+        products = np.tensordot(gains**2, chunks.products, 1) + cross + cross[:, None] + rows @ offsets**2
+        sums = gains @ chunks.sums + rows @ offsets
+        return state[0] + int(rows.sum()), state[1] + sums, state[2] + products
+
+    def objection(self, state, got):
+        count, sums, products = state
+        if got.status == "warmup":
+            return f"warmup after {count} samples" if count > COLUMNS else None
+        value = {key: np.array(item) for key, item in got.value.items()}
+        if value["n_samples"] != count or value["components"].shape != (COMPONENTS, COLUMNS):
+            return f"{value} should have {count} samples and {COMPONENTS} components"
+        covariance = (products - np.outer(sums, sums) / count) / (count - 1)
+        variances = np.linalg.eigvalsh(covariance)[::-1][:COMPONENTS]
+        vectors = value["components"]
+        return (
+            _differs("mean", value["mean"], sums / count)
+            or _differs("explained_variance", value["explained_variance"], variances)
+            or _differs("the ratio", value["explained_variance_ratio"], variances / covariance.trace())
+            or _differs("the components' overlap", vectors @ vectors.T, np.eye(COMPONENTS))
+            or _differs("their image", vectors @ covariance, variances[:, None] * vectors, variances[0])
+        )

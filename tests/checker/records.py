@@ -1,0 +1,81 @@
+"""What the users of one run saw. Clock readings are in seconds, and only figures depend on them."""
+
+import sys
+from typing import Any
+
+from msgspec import Struct, field
+
+
+class Put(Struct, array_like=True, gc=False):
+    step: int
+    time: float
+    returned: str
+    """The receipt's status as `put` returned."""
+    final: str
+    """The last status that the receipt was seen to have."""
+    nbytes: int = 0
+    stall_s: float = 0.0
+    started_at: float = 0.0
+
+
+class Closed(Struct, frozen=True):
+    """The summary that `close` gave."""
+
+    accepted: int
+    skipped: int
+    undelivered: list[int]
+    took_s: float = 0.0
+    timeout_s: float = 30.0
+
+
+class RankLog(Struct):
+    rank: int
+    puts: list[Put] = field(default_factory=list)
+    closed: Closed | None = None
+    """None if the rank died. It may then have put more than its log shows."""
+    contracted_bytes: int | None = None
+    """What the jobs read of this rank on every step, if that is constant."""
+
+
+class Got(Struct, array_like=True):
+    step: int
+    time: float | None
+    status: str
+    value: Any = None
+    reason: str | None = ""
+    at: float = 0.0
+
+
+class Reading(Struct):
+    """One reader's pass over the results of one analysis. An analysis may have several."""
+
+    analysis: str
+    results: list[Got] = field(default_factory=list)
+    ended: bool = True
+    """Whether the results came to their end, as opposed to the reader giving up."""
+    start: int = 0
+    """The analysis asks for `range(start, stop, stride)`."""
+    stop: int = sys.maxsize
+    stride: int = 1
+    missed: list[int] = field(default_factory=list)
+    """Steps that the reader was told it had fallen behind."""
+
+
+class Record(Struct):
+    ranks: list[RankLog]
+    """One for every rank of the simulation, in order."""
+    readings: list[Reading]
+    put_timeout_s: float = 0.2
+
+
+class Excuses(Struct, frozen=True):
+    """What the faults of a run go beyond. By default nothing is excused."""
+
+    lost: bool = False
+    """Every copy of something may have died."""
+    failed: frozenset[str] = frozenset()
+    """Analyses that may fail."""
+    undelivered: bool = False
+    """Ranks may have closed while the cluster was out of reach."""
+    lateness_s: float = 0.0
+    """How long the operating system may keep a rank off the processor."""
