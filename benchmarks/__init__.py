@@ -1,0 +1,1 @@
+"""Measurements of Tailrace. Run each as `python -m benchmarks.NAME`; `--help` states its method."""
