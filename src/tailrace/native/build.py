@@ -1,0 +1,100 @@
+"""Builds libtailrace.a for the Python environment that is running, and caches it.
+
+A wheel cannot know where it will be installed, and the library has to: it starts that environment's
+interpreter with no help from variables. Being static, it needs the cache only while a program links.
+"""
+
+import hashlib
+import os
+import shlex
+import site
+import subprocess
+import sys
+import sysconfig
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from tailrace import __version__
+from tailrace.native import PACKAGE
+
+SOURCES = ("tailrace", "interpreter", "descriptor")
+
+
+def built() -> Path:
+    """The folder with the library and its CMake package."""
+    compiler = shlex.split(os.environ.get("CC") or "cc")
+    generated = {"environment.h": _environment_header(), **_cmake_package()}
+    sources = [path.read_bytes() for path in sorted(PACKAGE.glob("*/*.[ch]"))]
+    digest = hashlib.sha256(repr((compiler, generated, sources)).encode()).hexdigest()[:16]
+    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache").absolute()
+    folder = cache / "tailrace" / digest
+    if (folder / "libtailrace.a").exists():
+        return folder
+
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        workshop = TemporaryDirectory(dir=folder)
+    except OSError as error:
+        raise RuntimeError(f"cannot build in {folder} ({error}); set XDG_CACHE_HOME elsewhere") from error
+    with workshop as scratch:
+        for name, text in generated.items():
+            Path(scratch, name).write_text(text)
+        includes = [f"-I{path}" for path in (scratch, PACKAGE / "include", sysconfig.get_path("include"))]
+        for name in SOURCES:
+            source = f"{PACKAGE}/source/{name}.c"
+            _run([*compiler, "-O2", "-fPIC", *includes, "-c", source, "-o", f"{scratch}/{name}.o"])
+        _run(["ar", "rcs", f"{scratch}/libtailrace.a", *(f"{scratch}/{name}.o" for name in SOURCES)])
+        # Each move is atomic and the archive goes last, so the jobs of a parallel make may race.
+        for name in (*generated, "libtailrace.a"):
+            Path(scratch, name).replace(folder / name)
+    return folder
+
+
+def _environment_header() -> str:
+    # Module systems and `pip install --user` reach packages by paths that an isolated Python ignores.
+    reached = [*os.environ.get("PYTHONPATH", "").split(os.pathsep), site.getusersitepackages()]
+    paths = [path for path in map(os.path.abspath, filter(None, reached)) if path in sys.path]
+    bootstrap = (
+        f"import sys; sys.path[:0] = {paths!r}\n"
+        "from tailrace.native.embedded import install\n"
+        f"install({__version__!r}, calls, report)"
+    )
+    values = {"PYTHON": sys.executable, "LIBPYTHON": str(_libpython()), "BOOTSTRAP": ascii(bootstrap)}
+    return "".join(f"#define TAILRACE_{name} {_c_string(value)}\n" for name, value in values.items())
+
+
+def _libpython() -> Path:
+    # Not INSTSONAME: conda ships the shared library, but its configuration names the static one.
+    folder, version = sysconfig.get_config_vars("LIBDIR", "LDVERSION")
+    library = Path(folder, f"libpython{version}.so.1.0")
+    for needed in (library, Path(sysconfig.get_path("include"), "Python.h")):
+        if not needed.exists():
+            raise RuntimeError(
+                f"C and Fortran ranks embed Python, but {needed} is missing. Install your system's "
+                "python3-dev package, or use a Python from conda or one built with --enable-shared"
+            )
+    return library
+
+
+def _cmake_package() -> dict[str, str]:
+    return {
+        template.stem: template.read_text()
+        .replace("@PACKAGE@", str(PACKAGE))
+        .replace("@VERSION@", __version__)
+        for template in sorted(PACKAGE.glob("cmake/*.in"))
+    }
+
+
+def _c_string(text: str) -> str:
+    return '"' + "".join(f"\\{byte:03o}" for byte in os.fsencode(text)) + '"'
+
+
+def _run(command: list[str]) -> None:
+    try:
+        done = subprocess.run(command, capture_output=True, text=True, errors="replace")
+    except OSError as error:
+        raise RuntimeError(
+            f"cannot run {command[0]} ({error}); install it, or set CC to a C compiler"
+        ) from error
+    if done.returncode:
+        raise RuntimeError(f"building the library failed:\n{shlex.join(command)}\n{done.stderr}")

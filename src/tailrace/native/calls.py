@@ -1,0 +1,126 @@
+"""The functions of tailrace.h, written on the Python bridge."""
+
+import os
+from collections import deque
+from collections.abc import Callable
+from ctypes import POINTER, c_char_p, c_double, c_int, c_void_p
+from dataclasses import dataclass, field
+from itertools import count
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.bridge import Bridge, Receipt
+from tailrace.native import structs
+from tailrace.native.structs import CArray, CBlock, COptions, CReceipt, CTotals, Memory
+
+KEPT_RECEIPTS = 1024
+STATUSES = {"accepted": 0, "skipped": 1, "pending": 2}
+SIGNATURES: dict[str, tuple[Any, ...]] = {
+    "open": (c_char_p, c_int, c_int, POINTER(CBlock), c_int, POINTER(COptions)),
+    "wait_for_analysis": (c_void_p, c_double),
+    "put": (c_void_p, c_double, POINTER(CArray), c_int, c_int, POINTER(CReceipt)),
+    "stage": (c_void_p, POINTER(CArray)),
+    "wait_for_receipt": (c_void_p, POINTER(CReceipt), c_double),
+    "statistics": (c_void_p, POINTER(CTotals)),
+    "close": (c_void_p, c_double, POINTER(CTotals)),
+}
+"""The members of `struct tailrace_calls`, in order. Each returns an int."""
+
+Pointer: TypeAlias = Any
+
+
+@dataclass
+class OpenBridge:
+    bridge: Bridge
+    memories: dict[str, Memory]
+    staged: dict[str, NDArray[Any]] = field(default_factory=dict)
+    receipts: deque[Receipt] = field(default_factory=lambda: deque(maxlen=KEPT_RECEIPTS))
+
+    def view(self, array: CArray) -> tuple[str, NDArray[Any]]:
+        name = structs.name_of(array)
+        if name not in self.memories:
+            raise ValueError(f"{name!r} is not among the declared arrays, {list(self.memories)}")
+        return name, structs.view(name, array, self.memories[name])
+
+
+class Calls:
+    def __init__(self, report: Callable[[str], None]) -> None:
+        self._report = report
+        self._open: dict[int, OpenBridge] = {}
+        self._handles = count(1)
+
+    def open(
+        self, address: bytes | None, rank: int, size: int, blocks: Pointer, length: int, options: Pointer
+    ) -> int:
+        if not address:
+            raise ValueError("the address is empty: pass tcp://host:port or the path of the contact file")
+        arrays, memories = {}, {}
+        for index in range(length):
+            name = structs.name_of(blocks[index])
+            if name in arrays:
+                raise ValueError(f"{name!r} is declared twice")
+            arrays[name], memories[name] = structs.declared(blocks[index])
+        given = options[0] if options else COptions()
+        chosen = {"put_timeout": given.put_timeout_s, "buffer_bytes": given.buffer_bytes}
+        settings = {name: value for name, value in chosen.items() if value}
+        bridge = Bridge(os.fsdecode(address), arrays=arrays, rank=rank, size=size, **settings)
+        handle = next(self._handles)
+        self._open[handle] = OpenBridge(bridge, memories)
+        return handle
+
+    def wait_for_analysis(self, handle: int, timeout_s: float) -> int:
+        return int(self._find(handle).bridge.wait_for_analysis(timeout_s))
+
+    def put(self, handle: int, time: float, arrays: Pointer, length: int, wait: int, out: Pointer) -> int:
+        opened = self._find(handle)
+        views, opened.staged = opened.staged, {}
+        for index in range(length):
+            name, view = opened.view(arrays[index])
+            if name in views:
+                raise ValueError(f"{name!r} is given twice for one step")
+            views[name] = view
+        receipt = opened.bridge.put(views, time=time, wait=bool(wait))
+        opened.receipts.append(receipt)
+        return _fill_receipt(out, receipt)
+
+    def stage(self, handle: int, array: Pointer) -> int:
+        opened = self._find(handle)
+        name, view = opened.view(array[0])
+        opened.staged[name] = np.copy(view)
+        return 0
+
+    def wait_for_receipt(self, handle: int, out: Pointer, timeout_s: float) -> int:
+        receipts, step = self._find(handle).receipts, out[0].step
+        if not receipts or not receipts[0].step <= step <= receipts[-1].step:
+            raise ValueError(f"step {step} is not among the latest {KEPT_RECEIPTS} that this bridge put")
+        receipt = receipts[step - receipts[0].step]
+        receipt.wait(timeout_s)
+        return _fill_receipt(out, receipt)
+
+    def statistics(self, handle: int, out: Pointer) -> int:
+        totals = self._find(handle).bridge.statistics()
+        out[0] = CTotals(*(getattr(totals, name) for name, *_ in CTotals._fields_))
+        return 0
+
+    def close(self, handle: int, timeout_s: float, out: Pointer) -> int:
+        undelivered = self._find(handle).bridge.close(timeout_s).undelivered
+        if out:
+            self.statistics(handle, out)
+        del self._open[handle]
+        if undelivered:
+            self._report(f"tailrace_close: steps {list(undelivered)} were not delivered in {timeout_s:g} s")
+        return len(undelivered)
+
+    def _find(self, handle: int) -> OpenBridge:
+        if handle not in self._open:
+            raise ValueError("the bridge is closed")
+        return self._open[handle]
+
+
+def _fill_receipt(out: Pointer, receipt: Receipt) -> int:
+    status = STATUSES[receipt.status]
+    if out:
+        out[0] = CReceipt(receipt.step, receipt.nbytes, status)
+    return status

@@ -1,0 +1,61 @@
+"""The first Python to run in a C or Fortran rank. It hands the library its entry points."""
+
+import os
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from ctypes import CFUNCTYPE, c_char_p, c_int, c_void_p, cast
+
+from tailrace import __version__
+
+ERROR = -1
+
+_callbacks: list[object] = []  # The library holds bare pointers to these.
+
+
+def install(library_version: str, calls_address: int, report_address: int) -> None:
+    """Fills in a `struct tailrace_calls`, or reports why not."""
+    write = CFUNCTYPE(None, c_char_p)(report_address)
+
+    def report(message: str) -> None:
+        write(message.encode(errors="backslashreplace"))
+
+    if library_version != __version__:
+        report(
+            f"this program was linked with Tailrace {library_version}, but its Python environment now has "
+            f"{__version__}; link it again with `tailrace config --libs`"
+        )
+        return
+    with _without_blas_threads():
+        from tailrace.native.calls import SIGNATURES, Calls
+
+    calls = Calls(report)
+    table = (c_void_p * len(SIGNATURES)).from_address(calls_address)
+    for slot, (name, arguments) in enumerate(SIGNATURES.items()):
+        callback = CFUNCTYPE(c_int, *arguments)(_guarded(name, getattr(calls, name), report))
+        _callbacks.append(callback)
+        table[slot] = cast(callback, c_void_p)
+
+
+def _guarded(name: str, call: Callable[..., int], report: Callable[[str], None]) -> Callable[..., int]:
+    def guarded(*arguments: object) -> int:
+        try:
+            return call(*arguments)
+        except BaseException as error:  # Nothing can unwind through the host's frames.
+            report(f"tailrace_{name}: {str(error) or type(error).__name__}")
+            return ERROR
+
+    return guarded
+
+
+@contextmanager
+def _without_blas_threads() -> Iterator[None]:
+    """NumPy's OpenBLAS starts a thread per core as it loads. The host's own setting comes back after."""
+    before = os.environ.get("OPENBLAS_NUM_THREADS")
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    try:
+        yield
+    finally:
+        if before is None:
+            del os.environ["OPENBLAS_NUM_THREADS"]
+        else:
+            os.environ["OPENBLAS_NUM_THREADS"] = before

@@ -1,0 +1,122 @@
+/* Tailrace for C and C++ simulations. Build with `tailrace config --cflags --libs`.
+ *
+ * No function aborts, exits or makes an MPI call. One that fails returns TAILRACE_ERROR (or NULL),
+ * prints the cause on stderr and keeps it for tailrace_error(). Trouble in the analysis cluster is
+ * no failure: it shows as skipped steps. Any thread may call, one at a time for each bridge.
+ */
+#ifndef TAILRACE_H
+#define TAILRACE_H
+
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define TAILRACE_MAX_DIMS 8
+#define TAILRACE_ERROR (-1)
+
+enum tailrace_status { TAILRACE_ACCEPTED, TAILRACE_SKIPPED, TAILRACE_PENDING };
+enum tailrace_wait { TAILRACE_NO_WAIT, TAILRACE_WAIT };
+
+enum tailrace_dtype {
+    TAILRACE_FLOAT32 = 1,
+    TAILRACE_FLOAT64,
+    TAILRACE_COMPLEX64,
+    TAILRACE_COMPLEX128,
+    TAILRACE_INT8,
+    TAILRACE_INT16,
+    TAILRACE_INT32,
+    TAILRACE_INT64,
+    TAILRACE_UINT8,
+    TAILRACE_UINT16,
+    TAILRACE_UINT32,
+    TAILRACE_UINT64,
+    TAILRACE_BOOL
+};
+
+typedef struct tailrace_bridge tailrace_bridge;
+
+/* One rank's part of an array. The fields after `shape` may be left zero. */
+typedef struct tailrace_block {
+    const char *name;
+    int dtype;
+    int ndim;
+    int64_t global_shape[TAILRACE_MAX_DIMS];
+    int64_t start[TAILRACE_MAX_DIMS];
+    int64_t shape[TAILRACE_MAX_DIMS];  /* Without ghost cells. */
+    int64_t ghosts[TAILRACE_MAX_DIMS]; /* Cells that the rank's memory has at each end of an axis. */
+    int every;                         /* Put only on steps that are multiples of this. */
+    int is_static;                     /* Put only on step 0. */
+} tailrace_block;
+
+/* Where elements lie, for memory that is padded, interleaved or not row-major. */
+typedef struct tailrace_layout {
+    int dtype;
+    int ndim;
+    int64_t shape[TAILRACE_MAX_DIMS];
+    int64_t strides_bytes[TAILRACE_MAX_DIMS];
+} tailrace_layout;
+
+/* One step's values. With no layout, `data` is the start of a row-major array with the block's shape
+ * and ghost cells. With one, it is the block's first element, and `ghosts` plays no part. */
+typedef struct tailrace_array {
+    const char *name;
+    const void *data;
+    const tailrace_layout *layout;
+} tailrace_array;
+
+/* Zero means the default. */
+typedef struct tailrace_options {
+    double put_timeout_s;
+    int64_t buffer_bytes;
+} tailrace_options;
+
+typedef struct tailrace_receipt {
+    int64_t step;
+    int64_t nbytes;
+    int status;
+} tailrace_receipt;
+
+typedef struct tailrace_totals {
+    int64_t accepted;
+    int64_t skipped;
+    int64_t pending;
+    int64_t sent_bytes;
+    int64_t buffer_bytes;
+    double worst_stall_s;
+} tailrace_totals;
+
+/* `address` is tcp://host:port or the path of the scheduler's contact file. `options` may be NULL.
+ * Every other function accepts the NULL that a failure returns, and fails in its turn. */
+tailrace_bridge *tailrace_open(const char *address, int rank, int size, const tailrace_block *blocks,
+                               int count, const tailrace_options *options);
+
+/* Returns 1 once the next step is admitted, and 0 after the timeout. */
+int tailrace_wait_for_analysis(tailrace_bridge *bridge, double timeout_s);
+
+/* Offers one step and returns its status. The arrays may be overwritten as soon as it returns.
+ * A failed call uses up no step. `receipt` may be NULL. */
+int tailrace_put(tailrace_bridge *bridge, double time, const tailrace_array *arrays, int count, int wait,
+                 tailrace_receipt *receipt);
+
+/* Copies an array now and adds it to the next put, for one that is out of reach by then. Returns 0. */
+int tailrace_stage(tailrace_bridge *bridge, const tailrace_array *array);
+
+/* Waits while a receipt, one of the latest 1,024, is pending. Updates it and returns its status. */
+int tailrace_wait_for_receipt(tailrace_bridge *bridge, tailrace_receipt *receipt, double timeout_s);
+
+/* Returns 0. */
+int tailrace_statistics(tailrace_bridge *bridge, tailrace_totals *totals);
+
+/* Hands over what is in flight and frees the bridge. Returns the number of steps that it could not
+ * deliver, which tailrace_error() then names. `totals` may be NULL. */
+int tailrace_close(tailrace_bridge *bridge, double timeout_s, tailrace_totals *totals);
+
+/* The calling thread's latest failure, or "". */
+const char *tailrace_error(void);
+
+#ifdef __cplusplus
+}
+#endif
+#endif

@@ -1,0 +1,21 @@
+/* Between the C functions and the interpreter that runs the bridge. */
+#ifndef TAILRACE_INTERPRETER_H
+#define TAILRACE_INTERPRETER_H
+
+#include "tailrace.h"
+
+/* `install` in embedded.py fills these in, in this order. Each takes and releases the GIL itself. */
+struct tailrace_calls {
+    int (*open)(const char *, int, int, const tailrace_block *, int, const tailrace_options *);
+    int (*wait_for_analysis)(tailrace_bridge *, double);
+    int (*put)(tailrace_bridge *, double, const tailrace_array *, int, int, tailrace_receipt *);
+    int (*stage)(tailrace_bridge *, const tailrace_array *);
+    int (*wait_for_receipt)(tailrace_bridge *, tailrace_receipt *, double);
+    int (*statistics)(tailrace_bridge *, tailrace_totals *);
+    int (*close)(tailrace_bridge *, double, tailrace_totals *);
+};
+
+/* Leaves `calls` as it is on failure, and passes the cause to `report`. */
+void tailrace_start_interpreter(struct tailrace_calls *calls, void (*report)(const char *));
+
+#endif

@@ -1,0 +1,92 @@
+/* The public functions. Each shields the host from Python, and forwards to embedded.py. */
+#include <fenv.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+
+#include "interpreter.h"
+
+static struct tailrace_calls calls;
+static pthread_once_t started = PTHREAD_ONCE_INIT;
+static _Thread_local char error[2048];
+
+/* Python and NumPy expect no traps, rounding to nearest and no flushing to zero. Threads that start
+ * meanwhile inherit that, and the host gets back its own modes and flags. */
+#define SHIELDED(statement)                                                                            \
+    do {                                                                                               \
+        fenv_t host;                                                                                   \
+        fegetenv(&host);                                                                               \
+        fesetenv(FE_DFL_ENV);                                                                          \
+        statement;                                                                                     \
+        fesetenv(&host);                                                                               \
+    } while (0)
+
+#define FORWARD(function, bridge, ...)                                                                 \
+    do {                                                                                               \
+        int result = TAILRACE_ERROR;                                                                   \
+        if (bridge && calls.function)                                                                  \
+            SHIELDED(result = calls.function(bridge, __VA_ARGS__));                                    \
+        else if (!error[0]) /* A failed open has already said more. */                                 \
+            report("the bridge is not open");                                                          \
+        return result;                                                                                 \
+    } while (0)
+
+/* A mistake in the time loop is printed once, not on every step. */
+static void report(const char *message) {
+    if (strncmp(error, message, sizeof error - 1) == 0) return;
+    snprintf(error, sizeof error, "%s", message);
+    fprintf(stderr, "tailrace: %s\n", error);
+}
+
+static void start(void) { tailrace_start_interpreter(&calls, report); }
+
+tailrace_bridge *tailrace_open(const char *address, int rank, int size, const tailrace_block *blocks,
+                               int count, const tailrace_options *options) {
+    /* The bridge's thread inherits this mask. So the host's signals go to the host's threads, and a
+     * broken connection cannot end the process with SIGPIPE. */
+    sigset_t blocked, host_mask;
+    sigfillset(&blocked);
+    const int faults[] = {SIGBUS, SIGFPE, SIGILL, SIGSEGV};
+    for (size_t i = 0; i < sizeof faults / sizeof *faults; i++) sigdelset(&blocked, faults[i]);
+    pthread_sigmask(SIG_BLOCK, &blocked, &host_mask);
+
+    intptr_t handle = TAILRACE_ERROR;
+    SHIELDED(pthread_once(&started, start));
+    if (calls.open)
+        SHIELDED(handle = calls.open(address, rank, size, blocks, count, options));
+    else if (!error[0])
+        report("Python failed to start in an earlier tailrace_open");
+
+    pthread_sigmask(SIG_SETMASK, &host_mask, NULL);
+    /* A number and not an address, so that use after tailrace_close is an error and not a crash. */
+    return handle > 0 ? (tailrace_bridge *)handle : NULL;
+}
+
+int tailrace_wait_for_analysis(tailrace_bridge *bridge, double timeout_s) {
+    FORWARD(wait_for_analysis, bridge, timeout_s);
+}
+
+int tailrace_put(tailrace_bridge *bridge, double time, const tailrace_array *arrays, int count, int wait,
+                 tailrace_receipt *receipt) {
+    if (receipt) *receipt = (tailrace_receipt){.step = -1, .status = TAILRACE_ERROR};
+    FORWARD(put, bridge, time, arrays, count, wait, receipt);
+}
+
+int tailrace_stage(tailrace_bridge *bridge, const tailrace_array *array) { FORWARD(stage, bridge, array); }
+
+int tailrace_wait_for_receipt(tailrace_bridge *bridge, tailrace_receipt *receipt, double timeout_s) {
+    FORWARD(wait_for_receipt, bridge, receipt, timeout_s);
+}
+
+int tailrace_statistics(tailrace_bridge *bridge, tailrace_totals *totals) {
+    if (totals) *totals = (tailrace_totals){0};
+    FORWARD(statistics, bridge, totals);
+}
+
+int tailrace_close(tailrace_bridge *bridge, double timeout_s, tailrace_totals *totals) {
+    if (totals) *totals = (tailrace_totals){0};
+    FORWARD(close, bridge, timeout_s, totals);
+}
+
+const char *tailrace_error(void) { return error; }

@@ -1,0 +1,321 @@
+! Tailrace for Fortran simulations. Compile this file with your own compiler and flags.
+!
+! Axes keep their order, and indices count from zero: the global element phi(i, j, k) of step t is
+! phi[t, i-1, j-1, k-1] to the analyst. No procedure stops the program. One that fails prints the
+! cause on stderr, keeps it for tailrace_error() and sets `stat` to TAILRACE_FAILED.
+module tailrace
+  use, intrinsic :: iso_c_binding
+  implicit none
+  private
+
+  public :: tailrace_bridge, tailrace_block, tailrace_receipt, tailrace_totals
+  public :: tailrace_open, tailrace_wait_for_analysis, tailrace_put, tailrace_stage
+  public :: tailrace_wait_for_receipt, tailrace_statistics, tailrace_close, tailrace_error
+
+  integer, parameter, public :: TAILRACE_FAILED = -1
+  integer, parameter, public :: TAILRACE_ACCEPTED = 0, TAILRACE_SKIPPED = 1, TAILRACE_PENDING = 2
+  integer, parameter :: MAX_DIMS = 8, MAX_ARRAYS = 8
+
+  type :: tailrace_bridge
+    private
+    type(c_ptr) :: handle = c_null_ptr
+  end type
+
+  type, bind(c) :: tailrace_receipt
+    integer(c_int64_t) :: step = -1, nbytes = 0
+    integer(c_int) :: status = TAILRACE_FAILED
+  end type
+
+  type, bind(c) :: tailrace_totals
+    integer(c_int64_t) :: accepted = 0, skipped = 0, pending = 0, sent_bytes = 0, buffer_bytes = 0
+    real(c_double) :: worst_stall_s = 0
+  end type
+
+  type, bind(c) :: c_block
+    type(c_ptr) :: name = c_null_ptr
+    integer(c_int) :: dtype = 0, ndim = 0
+    integer(c_int64_t), dimension(MAX_DIMS) :: global_shape = 0, start = 0, shape = 0, ghosts = 0
+    integer(c_int) :: every = 0, is_static = 0
+  end type
+
+  type, bind(c) :: c_layout
+    integer(c_int) :: dtype, ndim
+    integer(c_int64_t), dimension(MAX_DIMS) :: shape, strides_bytes
+  end type
+
+  type, bind(c) :: c_array
+    type(c_ptr) :: name, data, layout
+  end type
+
+  type, bind(c) :: c_options
+    real(c_double) :: put_timeout_s = 0
+    integer(c_int64_t) :: buffer_bytes = 0
+  end type
+
+  type :: tailrace_block
+    private
+    character(kind=c_char, len=:), allocatable :: name
+    type(c_block) :: fields
+  end type
+
+  ! What a c_array points to.
+  type :: description
+    character(kind=c_char, len=:), allocatable :: name
+    type(c_layout) :: layout
+  end type
+
+  interface tailrace_block
+    module procedure block_like
+  end interface
+
+  interface
+    type(c_ptr) function c_describe(array, rank, layout) bind(c, name="tailrace_describe")
+      import
+      type(*), intent(in), target :: array(..)
+      integer(c_int), value :: rank
+      type(c_layout), intent(out) :: layout
+    end function
+
+    type(c_ptr) function c_open(address, rank, size, blocks, count, options) bind(c, name="tailrace_open")
+      import
+      character(kind=c_char), intent(in) :: address(*)
+      integer(c_int), value :: rank, size, count
+      type(c_block), intent(in) :: blocks(*)
+      type(c_options), intent(in) :: options
+    end function
+
+    integer(c_int) function c_wait_for_analysis(bridge, timeout_s) bind(c, name="tailrace_wait_for_analysis")
+      import
+      type(c_ptr), value :: bridge
+      real(c_double), value :: timeout_s
+    end function
+
+    integer(c_int) function c_put(bridge, time, arrays, count, wait, receipt) bind(c, name="tailrace_put")
+      import
+      type(c_ptr), value :: bridge
+      real(c_double), value :: time
+      type(c_array), intent(in) :: arrays(*)
+      integer(c_int), value :: count, wait
+      type(tailrace_receipt), intent(out), optional :: receipt
+    end function
+
+    integer(c_int) function c_stage(bridge, array) bind(c, name="tailrace_stage")
+      import
+      type(c_ptr), value :: bridge
+      type(c_array), intent(in) :: array
+    end function
+
+    integer(c_int) function c_wait_for_receipt(bridge, receipt, timeout_s) &
+        bind(c, name="tailrace_wait_for_receipt")
+      import
+      type(c_ptr), value :: bridge
+      type(tailrace_receipt), intent(inout) :: receipt
+      real(c_double), value :: timeout_s
+    end function
+
+    integer(c_int) function c_statistics(bridge, totals) bind(c, name="tailrace_statistics")
+      import
+      type(c_ptr), value :: bridge
+      type(tailrace_totals), intent(out) :: totals
+    end function
+
+    integer(c_int) function c_close(bridge, timeout_s, totals) bind(c, name="tailrace_close")
+      import
+      type(c_ptr), value :: bridge
+      real(c_double), value :: timeout_s
+      type(tailrace_totals), intent(out), optional :: totals
+    end function
+
+    type(c_ptr) function c_error() bind(c, name="tailrace_error")
+      import
+    end function
+
+    integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
+      import
+      type(c_ptr), value :: text
+    end function
+  end interface
+
+contains
+
+  ! One rank's part of an array. `mold` gives its type and shape, and is not read. `start` is the
+  ! number of global cells before it on each axis, as in MPI_Type_create_subarray.
+  function block_like(name, mold, global_shape, start, every, static) result(block)
+    character(*), intent(in) :: name
+    type(*), target :: mold(..)
+    integer, intent(in) :: global_shape(:), start(:)
+    integer, intent(in), optional :: every
+    logical, intent(in), optional :: static
+    type(tailrace_block) :: block
+    type(c_layout) :: layout
+    type(c_ptr) :: unused
+    integer :: n
+
+    unused = c_describe(mold, int(rank(mold), c_int), layout)
+    block%name = trim(name) // c_null_char
+    block%fields%dtype = layout%dtype
+    block%fields%shape = layout%shape
+    n = rank(mold)
+    if (n <= MAX_DIMS .and. size(global_shape) == n .and. size(start) == n) then
+      block%fields%ndim = layout%ndim
+      block%fields%global_shape(:n) = global_shape
+      block%fields%start(:n) = start
+    else
+      block%fields%ndim = -1  ! tailrace_open reports it.
+    end if
+    if (present(every)) block%fields%every = int(every, c_int)
+    if (present(static)) block%fields%is_static = merge(1_c_int, 0_c_int, static)
+  end function
+
+  subroutine tailrace_open(bridge, address, rank, size, blocks, put_timeout, buffer_bytes, stat)
+    type(tailrace_bridge), intent(out) :: bridge
+    character(*), intent(in) :: address
+    integer, intent(in) :: rank, size
+    type(tailrace_block), intent(in), target :: blocks(:)
+    real(c_double), intent(in), optional :: put_timeout
+    integer(c_int64_t), intent(in), optional :: buffer_bytes
+    integer, intent(out), optional :: stat
+    type(c_block) :: fields(ubound(blocks, 1))
+    type(c_options) :: options
+    integer :: i
+
+    do i = 1, ubound(blocks, 1)
+      fields(i) = blocks(i)%fields
+      fields(i)%name = c_loc(blocks(i)%name)
+    end do
+    if (present(put_timeout)) options%put_timeout_s = put_timeout
+    if (present(buffer_bytes)) options%buffer_bytes = buffer_bytes
+    bridge%handle = c_open(trim(address) // c_null_char, int(rank, c_int), int(size, c_int), &
+                           fields, ubound(blocks, 1, c_int), options)
+    if (present(stat)) stat = merge(0, TAILRACE_FAILED, c_associated(bridge%handle))
+  end subroutine
+
+  subroutine tailrace_wait_for_analysis(bridge, timeout, ready, stat)
+    type(tailrace_bridge), intent(in) :: bridge
+    real(c_double), intent(in) :: timeout
+    logical, intent(out), optional :: ready
+    integer, intent(out), optional :: stat
+    integer(c_int) :: outcome
+
+    outcome = c_wait_for_analysis(bridge%handle, timeout)
+    if (present(ready)) ready = outcome == 1
+    call set_stat(outcome, stat)
+  end subroutine
+
+  ! Offers one step. The arrays are arguments of this one call because an expression's value, or a
+  ! compiler's temporary, lives no longer than that. Any beyond eight go through tailrace_stage.
+  subroutine tailrace_put(bridge, time, name1, array1, name2, array2, name3, array3, name4, array4, &
+                          name5, array5, name6, array6, name7, array7, name8, array8, wait, receipt, stat)
+    type(tailrace_bridge), intent(in) :: bridge
+    real(c_double), intent(in) :: time
+    character(*), intent(in), optional :: name1, name2, name3, name4, name5, name6, name7, name8
+    type(*), dimension(..), intent(in), optional, target :: array1, array2, array3, array4
+    type(*), dimension(..), intent(in), optional, target :: array5, array6, array7, array8
+    logical, intent(in), optional :: wait
+    type(tailrace_receipt), intent(out), optional :: receipt
+    integer, intent(out), optional :: stat
+    type(description), target :: described(MAX_ARRAYS)
+    type(c_array) :: arrays(MAX_ARRAYS)
+    integer(c_int) :: count, waits
+
+    count = 0
+    if (present(array1)) call add(name1, array1)
+    if (present(array2)) call add(name2, array2)
+    if (present(array3)) call add(name3, array3)
+    if (present(array4)) call add(name4, array4)
+    if (present(array5)) call add(name5, array5)
+    if (present(array6)) call add(name6, array6)
+    if (present(array7)) call add(name7, array7)
+    if (present(array8)) call add(name8, array8)
+    waits = 1
+    if (present(wait)) waits = merge(1_c_int, 0_c_int, wait)
+    call set_stat(c_put(bridge%handle, time, arrays, count, waits, receipt), stat)
+
+  contains
+
+    subroutine add(name, array)
+      character(*), intent(in), optional :: name
+      type(*), intent(in), target :: array(..)
+
+      count = count + 1_c_int
+      call describe(name, array, described(count), arrays(count))
+    end subroutine
+
+  end subroutine
+
+  ! Copies an array now, and adds it to the next tailrace_put.
+  subroutine tailrace_stage(bridge, name, array, stat)
+    type(tailrace_bridge), intent(in) :: bridge
+    character(*), intent(in) :: name
+    type(*), intent(in), target :: array(..)
+    integer, intent(out), optional :: stat
+    type(description), target :: described
+    type(c_array) :: staged
+
+    call describe(name, array, described, staged)
+    call set_stat(c_stage(bridge%handle, staged), stat)
+  end subroutine
+
+  subroutine tailrace_wait_for_receipt(bridge, receipt, timeout, stat)
+    type(tailrace_bridge), intent(in) :: bridge
+    type(tailrace_receipt), intent(inout) :: receipt
+    real(c_double), intent(in) :: timeout
+    integer, intent(out), optional :: stat
+
+    call set_stat(c_wait_for_receipt(bridge%handle, receipt, timeout), stat)
+  end subroutine
+
+  subroutine tailrace_statistics(bridge, totals, stat)
+    type(tailrace_bridge), intent(in) :: bridge
+    type(tailrace_totals), intent(out) :: totals
+    integer, intent(out), optional :: stat
+
+    call set_stat(c_statistics(bridge%handle, totals), stat)
+  end subroutine
+
+  ! `undelivered` counts the steps that could not be handed over, which tailrace_error() then names.
+  subroutine tailrace_close(bridge, timeout, totals, undelivered, stat)
+    type(tailrace_bridge), intent(in) :: bridge
+    real(c_double), intent(in) :: timeout
+    type(tailrace_totals), intent(out), optional :: totals
+    integer, intent(out), optional :: undelivered, stat
+    integer(c_int) :: outcome
+
+    outcome = c_close(bridge%handle, timeout, totals)
+    if (present(undelivered)) undelivered = max(int(outcome), 0)
+    call set_stat(outcome, stat)
+  end subroutine
+
+  ! The calling thread's latest failure, or "".
+  function tailrace_error() result(message)
+    character(:), allocatable :: message
+    character(kind=c_char), pointer :: letters(:)
+
+    call c_f_pointer(c_error(), letters, [c_strlen(c_error())])
+    allocate(character(size(letters)) :: message)
+    if (size(letters) > 0) message = transfer(letters, message)
+  end function
+
+  subroutine describe(name, array, described, pointers)
+    character(*), intent(in), optional :: name
+    type(*), intent(in), target :: array(..)
+    type(description), intent(out), target :: described
+    type(c_array), intent(out) :: pointers
+
+    pointers%name = c_null_ptr
+    if (present(name)) then
+      described%name = trim(name) // c_null_char
+      pointers%name = c_loc(described%name)
+    end if
+    pointers%data = c_describe(array, int(rank(array), c_int), described%layout)
+    pointers%layout = c_loc(described%layout)
+  end subroutine
+
+  subroutine set_stat(outcome, stat)
+    integer(c_int), intent(in) :: outcome
+    integer, intent(out), optional :: stat
+
+    if (present(stat)) stat = min(int(outcome), 0)
+  end subroutine
+
+end module

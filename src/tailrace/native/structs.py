@@ -1,0 +1,136 @@
+"""The structs of tailrace.h, and NumPy views of the memory that they describe."""
+
+from ctypes import POINTER, Structure, c_char_p, c_double, c_int, c_int64, c_void_p
+from types import SimpleNamespace
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.protocol.arrays import Block
+
+MAX_DIMS = 8
+FOREIGN_DESCRIPTOR = -1
+DTYPES = dict(
+    enumerate(
+        map(np.dtype, ["f4", "f8", "c8", "c16", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "?"]), 1
+    )
+)
+
+Axes = c_int64 * MAX_DIMS
+
+
+class CBlock(Structure):
+    _fields_ = (
+        ("name", c_char_p),
+        ("dtype", c_int),
+        ("ndim", c_int),
+        ("global_shape", Axes),
+        ("start", Axes),
+        ("shape", Axes),
+        ("ghosts", Axes),
+        ("every", c_int),
+        ("is_static", c_int),
+    )
+
+
+class CLayout(Structure):
+    _fields_ = (("dtype", c_int), ("ndim", c_int), ("shape", Axes), ("strides_bytes", Axes))
+
+
+class CArray(Structure):
+    _fields_ = (("name", c_char_p), ("data", c_void_p), ("layout", POINTER(CLayout)))
+
+
+class COptions(Structure):
+    _fields_ = (("put_timeout_s", c_double), ("buffer_bytes", c_int64))
+
+
+class CReceipt(Structure):
+    _fields_ = (("step", c_int64), ("nbytes", c_int64), ("status", c_int))
+
+
+class CTotals(Structure):
+    _fields_ = (
+        ("accepted", c_int64),
+        ("skipped", c_int64),
+        ("pending", c_int64),
+        ("sent_bytes", c_int64),
+        ("buffer_bytes", c_int64),
+        ("worst_stall_s", c_double),
+    )
+
+
+class Memory(NamedTuple):
+    """Where a block's elements lie, from the pointer that the host passes."""
+
+    typestr: str
+    shape: tuple[int, ...]
+    strides: tuple[int, ...]
+    offset: int = 0
+
+
+def name_of(item: CBlock | CArray) -> str:
+    if item.name is None:
+        raise ValueError("an array has no name")
+    return str(item.name, "utf-8")
+
+
+def declared(block: CBlock) -> tuple[Block, Memory]:
+    name = name_of(block)
+    dtype = _element_type(name, block)
+    global_shape, start, shape, ghosts = (
+        tuple(axes[: block.ndim]) for axes in (block.global_shape, block.start, block.shape, block.ghosts)
+    )
+    if any(block.global_shape[block.ndim :]):
+        raise ValueError(f"the global_shape of {name!r} has more axes than its ndim, {block.ndim}")
+    if any(cells < 0 for cells in ghosts):
+        raise ValueError(f"{name!r} has a negative number of ghost cells: {ghosts}")
+    try:
+        checked = Block(global_shape, start, shape, dtype, block.every or 1, block.is_static)
+    except ValueError as error:
+        raise ValueError(f"{name!r}, with start counted from 0: {error}") from None
+
+    strides, offset, stride = [0] * block.ndim, 0, dtype.itemsize
+    for axis in reversed(range(block.ndim)):
+        strides[axis] = stride
+        offset += ghosts[axis] * stride
+        stride *= shape[axis] + 2 * ghosts[axis]
+    return checked, Memory(dtype.str, shape, tuple(strides), offset)
+
+
+def view(name: str, array: CArray, memory: Memory) -> NDArray[Any]:
+    """The host's elements, read-only and not copied. `memory` holds unless the array has a layout."""
+    if array.layout:
+        layout = array.layout[0]
+        typestr, ndim = _element_type(name, layout).str, layout.ndim
+        memory = Memory(typestr, tuple(layout.shape[:ndim]), tuple(layout.strides_bytes[:ndim]))
+    typestr, shape, strides, offset = memory
+    if 0 in shape:
+        return np.empty(shape, typestr)
+    if not array.data:
+        raise ValueError(f"the data of {name!r} is a null pointer")
+    interface = {
+        "version": 3,
+        "typestr": typestr,
+        "shape": shape,
+        "strides": strides,
+        "data": (array.data + offset, True),
+    }
+    return np.asarray(SimpleNamespace(__array_interface__=interface))
+
+
+def _element_type(name: str, item: CBlock | CLayout) -> np.dtype[Any]:
+    if item.dtype == FOREIGN_DESCRIPTOR:
+        raise TypeError(
+            f"cannot read the Fortran descriptor of {name!r}: link again, with CC set for `tailrace config` "
+            "to the C compiler that has your Fortran compiler's ISO_Fortran_binding.h"
+        )
+    if item.dtype not in DTYPES:
+        raise TypeError(
+            f"{name!r} has no dtype that Tailrace knows. C: set one of enum tailrace_dtype. Fortran: pass "
+            "integers, single or double precision reals or complex numbers, or logical(c_bool)"
+        )
+    if not 0 <= item.ndim <= MAX_DIMS:
+        raise ValueError(f"{name!r} must have at most {MAX_DIMS} axes, and as many in global_shape and start")
+    return DTYPES[item.dtype]
