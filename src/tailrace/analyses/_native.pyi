@@ -1,0 +1,20 @@
+from typing import Any
+
+from numpy.typing import NDArray
+
+def survey(values: NDArray[Any], low: float, high: float, /) -> tuple[int, tuple[int, int], tuple[int, int]]:
+    """Count the C-contiguous floats that are not in [low, high], and find the extremes.
+
+    Returns the count, then for the lowest and the highest value its first flat index and whether it
+    comes twice. NaN is an extreme beyond the infinity of its sign.
+    """
+
+def moments(samples: NDArray[Any], sample_axes: int, out: NDArray[Any], /) -> bool:
+    """Put the mean of float32 samples in `out[0]` and their scatter matrix in `out[1:]`.
+
+    The first `sample_axes` axes count samples, and the others features. Any strides will do.
+    Returns False if a sample is not finite, or lies so far from the rest that float32 will not do.
+    """
+
+def limit_lanes(lanes: int, /) -> None:
+    """Use the loops of a processor whose registers hold `lanes` floats at most, to test or time them."""

@@ -1,0 +1,119 @@
+/* The two loops that read every byte of the main job. `_native.pyi` describes them for callers. */
+
+#define Py_LIMITED_API 0x030B0000
+#include <Python.h>
+
+#include <math.h>
+#include <stdint.h>
+#include <string.h>
+
+#define CACHE_LINE_BYTES 64
+#define INLINE static inline __attribute__((always_inline))
+
+#include "samples.h"
+
+/* Each loop is compiled once for each instruction set, and the processor picks at import. */
+#ifdef __x86_64__
+#include <xmmintrin.h>
+
+#define VARIANT(name) name##_avx512
+#define TARGET __attribute__((target("avx512f,avx512dq,avx512vl,fma")))
+#define LANES 16
+#define BAND 8
+#include "variant.h"
+
+#define VARIANT(name) name##_avx2
+#define TARGET __attribute__((target("avx2,fma")))
+#define LANES 8
+#define BAND 4
+#include "variant.h"
+#endif
+
+#define VARIANT(name) name##_baseline
+#define TARGET
+#define LANES 4
+#define BAND 4
+#include "variant.h"
+
+static const Loops *loops;
+
+static const Loops *widest_loops(long lanes) {
+#ifdef __x86_64__
+    if (lanes >= 16 && __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl"))
+        return &loops_avx512;
+    if (lanes >= 8 && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"))
+        return &loops_avx2;
+#endif
+    return &loops_baseline;
+}
+
+static PyObject *survey(PyObject *module, PyObject *args) {
+    PyObject *array;
+    double low, high;
+    Py_buffer view;
+    if (!PyArg_ParseTuple(args, "Odd", &array, &low, &high) ||
+        PyObject_GetBuffer(array, &view, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT))
+        return NULL;
+    int single = !strcmp(view.format, "f");
+    if (!view.len || !(single || !strcmp(view.format, "d"))) {
+        PyBuffer_Release(&view);
+        return PyErr_Format(PyExc_ValueError, "survey takes aligned float32 or float64 values, one at least");
+    }
+    Survey found = (single ? loops->survey32 : loops->survey64)(view.buf, view.len / view.itemsize, low, high);
+    PyBuffer_Release(&view);
+    return Py_BuildValue("n(ni)(ni)", found.count, found.where[0], found.tied[0], found.where[1], found.tied[1]);
+}
+
+static PyObject *fill_moments(const Py_buffer *view, int sample_axes, const Py_buffer *out) {
+    if (strcmp(view->format, "f") || !view->len || sample_axes < 1 || sample_axes > view->ndim)
+        return PyErr_Format(PyExc_ValueError, "moments takes aligned float32 values, sample axes first");
+    Samples samples = {view, sample_axes, extent(view, 0, sample_axes), extent(view, sample_axes, view->ndim)};
+    if (out->len != (samples.features + 1) * samples.features * (Py_ssize_t)sizeof(double))
+        return PyErr_Format(PyExc_ValueError, "moments fills a float64 array of (features + 1, features)");
+#ifdef __x86_64__
+    /* A subnormal product, as in the tail of a Maxwellian, costs a hundred cycles and adds nothing. */
+    unsigned int mode = _mm_getcsr();
+    _mm_setcsr(mode | _MM_FLUSH_ZERO_ON);
+#endif
+    int trusted = loops->moments(&samples, out->buf);
+#ifdef __x86_64__
+    _mm_setcsr(mode);
+#endif
+    return trusted < 0 ? PyErr_NoMemory() : PyBool_FromLong(trusted);
+}
+
+static PyObject *moments(PyObject *module, PyObject *args) {
+    PyObject *array, *result = NULL;
+    int sample_axes;
+    Py_buffer view, out;
+    if (!PyArg_ParseTuple(args, "Oiw*", &array, &sample_axes, &out))
+        return NULL;
+    if (!PyObject_GetBuffer(array, &view, PyBUF_RECORDS_RO)) {
+        result = fill_moments(&view, sample_axes, &out);
+        PyBuffer_Release(&view);
+    }
+    PyBuffer_Release(&out);
+    return result;
+}
+
+static PyObject *limit_lanes(PyObject *module, PyObject *args) {
+    long lanes;
+    if (!PyArg_ParseTuple(args, "l", &lanes))
+        return NULL;
+    loops = widest_loops(lanes);
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef methods[] = {
+    {"survey", survey, METH_VARARGS, NULL},
+    {"moments", moments, METH_VARARGS, NULL},
+    {"limit_lanes", limit_lanes, METH_VARARGS, NULL},
+    {NULL},
+};
+
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
+
+PyMODINIT_FUNC PyInit__native(void) {
+    loops = widest_loops(LONG_MAX);
+    return PyModule_Create(&definition);
+}

@@ -1,0 +1,82 @@
+"""The mean and scatter matrix of a set of samples, and how those of several sets combine.
+
+No raw sum of squares is ever formed: near 1e19 it would overflow float32, and drown the fluctuations.
+"""
+
+import math
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.analyses import _native
+from tailrace.analyses.tiles import TILE_ELEMENTS, tiles
+
+MIN_TILE_SAMPLES = 1024
+"""With fewer, adding a wide tile's product to the total costs more than computing it."""
+
+
+class Moments(NamedTuple):
+    samples: int
+    table: NDArray[Any]
+    """The mean in the first row, and the scatter matrix about it below."""
+
+
+def precise(dtype: np.dtype[Any]) -> np.dtype[Any]:
+    return np.dtype(np.complex128 if dtype.kind == "c" else np.float64)
+
+
+def no_moments(features: int, dtype: np.dtype[Any]) -> Moments:
+    return Moments(0, np.zeros((features + 1, features), precise(dtype)))
+
+
+def piece_moments(piece: NDArray[Any], feature_axes: tuple[int, ...]) -> Moments:
+    """The moments of one piece. NaN or infinity in it leaves the scatter's diagonal not finite."""
+    # The samples' order is free, so they are read in the order of memory.
+    sample_axes = [axis for axis in range(piece.ndim) if axis not in feature_axes]
+    sample_axes.sort(key=lambda axis: (piece.shape[axis] > 1, -abs(piece.strides[axis])))
+    samples = piece.transpose(*sample_axes, *feature_axes)
+    if not sample_axes:
+        samples = samples[None]
+    leading = samples.ndim - len(feature_axes)
+    features = math.prod(samples.shape[leading:])
+    if not piece.size:
+        return no_moments(features, piece.dtype)
+    if piece.dtype == np.float32 and piece.flags.aligned:
+        table = np.empty((features + 1, features))
+        if _native.moments(samples, leading, table):
+            return Moments(piece.size // features, table)
+    return _double_moments(samples, leading, features)
+
+
+@np.errstate(invalid="ignore", over="ignore")
+def _double_moments(samples: NDArray[Any], leading: int, features: int) -> Moments:
+    """For every type but float32, and for float32 with outliers that its own products cannot hold."""
+    total = no_moments(features, samples.dtype)
+    origin = samples[(0,) * leading].astype(total.table.dtype)
+    for tile in tiles(samples.shape[:leading], max(MIN_TILE_SAMPLES, TILE_ELEMENTS // features)):
+        # Measuring from one of the samples keeps a constant feature's variance exactly zero.
+        rows = np.subtract(samples[tile], origin, order="C", dtype=origin.dtype).reshape(-1, features)
+        mean = rows.mean(axis=0)
+        rows -= mean
+        total = merge_moments(total, Moments(len(rows), np.vstack([mean, rows.conj().T @ rows])))
+    total.table[0] += origin.ravel()
+    return total
+
+
+@np.errstate(invalid="ignore", over="ignore")
+def merge_moments(*parts: Moments) -> Moments:
+    """The scatter of a union is that within its parts plus that between their means."""
+    first, *others = [part for part in parts if part.samples] or parts[:1]
+    if not others:
+        return first
+    counts = np.array([part.samples for part in (first, *others)], np.float64)
+    offsets = np.array([part.table[0] for part in (first, *others)]) - first.table[0]
+    shift = counts @ offsets / counts.sum()
+    offsets -= shift
+    table = np.empty_like(first.table)
+    np.matmul(offsets.conj().T * counts, offsets, out=table[1:])
+    table[0] = first.table[0] + shift
+    for part in (first, *others):
+        table[1:] += part.table[1:]
+    return Moments(sum(part.samples for part in parts), table)

@@ -1,0 +1,90 @@
+"""Counting the elements beyond an alert's levels, and finding the worst of them."""
+
+import math
+from dataclasses import dataclass
+from itertools import compress
+from operator import add
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.analyses import _native
+from tailrace.analyses.tiles import TILE_ELEMENTS, tiles
+
+
+class Finding(NamedTuple):
+    beyond: int
+    peak: float
+    index: tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class Watch:
+    """An alert's levels, in the type that the elements are compared in."""
+
+    dtype: np.dtype[Any]
+    low: float
+    high: float
+    """The range of quiet values. It ends at the largest finite ones, so infinity is always outside."""
+    seeks_lowest: bool
+    seeks_highest: bool
+
+    @classmethod
+    def over(cls, dtype: np.dtype[Any], above: float | None, below: float | None) -> "Watch":
+        """Levels are rounded as NumPy does it, so the count equals that of `x > above`."""
+        compared = np.dtype(np.float32 if dtype.kind == "f" and dtype.itemsize <= 4 else np.float64)
+        largest = float(np.finfo(compared).max)
+        rounded = dtype.type if dtype.kind == "f" else float
+        with np.errstate(over="ignore"):
+            low = -largest if below is None else max(-largest, float(rounded(below)))
+            high = largest if above is None else min(largest, float(rounded(above)))
+        return cls(
+            compared, low, high, below is not None or above is None, above is not None or below is None
+        )
+
+    def search(self, piece: NDArray[Any], start: tuple[int, ...]) -> Finding:
+        """Search a piece whose first element has the index `start`."""
+        if piece.dtype == self.dtype and piece.flags.aligned and piece.flags.forc:
+            return self._search_contiguous(piece, start)
+        return self.merge(
+            *(
+                self._search_contiguous(
+                    piece[(*tile, ...)].astype(self.dtype, order="C"),
+                    tuple(first + cut.start for first, cut in zip(start, tile, strict=True)),
+                )
+                for tile in tiles(piece.shape, TILE_ELEMENTS)
+            )
+        )
+
+    def merge(self, *findings: Finding) -> Finding:
+        """Of equal peaks the first in C order wins, however the array is divided."""
+        worst = min(findings, key=lambda finding: (self._calm(finding.peak), finding.index))
+        return Finding(sum(finding.beyond for finding in findings), worst.peak, worst.index)
+
+    def _search_contiguous(self, piece: NDArray[Any], start: tuple[int, ...]) -> Finding:
+        transposed = not piece.flags.c_contiguous
+        stored = piece.T if transposed else piece
+        beyond, *extremes = _native.survey(stored, self.low, self.high)
+        calms = [self._calm(stored.item(flat)) for flat, _ in extremes]
+        findings = []
+        for flat, tied in compress(extremes, [calm == min(calms) for calm in calms]):
+            peak = stored.item(flat)
+            index = np.unravel_index(flat, piece.shape, order="F" if transposed else "C")
+            # The survey goes in the order of memory, and tells -0.0 from 0.0 and one NaN from another.
+            if (tied and transposed) or peak == 0 or math.isnan(peak):
+                equal = np.isnan(piece) if math.isnan(peak) else piece == peak
+                index = np.unravel_index(equal.argmax(), piece.shape)
+            findings.append((tuple(map(add, start, map(int, index))), peak))
+        place, peak = min(findings)
+        return Finding(beyond, peak, place)
+
+    def _calm(self, value: float) -> tuple[int, float]:
+        """Sorts the most alarming value first."""
+        if not math.isfinite(value):
+            return (0 if math.isnan(value) else 1, 0.0)
+        if not self.seeks_lowest:
+            return (2, -value)
+        if not self.seeks_highest:
+            return (2, value)
+        return (2, -abs(value - (self.low / 2 + self.high / 2)))

@@ -1,0 +1,38 @@
+"""What the built-in analyses publish. A field's `dims` name its axes in xarray."""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+@dataclass(frozen=True)
+class Alert:
+    """One step's watch over an array."""
+
+    fired: bool
+    count: int
+    """The elements beyond a level, and those that are NaN or infinite."""
+    peak: float
+    """The element furthest beyond a level, or else the one nearest to it. NaN beats infinity beats all."""
+    index: tuple[int, ...] = field(metadata={"dims": ("axis",)})
+    """The peak's place in the global array, without time."""
+
+
+@dataclass(frozen=True, eq=False)
+class PCA:
+    """The principal components of all steps so far, shaped as in scikit-learn."""
+
+    components: NDArray[Any] | None = field(metadata={"dims": ("component", "feature")})
+    """(n_components, n_features), or None if left out. A direction that the data lacks is all zeros."""
+    explained_variance: NDArray[np.float64] = field(metadata={"dims": ("component",)})
+    explained_variance_ratio: NDArray[np.float64] = field(metadata={"dims": ("component",)})
+    mean: NDArray[Any] | None = field(metadata={"dims": ("feature",)})
+    n_samples: int
+    feature_shape: tuple[int, ...] = field(metadata={"dims": ("feature_axis",)})
+    """The shape that `mean` and each component have on the grid, after thinning."""
+    error: float
+    """The share of the variance in directions that were dropped. No ratio is off by more."""
+    steps_left_out: int
+    """The steps that held NaN or infinity, and so are no part of this result."""

@@ -1,0 +1,155 @@
+"""The kernels against plain NumPy, on every instruction set that this processor has."""
+
+import itertools
+import sys
+
+import numpy as np
+import pytest
+
+from tailrace.analyses import _native
+from tailrace.analyses.moments import merge_moments, piece_moments
+from tailrace.analyses.peaks import Watch
+from tailrace.analyses.tiles import tiles
+
+pytestmark = pytest.mark.filterwarnings("error")
+
+
+def unaligned(array):
+    moved = np.ndarray(array.shape, array.dtype, np.empty(array.nbytes + 1, np.uint8), offset=1)
+    moved[...] = array
+    return moved
+
+
+LAYOUTS = {
+    "C": np.ascontiguousarray,
+    "Fortran": np.asfortranarray,
+    "strided": lambda array: np.repeat(array, 2, axis=-1)[..., ::2],
+    "reversed": lambda array: np.flip(np.flip(array).copy()),
+    "unaligned": unaligned,
+}
+layouts = pytest.mark.parametrize("layout", LAYOUTS.values(), ids=LAYOUTS)
+
+
+@pytest.fixture(autouse=True, params=[16, 8, 4])
+def lanes(request):
+    _native.limit_lanes(request.param)
+    yield
+    _native.limit_lanes(sys.maxsize)
+
+
+@pytest.fixture
+def rng():
+    return np.random.default_rng(7)
+
+
+def naive_search(piece, above, below):
+    beyond = ~np.isfinite(piece)
+    if above is not None:
+        beyond |= piece > above
+    if below is not None:
+        beyond |= piece < below
+    values = piece.astype(float)
+    if above is None and below is None:
+        alarm = abs(values)
+    else:
+        excess = [sign * (values - level) for sign, level in ((1, above), (-1, below)) if level is not None]
+        alarm = np.max(excess, axis=0)
+    index = np.unravel_index(np.where(np.isinf(values), np.inf, alarm).argmax(), piece.shape)
+    return beyond.sum(), values[index], index
+
+
+@layouts
+@pytest.mark.parametrize("dtype", ["f2", "f4", "f8", ">f4", "i2", "u1", "?"])
+def test_search_equals_numpy(rng, layout, dtype):
+    specials = [[], [np.inf], [-np.inf, np.inf], [np.inf, np.nan, -np.nan]] if "f" in dtype else [[]]
+    levels = [(2.1, None), (None, 0), (1.5, -1), (None, None)]
+    for shape, special, (above, below) in itertools.product([(1,), (9, 31, 17)], specials, levels):
+        piece = (rng.normal(size=shape) * 2).round(rng.integers(4))
+        piece = (abs(piece) if dtype == "u1" else piece).astype(dtype)
+        piece.flat[rng.integers(piece.size, size=len(special))] = special
+        found = Watch.over(piece.dtype, above, below).search(layout(piece), (0,) * piece.ndim)
+        np.testing.assert_equal(tuple(found), naive_search(piece, above, below))
+
+
+def test_search_adds_the_start_across_tiles():
+    piece = np.zeros((3, 300, 400), np.int32)
+    piece[2, 299, 5] = piece[1, 200, 7] = 9
+    assert Watch.over(piece.dtype, 1, None).search(piece, (10, 20, 30)) == (2, 9, (11, 220, 37))
+
+
+def test_a_level_beyond_the_type_still_catches_infinity():
+    piece = np.array([1, np.inf, 3e38], np.float32)
+    assert Watch.over(piece.dtype, 1e300, None).search(piece, (0,)) == (1, np.inf, (1,))
+
+
+def assert_moments(found, rows, tolerance):
+    rows = rows.astype(complex if rows.dtype.kind == "c" else float)
+    centred = rows - rows.mean(axis=0)
+    scatter = centred.conj().T @ centred
+    assert found.samples == len(rows)
+    spread = abs(centred).max()
+    np.testing.assert_allclose(found.table[0], rows.mean(axis=0), rtol=1e-13, atol=tolerance * spread)
+    np.testing.assert_allclose(found.table[1:], scatter, rtol=0, atol=tolerance * abs(scatter).max())
+
+
+@layouts
+@pytest.mark.parametrize("dtype", ["f4", "f8", "c8", "u1", "?"])
+@pytest.mark.parametrize("axes", [(0,), (1,), (2,), (0, 2), (2, 0)])
+def test_moments_equal_numpy(rng, layout, dtype, axes):
+    piece = rng.integers(0, 9, (5, 67, 19)) * (1 + (1j * rng.random((5, 67, 19)) if dtype == "c8" else 0))
+    piece = piece.astype(dtype)
+    rows = np.moveaxis(piece, axes, range(-len(axes), 0))
+    rows = rows.reshape(-1, np.prod(rows.shape[-len(axes) :]))
+    assert_moments(piece_moments(layout(piece), axes), rows, 1e-6 if dtype == "f4" else 1e-12)
+
+
+def test_moments_of_every_width_and_height(rng):
+    for height, width in itertools.product([1, 2, 127, 128, 129, 257], [*range(1, 35), 63, 64, 65, 113]):
+        rows = rng.normal(size=(height, width)).astype("f4")
+        assert_moments(piece_moments(rows, (1,)), rows, 2e-6)
+
+
+@pytest.mark.parametrize("unit", [1e-38, 1e-19, 1, 1e19, 3e38])
+def test_small_fluctuations_survive_any_unit(rng, unit):
+    rows = (unit * (1 + 1e-3 * rng.normal(size=(5000, 24)))).astype("f4")
+    assert _native.moments(rows, 1, np.empty((25, 24)))
+    assert_moments(piece_moments(rows, (1,)), rows, 1e-6)
+
+
+@pytest.mark.parametrize(("background", "spike"), [(0, 1e-30), (0, 1e30), (1e-10, 1e30)])
+@pytest.mark.parametrize("row", [0, 1234])
+def test_a_lone_spike_is_measured(background, spike, row):
+    rows = np.full((5000, 8), background, "f4")
+    rows[row, 3] = spike
+    assert_moments(piece_moments(rows, (1,)), rows, 1e-6)
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+def test_a_constant_has_no_scatter_and_nan_shows(dtype):
+    rows = np.full((3001, 5), 1.1e19, dtype)
+    part = piece_moments(rows, (1,))
+    assert not merge_moments(part, part, part).table[1:].any()
+    for bad in np.nan, np.inf:
+        rows[2000, 2] = bad
+        assert not np.isfinite(merge_moments(part, piece_moments(rows, (1,))).table[1:].trace())
+
+
+def test_merged_moments_equal_those_of_the_whole(rng):
+    rows = 1e6 + rng.normal(size=(900, 6)).cumsum(axis=0)
+    parts = [piece_moments(part, (1,)) for part in np.split(rows, [0, 1, 40, 500])]
+    assert_moments(merge_moments(*parts), rows, 1e-9)
+
+
+def test_the_native_module_refuses_what_it_would_misread():
+    with pytest.raises(ValueError, match="float32 or float64"):
+        _native.survey(np.zeros(4, np.int32), 0, 1)
+    with pytest.raises(ValueError, match="features"):
+        _native.moments(np.zeros((4, 3), "f4"), 1, np.empty((3, 3)))
+
+
+@pytest.mark.parametrize("limit", [1, 5, 7, 40, 1000])
+def test_tiles_cover_a_shape_in_order(limit):
+    array = np.arange(3 * 4 * 7).reshape(3, 4, 7)
+    parts = [array[tile].ravel() for tile in tiles(array.shape, limit)]
+    assert max(map(len, parts)) <= limit
+    np.testing.assert_array_equal(np.concatenate(parts), array.ravel())
