@@ -50,6 +50,9 @@ class Field(Struct, frozen=True, dict=True):
         noise = np.random.default_rng([self.seed]).integers(0, 256, (self.rows.max(), COLUMNS), np.uint8)
         return noise % tops
 
+    def nbytes(self, rank: int) -> int:
+        return int(self.rows[rank]) * ROW_BYTES
+
     def draw(self, step: int) -> tuple[np.ndarray, np.ndarray]:
         """Every rank's gain and offset. On about a third of the steps one rank has a burst."""
         random = np.random.default_rng([self.seed, 1, step])

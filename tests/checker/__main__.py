@@ -1,0 +1,95 @@
+"""Records a run and judges it. The processes share nothing but the cluster's address."""
+
+import argparse
+import itertools
+import signal
+import sys
+import time
+from pathlib import Path
+
+from tests.checker import logs, report
+from tests.checker.field import HEAVY_EVERY, Field
+from tests.checker.judge import judge
+from tests.checker.models import models_of
+from tests.checker.ranks import Ranks
+from tests.checker.records import Excuses
+
+
+def play(args: argparse.Namespace) -> None:
+    """Puts a step every period, catching up when late. SIGTERM closes the ranks after the current step."""
+    stopping = []
+    signal.signal(signal.SIGTERM, lambda number, _: stopping.append(number))
+    mine = range(args.first, args.first + args.count if args.count else args.size)
+    ranks = Ranks(args.address, Field(args.size, args.chunk_bytes, args.heavy, args.seed), mine, args.out)
+    if not ranks.wait_for_analysis(args.start_at or time.time() + args.patience):
+        print("starting although no analysis is ready", file=sys.stderr)
+    start_at = args.start_at or time.time()
+    steps = args.steps or (args.seconds and round(args.seconds / args.period))
+    for step in range(steps) if steps else itertools.count():
+        time.sleep(max(0.0, start_at + step * args.period - time.time()))
+        if stopping:
+            break
+        ranks.put(step, mine, wait=not args.no_wait)
+    ranks.close(args.close_timeout)
+
+
+def analyse(args: argparse.Namespace) -> None:
+    from tests.checker import analyst  # It imports Dask, which ranks must do without.
+
+    analyst.analyse(args.address, args.out, args.job, args.only, args.patience, args.status_period)
+
+
+def pass_judgement(args: argparse.Namespace) -> None:
+    field, record = logs.load(args.directories)
+    if not any(got.status == "ok" for reading in record.readings for got in reading.results):
+        sys.exit("there is no computed result to judge; is the analyst's directory among those given?")
+    violations = judge(record, models_of(field), Excuses(lost=args.allow_lost, lateness_s=args.lateness))
+    print(*report.figures(record, args.gap), *report.verdicts(violations), sep="\n")
+    sys.exit(bool(violations))
+
+
+def parser() -> argparse.ArgumentParser:
+    top = argparse.ArgumentParser(prog="python -m tests.checker", description=__doc__)
+    commands = top.add_subparsers(required=True)
+    ranks = commands.add_parser("ranks", help="play ranks of the simulation", description=play.__doc__)
+    analyst = commands.add_parser("analyst", help="submit the job and read its results")
+    judging = commands.add_parser("judge", help="judge the logs of one run; exits with 1 on a violation")
+    for command, run in ((ranks, play), (analyst, analyse), (judging, pass_judgement)):
+        command.set_defaults(run=run)
+    for command in (ranks, analyst):
+        command.add_argument("address")
+        command.add_argument("--out", type=Path, required=True, help="a directory with no earlier run in it")
+        command.add_argument("--patience", type=float, default=300, help="seconds to wait for the other side")
+
+    ranks.add_argument("--size", type=int, required=True, help="ranks in the whole simulation")
+    ranks.add_argument("--first", type=int, default=0, help="the first rank that this process plays")
+    ranks.add_argument("--count", type=int, help="how many it plays; by default all the rest")
+    length = ranks.add_mutually_exclusive_group()
+    length.add_argument("--steps", type=int, help="by default, until SIGTERM")
+    length.add_argument("--seconds", type=float)
+    ranks.add_argument("--period", type=float, default=1.0, help="seconds between steps")
+    ranks.add_argument("--chunk-bytes", type=int, default=4096)
+    ranks.add_argument(
+        "--heavy", type=int, default=8, help=f"1 rank in {HEAVY_EVERY} is this many times as big"
+    )
+    ranks.add_argument("--seed", type=int, default=0)
+    ranks.add_argument("--start-at", type=float, help="Unix time of step 0; by default when the job is ready")
+    ranks.add_argument("--no-wait", action="store_true", help="put with wait=False")
+    ranks.add_argument("--close-timeout", type=float, default=30)
+
+    analyst.add_argument("--job", default="checker", help="the job's name")
+    analyst.add_argument(
+        "--only", nargs="+", default=[], choices=["total", "carried", "rate", "alert", "modes"]
+    )
+    analyst.add_argument("--status-period", type=float, default=0, help="also log the status this often")
+
+    judging.add_argument("directories", type=Path, nargs="+")
+    judging.add_argument("--gap", type=float, help="list gaps in the results longer than this many seconds")
+    judging.add_argument("--lateness", type=float, default=0, help="seconds by which a put may overrun")
+    judging.add_argument("--allow-lost", action="store_true", help="the faults went beyond the promises")
+    return top
+
+
+if __name__ == "__main__":
+    arguments = parser().parse_args()
+    arguments.run(arguments)

@@ -1,0 +1,95 @@
+"""Records on disk: each process appends to its own files, so it may be killed or run on another machine."""
+
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from msgspec import Struct, json
+
+from tailrace.protocol.status import Status
+from tests.checker.field import Field
+from tests.checker.records import Closed, Got, Put, RankLog, Reading, Record
+
+
+class Began(Struct, tag=True):
+    field: Field
+    ranks: list[int]
+    put_timeout_s: float
+
+
+class Puts(Struct, tag=True):
+    """By rank. A step that comes again brings a later status."""
+
+    puts: list[tuple[int, Put]]
+
+
+class Ended(Struct, tag=True):
+    rank: int
+    closed: Closed
+
+
+class Read(Struct, tag=True):
+    analysis: str
+    got: Got | None = None
+    missed: list[int] = []
+    ended: bool = False
+
+
+class Polled(Struct, tag=True):
+    asked_at: float
+    status: Status
+
+
+Entry = Began | Puts | Ended | Read | Polled
+_decoder = json.Decoder(Entry)
+
+
+class Log:
+    def __init__(self, path: Path) -> None:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        self._path = path
+        path.touch(exist_ok=False)
+
+    def write(self, entry: Entry) -> None:
+        with self._path.open("ab") as file:
+            file.write(json.encode(entry) + b"\n")
+
+
+def entries(path: Path) -> Iterator[Entry]:
+    """Leaves out a last line that is still being written."""
+    with path.open("rb") as file:
+        yield from (_decoder.decode(line) for line in file if line.endswith(b"\n"))
+
+
+def load_reading(path: Path) -> Reading:
+    reading = Reading(path.stem.split("-")[1], ended=False)
+    for entry in entries(path):
+        reading.results += [entry.got] if entry.got else []
+        reading.missed += entry.missed
+        reading.ended = entry.ended
+    return reading
+
+
+def load(directories: Iterable[Path]) -> tuple[Field, Record]:
+    """Joins the logs of one run, found at any depth."""
+    paths = sorted(path for directory in directories for path in directory.rglob("*.jsonl"))
+    logs: dict[int, RankLog] = {}
+    runs = set()
+    for entry in (entry for path in paths if path.name.startswith("ranks-") for entry in entries(path)):
+        match entry:
+            case Began(field, ranks, put_timeout_s):
+                runs.add((field, put_timeout_s))
+                if twice := logs.keys() & set(ranks):
+                    raise ValueError(f"rank {min(twice)} has two logs; give the logs of one run only")
+                logs |= {rank: RankLog(rank, contracted_bytes=field.nbytes(rank)) for rank in ranks}
+            case Puts(puts):
+                for rank, put in puts:
+                    logs[rank].puts[put.step : put.step + 1] = [put]
+            case Ended(rank, closed):
+                logs[rank].closed = closed
+    if len(runs) != 1:
+        raise ValueError(f"expected the rank logs of one run, and found {len(runs)}: {runs}")
+    ((field, put_timeout_s),) = runs
+    if absent := set(range(field.size)) - logs.keys():
+        raise ValueError(f"{len(absent)} ranks have no log, rank {min(absent)} first; give every directory")
+    readings = [load_reading(path) for path in paths if path.name.startswith(("live-", "replay-"))]
+    return field, Record([logs[rank] for rank in range(field.size)], readings, put_timeout_s)

@@ -1,0 +1,94 @@
+"""Plays ranks of the simulation, each with a bridge of its own, and logs what they are told."""
+
+import time
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+import tailrace
+from tests.checker.field import COLUMNS, Field, time_of
+from tests.checker.logs import Began, Ended, Log, Puts
+from tests.checker.records import Closed, Put
+
+PUT_TIMEOUT_S = 0.2
+SCRIBBLE = -7e6
+"""Overwrites a chunk as soon as `put` returns. One such element ruins every answer."""
+
+
+class Ranks:
+    def __init__(self, address: str, field: Field, ranks: range, out: Path) -> None:
+        self.field = field
+        self._log = Log(out / f"ranks-{ranks.start}.jsonl")
+        self._log.write(Began(field, list(ranks), PUT_TIMEOUT_S))
+        # The ranks take turns with one array, which keeps a process that plays many of them small.
+        self._array = np.empty((field.rows[ranks].max(), COLUMNS), np.float32)
+        field.fill(self._array, 0, 0)
+        self.bridges = {rank: self._bridge(address, rank) for rank in ranks}
+        self._receipts = []
+        self._pending = []
+
+    def _bridge(self, address: str, rank: int):
+        field = self.field
+        block = tailrace.Block(field.shape, (field.starts[rank], 0), (field.rows[rank], COLUMNS), "float32")
+        return tailrace.Bridge(
+            address, rank=rank, size=field.size, put_timeout=PUT_TIMEOUT_S, arrays={"phi": block}
+        )
+
+    def wait_for_analysis(self, until: float) -> bool:
+        return all(
+            bridge.wait_for_analysis(timeout=max(0.0, until - time.time()))
+            for bridge in self.bridges.values()
+        )
+
+    def put(self, step: int, ranks: Iterable[int], wait: bool = True) -> list:
+        gains, offsets = self.field.draw(step)
+        made = []
+        for rank in ranks:
+            chunk = self._array[: self.field.rows[rank]]
+            self.field.fill(chunk, gains[rank], offsets[rank])
+            # Only rank 0's time may label the step.
+            label = time_of(step) + rank
+            started_at, began = time.time(), time.perf_counter()
+            receipt = self.bridges[rank].put({"phi": chunk}, time=label, wait=wait)
+            stall_s, status = time.perf_counter() - began, receipt.status
+            chunk.fill(SCRIBBLE)
+            made.append(
+                (rank, Put(receipt.step, label, status, status, receipt.nbytes, stall_s, started_at), receipt)
+            )
+        self._log.write(Puts([(rank, put) for rank, put, _ in made]))
+        self._receipts += made
+        self._pending += made
+        self.log_changes()
+        return [receipt for _, _, receipt in made]
+
+    def log_changes(self) -> None:
+        changed = []
+        for rank, put, receipt in self._pending:
+            if (status := receipt.status) != put.final:
+                # A verdict that follows another verdict is shown to the judge as a broken receipt.
+                put.returned = put.returned if put.final == "pending" else put.final
+                put.final, put.nbytes = status, receipt.nbytes
+                changed.append((rank, put))
+        if changed:
+            self._log.write(Puts(changed))
+        self._pending = [entry for entry in self._pending if entry[1].final == "pending"]
+
+    def close(self, timeout_s: float) -> None:
+        """Closes all at once, as separate ranks would, and takes a last look at every receipt."""
+
+        def close_one(rank: int) -> Ended:
+            began = time.perf_counter()
+            summary = self.bridges[rank].close(timeout=timeout_s)
+            took_s = time.perf_counter() - began
+            return Ended(
+                rank, Closed(summary.accepted, summary.skipped, summary.undelivered, took_s, timeout_s)
+            )
+
+        with ThreadPoolExecutor(len(self.bridges)) as pool:
+            endings = list(pool.map(close_one, self.bridges))
+        self._pending = self._receipts
+        self.log_changes()
+        for ending in endings:
+            self._log.write(ending)

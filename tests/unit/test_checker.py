@@ -1,0 +1,228 @@
+"""The judge passes an honest record, and names the broken promise in each doctored one."""
+
+import copy
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from sklearn.decomposition import PCA
+
+from tests.checker import logs
+from tests.checker.field import THRESHOLD, Field, time_of
+from tests.checker.judge import Load, judge, judge_loads
+from tests.checker.models import COMPONENTS, models_of
+from tests.checker.records import Closed, Excuses, Got, Put, RankLog, Reading, Record
+
+FIELD = Field(size=5, chunk_bytes=1024)
+STEPS = 12
+SKIPPED = (3, 4)
+HEAVY_RANK = slice(FIELD.starts[1], FIELD.starts[2])
+
+
+def answers(used):
+    """Each analysis' value after the given (step, array) pairs, by NumPy and scikit-learn."""
+    arrays = np.array([array for _, array in used], float)
+    now, times = arrays[-1], [time_of(step) for step, _ in used]
+    pca = PCA(COMPONENTS, svd_solver="full").fit(np.concatenate(arrays))
+    names = ("components", "explained_variance", "explained_variance_ratio", "mean")
+    return {
+        "total": int(arrays.sum()),
+        "carried": int(arrays.sum(axis=(0, 2)) @ (np.arange(len(now)) % 251 + 1)),
+        "rate": float(abs(now - arrays[-2]).sum() / (times[-1] - times[-2])) if len(used) > 1 else None,
+        "alert": {
+            "fired": bool(now.max() > THRESHOLD),
+            "count": int((now > THRESHOLD).sum()),
+            "peak": float(now.max()),
+            "index": [int(at) for at in np.unravel_index(now.argmax(), now.shape)],
+        },
+        "modes": {name: getattr(pca, f"{name}_").tolist() for name in names} | {"n_samples": pca.n_samples_},
+    }
+
+
+def record_of(received=FIELD.assembled, lost=None):
+    """The record of a cluster that computes on `received(step)`, and restarts its state after step `lost`."""
+    ranks = [
+        RankLog(rank, [], Closed(STEPS - len(SKIPPED), len(SKIPPED), []), FIELD.nbytes(rank))
+        for rank in range(FIELD.size)
+    ]
+    readings = {name: Reading(name) for name in models_of(FIELD)}
+    used = []
+    for step in range(STEPS):
+        verdict = "skipped" if step in SKIPPED else "accepted"
+        for log in ranks:
+            nbytes = log.contracted_bytes * (verdict == "accepted")
+            log.puts.append(Put(step, time_of(step), verdict if step % 2 else "pending", verdict, nbytes))
+        if step in SKIPPED or step == lost:
+            used = [] if step == lost else used
+            for reading in readings.values():
+                reading.results.append(Got(step, None, "lost" if step == lost else "skipped"))
+            continue
+        used.append((step, received(step)))
+        for name, value in answers(used).items():
+            readings[name].results.append(
+                Got(step, time_of(step), "warmup" if value is None else "ok", value)
+            )
+    return Record(ranks, list(readings.values()))
+
+
+def broken(record, **excuses):
+    return {violation.promise for violation in judge(record, models_of(FIELD), Excuses(**excuses))}
+
+
+def test_an_honest_record_passes():
+    record = record_of()
+    assert {got.value["fired"] for got in record.readings[3].results if got.value} == {True, False}
+    assert not broken(record)
+
+
+@pytest.mark.parametrize(
+    "mangle",
+    [lambda chunk: 0 * chunk, lambda chunk: 2 * chunk, lambda _: FIELD.assembled(5)[HEAVY_RANK]],
+    ids=["lost", "doubled", "stale"],
+)
+def test_one_wrong_chunk_shows_at_its_step(mangle):
+    def received(step):
+        whole = FIELD.assembled(step)
+        if step == 6:
+            whole[HEAVY_RANK] = mangle(whole[HEAVY_RANK])
+        return whole
+
+    violations = judge(record_of(received), models_of(FIELD))
+    assert min(violation.step for violation in violations) == 6
+    caught = {v.what.split(":")[0] for v in violations if v.step == 6 and v.promise == "saved"}
+    assert caught >= {"total", "carried", "rate", "modes"}
+
+
+def test_chunks_that_swap_places_show_in_the_chunked_state():
+    violations = judge(record_of(lambda step: np.roll(FIELD.assembled(step), 32, axis=0)), models_of(FIELD))
+    assert {violation.what.split(":")[0] for violation in violations} == {"carried", "alert"}
+
+
+def result(analysis, at, /, **changes):
+    def doctor(record):
+        results = next(reading for reading in record.readings if reading.analysis == analysis).results
+        results[at] = replace(results[at], **changes)
+
+    return doctor
+
+
+def put(at, /, **changes):
+    def doctor(record):
+        record.ranks[2].puts[at] = replace(record.ranks[2].puts[at], **changes)
+
+    return doctor
+
+
+def alerts(record):
+    return record.readings[3].results
+
+
+def second_reader_differs(record):
+    record.readings += [
+        Reading(
+            "other", [Got(s, got.time, got.status, got.value and n) for s, got in enumerate(alerts(record))]
+        )
+        for n in (1, 2)
+    ]
+
+
+def rank_stops_early(record):
+    record.ranks[2].puts.pop()
+    record.ranks[2].closed = Closed(STEPS - len(SKIPPED) - 1, len(SKIPPED), [])
+
+
+def step_left_pending(named):
+    def doctor(record):
+        put(10, final="pending")(record)
+        record.ranks[2].closed = Closed(STEPS - len(SKIPPED) - 1, len(SKIPPED), named)
+
+    return doctor
+
+
+DOCTORED = {
+    "accepted step dropped": ("saved", lambda record: alerts(record).pop(6)),
+    "first step dropped": ("saved", lambda record: alerts(record).pop(0)),
+    "last step dropped": ("saved", lambda record: alerts(record).pop()),
+    "accepted step skipped": ("saved", result("alert", 6, status="skipped", value=None)),
+    "accepted step lost": ("saved", result("alert", 6, status="lost", value=None)),
+    "accepted step failed": ("saved", result("alert", 6, status="failed", value=None, reason="why")),
+    "accepted taken back": ("saved", put(3, returned="accepted")),
+    "pending step unnamed": ("saved", step_left_pending([])),
+    "step undelivered": ("saved", step_left_pending([10])),
+    "derivative restarts": ("saved", result("rate", 5, status="warmup", value=None)),
+    "alert miscounts": ("saved", lambda record: alerts(record)[6].value.update(count=10**6)),
+    "repeat": ("whole", lambda record: alerts(record).insert(6, copy.copy(alerts(record)[6]))),
+    "disorder": ("whole", lambda record: alerts(record).insert(5, alerts(record).pop(6))),
+    "skip dropped": ("whole", lambda record: alerts(record).pop(3)),
+    "result changes": ("whole", second_reader_differs),
+    "wrong time": ("whole", result("alert", 6, time=0.0)),
+    "value on a skip": ("whole", result("alert", 3, value=1)),
+    "step nobody put": ("whole", lambda record: alerts(record).append(Got(STEPS, None, "skipped"))),
+    "half-put step computed": ("whole", rank_stops_early),
+    "no end": ("whole", lambda record: setattr(record.readings[0], "ended", False)),
+    "long put": ("bounded", put(6, stall_s=0.21)),
+    "ranks disagree": ("bounded", put(4, final="accepted")),
+    "skip not shown": ("bounded", result("alert", 3, status="lost")),
+    "summary miscounts": ("bounded", lambda record: setattr(record.ranks[0], "closed", Closed(STEPS, 0, []))),
+    "long close": (
+        "bounded",
+        lambda record: setattr(record.ranks[0], "closed", Closed(10, 2, [], took_s=31)),
+    ),
+    "too many bytes": ("contracted", put(6, nbytes=1028)),
+    "too few bytes": ("contracted", put(6, nbytes=1020)),
+}
+
+
+@pytest.mark.parametrize("case", DOCTORED)
+def test_a_doctored_record_breaks_its_promise(case):
+    promise, doctor = DOCTORED[case]
+    record = record_of()
+    doctor(record)
+    assert promise in broken(record)
+
+
+def test_state_may_restart_only_at_an_excused_loss():
+    assert broken(record_of(lost=7)) == {"saved"}
+    assert not broken(record_of(lost=7), lost=True)
+    unannounced = record_of(lost=7)
+    result("total", 7, status="failed", reason="why")(unannounced)
+    assert broken(unannounced, lost=True, failed=frozenset({"total"})) == {"saved"}
+
+
+def test_a_step_that_a_dead_rank_never_finished_may_be_lost():
+    record = record_of(lost=STEPS - 1)
+    record.ranks[2].puts.pop()
+    record.ranks[2].closed = None
+    assert not broken(record)
+
+
+def test_scheduler_load_may_not_grow():
+    small = Load(ranks=8, workers=2, messages=6, bytes=500)
+    assert not judge_loads([small, Load(128, 8, 6.5, 540)])
+    assert [violation.promise for violation in judge_loads([Load(128, 8, 6, 2000), small])] == ["quiet"]
+
+
+def test_the_command_joins_logs_from_several_machines(tmp_path, pytestconfig):
+    record = record_of()
+    for log in record.ranks:
+        file = logs.Log(tmp_path / f"node{log.rank}" / f"ranks-{log.rank}.jsonl")
+        file.write(logs.Began(FIELD, [log.rank], 0.2))
+        file.write(logs.Puts([(log.rank, replace(put, final=put.returned)) for put in log.puts]))
+        file.write(logs.Puts([(log.rank, put) for put in log.puts if put.returned == "pending"]))
+        file.write(logs.Ended(log.rank, log.closed))
+    for reading in record.readings:
+        file = logs.Log(tmp_path / "analyst" / f"live-{reading.analysis}.jsonl")
+        for got in reading.results:
+            file.write(logs.Read(reading.analysis, got))
+        file.write(logs.Read(reading.analysis, ended=True))
+    assert logs.load([tmp_path])[1].ranks == record.ranks
+
+    def command():
+        line = [sys.executable, "-m", "tests.checker", "judge", tmp_path]
+        return subprocess.run(line, cwd=pytestconfig.rootpath, capture_output=True, text=True)
+
+    assert (honest := command()).returncode == 0 and "saved: kept" in honest.stdout
+    file.write(logs.Read(reading.analysis, reading.results[-1], ended=True))
+    assert (repeated := command()).returncode == 1 and "whole: BROKEN" in repeated.stdout
