@@ -1,0 +1,59 @@
+"""`tailrace demo`: starts everything, shows the run in the terminal, and stops everything."""
+
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+
+from rich.console import Console
+from rich.live import Live
+
+from tailrace.cli import demo_view
+from tailrace.cli.text import duration, note, say
+from tailrace.client import Client
+from tailrace.dashboard.board import Snapshot
+from tailrace.dashboard.monitor import Monitor
+from tailrace.dashboard.server import serving
+from tailrace.demo import analyses
+from tailrace.demo.simulation import Simulation
+from tailrace.local import LocalCluster
+
+REFRESH_S = 0.2
+
+
+def run(ranks: int, workers: int, steps: int, port: int) -> None:
+    with ExitStack() as stack:
+        note(f"Waiting for a scheduler and {workers} worker{'s' * (workers > 1)} to start")
+        cluster = stack.enter_context(LocalCluster(workers=workers))
+        client = stack.enter_context(Client(cluster.address))
+        monitor = stack.enter_context(Monitor(client))
+        url = stack.enter_context(serving(monitor, cluster.token, "127.0.0.1", port))
+        say(f"Cluster: {cluster.address}")
+        say(f"Dashboard: {url}#token={cluster.token}")
+        note(f"Waiting for {ranks} rank{'s' * (ranks > 1)} of a Hasegawa-Wakatani turbulence solver")
+        simulation = stack.enter_context(Simulation(str(cluster.address), ranks, steps))
+        job = analyses.submit(client)
+        print(job.contract, flush=True)
+        with _display() as show:
+            while simulation.running:
+                show(monitor.snapshot())
+                time.sleep(REFRESH_S)
+            reports = simulation.finish()
+            while not monitor.finished:
+                time.sleep(REFRESH_S / 4)
+            show(monitor.snapshot())
+        median_s = max(report.median_stall_s for report in reports)
+        worst_s = max(report.worst_stall_s for report in reports)
+        say(
+            f"Done: {reports[0].accepted} steps accepted, {reports[0].skipped} skipped. "
+            f"The slowest rank's put took a median of {duration(median_s)}, and {duration(worst_s)} at worst."
+        )
+
+
+@contextmanager
+def _display() -> Iterator[Callable[[Snapshot], None]]:
+    console = Console()
+    if console.is_terminal and not console.is_dumb_terminal:
+        with Live(console=console, auto_refresh=False) as live:
+            yield lambda snapshot: live.update(demo_view.screen(snapshot), refresh=True)
+    else:
+        yield demo_view.Log().show

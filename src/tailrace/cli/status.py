@@ -1,0 +1,49 @@
+"""`tailrace status`."""
+
+from rich.console import Console
+from rich.table import Table
+from rich.text import Text
+
+from tailrace.cli.json_lines import print_json
+from tailrace.cli.text import duration, plain, size
+from tailrace.dashboard.figures import Figure, Row, tables
+from tailrace.protocol.status import Status
+
+_COLOURS = {"healthy": "green", "running": "green", "serving": "green"}
+_COLOURS |= {"degraded": "yellow", "recovering": "yellow", "benched": "yellow"}
+_COLOURS |= {"aborted": "red", "unreachable": "red"}
+_UNWRAPPED = 10_000
+
+
+def show(status: Status, as_json: bool) -> None:
+    if as_json:
+        print_json(status)
+        return
+    console = Console()
+    if not console.is_terminal:
+        console.width = _UNWRAPPED
+    for subject, rows in tables(status).items():
+        if rows:
+            console.print(table(subject, rows), "")
+    if status.run and status.run.reason:
+        console.print(Text(f"The run was aborted: {plain(status.run.reason)}", "red"))
+    if status.waiting_for:
+        console.print(Text(f"Waiting for {plain(status.waiting_for)}", "yellow"))
+
+
+def table(subject: str, rows: list[Row]) -> Table:
+    drawn = Table(box=None, pad_edge=False)
+    for label in rows[0].labels or [""]:
+        drawn.add_column(label.removesuffix("_name"), overflow="fold")
+    for figure in rows[0].figures:
+        drawn.add_column(figure.heading, justify="left" if isinstance(figure.value, str) else "right")
+    for labels, figures in rows:
+        drawn.add_row(*(Text(plain(name)) for name in labels.values() or [subject]), *map(_cell, figures))
+    return drawn
+
+
+def _cell(figure: Figure) -> Text:
+    if isinstance(figure.value, str):
+        return Text(figure.value, _COLOURS.get(figure.value, ""))
+    unit = figure.name.removesuffix("_total").rpartition("_")[2]
+    return Text({"bytes": size, "seconds": duration, "ratio": "{:.1%}".format}.get(unit, str)(figure.value))

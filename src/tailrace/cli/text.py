@@ -1,0 +1,42 @@
+"""Text for the terminal. Names and reasons come from users, so they pass through `plain`."""
+
+import logging
+import sys
+
+
+def plain(text: object) -> str:
+    """One line, with control characters spelled out so that a terminal cannot obey them."""
+    return "".join(char if char.isprintable() else repr(char)[1:-1] for char in str(text))
+
+
+def say(text: object) -> None:
+    print(plain(text), flush=True)
+
+
+def note(text: object) -> None:
+    """For people. Standard output stays free for what a script reads."""
+    print(plain(text), file=sys.stderr, flush=True)
+
+
+def size(size_bytes: float) -> str:
+    for unit in ("B", "kB", "MB", "GB", "TB"):
+        if size_bytes < 999.5 or unit == "TB":
+            break
+        size_bytes /= 1000
+    return f"{size_bytes:.3g} {unit}"
+
+
+def duration(seconds: float) -> str:
+    return f"{seconds * 1000:.1f} ms" if seconds < 1 else f"{seconds:.1f} s"
+
+
+class _PlainFormatter(logging.Formatter):
+    def formatMessage(self, record: logging.LogRecord) -> str:
+        return plain(super().formatMessage(record))
+
+
+def log_as(role: str, level: int = logging.INFO) -> None:
+    handler = logging.StreamHandler()
+    handler.setFormatter(_PlainFormatter(f"%(asctime)s {role}: %(message)s", "%H:%M:%S"))
+    logging.basicConfig(handlers=[handler], force=True)
+    logging.getLogger("tailrace").setLevel(level)

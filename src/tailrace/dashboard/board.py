@@ -1,0 +1,184 @@
+"""What the live view remembers of a run. Every collection here has a fixed limit."""
+
+import time
+from collections import deque
+
+from msgspec import Struct, structs
+
+from tailrace.analyses.values import Alert
+from tailrace.client import Result
+from tailrace.dashboard import plots
+from tailrace.protocol.status import JobStatus, Status
+
+HISTORY_STEPS = 400
+STRIP_STEPS = 200
+EPISODES = 20
+SILENT_S = 5.0
+REASON_CHARACTERS = 1000
+
+
+class Episode(Struct, frozen=True):
+    """An unbroken stretch of firing. The peak, its place and the count are those of its last step."""
+
+    job: str
+    analysis: str
+    first_step: int
+    last_step: int
+    time: float | None
+    peak: str
+    index: tuple[int, ...]
+    count: int
+    firing: bool = True
+
+
+class PanelView(Struct, frozen=True):
+    key: str
+    job: str
+    analysis: str
+    step: int | None
+    time: float | None
+    status: str
+    summary: str
+    firing: bool
+    problem: str
+    """The latest failure, which stays after the analysis has recovered."""
+    plots: list[plots.Plot] | None
+    """None if the viewer has them already."""
+
+
+class Snapshot(Struct, frozen=True):
+    version: int
+    silent: bool
+    """The cluster has not answered for a while, so the rest is stale."""
+    status: Status | None
+    verdicts: list[tuple[int, str]]
+    stalls: plots.Lines
+    alerts: list[Episode]
+    panels: list[PanelView]
+
+
+class Panel:
+    def __init__(self, job: str, analysis: str, version: int) -> None:
+        self.job, self.analysis = job, analysis
+        self.key = str(version)
+        self.version = version
+        self.dropped = self.ended = False
+        self.step: int | None = None
+        self.time: float | None = None
+        self.status = "waiting"
+        self.problem = ""
+        self.drawing = plots.Drawing("", {}, [])
+        self.history: deque[tuple[int, dict[str, float]]] = deque(maxlen=HISTORY_STEPS)
+        self.episodes: deque[Episode] = deque(maxlen=EPISODES)
+
+    @property
+    def firing(self) -> bool:
+        return bool(self.episodes) and self.episodes[-1].firing
+
+    def record(self, result: Result) -> None:
+        self.step, self.time, self.status = result.step, result.time, result.status
+        if result.status in ("failed", "lost"):
+            self.problem = f"Step {result.step} {result.status}: {result.reason}"[:REASON_CHARACTERS]
+        if result.status == "ok":
+            self.drawing = plots.draw(result.value)
+        self.history.append((result.step, self.drawing.numbers if result.status == "ok" else {}))
+        if isinstance(result.value, Alert):
+            self._note(result, result.value)
+
+    def _note(self, result: Result, alert: Alert) -> None:
+        ongoing = self.episodes.pop() if self.firing else None
+        if alert.fired:
+            first = ongoing.first_step if ongoing else result.step
+            where = plots.number(alert.peak), tuple(map(int, alert.index)), int(alert.count)
+            self.episodes.append(Episode(self.job, self.analysis, first, result.step, result.time, *where))
+        elif ongoing:
+            self.episodes.append(structs.replace(ongoing, firing=False))
+
+    def view(self, since: int) -> PanelView:
+        drawn = None
+        if self.version > since:
+            spans = [(episode.first_step, episode.last_step) for episode in self.episodes]
+            series = [plots.series(self.history, spans)] if self.drawing.numbers else []
+            drawn = [*series, *self.drawing.plots]
+        state = self.step, self.time, self.status, self.drawing.summary, self.firing, self.problem
+        return PanelView(self.key, self.job, self.analysis, *state, drawn)
+
+
+class Board:
+    def __init__(self) -> None:
+        self.status: Status | None = None
+        self._heard = time.monotonic()
+        # Starting from the clock keeps versions rising when the dashboard restarts under an open page.
+        self._version = time.time_ns() // 1000
+        self._jobs: dict[tuple[str, str, int], list[Panel]] = {}
+        self._verdicts: dict[int, str] = {}
+        self._stalls: deque[tuple[int, dict[str, float]]] = deque(maxlen=HISTORY_STEPS)
+
+    @property
+    def silent(self) -> bool:
+        return time.monotonic() - self._heard > SILENT_S
+
+    @property
+    def finished(self) -> bool:
+        """The run is over, and all its results are on the board."""
+        run = self.status and self.status.run
+        ended = [panel.ended for job in self._jobs.values() for panel in job]
+        return bool(run and run.state != "running" and all(ended))
+
+    def update(self, status: Status) -> dict[str, list[Panel]]:
+        """Takes a new status, and returns the panels of the jobs that it shows for the first time."""
+        before, run = self.status and self.status.run, status.run
+        self.status, self._heard = status, time.monotonic()
+        if run and (not before or before.id != run.id):
+            self._verdicts.clear()
+            self._stalls.clear()
+        if run and run.step and (not self._stalls or self._stalls[-1][0] < run.step - 1):
+            self._stalls.append((run.step - 1, {"ms": run.stall_s * 1000}))
+        # A cancelled job's name can be used again, and then only the first step tells the two apart.
+        listed = {
+            (job.run, job.name, job.first_step): job
+            for job in status.jobs
+            if job.first_step is not None and (not run or job.run == run.id)
+        }
+        for gone in self._jobs.keys() - listed.keys():
+            for panel in self._jobs.pop(gone):
+                panel.dropped = True
+        fresh = {key: self._panels(job) for key, job in listed.items() if key not in self._jobs}
+        self._jobs |= fresh
+        return {name: panels for (_, name, _), panels in fresh.items()}
+
+    def record(self, panel: Panel, result: Result) -> None:
+        if panel.dropped:
+            return
+        panel.version = self._tick()
+        panel.record(result)
+        if self._verdicts.get(result.step) != "lost":
+            self._verdicts[result.step] = (
+                result.status if result.status in ("skipped", "lost") else "accepted"
+            )
+        if len(self._verdicts) > STRIP_STEPS:
+            del self._verdicts[min(self._verdicts)]
+
+    def complain(self, panel: Panel, problem: str) -> None:
+        panel.problem = f"Cannot read a result: {problem}"[:REASON_CHARACTERS]
+
+    def snapshot(self, since: int) -> Snapshot:
+        panels = [panel for job in self._jobs.values() for panel in job]
+        episodes = [episode for panel in panels for episode in panel.episodes]
+        episodes.sort(key=lambda episode: (episode.firing, episode.last_step), reverse=True)
+        return Snapshot(
+            self._version,
+            self.silent,
+            self.status,
+            sorted(self._verdicts.items()),
+            plots.series(self._stalls, []),
+            episodes[: max(EPISODES, sum(panel.firing for panel in panels))],
+            [panel.view(since) for panel in panels],
+        )
+
+    def _panels(self, job: JobStatus) -> list[Panel]:
+        return [Panel(job.name, analysis.name, self._tick()) for analysis in job.analyses]
+
+    def _tick(self) -> int:
+        self._version += 1
+        return self._version

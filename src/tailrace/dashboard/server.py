@@ -1,0 +1,82 @@
+"""The web server. The page itself is public; everything about the run needs the token."""
+
+import asyncio
+import hmac
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+from prometheus_client import generate_latest
+from yarl import URL
+
+from tailrace.dashboard.metrics import StatusCollector
+from tailrace.dashboard.monitor import Monitor
+
+STATIC = Path(__file__).with_name("static")
+HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; form-action 'none'; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Cache-Control": "no-cache",
+}
+
+
+def application(monitor: Monitor, token: str) -> web.Application:
+    def authorise(request: web.Request) -> None:
+        offered = request.headers.get("Authorization", "").encode(errors="replace")
+        if not hmac.compare_digest(offered, f"Bearer {token}".encode()):
+            raise web.HTTPUnauthorized(
+                text="Send the cluster's token in the header 'Authorization: Bearer TOKEN'.\n",
+                headers={"WWW-Authenticate": "Bearer"},
+            )
+
+    async def page(_: web.Request) -> web.FileResponse:
+        return web.FileResponse(STATIC / "index.html")
+
+    async def state(request: web.Request) -> web.Response:
+        authorise(request)
+        try:
+            since = int(request.query.get("since", 0))
+        except ValueError:
+            raise web.HTTPBadRequest(text="'since' must be the version of an earlier answer.\n") from None
+        body = msgspec.json.encode(monitor.snapshot(since))
+        return web.Response(body=body, content_type="application/json", headers={"Cache-Control": "no-store"})
+
+    async def metrics(request: web.Request) -> web.Response:
+        authorise(request)
+        body = generate_latest(StatusCollector(monitor.current_status))
+        return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
+
+    async def add_headers(_: web.Request, response: web.StreamResponse) -> None:
+        for name, value in HEADERS.items():
+            response.headers.setdefault(name, value)
+
+    app = web.Application()
+    app.add_routes([web.get("/", page), web.get("/state", state), web.get("/metrics", metrics)])
+    app.router.add_static("/static", STATIC)
+    app.on_response_prepare.append(add_headers)
+    return app
+
+
+@contextmanager
+def serving(monitor: Monitor, token: str, host: str, port: int) -> Iterator[str]:
+    """Serves from a background thread, and yields the page's URL."""
+    runner = web.AppRunner(application(monitor, token), access_log=None, shutdown_timeout=1)
+    with asyncio.Runner(loop_factory=asyncio.new_event_loop) as driver, ThreadPoolExecutor(1) as thread:
+        loop = driver.get_loop()
+        loop.run_until_complete(runner.setup())
+        try:
+            loop.run_until_complete(web.TCPSite(runner, host, port).start())
+        except OSError as error:
+            raise OSError(f"the dashboard cannot listen on {host} port {port}: {error.strerror}") from error
+        url = str(URL.build(scheme="http", host=host, port=runner.addresses[0][1], path="/"))
+        stop = asyncio.Event()
+        served = thread.submit(loop.run_until_complete, stop.wait())
+        try:
+            yield url
+        finally:
+            loop.call_soon_threadsafe(stop.set)
+            served.result()
+            loop.run_until_complete(runner.cleanup())

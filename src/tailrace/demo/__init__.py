@@ -1,0 +1,1 @@
+"""`tailrace demo`: a small plasma turbulence code, a local cluster, and five analyses between them."""

@@ -1,0 +1,73 @@
+"""One rank of the demo's simulation. Its use of the bridge is all that a real code needs."""
+
+import os
+import select
+import sys
+import time
+from collections import deque
+from functools import partial
+from itertools import count
+from mmap import mmap
+
+import msgspec
+import numpy as np
+
+import tailrace
+from tailrace.demo.simulation import Orders, Report
+from tailrace.demo.solver import POINTS, SHARED_BYTES, Slab, ripples
+
+STEP_TIME = 0.4
+"""Simulated time between two steps, in inverse drift frequencies."""
+STEP_S = 0.1
+"""The least wall time of a step, so that a fast machine's run can still be watched."""
+_GO, _STOP = b"g", b"s"
+
+
+def barrier(rank: int, peers: list[int], word: bytes = _GO) -> bytes:
+    """Returns rank 0's word once every rank has called. Rank 0 has a socket to each of the others."""
+    if rank:
+        os.write(peers[0], word)
+    heard = [os.read(peer, 1) for peer in peers]
+    if not all(heard):
+        raise ConnectionError
+    if rank:
+        return heard[0]
+    for peer in peers:
+        os.write(peer, word)
+    return word
+
+
+def simulate(orders: Orders) -> Report:
+    meet = partial(barrier, orders.rank, orders.peers)
+    slab = Slab(orders.rank, orders.size, mmap(orders.memory, SHARED_BYTES), meet, ripples())
+    blocks = {
+        name: tailrace.Block((POINTS, POINTS), (slab.rows.start, 0), field.shape, field.dtype)
+        for name, field in slab.arrays().items()
+    }
+    stalls_s: deque[float] = deque(maxlen=10_000)
+    with tailrace.Bridge(orders.address, rank=orders.rank, size=orders.size, arrays=blocks) as bridge:
+        while not bridge.wait_for_analysis(timeout=0.2) and not _told_to_stop(0):
+            pass
+        for _ in range(orders.steps) if orders.steps else count():
+            started = time.monotonic()
+            bridge.put(slab.arrays(), time=slab.time)
+            stalls_s.append(time.monotonic() - started)
+            slab.advance(STEP_TIME)
+            if meet(_STOP if _told_to_stop(started + STEP_S - time.monotonic()) else _GO) == _STOP:
+                break
+        summary = bridge.close(timeout=10)
+        worst_stall_s = bridge.statistics().worst_stall_s
+    return Report(summary.accepted, summary.skipped, float(np.median(stalls_s)), worst_stall_s)
+
+
+def _told_to_stop(wait_s: float) -> bool:
+    """The demo closes standard input to stop the run. So does its death."""
+    return bool(select.select([sys.stdin], [], [], max(0, wait_s))[0])
+
+
+if __name__ == "__main__":
+    try:
+        report = simulate(msgspec.json.decode(sys.argv[1], type=Orders))
+        os.write(sys.stdout.fileno(), msgspec.json.encode(report))
+    except ConnectionError:
+        sys.exit(1)  # Another rank or the demo has died, and there is nobody to tell.
