@@ -11,7 +11,7 @@ from tailrace.cli.text import duration, plain, say
 from tailrace.dashboard import plots
 from tailrace.dashboard.board import Episode, PanelView, Snapshot
 
-SPARK_WIDTH = 24
+SPARK_WIDTH = 16
 STRIP_WIDTH = 72
 ALERT_LINES = 4
 LOG_EVERY_S = 2.0
@@ -20,9 +20,10 @@ _MARKS = {"accepted": ("■", "green"), "skipped": ("·", "yellow"), "lost": ("x
 
 
 def screen(snapshot: Snapshot) -> RenderableType:
-    results = Table.grid(padding=(0, 2))
-    for style in ("bold", "cyan", ""):
-        results.add_column(style=style, no_wrap=True)
+    results = Table.grid(padding=(0, 2), expand=True)
+    results.add_column(style="bold")
+    results.add_column(style="cyan", width=SPARK_WIDTH)
+    results.add_column(no_wrap=True, ratio=1)
     for panel in snapshot.panels:
         results.add_row(Text(plain(panel.analysis)), _spark(panel), Text(plain(_result(panel))))
     alerts = [
@@ -69,13 +70,13 @@ def _result(panel: PanelView) -> str:
     if panel.step is None:
         return panel.status
     detail = {"ok": panel.summary, "failed": panel.problem, "lost": panel.problem}
-    return f"step {panel.step}: {detail.get(panel.status, panel.status)}"
+    return f"#{panel.step} {detail.get(panel.status, panel.status)}"
 
 
 def _alert(episode: Episode) -> str:
     return (
         f"ALERT {episode.analysis} from step {episode.first_step}: peak {episode.peak} at {episode.index} "
-        f"on step {episode.last_step}"
+        f"on step {episode.step}"
     )
 
 
@@ -84,7 +85,7 @@ def _spark(panel: PanelView) -> str:
     match panel.plots:
         case [plots.Lines(kind="series") as plot, *_]:
             values = np.array(plot.lines[0].values[-SPARK_WIDTH:], float)
-        case [plots.Lines() as plot, *_]:
+        case [*_, plots.Lines() as plot]:
             values = np.array(plot.lines[0].values, float)
         case [plots.Image() as image, *_]:
             values = np.frombuffer(image.pixels, np.uint8).reshape(image.rows, -1)[image.rows // 2] * 1.0

@@ -18,13 +18,16 @@ REASON_CHARACTERS = 1000
 
 
 class Episode(Struct, frozen=True):
-    """An unbroken stretch of firing. The peak, its place and the count are those of its last step."""
+    """An unbroken stretch of firing. The details are those of `step`.
+
+    That is the latest step while the alert fires, and afterwards the one with the most cells.
+    """
 
     job: str
     analysis: str
     first_step: int
     last_step: int
-    time: float | None
+    step: int
     peak: str
     index: tuple[int, ...]
     count: int
@@ -70,6 +73,7 @@ class Panel:
         self.drawing = plots.Drawing("", {}, [])
         self.history: deque[tuple[int, dict[str, float]]] = deque(maxlen=HISTORY_STEPS)
         self.episodes: deque[Episode] = deque(maxlen=EPISODES)
+        self._widest: Episode | None = None
 
     @property
     def firing(self) -> bool:
@@ -83,16 +87,18 @@ class Panel:
             self.drawing = plots.draw(result.value)
         self.history.append((result.step, self.drawing.numbers if result.status == "ok" else {}))
         if isinstance(result.value, Alert):
-            self._note(result, result.value)
+            self._note(result.step, result.value)
 
-    def _note(self, result: Result, alert: Alert) -> None:
+    def _note(self, step: int, alert: Alert) -> None:
         ongoing = self.episodes.pop() if self.firing else None
         if alert.fired:
-            first = ongoing.first_step if ongoing else result.step
-            where = plots.number(alert.peak), tuple(map(int, alert.index)), int(alert.count)
-            self.episodes.append(Episode(self.job, self.analysis, first, result.step, result.time, *where))
-        elif ongoing:
-            self.episodes.append(structs.replace(ongoing, firing=False))
+            steps = ongoing.first_step if ongoing else step, step, step
+            details = plots.number(alert.peak), tuple(map(int, alert.index)), int(alert.count)
+            self.episodes.append(Episode(self.job, self.analysis, *steps, *details))
+            if not (ongoing and self._widest and self._widest.count >= alert.count):
+                self._widest = self.episodes[-1]
+        elif ongoing and self._widest:
+            self.episodes.append(structs.replace(self._widest, last_step=ongoing.last_step, firing=False))
 
     def view(self, since: int) -> PanelView:
         drawn = None
@@ -133,12 +139,12 @@ class Board:
             self._verdicts.clear()
             self._stalls.clear()
         if run and run.step and (not self._stalls or self._stalls[-1][0] < run.step - 1):
-            self._stalls.append((run.step - 1, {"ms": run.stall_s * 1000}))
+            self._stalls.append((run.step - 1, {"": run.stall_s * 1000}))
         # A cancelled job's name can be used again, and then only the first step tells the two apart.
         listed = {
             (job.run, job.name, job.first_step): job
             for job in status.jobs
-            if job.first_step is not None and (not run or job.run == run.id)
+            if job.first_step is not None and job.state != "cancelled" and (not run or job.run == run.id)
         }
         for gone in self._jobs.keys() - listed.keys():
             for panel in self._jobs.pop(gone):

@@ -126,15 +126,17 @@ def _walk(name: str, value: object, depth: int) -> Iterator[tuple[str, object]]:
     elif depth and dataclasses.is_dataclass(value):
         items = ((field.name, getattr(value, field.name)) for field in dataclasses.fields(value))
     else:
-        numeric = isinstance(value, int | float | complex) or hasattr(value, "__array__")
-        yield name, np.asarray(value) if numeric and np.asarray(value).dtype.kind in "biufc" else value
+        if isinstance(value, int | float | complex) or hasattr(value, "__array__"):
+            array = np.asarray(value)
+            value = array if array.dtype.kind in "biufc" else reprlib.repr(value)
+        yield name, value
         return
     for key, item in items:
         yield from _walk(f"{name}.{key}" if name else str(key), item, depth - 1)
 
 
 def _describe(part: object) -> str:
-    if not isinstance(part, np.ndarray) or part.dtype.kind not in "biufc":
+    if not isinstance(part, np.ndarray):
         return part[:200] if isinstance(part, str) else reprlib.repr(part)
     if part.size == 1:
         return number(part.item()) if part.dtype.kind in "fc" else str(part.item())
@@ -150,8 +152,6 @@ def _real(array: NDArray[Any]) -> NDArray[np.float64]:
 
 
 def _array(title: str, array: NDArray[Any]) -> Plot:
-    if array.dtype.kind not in "biufc":
-        return Words(title, _describe(array))
     if array.ndim > 2:
         middle = tuple(length // 2 for length in array.shape[2:])
         return _image(f"{title} plane [:, :, {', '.join(map(str, middle))}]".strip(), array[:, :, *middle])

@@ -5,6 +5,7 @@ import socket
 import subprocess
 import sys
 from contextlib import ExitStack, suppress
+from signal import Signals
 from typing import Self
 
 import msgspec
@@ -83,5 +84,6 @@ class Simulation:
                     process.kill()
         if failed := [process for process in ranks if process.returncode]:
             first = min(failed, key=lambda process: process.returncode)  # Signals are negative.
-            raise ChildProcessError(f"rank {ranks.index(first)} ended with status {first.returncode}")
+            end = "failed" if first.returncode > 0 else f"was killed by {Signals(-first.returncode).name}"
+            raise ChildProcessError(f"rank {ranks.index(first)} {end}")
         return [msgspec.json.decode(report, type=Report) for report in reports]

@@ -47,8 +47,7 @@ function showFlow(run, verdicts) {
     return Object.assign(element("i", verdict), { title: verdict ? `step ${step}: ${verdict}` : "" });
   });
   byId("strip").replaceChildren(...cells);
-  write(byId("strip-from"), verdicts.length ? `from step ${verdicts[0][0]}` : "");
-  write(byId("strip-to"), verdicts.length ? `to step ${verdicts.at(-1)[0]}` : "");
+  write(byId("strip-span"), verdicts.length ? `steps ${verdicts[0][0]} to ${verdicts.at(-1)[0]}` : "");
 }
 
 function showAlerts(alerts) {

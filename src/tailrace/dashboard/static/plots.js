@@ -24,7 +24,7 @@ function unitOf(lines) {
 
 function paddedRange(_, low, high) {
   if (low === null) return [0, 1];
-  const margin = Math.max((high - low) * 0.08, Math.abs(high) * 1e-7) || 1;
+  const margin = high > low ? Math.max((high - low) * 0.08, Math.abs(high) * 1e-7) : Math.abs(high) / 10 || 1;
   return [low - margin, high + margin];
 }
 
@@ -58,7 +58,7 @@ function drawLines(box, first) {
       entry.style.color = COLOURS[place];
       return entry;
     });
-    key.replaceChildren(...entries, element("span", "across", `${across} ${chart.data[0][at] ?? ""}`));
+    key.replaceChildren(...entries, element("span", "across", `by ${across} ${chart.data[0][at] ?? ""}`));
   };
   const chart = new uPlot(
     {
