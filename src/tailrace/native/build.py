@@ -35,7 +35,7 @@ def built() -> Path:
         folder.mkdir(parents=True, exist_ok=True)
         workshop = TemporaryDirectory(dir=folder)
     except OSError as error:
-        raise RuntimeError(f"cannot build in {folder} ({error}); set XDG_CACHE_HOME elsewhere") from error
+        raise OSError(f"cannot build in {folder} ({error}); set XDG_CACHE_HOME elsewhere") from error
     with workshop as scratch:
         for name, text in generated.items():
             Path(scratch, name).write_text(text)
@@ -69,7 +69,7 @@ def _libpython() -> Path:
     library = Path(folder, f"libpython{version}.so.1.0")
     for needed in (library, Path(sysconfig.get_path("include"), "Python.h")):
         if not needed.exists():
-            raise RuntimeError(
+            raise OSError(
                 f"C and Fortran ranks embed Python, but {needed} is missing. Install your system's "
                 "python3-dev package, or use a Python from conda or one built with --enable-shared"
             )
@@ -91,10 +91,8 @@ def _c_string(text: str) -> str:
 
 def _run(command: list[str]) -> None:
     try:
-        done = subprocess.run(command, capture_output=True, text=True, errors="replace")
+        failed = subprocess.run(command, stdout=subprocess.DEVNULL).returncode  # Ours is read as flags.
     except OSError as error:
-        raise RuntimeError(
-            f"cannot run {command[0]} ({error}); install it, or set CC to a C compiler"
-        ) from error
-    if done.returncode:
-        raise RuntimeError(f"building the library failed:\n{shlex.join(command)}\n{done.stderr}")
+        raise OSError(f"cannot run {command[0]} ({error}); install it, or set CC to a C compiler") from error
+    if failed:
+        raise OSError(f"building the library failed, for the reason above: {shlex.join(command)}")

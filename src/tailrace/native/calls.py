@@ -71,7 +71,11 @@ class Calls:
         return handle
 
     def wait_for_analysis(self, handle: int, timeout_s: float) -> int:
-        return int(self._find(handle).bridge.wait_for_analysis(timeout_s))
+        bridge = self._find(handle).bridge
+        if bridge.wait_for_analysis(timeout_s):
+            return 1
+        self._report(f"tailrace_wait_for_analysis: still waiting for {bridge.statistics().waiting_for}")
+        return 0
 
     def put(self, handle: int, time: float, arrays: Pointer, length: int, wait: int, out: Pointer) -> int:
         opened = self._find(handle)

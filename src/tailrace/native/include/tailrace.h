@@ -92,7 +92,8 @@ typedef struct tailrace_totals {
 tailrace_bridge *tailrace_open(const char *address, int rank, int size, const tailrace_block *blocks,
                                int count, const tailrace_options *options);
 
-/* Returns 1 once the next step is admitted, and 0 after the timeout. */
+/* Returns 1 once the next step is admitted, and 0 after the timeout, when tailrace_error() says what
+ * is missing. Fails if the ranks' blocks overlap, leave a gap or disagree. */
 int tailrace_wait_for_analysis(tailrace_bridge *bridge, double timeout_s);
 
 /* Offers one step and returns its status. The arrays may be overwritten as soon as it returns.

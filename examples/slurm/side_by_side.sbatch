@@ -1,0 +1,50 @@
+#!/bin/bash
+# Runs a simulation and its analysis cluster in one allocation. From a folder that all nodes share,
+# with Tailrace's environment active:
+#
+#   sbatch --nodes=9 side_by_side.sbatch follow.py ./drift 1000
+#
+# The analysis script and the simulation each get the contact file as their first argument.
+#SBATCH --job-name=tailrace
+#SBATCH --nodes=2
+#SBATCH --exclusive
+#SBATCH --time=00:30:00
+set -euo pipefail
+
+analysis=${1:?usage: sbatch side_by_side.sbatch ANALYSIS.py SIMULATION [ARGUMENT...]}
+simulation=${2:?name the simulation after the analysis script}
+shift 2
+: "${INTERFACE:=ib0}" "${ANALYSIS_NODES:=1}" "${WORKERS_PER_NODE:=4}" "${RANKS_PER_NODE:=4}" "${WORKER_MEMORY:=4GB}"
+
+# The first nodes analyse and the rest simulate. A single node does both.
+first_simulation_node=$((SLURM_JOB_NUM_NODES > 1 ? ANALYSIS_NODES : 0))
+simulation_nodes=$((SLURM_JOB_NUM_NODES - first_simulation_node))
+if ((simulation_nodes < 1)); then
+    echo "ANALYSIS_NODES=$ANALYSIS_NODES leaves none of $SLURM_JOB_NUM_NODES nodes to the simulation" >&2
+    exit 2
+fi
+
+contact=$PWD/tailrace-$SLURM_JOB_ID.json
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -f "$contact"' EXIT
+
+# The roles wait for each other. This script waits too, only so that a wrong INTERFACE ends the job now.
+tailrace scheduler --interface "$INTERFACE" --contact-file "$contact" &
+scheduler=$!
+until [[ -s $contact ]]; do
+    kill -0 "$scheduler" 2>/dev/null || exit 1
+    sleep 0.2
+done
+
+# Each step has --overlap, or on a shared node it would wait for the other to end.
+srun --overlap --mpi=none --job-name=workers --kill-on-bad-exit=0 --no-kill \
+    --relative=0 --nodes="$ANALYSIS_NODES" --ntasks="$ANALYSIS_NODES" --cpus-per-task="$SLURM_CPUS_ON_NODE" \
+    tailrace worker "$contact" --interface "$INTERFACE" --count "$WORKERS_PER_NODE" --memory-limit "$WORKER_MEMORY" &
+
+python -u "$analysis" "$contact" >"analysis-$SLURM_JOB_ID.out" &
+analyst=$!
+
+srun --overlap --job-name=simulation --kill-on-bad-exit=1 \
+    --relative="$first_simulation_node" --nodes="$simulation_nodes" --ntasks=$((simulation_nodes * RANKS_PER_NODE)) \
+    "$simulation" "$contact" "$@"
+
+wait "$analyst" # The last results come after the last step.

@@ -1,0 +1,150 @@
+"""The C library and the Fortran module, inside hosts that know nothing of Python."""
+
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+import tailrace
+from tailrace import native
+from tailrace.native import build as builder
+from tests.cluster.native import BARE, BIN, HERE, PATIENCE_S, build, config, facts, run, running, watch
+
+STRICT = ("-Wall", "-Wextra", "-Werror")
+
+
+@pytest.fixture
+def cluster():
+    with tailrace.LocalCluster(workers=1) as cluster:
+        yield cluster
+
+
+def first(job, name):
+    return next(job.results(name, start=0, timeout=PATIENCE_S))
+
+
+def test_a_c_host_keeps_its_signals_locale_and_traps_while_the_bridge_works_behind_it(cluster, tmp_path):
+    program = build(HERE / "host.c", tmp_path, *STRICT)
+    foreign = {"LANG": "C.UTF-8", "PYTHONHOME": str(tmp_path), "OPENBLAS_NUM_THREADS": "7"}
+    with (
+        running(program, cluster.address, env=BARE | foreign) as host,
+        tailrace.Client(cluster.address) as client,
+    ):
+        result = first(watch(client, "field"), "field")
+        seen = facts(host.communicate("\n", timeout=PATIENCE_S)[0])
+
+    np.testing.assert_array_equal(result.value, np.arange(200).reshape(5, 8, 5)[1:-1, 2:-2])
+    assert result.time == 2.5
+    assert host.returncode == 0
+    assert int(seen.pop("alarms")) > 0
+    assert seen == {
+        "ready": "1",
+        "threads": "2",
+        "status": "0",
+        "nbytes": "240",
+        "awaited": "1",
+        "undelivered": "0",
+        "accepted": "1",
+        "default signals": "3",
+        "locale": "C",
+        "blas": "7",
+        "modes": "1",
+        "trap": "the host's own",
+    }
+
+
+def test_fortran_sections_arrive_with_their_axes_in_order_and_are_not_copied(cluster, tmp_path):
+    options = ("-std=f2018", "-O2", "-fcheck=bounds,pointer", "-ffpe-trap=invalid,zero,overflow", *STRICT)
+    program = build(HERE / "sections.f90", tmp_path, *options)
+    i, j, k = np.ogrid[1:6, 1:5, 1:4]
+    phi = (100 * i + 10 * j + k).astype(np.float32)
+    expected = {
+        "phi": phi,
+        "backwards": phi[::-2, 1],
+        "doubled": 2 * phi[:, 0, 0],
+        "density": 1.5 * np.arange(1, 5),
+        "modes": (np.arange(1, 7) * (1 - 1j)).reshape((2, 3), order="F"),
+        "mask": np.array([True, False, False]),
+        "counts": np.arange(1, 13, dtype=np.int32).reshape((2, 1, 2, 1, 3), order="F"),
+        "staged": -phi[0, :, 0],
+    }
+    with running(program, cluster.address, env=BARE) as host, tailrace.Client(cluster.address) as client:
+        job = watch(client, *expected)
+        for name, values in expected.items():
+            np.testing.assert_array_equal(first(job, name).value, values, strict=True)
+        seen = facts(host.communicate(timeout=PATIENCE_S)[0])
+
+    assert (host.returncode, seen["accepted"], seen["step"], seen["undelivered"]) == (0, "T", "0", "0")
+    assert int(seen["grown_kib"]) < 16_000  # A copy of the big section would take 62,500.
+    assert seen["kind"].startswith("-1") and "logical(c_bool)" in seen["kind"]
+    assert seen["axes"].startswith("-1") and "as many in global_shape" in seen["axes"]
+    assert seen["ghosts"].startswith("-1") and "(9, 8, 5)" in seen["ghosts"]
+
+
+def test_mistakes_are_named_and_use_up_no_step(tmp_path):
+    seen = facts(run(build(HERE / "mistakes.c", tmp_path, *STRICT), tmp_path / "late.json", env=BARE))
+    assert seen.pop("first") == "step 0 skipped 1"
+    alone = seen.pop("alone")
+    assert alone.startswith("0 ") and "late.json" in alone
+    causes = {
+        "unopened": "not open",
+        "address": "address is empty",
+        "rank": "rank 1",
+        "untyped": "no dtype",
+        "outside": "does not lie inside",
+        "ndim": "more axes than its ndim",
+        "twice": "declared twice",
+        "name": "'psi'",
+        "null": "null pointer",
+        "shape": "(3, 2)",
+        "dtype": "int64",
+        "missing": "missing",
+        "receipt": "step 7",
+        "closed": "closed",
+    }
+    assert seen.keys() == causes.keys()
+    for mistake, cause in causes.items():
+        assert seen[mistake].startswith("-1 ") and cause in seen[mistake], mistake
+
+
+@pytest.mark.parametrize(
+    ("change", "causes"),
+    [
+        ((builder, "__version__", "0.0.9"), ("0.0.9", tailrace.__version__)),
+        ((builder, "_libpython", lambda: "/removed/libpython.so"), ("/removed/libpython.so", "link again")),
+        ((sys, "executable", "/removed/bin/python"), ("/removed/bin/python", "link again")),
+    ],
+    ids=["upgraded", "no libpython", "no environment"],
+)
+def test_a_host_outlives_a_changed_environment(change, causes, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setattr(*change)
+    program = tmp_path / "mistakes"
+    run("sh", "-c", f"cc {HERE / 'mistakes.c'} {native.cflags()} {native.libs()} -o {program}")
+    seen = facts(run(program, tmp_path / "late.json", env=BARE))
+    assert all(cause in seen["closed"] for cause in causes), seen["closed"]
+
+
+def test_a_host_that_already_runs_python_shares_it(tmp_path):
+    run(
+        "cc",
+        "-shared",
+        "-fPIC",
+        HERE / "mistakes.c",
+        *config("--cflags", "--libs"),
+        "-o",
+        tmp_path / "host.so",
+    )
+    script = "import ctypes; ctypes.CDLL('./host.so').main(1, (ctypes.c_char_p * 1)(b'late.json'))"
+    assert facts(run(sys.executable, "-c", script, cwd=tmp_path))["first"] == "step 0 skipped 1"
+
+
+def test_a_missing_compiler_is_named(tmp_path):
+    environment = os.environ | {"CC": "no-such-cc", "XDG_CACHE_HOME": str(tmp_path)}
+    done = subprocess.run(
+        [BIN / "tailrace", "config", "--libs"], env=environment, capture_output=True, text=True
+    )
+    assert (done.returncode, done.stdout) == (1, "")
+    assert "no-such-cc" in done.stderr and "Traceback" not in done.stderr
