@@ -1,0 +1,55 @@
+"""A private network of namespaces round one switch, which can lose packets silently. It needs root."""
+
+import secrets
+import subprocess
+from collections.abc import Iterable
+from contextlib import ExitStack, contextmanager
+
+
+def _run(line: str) -> None:
+    subprocess.run(line.split(), check=True)
+
+
+class Network(ExitStack):
+    def __init__(self) -> None:
+        super().__init__()
+        self._name = f"tailrace-{secrets.token_hex(4)}"
+        self.ips: dict[str, str] = {}
+
+    def __enter__(self):
+        self._add_namespace(self._name)
+        _run(f"ip -n {self._name} link add name switch up type bridge")
+        self._nft("add table bridge cuts")
+        self._nft("add chain bridge cuts forward { type filter hook forward priority 0 ; }")
+        return self
+
+    def _add_namespace(self, name: str) -> None:
+        _run(f"ip netns add {name}")
+        self.callback(_run, f"ip netns delete {name}")
+
+    def _nft(self, command: str) -> None:
+        _run(f"ip netns exec {self._name} nft {command}")
+
+    def on(self, host: str) -> list[str]:
+        """The words that run a command on `host`, which comes into being at its first mention."""
+        name = f"{self._name}-{host}"
+        if host not in self.ips:
+            number = len(self.ips) + 1
+            self.ips[host] = f"192.0.2.{number}"
+            self._add_namespace(name)
+            _run(f"ip -n {self._name} link add name port{number} type veth peer name eth0 netns {name}")
+            _run(f"ip -n {self._name} link set port{number} master switch up")
+            _run(f"ip -n {name} address add {self.ips[host]}/24 dev eth0")
+            _run(f"ip -n {name} link set eth0 up")
+            _run(f"ip -n {name} link set lo up")
+        return ["ip", "netns", "exec", name]
+
+    @contextmanager
+    def cut(self, links: Iterable[tuple[str, str]]):
+        """Drops what the first host of each pair sends to the second."""
+        pairs = ", ".join(f"{self.ips[sender]} . {self.ips[receiver]}" for sender, receiver in links)
+        self._nft(f"add rule bridge cuts forward ip saddr . ip daddr {{ {pairs} }} drop")
+        try:
+            yield
+        finally:
+            self._nft("flush chain bridge cuts forward")

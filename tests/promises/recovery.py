@@ -1,0 +1,66 @@
+"""Measures how long results stop for each fault, on default settings: python -m tests.promises.recovery.
+
+Each fault strikes each worker of a fresh cluster in turn, under the tests' load, and the run is then judged.
+The figure is the longest wait of any analysis between two computed results. It needs root for the cuts.
+"""
+
+import argparse
+import statistics
+import tempfile
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+from tests.checker import report
+from tests.promises.faults import CUTS, SIGNALS
+from tests.promises.network import Network
+from tests.promises.run import Run
+from tests.promises.site import Site
+
+WORKERS = 4
+FAULT_S = 4
+
+
+@contextmanager
+def kill(site: Site, victim: int):
+    site.workers[victim].kill()
+    yield
+    site.add_worker(site.machines[victim])
+
+
+FAULTS = {"kill": kill} | SIGNALS | CUTS
+
+
+def measure(fault: str, directory: Path) -> str:
+    spans = []
+    with (
+        Network() as network,
+        Site(directory, [f"m{number}" for number in range(WORKERS)], network) as site,
+        Run(site.address, directory / "run", site.on) as run,
+    ):
+        run.start(WORKERS)
+        for victim in range(WORKERS):
+            began_at = time.time()
+            with FAULTS[fault](site, victim):
+                time.sleep(FAULT_S)
+                run.flows()
+                spans.append((began_at, time.time()))
+            run.repaired(WORKERS)
+        record = run.finish()
+    gaps = [gap for reading in report.live(record).values() for gap in report.gaps(reading)]
+    waits = [
+        max(gap.length_s for gap in gaps if gap.began_at < end and gap.began_at + gap.length_s > began)
+        for began, end in spans
+    ]
+    stall_s = max(put.stall_s for log in record.ranks for put in log.puts)
+    return f"| {fault} | {statistics.median(waits):.2f} | {max(waits):.2f} | {stall_s:.3f} |"
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
+    chosen = parser.parse_args().faults
+    print("| Fault | Median wait (s) | Worst wait (s) | Worst put (s) |\n|---|---|---|---|")
+    for name in chosen:
+        with tempfile.TemporaryDirectory() as scratch:
+            print(measure(name, Path(scratch)), flush=True)

@@ -1,0 +1,105 @@
+"""A recorded run: a simulation that goes on until told to stop, and an analyst, in processes of their own."""
+
+import signal
+import time
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tests.checker import logs, report
+from tests.checker.field import Field
+from tests.checker.judge import judge
+from tests.checker.models import models_of
+from tests.checker.records import Excuses, Record
+from tests.promises.processes import Python, eventually, send
+
+FIELD = Field(size=12, chunk_bytes=32 << 10)
+PERIOD_S = 0.05
+TOLERANT = Excuses(lateness_s=0.25)
+"""A test shares its two cores with a whole cluster. A put that waits for a fault to pass takes far longer."""
+
+
+def assert_kept(record: Record, models, **excuses) -> None:
+    violations = judge(record, models, replace(TOLERANT, **excuses))
+    assert not violations, "\n".join([*report.verdicts(violations), *report.figures(record)])
+
+
+class Run(ExitStack):
+    def __init__(self, address: str, out: Path, on: Callable[[str], Sequence[str]] = lambda host: ()) -> None:
+        super().__init__()
+        self.address, self.out, self._on = address, out, on
+        self.simulation: list[Python] = []
+
+    def _start(self, role: str, *options) -> Python:
+        line = ("-m", "tests.checker", role, self.address, "--out", self.out, *options)
+        return self.enter_context(Python(*line, prefix=self._on(role)))
+
+    def start_analyst(self, *options) -> None:
+        self.analyst = self._start("analyst", "--job", self.out.name, "--status-period", 0.2, *options)
+
+    def start_ranks(self, *options, field: Field = FIELD, period_s: float = PERIOD_S) -> None:
+        """In two processes, so that they drift apart and one can die alone."""
+        shape = ("--size", field.size, "--chunk-bytes", field.chunk_bytes, "--seed", field.seed)
+        for part in (("--count", field.size // 2), ("--first", field.size // 2)):
+            self.simulation.append(self._start("ranks", *shape, *part, "--period", period_s, *options))
+
+    def start(self, workers: int, *options, **workload) -> None:
+        self.start_analyst()
+        self.start_ranks(*options, **workload)
+        self.repaired(workers)
+
+    def steps_put(self) -> int:
+        entries = (entry for path in self.out.glob("ranks-*") for entry in logs.entries(path))
+        return max(
+            (entry.puts[0][1].step + 1 for entry in entries if isinstance(entry, logs.Puts)), default=0
+        )
+
+    def flows(self) -> None:
+        """Waits until every analysis has computed three steps that no rank has put yet."""
+        first = self.steps_put() + 1
+
+        def computed() -> bool:
+            assert all(process.pids for process in (self.analyst, *self.simulation)), "a user's process ended"
+            readings = [logs.load_reading(path).results for path in self.out.glob("live-*")]
+            counts = [
+                sum(got.status == "ok" and got.step >= first for got in results) for results in readings
+            ]
+            return min(counts, default=0) >= 3
+
+        eventually(computed, f"results from step {first} on")
+
+    def shows(self, condition: Callable, what: str):
+        """Waits for a status, asked for after this call, that meets `condition`."""
+        since, path = time.time(), self.out / "status.jsonl"
+
+        def latest():
+            polls = logs.entries(path) if path.exists() else ()
+            return next((p.status for p in polls if p.asked_at > since and condition(p.status)), None)
+
+        return eventually(latest, f"the status to show {what}")
+
+    def repaired(self, workers: int) -> None:
+        state = "healthy" if workers > 1 else "degraded"
+        self.shows(
+            lambda status: (
+                status.state == state and sum(w.state == "serving" for w in status.workers) == workers
+            ),
+            f"a {state} cluster of {workers}",
+        )
+        self.flows()
+
+    def stop_ranks(self) -> None:
+        running = [process for process in self.simulation if process.pids]
+        send(signal.SIGTERM, (process.pids[0] for process in running))
+        assert not any(process.wait() for process in running), "a rank raised"
+
+    def finish(self, **excuses) -> Record:
+        """Ends the run, and holds it to the promises."""
+        self.stop_ranks()
+        assert self.analyst.wait() == 0, "the analyst raised"
+        field, record = logs.load([self.out])
+        assert_kept(record, models_of(field), **excuses)
+        assert not any(reading.missed for reading in report.live(record).values())
+        return record

@@ -1,0 +1,49 @@
+"""A cluster whose workers stand on named machines: hosts of a `Network`, or else mere labels."""
+
+from collections.abc import Sequence
+from contextlib import ExitStack
+from pathlib import Path
+
+from tests.promises.network import Network
+from tests.promises.processes import Python, eventually
+
+PRELUDE = (
+    "import logging, pathlib, sys;"
+    "logging.basicConfig(level='INFO', format='%(created).3f %(process)d %(message)s');"
+)
+SCHEDULER = (
+    "from tailrace.scheduler import serve; serve(host=sys.argv[2], contact_file=pathlib.Path(sys.argv[1]))"
+)
+WORKER = "from tailrace.worker import serve; serve(sys.argv[1], machine=sys.argv[2])"
+
+
+class Site(ExitStack):
+    def __init__(self, directory: Path, machines: Sequence[str], network: Network | None = None) -> None:
+        super().__init__()
+        self.address = str(directory / "contact")
+        self.network = network
+        self.machines: list[str] = []
+        self.workers: list[Python] = []
+        self._first_machines = machines
+
+    def __enter__(self):
+        with ExitStack() as on_failure:
+            on_failure.push(self)
+            prefix = self.on("scheduler")
+            host = self.network.ips["scheduler"] if self.network else "127.0.0.1"
+            self.scheduler = self.enter_context(
+                Python("-c", PRELUDE + SCHEDULER, self.address, host, prefix=prefix)
+            )
+            eventually(Path(self.address).exists, "the contact file")
+            for machine in self._first_machines:
+                self.add_worker(machine)
+            on_failure.pop_all()
+        return self
+
+    def on(self, host: str) -> list[str]:
+        return self.network.on(host) if self.network else []
+
+    def add_worker(self, machine: str) -> None:
+        worker = Python("-c", PRELUDE + WORKER, self.address, machine, prefix=self.on(machine))
+        self.workers.append(self.enter_context(worker))
+        self.machines.append(machine)

@@ -1,0 +1,67 @@
+"""Bounded: put returns in time, and under overload everybody sees the same steps skipped."""
+
+import signal
+import socket
+import statistics
+import time
+
+import pytest
+
+import tailrace
+from tests.checker import logs
+from tests.promises.processes import eventually, send
+from tests.promises.run import PERIOD_S, Run, assert_kept
+
+
+def assert_full_speed(record, steps: slice):
+    for log in record.ranks:
+        assert statistics.mean(put.stall_s for put in log.puts[steps]) < record.put_timeout_s / 4
+
+
+def test_overload_skips_whole_steps_for_everybody(running):
+    def dawdle(block):
+        time.sleep(4 * PERIOD_S)
+        return block
+
+    cluster, run = running()
+    with tailrace.Client(cluster.address) as client:
+        client.submit({"slow": client.array("phi")[:, :1].map_blocks(dawdle).sum(axis=(1, 2))})
+    first = run.steps_put()
+    eventually(lambda: run.steps_put() > first + 100, "100 steps")
+    run.flows()
+    record = run.finish()
+    assert {put.final for put in record.ranks[0].puts[first + 50 :]} == {"accepted", "skipped"}
+
+
+@pytest.mark.parametrize("absence", ["no contact file", "refuses", "says nothing"])
+def test_without_a_cluster_every_step_is_skipped(stack, tmp_path, monkeypatch, absence):
+    monkeypatch.setenv("TAILRACE_TOKEN", "secret")
+    server = stack.enter_context(socket.socket())
+    server.bind(("127.0.0.1", 0))
+    if absence == "says nothing":
+        server.listen()
+    address = (
+        tmp_path / "contact" if absence == "no contact file" else f"tcp://127.0.0.1:{server.getsockname()[1]}"
+    )
+    run = stack.enter_context(Run(address, tmp_path / "run"))
+    run.start_ranks("--steps", 20, "--patience", 0.1, "--close-timeout", 1, period_s=0.01)
+    assert not any(process.wait() for process in run.simulation)
+    _, record = logs.load([run.out])
+    assert_kept(record, {})
+    assert all([put.returned for put in log.puts] == ["skipped"] * 20 for log in record.ranks)
+    assert_full_speed(record, slice(None))
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_the_simulation_goes_on_when_the_cluster_vanishes(stack, running, number):
+    cluster, run = running("--close-timeout", 1, workers=2)
+    pids = [pid for process in (cluster.scheduler, *cluster.workers) for pid in process.pids]
+    stack.callback(send, signal.SIGCONT, pids)
+    send(number, pids)
+    first = run.steps_put()
+    eventually(lambda: run.steps_put() > first + 50, "50 steps")
+    run.stop_ranks()
+    _, record = logs.load([run.out])
+    assert_kept(logs.Record(record.ranks, []), {}, undelivered=True)
+    assert_full_speed(record, slice(first, None))
+    assert not any(put.final == "accepted" for log in record.ranks for put in log.puts[first + 1 :])
