@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from tailrace.protocol import boxes
 from tailrace.protocol.boxes import Box
@@ -79,12 +80,14 @@ def _layout(name: str, blocks: dict[int, Block]) -> Layout:
             raise ValueError(f"the ranks disagree on the {field} of {name!r}: {sides}")
     first = next(iter(blocks.values()))
     filled = {rank: block.box for rank, block in blocks.items() if all(block.shape)}
-    _check_tiling(name, first.global_shape, filled)
+    tiling(name, first.global_shape, filled)
     return Layout(name, first.global_shape, first.dtype, filled, first.every, first.static)
 
 
-def _check_tiling(name: str, shape: tuple[int, ...], blocks: dict[int, Box]) -> None:
-    """Paints each block on the coarsest grid that has all their edges."""
+def tiling(
+    name: str, shape: tuple[int, ...], blocks: dict[int, Box]
+) -> tuple[list[list[int]], NDArray[np.int32]]:
+    """The coarsest grid that has all the blocks' edges, and the rank that holds each of its cells."""
     edges = [
         sorted({0, length, *(edge for box in blocks.values() for edge in box[axis][:2])})
         for axis, length in enumerate(shape)
@@ -102,3 +105,4 @@ def _check_tiling(name: str, shape: tuple[int, ...], blocks: dict[int, Box]) -> 
         corner = tuple(axis[cell] for axis, cell in zip(edges, gap, strict=True))
         beside = f", beside {name_ranks(around[around >= 0].tolist())}" if around.max() >= 0 else ""
         raise ValueError(f"the blocks of {name!r} leave a gap at index {corner}{beside}")
+    return edges, owner

@@ -80,3 +80,13 @@ def disjoint(boxes: Iterable[Box]) -> list[Box]:
             fresh = [rest for part in fresh for rest in subtract(part, taken)]
         union += fresh
     return union
+
+
+def hull(boxes: Iterable[Box]) -> Box:
+    """The smallest box that holds all of `boxes`."""
+    axes = []
+    for spans in map(set, zip(*boxes, strict=True)):
+        first = min(start for start, _, _ in spans)
+        strides = (gcd(start - first, stride if stop - start > 1 else 0) for start, stop, stride in spans)
+        axes.append((first, max(stop for _, stop, _ in spans), gcd(*strides) or 1))
+    return tuple(axes)

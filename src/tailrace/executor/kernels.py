@@ -1,0 +1,145 @@
+"""The NumPy code of the compiler's own tasks.
+
+A kernel is a whole chain of elementwise operations, perhaps ending in a reduction. It runs over one
+tile of its inputs at a time, so that the intermediate values stay in the processor's cache.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from itertools import product
+from math import prod
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+
+from tailrace.executor.reducers import Array, Reducer
+
+TILE_ELEMENTS = 1 << 16
+
+Index: TypeAlias = tuple[slice, ...]
+_ALL = slice(None)
+
+
+class Arrangement(NamedTuple):
+    """Turns a chunk into a view's orientation: flips, drops and adds axes, and then permutes them."""
+
+    key: tuple[Any, ...]
+    order: tuple[int, ...]
+
+    def __call__(self, chunk: Any) -> Array:
+        return np.asarray(chunk)[self.key].transpose(self.order)
+
+
+class Operation(NamedTuple):
+    function: Callable[..., Any]
+    operands: tuple[int, ...]
+    result: int
+
+
+@dataclass(frozen=True)
+class Kernel:
+    """Operands and results are numbered registers: the inputs, and then `registers`."""
+
+    arrangements: tuple[Arrangement | None, ...]
+    registers: tuple[Any, ...]
+    """The constants, and None where a result will go."""
+    once: tuple[Operation, ...]
+    """Operations on single numbers."""
+    tiled: tuple[Operation, ...]
+    output: int
+    dtype: np.dtype[Any]
+
+    def compute(self, *chunks: Any) -> Array:
+        registers, shape, tiles = self._prepare(chunks)
+        if len(tiles) == 1 or not self.tiled:
+            return self._run(registers, shape)
+        largest = max(registers[: len(chunks)], key=np.size)
+        result = np.empty_like(largest, self.dtype, shape=shape)
+        for tile, values in self._each(registers, tiles):
+            result[tile] = values
+        return result
+
+    def reduce(self, reducer: Reducer, *chunks: Any) -> Array:
+        registers, shape, tiles = self._prepare(chunks)
+        if len(tiles) == 1:
+            return reducer.start(self._run(registers, shape))
+        kept = [axis for axis in range(len(shape)) if axis not in reducer.axes]
+        partials: dict[tuple[int, ...], tuple[Index, Array]] = {}
+        for tile, values in self._each(registers, tiles):
+            partial = reducer.start(values)
+            corner = tuple(tile[axis].start for axis in kept)
+            if corner in partials:
+                partial = reducer.merge(partials[corner][1], partial)
+            partials[corner] = tile, partial
+        if len(partials) == 1:
+            return partial
+        lengths = [length if axis in kept else 1 for axis, length in enumerate(shape)]
+        result = np.empty((*partial.shape[: -len(shape)], *lengths), partial.dtype)
+        for tile, partial in partials.values():
+            result[..., *_within(tile, lengths)] = partial
+        return result
+
+    def _prepare(self, chunks: Sequence[Any]) -> tuple[list[Any], tuple[int, ...], list[Index]]:
+        inputs = [
+            arrange(chunk) if arrange else np.asarray(chunk)
+            for arrange, chunk in zip(self.arrangements, chunks, strict=True)
+        ]
+        shape = tuple(map(max, zip(*[array.shape for array in inputs], strict=True)))
+        registers = [*inputs, *self.registers]
+        _perform(self.once, registers)
+        return registers, shape, _tiles(shape, inputs)
+
+    def _each(self, registers: list[Any], tiles: list[Index]) -> Iterator[tuple[Index, Array]]:
+        arrays = [(n, array) for n, array in enumerate(registers[: len(self.arrangements)]) if array.size > 1]
+        for tile in tiles:
+            for number, array in arrays:
+                registers[number] = array[_within(tile, array.shape)]
+            yield tile, self._run(registers, tuple([axis.stop - axis.start for axis in tile]))
+
+    def _run(self, registers: list[Any], shape: tuple[int, ...]) -> Array:
+        _perform(self.tiled, registers)
+        values = np.asarray(registers[self.output], self.dtype)
+        return values if values.shape == shape else np.broadcast_to(values, shape)
+
+
+def _perform(operations: Sequence[Operation], registers: list[Any]) -> None:
+    for function, operands, result in operations:
+        registers[result] = function(*[registers[operand] for operand in operands])
+
+
+def _within(tile: Index, shape: Sequence[int]) -> Index:
+    return tuple([axis if length > 1 else _ALL for axis, length in zip(tile, shape, strict=True)])
+
+
+def _tiles(shape: tuple[int, ...], inputs: list[Array]) -> list[Index]:
+    """Cuts the axes that are slowest in the largest input's memory."""
+    if prod(shape) <= TILE_ELEMENTS:
+        return [()]
+    strides = max(inputs, key=np.size).strides
+    room = TILE_ELEMENTS
+    cuts: list[list[slice]] = [[] for _ in shape]
+    for axis in sorted(range(len(shape)), key=lambda axis: abs(strides[axis])):
+        length = shape[axis]
+        width = min(length, room)
+        room //= width
+        cuts[axis] = [slice(start, min(start + width, length)) for start in range(0, length, width)]
+    return list(product(*cuts))
+
+
+def join(shape: tuple[int, ...], places: Sequence[Index], *chunks: Any) -> Array:
+    whole = np.empty(shape, np.result_type(*{np.asarray(chunk).dtype for chunk in chunks}))
+    for place, chunk in zip(places, chunks, strict=True):
+        whole[place] = chunk
+    return whole
+
+
+def pick(index: Index, chunk: Array) -> Array:
+    return chunk[index]
+
+
+def same(value: Any) -> Any:
+    return value
+
+
+def nothing(*_: Any) -> None:
+    """Waits for its inputs."""

@@ -1,0 +1,98 @@
+"""The compiled form of an analysis: what the compiler writes and an executor loads.
+
+Each home's tasks are pickled apart, and so is each function or constant that they mention. An
+executor therefore unpickles its own homes' tasks and what they use, and nothing else.
+"""
+
+import io
+import pickle
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from enum import Enum
+from functools import cache
+from typing import Any, TypeAlias
+
+import cloudpickle
+
+from tailrace.protocol.jobs import MAX_RESULT_BYTES
+
+CALL, PIECE, STAMP, RECALL, SAVE, PUBLISH = range(6)
+"""The kinds of task, and what their `details` hold:
+
+CALL     (function, *constants), called with the constants and then the inputs
+PIECE    (array, dtype, box, lag), where the lag of a static array is None
+STAMP    (lag,)
+RECALL   (slot, depth, formula of the initial value): one chunk of the state before the step
+SAVE     a (slot, depth) for each input: the home's state after the step
+PUBLISH  (depth,). The first input is the result, and the others follow from every SAVE.
+"""
+
+Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int, ...], int]
+"""A task's number, kind, details and inputs, the other homes that use it, and its estimated bytes."""
+
+LITERAL, INPUT, APPLY = range(3)
+Formula: TypeAlias = tuple[Any, ...]
+"""(LITERAL, value), (INPUT, position) or (APPLY, function, formulas, formulas by keyword)."""
+
+
+class Absent(Enum):
+    """The value of a lag that reaches before the first step, and of whatever is computed from it."""
+
+    ABSENT = 0
+
+
+ABSENT = Absent.ABSENT
+
+
+def evaluate(formula: Formula, *inputs: Any) -> Any:
+    if formula[0] == INPUT:
+        return inputs[formula[1]]
+    if formula[0] == LITERAL:
+        return formula[1]
+    _, function, args, keywords = formula
+    return function(
+        *[evaluate(arg, *inputs) for arg in args],
+        **{name: evaluate(arg, *inputs) for name, arg in keywords.items()},
+    )
+
+
+def too_large(nbytes: int) -> str:
+    return (
+        f"the result takes {nbytes / 2**20:,.1f} MiB a step, and at most {MAX_RESULT_BYTES >> 20} MiB can be "
+        "published: reduce it over some axes, or thin it with a slice such as x[:, ::4, ::4]"
+    )
+
+
+def dump(homes: Mapping[int, list[Record]]) -> bytes:
+    shared: dict[int, tuple[int, object]] = {}
+
+    class Pickler(pickle.Pickler):
+        # Pickle asks this only about objects other than numbers, strings and built-in containers.
+        def reducer_override(self, value: Any) -> Any:
+            if value is _shared or value is slice or type(value) is slice:
+                return NotImplemented
+            return _shared, (shared.setdefault(id(value), (len(shared), value))[0],)
+
+    pickled = {}
+    for home, records in homes.items():
+        Pickler(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(records)
+        pickled[home] = file.getvalue()
+    return pickle.dumps((pickled, [cloudpickle.dumps(value) for _, value in shared.values()]))
+
+
+def load(program: bytes | memoryview, homes: Iterable[int]) -> Iterator[tuple[int, Record]]:
+    pickled, shared = pickle.loads(program)
+    fetch: Callable[[int], Any] = cache(lambda number: pickle.loads(shared[number]))
+
+    class Unpickler(pickle.Unpickler):
+        def find_class(self, module: str, name: str) -> Any:
+            return fetch if name == _shared.__name__ else super().find_class(module, name)
+
+    for home in homes:
+        if home in pickled:
+            for record in Unpickler(io.BytesIO(pickled[home])).load():
+                yield home, record
+
+
+def _shared(number: int) -> Any:
+    """Stands in a home's pickle for an object that is pickled apart. `load` puts in its own lookup."""
+    raise pickle.UnpicklingError(f"shared object {number} can only be read by `load`")

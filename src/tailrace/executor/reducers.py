@@ -1,0 +1,69 @@
+"""Reductions in three stages: of one tile, of several partial results, and to the answer.
+
+A partial result is one array that keeps the reduced axes with length 1, as its last axes.
+"""
+
+from dataclasses import dataclass
+from functools import reduce
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+Array: TypeAlias = NDArray[Any]
+
+
+@dataclass(frozen=True)
+class Fold:
+    """A ufunc's reduction. With a `count` to divide by, a mean."""
+
+    axes: tuple[int, ...]
+    ufunc: np.ufunc
+    dtype: np.dtype[Any]
+    count: int | None = None
+
+    def start(self, tile: Array) -> Array:
+        return np.asarray(self.ufunc.reduce(tile, self.axes, self.dtype, keepdims=True))
+
+    def merge(self, *partials: Array) -> Array:
+        return reduce(self.ufunc, partials)
+
+    def finish(self, *partials: Array) -> Array:
+        total = self.merge(*partials)
+        return total if self.count is None else total / self.count
+
+
+@dataclass(frozen=True)
+class Variance:
+    """Partial results stack the count, the mean and the sum of squares about that mean.
+
+    Squares about zero would lose small fluctuations on a large background.
+    """
+
+    axes: tuple[int, ...]
+    dtype: np.dtype[Any]
+    ddof: float
+
+    def start(self, tile: Array) -> Array:
+        deviations = tile.astype(self.dtype)
+        mean = deviations.mean(self.axes, keepdims=True)
+        deviations -= mean
+        squares = _squared(deviations).sum(self.axes, keepdims=True)
+        return np.stack([np.full_like(mean, tile.size // mean.size), mean, squares])
+
+    def merge(self, *partials: Array) -> Array:
+        counts, means, squares = np.stack(partials, axis=1)
+        count = counts.sum(0)
+        mean = means[0] + (counts * (means - means[0])).sum(0) / count
+        return np.stack([count, mean, (squares + counts * _squared(means - mean)).sum(0)])
+
+    def finish(self, *partials: Array) -> Array:
+        count, _, squares = self.merge(*partials).real
+        return np.asarray(squares / np.maximum(count - self.ddof, 0))
+
+
+def _squared(values: Array) -> Array:
+    return values.real**2 + values.imag**2 if values.dtype.kind == "c" else values * values
+
+
+Reducer: TypeAlias = Fold | Variance

@@ -1,0 +1,342 @@
+"""Runs the tasks of one analysis on one worker, for several steps at once, with no I/O.
+
+`Load` installs the tasks of the homes that this worker is the primary of. Each step then has a
+countdown for each task: of its inputs, and of the one arrival (a piece, a stamp or a carry) that it may
+need. Ready tasks run last in, first out, so one piece's intermediate values are gone before the next
+piece is begun.
+"""
+
+import pickle
+import sysconfig
+import traceback
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, TypeAlias
+
+import cloudpickle
+import numpy as np
+
+from tailrace.executor import nested, pieces, program
+from tailrace.executor.program import ABSENT, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP
+from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES
+from tailrace.protocol.machine import Payload
+from tailrace.protocol.tasks import (
+    Arrived,
+    Begin,
+    Carried,
+    Carry,
+    Finished,
+    Input,
+    Load,
+    Loaded,
+    Outcome,
+    Output,
+    Retain,
+    Stamped,
+    Value,
+)
+
+BATCH_TASKS = 128
+BATCH_BYTES = 16 << 20
+"""One call of `work` stops at either limit, so that its caller soon hears of earlier steps' inputs."""
+
+Emitted: TypeAlias = list[tuple[Output, Payload]]
+_Arrival: TypeAlias = tuple[int, int, int]
+"""PIECE, a step and a rank; STAMP, a step and 0; or RECALL, a step and a home."""
+
+_LIBRARIES = (sysconfig.get_path("stdlib"), str(Path(np.__file__).parents[1]), str(Path(__file__).parent))
+
+
+@dataclass(slots=True)
+class _Task:
+    number: int
+    home: int
+    kind: int
+    details: tuple[Any, ...]
+    inputs: tuple[int, ...]
+    nbytes: int
+    leaves_home: bool
+    workers: set[int]
+
+
+@dataclass(slots=True)
+class _Step:
+    number: int
+    missing: dict[int, int]
+    uses: dict[int, int]
+    unfinished: int
+    window: list[int] | None = None
+    ready: list[_Task] = field(default_factory=list)
+    values: dict[int, Any] = field(default_factory=dict)
+    inbox: list[bytes] = field(default_factory=list)
+    received: set[int] = field(default_factory=set)
+    outbox: dict[int, dict[int, Any]] = field(default_factory=dict)
+    states: dict[int, dict[int, Any]] = field(default_factory=dict)
+
+
+class Runner:
+    def __init__(self) -> None:
+        self._emitted: Emitted = []
+        self._reset(Load(-1, -1, [], -1))
+
+    def receive(self, message: Input, payload: Payload = b"") -> None:
+        match message:
+            case Arrived(step, rank, parts):
+                self._arrive((PIECE, step, rank), (parts, payload))
+            case Stamped(step, time):
+                self._arrive((STAMP, step, 0), np.float64(time))
+            case Carry(step, home):
+                self._arrive((RECALL, step, home), bytes(payload))
+            case Value(epoch, step):
+                if epoch == self._load.epoch and (running := self._step(step)):
+                    running.inbox.append(bytes(payload))
+            case Begin(step, window):
+                if (running := self._step(step)) and running.window is None:
+                    self._begin(running, window)
+            case Retain(first, lagged):
+                self._retain(first, lagged)
+            case Load():
+                self._install(message, payload)
+
+    def take(self) -> Emitted:
+        emitted, self._emitted = self._emitted, []
+        return emitted
+
+    def next_step(self) -> int | None:
+        """The step that `work` would run tasks of."""
+        runnable = (
+            step.number
+            for step in self._steps.values()
+            if step.window is not None and (step.ready or step.inbox or not step.unfinished)
+        )
+        return min(runnable, default=None)
+
+    def work(self) -> Emitted:
+        """Runs a small batch of one step's tasks, and returns what to emit."""
+        number = self.next_step()
+        if number is None:
+            return self.take()
+        step = self._steps[number]
+        try:
+            with np.errstate(all="ignore"):
+                self._advance(step)
+        except (Exception, SystemExit) as error:
+            self._emit(Outcome(self._load.epoch, number, "failed", _explain(error)))
+            step.unfinished = 0
+        if not step.unfinished:
+            del self._steps[number]
+            self._finished.add(number)
+            self._emit(Finished(self._load.epoch, number))
+        return self.take()
+
+    def _emit(self, message: Output, payload: Payload = b"") -> None:
+        self._emitted.append((message, payload))
+
+    def _reset(self, load: Load) -> None:
+        self._load = load
+        self._usable = False
+        self._external: list[_Task] = []
+        self._sources: list[_Task] = []
+        self._users: dict[int, list[_Task]] = defaultdict(list)
+        self._missing: dict[int, int] = {}
+        self._uses: dict[int, int] = {}
+        self._steps: dict[int, _Step] = {}
+        self._finished: set[int] = set()
+        self._arrivals: dict[_Arrival, Any] = {}
+        self._waiting: dict[_Arrival, list[tuple[int, _Task]]] = {}
+        self._retained = Retain(0, [])
+
+    def _install(self, load: Load, payload: Payload) -> None:
+        self._reset(load)
+        primaries = load.primaries
+        homes = [*range(len(primaries) - 1), KEEPER]
+        tasks = {}
+        try:
+            for home, record in program.load(payload, (h for h in homes if primaries[h] == load.worker)):
+                number, kind, details, inputs, targets, nbytes = record
+                workers = {primaries[target] for target in targets} - {load.worker}
+                tasks[number] = _Task(number, home, kind, details, inputs, nbytes, bool(targets), workers)
+        except (Exception, SystemExit) as error:
+            self._emit(Loaded(load.epoch, _explain(error)))
+            return
+        for task in tasks.values():
+            for number in task.inputs:
+                self._users[number].append(task)
+            external = task.kind not in (CALL, PUBLISH)
+            self._missing[task.number] = len(task.inputs) + external
+            if external:
+                self._external.append(task)
+            elif not task.inputs:
+                self._sources.append(task)
+        self._uses = dict(Counter(number for task in tasks.values() for number in task.inputs))
+        self._usable = True
+        self._emit(Loaded(load.epoch))
+
+    def _step(self, number: int) -> _Step | None:
+        if not self._usable or number < self._retained.first or number in self._finished:
+            return None
+        if number not in self._steps:
+            self._steps[number] = _Step(number, self._missing.copy(), self._uses.copy(), len(self._missing))
+        return self._steps[number]
+
+    def _retain(self, first: int, lagged: list[int]) -> None:
+        self._retained = Retain(first, lagged)
+        self._steps = {number: step for number, step in self._steps.items() if number >= first}
+        self._finished = {number for number in self._finished if number >= first}
+        self._arrivals = {key: value for key, value in self._arrivals.items() if self._is_kept(key)}
+        self._waiting = {key: tasks for key, tasks in self._waiting.items() if self._is_kept(key)}
+
+    def _is_kept(self, arrival: _Arrival) -> bool:
+        kind, step, _ = arrival
+        if step >= self._retained.first:
+            return True
+        return kind != RECALL and (step in self._retained.lagged or step == self._load.static_step)
+
+    def _arrive(self, arrival: _Arrival, value: Any) -> None:
+        if arrival not in self._arrivals and self._is_kept(arrival):
+            self._arrivals[arrival] = value
+            for number, task in self._waiting.pop(arrival, ()):
+                if number in self._steps:
+                    _count_down(self._steps[number], task)
+
+    def _begin(self, step: _Step, window: list[int]) -> None:
+        step.window = window
+        step.ready += self._sources
+        for task in reversed(self._external):
+            arrival = self._needs(step, task)
+            if arrival is None or arrival in self._arrivals:
+                _count_down(step, task)
+            else:
+                self._waiting.setdefault(arrival, []).append((step.number, task))
+
+    def _needs(self, step: _Step, task: _Task) -> _Arrival | None:
+        """None for a lag that reaches back too far."""
+        if task.kind in (RECALL, SAVE):
+            return RECALL, step.number, task.home
+        lag = task.details[-1]
+        if lag is None:
+            return PIECE, self._load.static_step, task.home
+        if lag > len(window := step.window or ()):
+            return None
+        return task.kind, window[lag - 1] if lag else step.number, task.home if task.kind == PIECE else 0
+
+    def _advance(self, step: _Step) -> None:
+        while step.inbox:
+            for number, value in pickle.loads(step.inbox.pop()).items():
+                if number not in step.received:
+                    step.received.add(number)
+                    self._provide(step, number, value)
+        tasks = nbytes = 0
+        while step.ready and tasks < BATCH_TASKS and nbytes < BATCH_BYTES:
+            task = step.ready.pop()
+            self._run(step, task)
+            tasks += 1
+            nbytes += task.nbytes
+        if not step.ready:
+            for worker in list(step.outbox):
+                values = _pickled(step.outbox.pop(worker), "a value that goes to another worker")
+                self._emit(Value(self._load.epoch, step.number, worker), values)
+
+    def _run(self, step: _Step, task: _Task) -> None:
+        inputs = []
+        absent = False
+        for number in task.inputs:
+            inputs.append(value := step.values[number])
+            absent |= value is ABSENT
+            step.uses[number] -= 1
+            if not step.uses[number]:
+                del step.values[number]
+        if task.kind == CALL:
+            value = ABSENT if absent else task.details[0](*task.details[1:], *inputs)
+        else:
+            value = self._exchange(step, task, inputs)
+        if task.leaves_home:
+            value = nested.apply(_as_if_sent, value)
+            for worker in task.workers:
+                step.outbox.setdefault(worker, {})[task.number] = value
+        self._provide(step, task.number, value)
+        step.unfinished -= 1
+
+    def _provide(self, step: _Step, number: int, value: Any) -> None:
+        if number in self._users:
+            step.values[number] = value
+            for user in self._users[number]:
+                _count_down(step, user)
+
+    def _exchange(self, step: _Step, task: _Task, inputs: list[Any]) -> Any:
+        """Runs a task that takes something from the store, or gives something to it."""
+        history = len(step.window or ())
+        if task.kind == PUBLISH:
+            return self._publish(step, ABSENT if history < task.details[0] else inputs[0])
+        arrival = self._needs(step, task)
+        if arrival is None:
+            return ABSENT
+        arrived = self._arrivals[arrival]
+        if task.kind == PIECE:
+            array, dtype, box, _ = task.details
+            return pieces.cut(arrived[0], arrived[1], array, dtype, box)
+        if task.kind == STAMP:
+            return arrived
+        if task.home not in step.states:
+            step.states[task.home] = pickle.loads(arrived) if arrived else {}
+        state = step.states[task.home]
+        if task.kind == RECALL:
+            slot, depth, initial = task.details
+            if history < depth:
+                return ABSENT
+            return state[slot] if slot in state else program.evaluate(initial, *inputs)
+        updates = {
+            slot: value
+            for (slot, depth), value in zip(task.details, inputs, strict=True)
+            if history >= depth and value is not ABSENT
+        }
+        carried = _pickled(state | updates, "the state of a scan")
+        return self._emit(Carried(self._load.epoch, step.number, task.home), carried)
+
+    def _publish(self, step: _Step, value: Any) -> None:
+        if value is ABSENT:
+            self._emit(Outcome(self._load.epoch, step.number, "warmup"))
+            return
+        payload = _pickled(nested.apply(_plain, value), "the result")
+        if len(payload) > MAX_RESULT_BYTES:
+            raise ValueError(program.too_large(len(payload)))
+        self._emit(Outcome(self._load.epoch, step.number, "ok"), payload)
+
+
+def _count_down(step: _Step, task: _Task) -> None:
+    step.missing[task.number] -= 1
+    if not step.missing[task.number]:
+        step.ready.append(task)
+
+
+def _as_if_sent(value: Any) -> Any:
+    """Sums round differently in different memory layouts, so two homes on one worker get no shortcut."""
+    return value.copy() if isinstance(value, np.ndarray) and not value.flags.forc else value
+
+
+def _plain(value: Any) -> Any:
+    if not isinstance(value, np.ndarray):
+        return value
+    return value[()] if value.ndim == 0 else np.require(value, requirements="W")
+
+
+def _pickled(value: Any, what: str) -> bytes:
+    try:
+        return bytes(cloudpickle.dumps(value))
+    except (TypeError, pickle.PicklingError) as error:
+        raise TypeError(f"{what} cannot be pickled: {error}") from None
+
+
+def _explain(error: BaseException) -> str:
+    if isinstance(error, ModuleNotFoundError) and error.name:
+        return (
+            f"module {error.name!r} is missing on the workers: install it there, or send it with the job by "
+            "calling cloudpickle.register_pickle_by_value(module) before submitting"
+        )
+    reason = f"{type(error).__name__}: {error}".removesuffix(": ")
+    for frame in reversed(traceback.extract_tb(error.__traceback__)):
+        if not frame.filename.startswith(_LIBRARIES):
+            line = f": {frame.line}" if frame.line else ""
+            return f"{reason} ({frame.filename}, line {frame.lineno}, in {frame.name}{line})"
+    return reason

@@ -1,0 +1,135 @@
+"""Turns virtual arrays into a job: each home's tasks, and the elements that they read."""
+
+import pickle
+from collections import defaultdict
+from collections.abc import Mapping
+from math import prod
+from typing import Any
+
+from tailrace.executor import kernels, nested, program
+from tailrace.executor.program import CALL, PIECE, PUBLISH, RECALL, SAVE, Record
+from tailrace.graph.array import VirtualArray
+from tailrace.graph.expressions import Expression
+from tailrace.graph.tasks import ANYWHERE, Graph, Task
+from tailrace.graph.timeline import one_run
+from tailrace.protocol import boxes
+from tailrace.protocol.boxes import Box
+from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read
+
+
+def compile_job(name: str, analyses: Mapping[str, VirtualArray], deadline_s: float) -> JobSpec:
+    if not isinstance(analyses, Mapping) or not analyses:
+        raise TypeError('a job needs a dict of named analyses, such as {"peak": x.max(axis=(1, 2))}')
+    for label, array in analyses.items():
+        if not isinstance(label, str):
+            raise TypeError(f"the name of an analysis must be a string, not {label!r}")
+        if not isinstance(array, VirtualArray):
+            raise TypeError(
+                f"analysis {label!r} is a {type(array).__name__}, not a virtual array: "
+                "build it from client.array(name), and submit several values under several names"
+            )
+    run = one_run([array.timeline for array in analyses.values()])
+    return JobSpec(name, run, deadline_s, [_compile(label, array) for label, array in analyses.items()])
+
+
+def _compile(name: str, array: VirtualArray) -> AnalysisSpec:
+    skeleton, expressions = nested.split(array.step, Expression)
+    nbytes = sum(prod(x.shape) * x.dtype.itemsize for x in expressions)
+    if nbytes > MAX_RESULT_BYTES:
+        raise ValueError(f"analysis {name!r}: {program.too_large(nbytes)}")
+    depth = max((x.depth for x in expressions), default=0)
+    graph = Graph()
+    values = [x.gather(graph, tuple(map(range, x.shape)), 0, KEEPER) for x in expressions]
+    result = graph.add(CALL, (nested.fill, skeleton), values, 0, KEEPER)
+    saved = graph.narrow(kernels.nothing, _save_state(graph), 0)
+    tasks = graph.needed_by(graph.add(PUBLISH, (depth,), [result, *saved], 0, KEEPER))
+    records = _records(tasks)
+    try:
+        pickled = program.dump(records)
+    except (TypeError, pickle.PicklingError) as error:
+        raise TypeError(
+            f"analysis {name!r} cannot be sent to the workers ({error}): "
+            "its functions must not refer to open files, locks or the client"
+        ) from error
+    steps = array.timeline.steps
+    return AnalysisSpec(
+        name, steps, depth, _reads(tasks), sorted(records), _state(tasks), _scratch(tasks), pickled
+    )
+
+
+def _home(task: Task) -> int:
+    assert task.home is not None
+    return task.home
+
+
+def _save_state(graph: Graph) -> list[Task]:
+    # An update can recall further slots, which then join the list that is being walked.
+    updates = [slot.find_update() for slot in graph.slots]
+    graph.place_state(updates)
+    numbers = defaultdict(list)
+    for number, slot in enumerate(graph.slots):
+        numbers[_home(slot.recall)].append(number)
+    return [
+        graph.add(SAVE, tuple((n, graph.slots[n].depth) for n in held), [updates[n] for n in held], 0, home)
+        for home, held in sorted(numbers.items())
+    ]
+
+
+def _records(tasks: list[Task]) -> dict[int, list[Record]]:
+    targets: dict[Task, set[int]] = defaultdict(set)
+    for task in tasks:
+        for source in task.inputs:
+            if source.home != task.home:
+                targets[source].add(_home(task))
+    records: dict[int, list[Record]] = defaultdict(list)
+    for task in tasks:
+        others = tuple(targets.get(task, ()))
+        homes, others = (others, ()) if task.home == ANYWHERE else ((_home(task),), others)
+        inputs = tuple([source.number for source in task.inputs])
+        record = (task.number, task.kind, task.details, inputs, others, task.nbytes or 0)
+        for home in homes:
+            records[home].append(record)
+    return records
+
+
+def _reads(tasks: list[Task]) -> dict[int, list[Read]]:
+    wanted: dict[tuple[int, str], set[Box]] = defaultdict(set)
+    for task in tasks:
+        if task.kind == PIECE:
+            array, _, box, _ = task.details
+            wanted[_home(task), array].add(box)
+    reads: dict[int, list[Read]] = defaultdict(list)
+    for (rank, array), read in sorted(wanted.items()):
+        reads[rank] += [Read(array, box) for box in _union(read)]
+    return dict(reads)
+
+
+def _union(read: set[Box]) -> list[Box]:
+    """One box if the reads fill one, so that each of them is a view of one part."""
+    if len(read) == 1:
+        return list(read)
+    union, hull = boxes.disjoint(read), boxes.hull(read)
+    return [hull] if sum(map(boxes.size, union)) == boxes.size(hull) else union
+
+
+def _state(tasks: list[Task]) -> dict[int, int]:
+    state = {_home(task): 0 for task in tasks if task.kind == SAVE}
+    for task in tasks:
+        if task.kind == RECALL:
+            state[_home(task)] += task.nbytes or 0
+    return state
+
+
+def _scratch(tasks: list[Task]) -> dict[int, int]:
+    """A value waits if a task needs it together with another, and is charged where that task runs."""
+    waiting: set[tuple[Any, Task]] = {
+        (task.home, source)
+        for task in tasks
+        if len(task.inputs) > 1
+        for source in task.inputs
+        if source.home != ANYWHERE and (source.kind == CALL or source.home != task.home)
+    }
+    scratch: dict[int, int] = defaultdict(int)
+    for home, source in waiting:
+        scratch[home] += source.nbytes or 0
+    return dict(sorted(scratch.items()))

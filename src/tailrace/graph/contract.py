@@ -1,0 +1,97 @@
+"""What a job reads from the simulation, for people to look at."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from html import escape
+from math import prod
+from typing import NamedTuple
+
+import numpy as np
+from dask.utils import format_bytes
+
+from tailrace.graph.timeline import describe
+from tailrace.protocol import boxes
+from tailrace.protocol.arrays import Layout
+from tailrace.protocol.boxes import Box
+from tailrace.protocol.jobs import JobSpec, Steps
+
+
+class Reading(NamedTuple):
+    """What a job reads of one array, on a step that all its analyses use."""
+
+    nbytes: int
+    whole_bytes: int
+    ranks: int
+    region: str
+    steps: str
+
+    @property
+    def share(self) -> float:
+        return self.nbytes / self.whole_bytes
+
+
+class Contract:
+    def __init__(self, spec: JobSpec, layouts: Mapping[str, Layout]) -> None:
+        read: dict[str, dict[int, set[Box]]] = defaultdict(lambda: defaultdict(set))
+        steps: dict[str, dict[Steps, None]] = defaultdict(dict)
+        for analysis in spec.analyses:
+            for rank, reads in analysis.reads.items():
+                for one in reads:
+                    read[one.array][rank].add(one.box)
+                    steps[one.array][analysis.steps] = None
+        self.name = spec.name
+        self.arrays = {name: _reading(layouts[name], read[name], list(steps[name])) for name in sorted(read)}
+        self.nbytes = sum(reading.nbytes for reading in self.arrays.values())
+        """The bytes that leave the ranks on a step that every analysis uses, static arrays included."""
+        self.share = self.nbytes / (sum(map(_nbytes, layouts.values())) or 1)
+        """`nbytes` as a fraction of all the arrays that the simulation declares."""
+
+    def _title(self) -> str:
+        share = _percent(self.share)
+        return f"Job {self.name!r} reads {format_bytes(self.nbytes)} a step, {share} of the output"
+
+    def _rows(self) -> Sequence[Sequence[str]]:
+        return [("array", "region", "steps", "ranks", "bytes", "share")] + [
+            (name, x.region, x.steps, f"{x.ranks:,}", format_bytes(x.nbytes), _percent(x.share))
+            for name, x in self.arrays.items()
+        ]
+
+    def __repr__(self) -> str:
+        rows = self._rows()
+        widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+        return "\n".join([self._title(), *("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)])
+
+    def _repr_html_(self) -> str:
+        rows = (
+            "".join(f"<{tag}>{escape(cell)}</{tag}>" for cell in row)
+            for n, row in enumerate(self._rows())
+            for tag in ["td" if n else "th"]
+        )
+        return f"<table><caption>{escape(self._title())}</caption><tr>{'</tr><tr>'.join(rows)}</tr></table>"
+
+
+def _nbytes(layout: Layout) -> int:
+    return prod(layout.shape) * np.dtype(layout.dtype).itemsize
+
+
+def _percent(share: float) -> str:
+    return f"{100 * share:.3g}%"
+
+
+def _reading(layout: Layout, by_rank: dict[int, set[Box]], steps: list[Steps]) -> Reading:
+    union = [box for read in by_rank.values() for box in boxes.disjoint(read)]
+    count = sum(map(boxes.size, union))
+    hull = boxes.hull(union)
+    axes = map(_as_index, hull, layout.shape)
+    region = f"{'part of ' * (count < boxes.size(hull))}[{', '.join(axes)}]"
+    when = (
+        "once" if layout.static else "every step" if Steps() in steps else " and ".join(map(describe, steps))
+    )
+    return Reading(count * np.dtype(layout.dtype).itemsize, _nbytes(layout), len(by_rank), region, when)
+
+
+def _as_index(span: boxes.Span, length: int) -> str:
+    start, stop, stride = span
+    if stop - start == 1:
+        return str(start)
+    return f"{start or ''}:{stop if stop + stride <= length else ''}{f':{stride}' * (stride > 1)}"

@@ -1,0 +1,256 @@
+"""What a virtual array is at one step: elementwise operations over views of fields.
+
+A field is something that yields chunks: a simulation array, a reduction, the output of Dask code.
+Slicing, transposing and lagging an expression rewrite only its views, which is how they pass through
+elementwise maths. Compiling asks an expression for one region at a time, each inside one cell of its
+grid, so only what is asked for is ever read.
+"""
+
+from abc import ABC, abstractmethod
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from functools import cached_property
+from itertools import pairwise, product
+from math import prod
+from typing import Any, TypeAlias
+
+import numpy as np
+
+from tailrace.executor import kernels
+from tailrace.executor.kernels import Arrangement, Kernel, Operation
+from tailrace.executor.nested import Leaf
+from tailrace.executor.program import CALL
+from tailrace.graph.tasks import Graph, Task
+
+Region: TypeAlias = tuple[range, ...]
+Edges: TypeAlias = tuple[tuple[int, ...], ...]
+"""A grid: where its cells start on each axis, and then the axis' length."""
+
+
+def cells(edges: Sequence[int]) -> list[range]:
+    return [range(start, stop) for start, stop in pairwise(edges)]
+
+
+def as_slice(indices: range, origin: int = 0) -> slice:
+    stop = indices.stop - origin
+    return slice(indices.start - origin, stop if stop >= 0 else None, indices.step)
+
+
+def count(region: Region) -> int:
+    return prod(map(len, region))
+
+
+class Field(ABC):
+    edges: Edges
+    dtype: np.dtype[Any]
+    depth = 0
+    """How many earlier steps it takes to have a value."""
+    static = False
+    weak = False
+    """Whether it adopts the precision of the array that it meets, as a Python number does."""
+    opaque = False
+    """Whether it is any Python object rather than an array."""
+    stateful = False
+
+    def chunk(self, graph: Graph, region: Region, lag: int) -> Task:
+        """The task for an ascending region within one cell, as it was `lag` used steps ago."""
+        key = (self, region, lag)
+        task = graph.known.get(key)
+        if task is None:
+            task = graph.known[key] = self.build(graph, region, lag)
+        return task
+
+    @abstractmethod
+    def build(self, graph: Graph, region: Region, lag: int) -> Task: ...
+
+    def locate(self, region: Region) -> tuple[int, ...]:
+        return tuple(
+            [bisect_right(edges, axis.start) - 1 for edges, axis in zip(self.edges, region, strict=True)]
+        )
+
+    def cell(self, position: Sequence[int]) -> Region:
+        return tuple([range(edges[n], edges[n + 1]) for edges, n in zip(self.edges, position, strict=True)])
+
+    def nbytes(self, region: Region) -> int | None:
+        return None if self.opaque else count(region) * self.dtype.itemsize
+
+    def part_of(self, graph: Graph, whole: Region, region: Region, lag: int) -> Task:
+        """Cuts `region` out of a chunk that can only be computed whole."""
+        index = tuple(
+            slice(None) if inner == outer else as_slice(inner, outer.start)
+            for inner, outer in zip(region, whole, strict=True)
+        )
+        return graph.add(CALL, (kernels.pick, index), [self.chunk(graph, whole, lag)], self.nbytes(region))
+
+    def view(self) -> "View":
+        ranges = tuple(range(edges[-1]) for edges in self.edges)
+        return View(self, ranges, tuple(range(len(ranges))), 0)
+
+
+class Expression(Leaf, ABC):
+    shape: tuple[int, ...]
+    dtype: np.dtype[Any]
+    edges: Edges
+    weak: bool
+    views: tuple["View", ...]
+
+    @property
+    def depth(self) -> int:
+        return max(view.field.depth + view.lag for view in self.views)
+
+    @property
+    def opaque(self) -> bool:
+        return self.views[0].field.opaque
+
+    @abstractmethod
+    def rewrite(self, change: Callable[["View"], "View"], done: dict[int, "Expression"]) -> "Expression": ...
+
+    def select(self, region: Region) -> "Expression":
+        return self.rewrite(lambda view: replace(view, ranges=view.ranges_of(region)), {})
+
+    def arrange(self, axes: Sequence[int | None]) -> "Expression":
+        """Permutes the axes. None adds one, and those that are left out must have length 1."""
+        return self.rewrite(
+            lambda view: replace(view, axes=tuple(None if n is None else view.axes[n] for n in axes)), {}
+        )
+
+    def lagged(self, lag: int) -> "Expression":
+        return self.rewrite(lambda view: view if view.field.static else replace(view, lag=view.lag + lag), {})
+
+    def inputs(self, graph: Graph, region: Region, lag: int) -> list[Task]:
+        """The chunks that the kernel takes, for a region within one cell."""
+        return [view.chunk(graph, region, lag) for view in self.views]
+
+    def compute(self, graph: Graph, region: Region, lag: int) -> Task:
+        if isinstance(self, View) and self.arrangement is None:
+            return self.chunk(graph, region, lag)
+        key = (self, region, lag)
+        if key not in graph.known:
+            nbytes = count(region) * self.dtype.itemsize
+            graph.known[key] = graph.add(CALL, self._call, self.inputs(graph, region, lag), nbytes)
+        return graph.known[key]
+
+    def gather(self, graph: Graph, region: Region, lag: int, home: int | None = None) -> Task:
+        """One array for a region whose axes are each whole, or within one cell."""
+        axes = [
+            [(cell, as_slice(cell)) for cell in cells(edges)]
+            if len(axis) == edges[-1]
+            else [(axis, slice(None))]
+            for axis, edges in zip(region, self.edges, strict=True)
+        ]
+        parts = list(product(*axes))
+        chunks = [self.compute(graph, tuple(cell for cell, _ in part), lag) for part in parts]
+        if len(chunks) == 1:
+            return chunks[0]
+        details = (kernels.join, tuple(map(len, region)), [tuple(at for _, at in part) for part in parts])
+        return graph.add(CALL, details, chunks, count(region) * self.dtype.itemsize, home)
+
+    @cached_property
+    def _call(self) -> tuple[Any, ...]:
+        return (self.kernel.compute,)
+
+    @cached_property
+    def kernel(self) -> Kernel:
+        registers: list[Any] = []
+        numbers: dict[Expression, int] = {view: number for number, view in enumerate(self.views)}
+        once: list[Operation] = []
+        tiled: list[Operation] = []
+
+        def register(value: Any) -> int:
+            registers.append(value)
+            return len(self.views) + len(registers) - 1
+
+        def emit(operand: Any) -> int:
+            if not isinstance(operand, Expression):
+                return register(operand)
+            if isinstance(operand, Elementwise) and operand not in numbers:
+                operands = tuple(map(emit, operand.operands))
+                numbers[operand] = register(None)
+                operation = Operation(operand.function, operands, numbers[operand])
+                (tiled if prod(operand.shape) > 1 else once).append(operation)
+            return numbers[operand]
+
+        output = emit(self)
+        arrangements = tuple(view.arrangement for view in self.views)
+        return Kernel(arrangements, tuple(registers), tuple(once), tuple(tiled), output, self.dtype)
+
+
+@dataclass(unsafe_hash=True)
+class View(Expression):
+    field: Field
+    ranges: Region
+    """The indices taken, on each of the field's axes."""
+    axes: tuple[int | None, ...]
+    """The field's axis behind each of the view's."""
+    lag: int
+
+    def __post_init__(self) -> None:
+        self.shape = tuple(1 if axis is None else len(self.ranges[axis]) for axis in self.axes)
+        self.dtype, self.weak, self.views = self.field.dtype, self.field.weak, (self,)
+        self.edges = tuple(
+            (0, 1) if axis is None else _edges_along(self.ranges[axis], self.field.edges[axis])
+            for axis in self.axes
+        )
+        self._varying = [
+            (n, axis) for n, axis in enumerate(self.axes) if axis is not None and self.shape[n] > 1
+        ]
+
+    def rewrite(self, change: Callable[["View"], "View"], done: dict[int, Expression]) -> Expression:
+        return change(self)
+
+    def ranges_of(self, region: Region) -> Region:
+        """An axis of length 1 is broadcast, so the region has no say there."""
+        ranges = list(self.ranges)
+        for n, axis in self._varying:
+            ranges[axis] = ranges[axis][as_slice(region[n])]
+        return tuple(ranges)
+
+    def chunk(self, graph: Graph, region: Region, lag: int) -> Task:
+        ascending = tuple([axis if axis.step > 0 else axis[::-1] for axis in self.ranges_of(region)])
+        return self.field.chunk(graph, ascending, 0 if self.field.static else self.lag + lag)
+
+    @cached_property
+    def arrangement(self) -> Arrangement | None:
+        if self.axes == tuple(range(len(self.ranges))) and all(axis.step > 0 for axis in self.ranges):
+            return None
+        key = [
+            slice(None, None, 1 if indices.step > 0 else -1) if axis in self.axes else 0
+            for axis, indices in enumerate(self.ranges)
+        ]
+        kept = sorted(axis for axis in self.axes if axis is not None)
+        added = iter(range(len(kept), len(self.axes)))
+        order = tuple(next(added) if axis is None else kept.index(axis) for axis in self.axes)
+        return Arrangement((*key, ..., *[None] * (len(self.axes) - len(kept))), order)
+
+
+def _edges_along(indices: range, edges: Sequence[int]) -> tuple[int, ...]:
+    if indices.step > 0:
+        return tuple(sorted({bisect_left(indices, edge) for edge in edges}))
+    return tuple(sorted({len(indices) - bisect_left(indices[::-1], edge) for edge in edges}))
+
+
+class Elementwise(Expression):
+    """The operands are scalars, and expressions with equal numbers of axes."""
+
+    def __init__(
+        self, function: Callable[..., Any], operands: Sequence[Any], dtype: np.dtype[Any], weak: bool = False
+    ) -> None:
+        self.function, self.operands, self.dtype, self.weak = function, operands, dtype, weak
+        arrays = [operand for operand in operands if isinstance(operand, Expression)]
+        self.views = tuple(dict.fromkeys(view for array in arrays for view in array.views))
+        self.shape = np.broadcast_shapes(*(array.shape for array in arrays))
+        self.edges = tuple(
+            tuple(sorted({edge for array in arrays if array.shape[n] == length for edge in array.edges[n]}))
+            for n, length in enumerate(self.shape)
+        )
+
+    def rewrite(self, change: Callable[[View], View], done: dict[int, Expression]) -> Expression:
+        if id(self) not in done:
+            operands = [x.rewrite(change, done) if isinstance(x, Expression) else x for x in self.operands]
+            done[id(self)] = Elementwise(self.function, operands, self.dtype, self.weak)
+        return done[id(self)]
+
+
+def regions(edges: Edges) -> Iterator[Region]:
+    return product(*map(cells, edges))

@@ -1,0 +1,116 @@
+"""The fields that the compiler has its own tasks for."""
+
+from collections.abc import Callable, Sequence
+from itertools import product
+from typing import Any
+
+import numpy as np
+
+from tailrace.executor import kernels
+from tailrace.executor.program import CALL, PIECE, STAMP
+from tailrace.executor.reducers import Array, Reducer
+from tailrace.graph.expressions import Expression, Field, Region, as_slice, cells, count
+from tailrace.graph.tasks import ANYWHERE, SMALL_BYTES, Graph, Task
+from tailrace.protocol import boxes
+from tailrace.protocol.arrays import Layout, tiling
+from tailrace.protocol.jobs import KEEPER
+
+
+class Source(Field):
+    """One of the simulation's arrays. Its chunks are the external tasks."""
+
+    def __init__(self, layout: Layout) -> None:
+        edges, self._owner = tiling(layout.name, layout.shape, layout.blocks)
+        self.layout, self.static = layout, layout.static
+        self.edges, self.dtype = tuple(map(tuple, edges)), np.dtype(layout.dtype)
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        box = tuple(map(boxes.span, region))
+        details = (self.layout.name, self.layout.dtype, box, None if self.static else lag)
+        return graph.add(PIECE, details, (), self.nbytes(region), self._owner.item(self.locate(region)))
+
+
+class Time(Field):
+    edges = ()
+    dtype = np.dtype(np.float64)
+    weak = True
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        return graph.add(STAMP, (lag,), (), self.dtype.itemsize, ANYWHERE)
+
+
+TIME = Time()
+
+
+class Constant(Field):
+    """An analyst's own array. Each worker gets only the parts that meet its data."""
+
+    static = True
+
+    def __init__(self, values: Array) -> None:
+        self._values = values.copy()
+        self._values.flags.writeable = False
+        self.edges, self.dtype = tuple((0, length) for length in values.shape), values.dtype
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        values = np.asarray(self._values[tuple(map(as_slice, region))])
+        return graph.add(CALL, (kernels.same, values), (), values.nbytes, ANYWHERE)
+
+
+class Derived(Field):
+    def __init__(self, arguments: Sequence[Expression]) -> None:
+        fields = [view.field for argument in arguments for view in argument.views]
+        self.depth = max((argument.depth for argument in arguments), default=0)
+        self.static = all(field.static for field in fields)
+        self.stateful = any(field.stateful for field in fields)
+
+
+class Reduction(Derived):
+    """The reduced axes stay, with length 1."""
+
+    def __init__(self, argument: Expression, reducer: Reducer, dtype: np.dtype[Any]) -> None:
+        super().__init__([argument])
+        self._argument, self._axes, self.dtype = argument, reducer.axes, dtype
+        self._start = (argument.kernel.reduce, reducer)
+        self._merge, self._finish = reducer.merge, reducer.finish
+        self.edges = tuple((0, 1) if n in reducer.axes else edges for n, edges in enumerate(argument.edges))
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        argument = self._argument
+        nbytes = count(region) * self.dtype.itemsize
+        axes = [cells(argument.edges[n]) if n in self._axes else [axis] for n, axis in enumerate(region)]
+        partials = [
+            graph.add(CALL, self._start, argument.inputs(graph, cell, lag), nbytes) for cell in product(*axes)
+        ]
+        # The result is most likely bound for the keeper, so ending there saves a hop.
+        lone = len(partials) > 1 and nbytes <= SMALL_BYTES and all(len(edges) == 2 for edges in self.edges)
+        partials = graph.narrow(self._merge, partials, nbytes)
+        return graph.add(CALL, (self._finish,), partials, nbytes, KEEPER if lone else None)
+
+
+class Along(Derived):
+    """A NumPy function that needs some axes whole, and treats each index of the others apart."""
+
+    def __init__(self, argument: Expression, function: Callable[[Array], Array], axes: Sequence[int]) -> None:
+        super().__init__([argument])
+        self._argument, self._function, self._axes = argument, function, axes
+        lengths = [length if n in axes else 1 for n, length in enumerate(argument.shape)]
+        with np.errstate(all="ignore"):
+            sample = function(np.ones(lengths, argument.dtype))
+        if sample.ndim != len(lengths) or any(
+            sample.shape[n] != 1 for n in range(sample.ndim) if n not in axes
+        ):
+            raise ValueError("these arguments change axes other than the named ones; use x.map(f) instead")
+        self.dtype = sample.dtype
+        self.edges = tuple(
+            (0, sample.shape[n]) if n in axes else edges for n, edges in enumerate(argument.edges)
+        )
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        whole = tuple(range(self.edges[n][-1]) if n in self._axes else axis for n, axis in enumerate(region))
+        if region != whole:
+            return self.part_of(graph, whole, region, lag)
+        lines = tuple(range(self._argument.shape[n]) if n in self._axes else x for n, x in enumerate(region))
+        return graph.add(
+            CALL, (self._function,), [self._argument.gather(graph, lines, lag)], self.nbytes(region)
+        )

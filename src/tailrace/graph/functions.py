@@ -1,0 +1,266 @@
+"""NumPy's functions on virtual arrays. Axes are numbered as in the virtual array, time being 0."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from inspect import signature
+from itertools import pairwise
+from typing import Any
+
+import dask.array as da
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
+
+from tailrace.executor import nested
+from tailrace.graph import operations
+from tailrace.graph.array import FUNCTIONS, Axes, VirtualArray, apply_elementwise
+from tailrace.graph.fields import Along
+
+
+def _implements(*functions: Any) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
+    """Registers an implementation, whose first argument is the NumPy function that was called."""
+
+    def register(implementation: Callable[..., Any]) -> Callable[..., Any]:
+        FUNCTIONS.update({function: partial(implementation, function) for function in functions})
+        return implementation
+
+    return register
+
+
+def _named(function: Any, args: Sequence[Any], options: dict[str, Any]) -> tuple[Any, dict[str, Any]]:
+    """The first argument, and the others by name."""
+    named = signature(function).bind(*args, **options).arguments
+    x = named.pop(next(iter(named)))
+    if (
+        not isinstance(x, VirtualArray)
+        or nested.split(named, VirtualArray)[1]
+        or named.pop("out", None) is not None
+    ):
+        raise TypeError(
+            f"only the first argument of {function.__name__} can be virtual here; use x.map(f, y)"
+        )
+    return x, named
+
+
+def _call(function: Any, skeleton: Any, *arrays: Any) -> Any:
+    args, options = nested.fill(skeleton, *arrays)
+    return function(*args, **options)
+
+
+@_implements(np.shape, np.ndim)
+def _attribute(function: Any, x: VirtualArray) -> Any:
+    return getattr(x, function.__name__)
+
+
+@_implements(np.result_type, np.iscomplexobj, np.isrealobj)
+def _of_types(function: Any, *args: Any) -> Any:
+    return function(*(np.empty(0, x.dtype) if isinstance(x, VirtualArray) else x for x in args))
+
+
+@_implements(np.where, np.clip, np.real, np.imag, np.angle, np.round, np.around, np.nan_to_num, np.isclose)
+@_implements(np.sinc, np.i0, np.isposinf, np.isneginf, np.zeros_like, np.ones_like, np.full_like)
+def _elementwise(function: Any, *args: Any, **options: Any) -> VirtualArray:
+    if function is np.where and len(args) != 3:
+        raise TypeError("np.where on a virtual array takes a condition and two values; use x.map(da.nonzero)")
+    arguments = [np.asarray(arg) if isinstance(arg, list | tuple) else arg for arg in args]
+    skeleton, arrays = nested.split((arguments, options), (VirtualArray, np.ndarray))
+    return apply_elementwise(partial(_call, function, skeleton), *arrays)
+
+
+@_implements(np.interp, np.digitize, np.isin)
+def _lookup(function: Any, *args: Any, **options: Any) -> VirtualArray:
+    x, named = _named(function, args, options)
+    return apply_elementwise(partial(function, **named), x)
+
+
+@_implements(np.sum, np.prod, np.mean, np.var, np.min, np.max, np.amin, np.amax, np.any, np.all)
+@_implements(np.nanmin, np.nanmax)
+def _reduction(function: Any, *args: Any, **options: Any) -> VirtualArray:
+    x, named = _named(function, args, options)
+    result: VirtualArray = x.reduce(function.__name__.replace("am", "m"), **named)
+    return result
+
+
+@_implements(np.std)
+def _std(function: Any, *args: Any, **options: Any) -> Any:
+    x, named = _named(function, args, options)
+    return x.std(**named)
+
+
+@_implements(np.ptp)
+def _ptp(_: Any, x: VirtualArray, axis: Axes = None, *, keepdims: bool = False) -> Any:
+    return x.max(axis, keepdims=keepdims) - x.min(axis, keepdims=keepdims)
+
+
+@_implements(np.count_nonzero)
+def _count_nonzero(_: Any, x: VirtualArray, axis: Axes = None, *, keepdims: bool = False) -> Any:
+    return x.astype(bool).sum(axis, keepdims=keepdims)
+
+
+@_implements(np.linalg.norm)
+def _norm(_: Any, x: VirtualArray, ord: None = None, axis: Axes = None, keepdims: bool = False) -> Any:
+    if ord is not None:
+        raise TypeError(
+            "only the default norm takes virtual arrays: write others out, as in abs(x).sum(axis)"
+        )
+    size = abs(x.astype(operations.double(x.dtype)))
+    return np.sqrt((size * size).sum(axis, keepdims=keepdims))
+
+
+@_implements(np.average)
+def _average(
+    _: Any, x: VirtualArray, axis: Axes = None, weights: Any = None, *, keepdims: bool = False
+) -> Any:
+    if weights is None:
+        return x.mean(axis, keepdims=keepdims)
+    axes = x.spatial_axes(axis, "average")
+    if not isinstance(weights, VirtualArray) and np.ndim(weights) == len(axes):
+        weights = np.expand_dims(
+            np.transpose(weights, np.argsort(axes)),
+            [n for n in range(len(x.expression.shape)) if n not in axes],
+        )
+    total = apply_elementwise(np.ones_like, x) * weights
+    return (x * weights).sum(axis, keepdims=keepdims) / total.sum(axis, keepdims=keepdims)
+
+
+@_implements(np.nansum, np.nanprod, np.nanmean, np.nanvar, np.nanstd, np.cumsum, np.cumprod)
+@_implements(np.argmax, np.argmin, np.nanargmax, np.nanargmin, np.roll, np.take)
+def _through_dask(function: Any, *args: Any, **options: Any) -> Any:
+    x, named = _named(function, args, options)
+    name = function.__name__
+    axes = x.spatial_axes(named.get("axis"), name)
+    named["axis"] = axes[0] if len(axes) == 1 else None if named.get("axis") is None else axes
+    if x.dtype.kind in "fc" and "dtype" in signature(function).parameters:
+        x = x.astype(operations.double(x.dtype))
+    return x.map(partial(_dask_twin, name, named))
+
+
+def _dask_twin(name: str, named: dict[str, Any], step: Any) -> Any:
+    return getattr(da, name)(step, **named)
+
+
+@_implements(np.fft.fft, np.fft.ifft, np.fft.rfft, np.fft.irfft, np.fft.hfft, np.fft.ihfft)
+@_implements(np.fft.fft2, np.fft.ifft2, np.fft.rfft2, np.fft.irfft2, np.fft.fftshift, np.fft.ifftshift)
+@_implements(np.fft.fftn, np.fft.ifftn, np.fft.rfftn, np.fft.irfftn, np.sort, np.argsort, np.unwrap)
+@_implements(np.median, np.nanmedian, np.percentile, np.nanpercentile, np.quantile, np.nanquantile)
+def _on_whole_lines(function: Any, *args: Any, **options: Any) -> Any:
+    x, named = _named(function, args, options)
+    parameters = signature(function).parameters
+    keyword = "axes" if "axes" in parameters else "axis"
+    axes = x.spatial_axes(named.get(keyword, parameters[keyword].default), function.__name__)
+    named[keyword] = axes[0] if keyword == "axis" and len(axes) == 1 else axes
+    keepdims = True
+    if "keepdims" in parameters:
+        keepdims, named["keepdims"] = named.get("keepdims", False), True
+    return x.without(Along(x.expression, partial(function, **named), axes).view(), axes, keepdims)
+
+
+def _along(x: VirtualArray, axis: int, key: slice) -> VirtualArray:
+    return x[(*[slice(None)] * normalize_axis_index(axis, x.ndim), key)]
+
+
+@_implements(np.diff)
+def _diff(_: Any, x: VirtualArray, n: int = 1, axis: int = -1) -> VirtualArray:
+    x.spatial_axes(axis, "diff")
+    for _ in range(n):
+        later, earlier = _along(x, axis, slice(1, None)), _along(x, axis, slice(-1))
+        x = later != earlier if x.dtype == bool else later - earlier
+    return x
+
+
+@_implements(np.trapezoid)
+def _trapezoid(_: Any, y: VirtualArray, x: Any = None, dx: float = 1.0, axis: int = -1) -> Any:
+    (spatial,) = y.spatial_axes(axis, "trapezoid")
+    widths = dx
+    if x is not None:
+        trailing = [None] * (len(y.expression.shape) - spatial - 1)
+        widths = np.diff(x)[:, *trailing] if np.ndim(x) == 1 else np.diff(x, axis=-1 - len(trailing))
+    return ((_along(y, axis, slice(1, None)) + _along(y, axis, slice(-1))) * widths / 2).sum(axis)
+
+
+@_implements(np.gradient)
+def _gradient(_: Any, x: VirtualArray, *spacings: Any, axis: Axes = None, edge_order: int = 1) -> Any:
+    axes = x.spatial_axes(axis, "gradient")
+    spacings = spacings or (1.0,)
+    if len(spacings) == 1 and np.ndim(spacings[0]) == 0:
+        spacings *= len(axes)
+    if len(spacings) != len(axes):
+        raise TypeError(f"gradient takes one spacing, or one for each of the {len(axes)} axes")
+    slopes = tuple(x.map(_slope, spacing, n, edge_order) for spacing, n in zip(spacings, axes, strict=True))
+    return slopes[0] if len(slopes) == 1 else slopes
+
+
+def _slope(step: Any, spacing: Any, axis: int, edge_order: int) -> Any:
+    """Dask wants every chunk to be wider than the stencil, which uneven blocks and slices need not be."""
+    edges, length = [0], step.shape[axis]
+    for edge in np.cumsum(step.chunks[axis]).tolist():
+        if min(edge - edges[-1], length - edge) > edge_order:
+            edges.append(edge)
+    widths = tuple(stop - start for start, stop in pairwise([*edges, length]))
+    return da.gradient(step.rechunk({axis: widths}), spacing, axis=axis, edge_order=edge_order)
+
+
+@_implements(np.concatenate, np.stack)
+def _join(function: Any, arrays: Sequence[VirtualArray], axis: int = 0) -> VirtualArray:
+    if not all(isinstance(x, VirtualArray) and x.static == arrays[0].static for x in arrays):
+        raise TypeError(
+            f"{function.__name__} takes virtual arrays that all have a time axis, or all lack one"
+        )
+    like = arrays[0][..., None] if function is np.stack else arrays[0]
+    (spatial,) = like.spatial_axes(axis, function.__name__)
+    return arrays[0].map(lambda *steps: function(steps, axis=spatial), *arrays[1:])
+
+
+@_implements(np.matmul, np.dot)
+def _product(function: Any, x: Any, weights: Any) -> Any:
+    if not isinstance(x, VirtualArray) or np.ndim(weights) > 2 or not getattr(weights, "static", True):
+        raise TypeError(
+            f"{function.__name__} takes a virtual array and then a fixed vector or matrix; use x.map"
+        )
+    x.spatial_axes(-1, function.__name__)
+    if np.shape(weights)[:1] != x.shape[-1:]:
+        raise ValueError(
+            f"the shapes {x.shape} and {np.shape(weights)} do not line up for {function.__name__}"
+        )
+    return (x * weights).sum(-1) if np.ndim(weights) == 1 else (x[..., None] * weights).sum(-2)
+
+
+@_implements(np.reshape)
+def _reshape(_: Any, x: VirtualArray, *shape: Any) -> VirtualArray:
+    lengths = tuple(shape[0]) if np.ndim(shape[0]) else shape
+    if not x.static:
+        if lengths[0] not in (-1, x.shape[0]) or (lengths[0] == -1 and -1 in lengths[1:]):
+            raise ValueError("time must stay the first axis, as in x.reshape(x.shape[0], -1)")
+        lengths = lengths[1:]
+    return x.map(lambda step: step.reshape(lengths))
+
+
+@_implements(np.transpose)
+def _transpose(_: Any, x: VirtualArray, axes: Axes = None) -> VirtualArray:
+    return x.transpose(axes)
+
+
+@_implements(np.swapaxes, np.moveaxis)
+def _permute(function: Any, x: VirtualArray, *args: Any, **options: Any) -> VirtualArray:
+    return x.transpose(function(np.empty(range(x.ndim)), *args, **options).shape)
+
+
+@_implements(np.flip)
+def _flip(_: Any, x: VirtualArray, axis: Axes = None) -> VirtualArray:
+    for spatial in x.spatial_axes(axis, "flip"):
+        x = _along(x, spatial + (not x.static), slice(None, None, -1))
+    return x
+
+
+@_implements(np.expand_dims)
+def _expand_dims(_: Any, x: VirtualArray, axis: int | Sequence[int]) -> VirtualArray:
+    ndim = x.ndim + np.size(axis)
+    added = normalize_axis_tuple(axis, ndim)
+    return x[tuple(None if n in added else slice(None) for n in range(ndim))]
+
+
+@_implements(np.squeeze)
+def _squeeze(_: Any, x: VirtualArray, axis: Axes = None) -> VirtualArray:
+    axes = x.spatial_axes([n for n in range(x.ndim) if x.shape[n] == 1] if axis is None else axis, "squeeze")
+    if any(x.expression.shape[n] != 1 for n in axes):
+        raise ValueError(f"only axes of length 1 can be squeezed out of the shape {x.shape}")
+    return x.without(x.expression, axes)

@@ -1,0 +1,172 @@
+"""NumPy's rules for indexing, broadcasting and reducing, applied to the expression of one step."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from math import prod
+from operator import index, methodcaller
+from typing import Any
+
+import numpy as np
+
+from tailrace.executor.reducers import Fold, Variance
+from tailrace.graph.expressions import Elementwise, Expression
+from tailrace.graph.fields import Constant, Reduction, Source
+
+FOLDS: dict[str, np.ufunc] = {
+    "sum": np.add,
+    "mean": np.add,
+    "prod": np.multiply,
+    "min": np.minimum,
+    "max": np.maximum,
+    "nanmin": np.fmin,
+    "nanmax": np.fmax,
+    "any": np.logical_or,
+    "all": np.logical_and,
+}
+_PRODUCTS = (np.multiply, np.square, np.power)
+_ARITHMETIC = (*_PRODUCTS, np.add, np.subtract, np.divide, np.negative, np.absolute, np.sqrt, np.conjugate)
+_ITEM = methodcaller("item")
+
+
+@dataclass(frozen=True)
+class Origin:
+    """Where the elements of a virtual array lie in the simulation's array."""
+
+    ranges: tuple[range, ...]
+    """The indices taken, on each axis of the global array."""
+    axes: tuple[int | None, ...]
+    """The global axis behind each spatial axis of the virtual array. None for an added one."""
+
+    def locate(self, position: Sequence[int]) -> tuple[int, ...]:
+        """The global index of an element. Neither has a time axis."""
+        along = dict(zip(self.axes, position, strict=True))
+        return tuple(indices[along.get(axis, 0)] for axis, indices in enumerate(self.ranges))
+
+
+def origin(x: Expression) -> Origin | None:
+    sources = [view for view in x.views if isinstance(view.field, Source) and view.shape == x.shape]
+    changing = [view for view in sources if not view.field.static]
+    origins = {Origin(view.ranges, view.axes) for view in changing or sources}
+    return origins.pop() if len(origins) == 1 else None
+
+
+def spell_out(key: Any, ndim: int) -> list[Any]:
+    """An integer or a slice for each axis, and None for each new one."""
+    items = list(key) if isinstance(key, tuple) else [key]
+    for item in items:
+        basic = item is None or item is ... or isinstance(item, slice | int | np.integer)
+        if not basic or isinstance(item, bool):
+            raise IndexError(
+                f"an index must be an integer, a slice, ... or None, not a {type(item).__name__}: "
+                "use np.where for a mask, np.take for a list, or index inside x.map(f)"
+            )
+    named = sum(item is not None and item is not ... for item in items)
+    if named > ndim:
+        raise IndexError(f"too many indices: the array has {ndim} axes, but {named} were indexed")
+    if items.count(...) > 1:
+        raise IndexError("an index can only have a single ellipsis")
+    at = items.index(...) if ... in items else len(items)
+    return [*items[:at], *[slice(None)] * (ndim - named), *items[at + 1 :]]
+
+
+def take(x: Expression, items: Sequence[Any], first_axis: int) -> Expression:
+    region: list[range] = []
+    axes: list[int | None] = []
+    for item in items:
+        if item is None:
+            axes.append(None)
+            continue
+        length = x.shape[len(region)]
+        where = f"axis {len(region) + first_axis}, whose length is {length}"
+        if isinstance(item, slice):
+            axes.append(len(region))
+            region.append(range(length)[item])
+            if not region[-1]:
+                bounds = (item.start, item.stop, item.step)
+                text = ":".join("" if bound is None else str(bound) for bound in bounds).removesuffix(":")
+                raise IndexError(f"the slice {text} is empty on {where}")
+        elif -length <= item < length:
+            region.append(range(index(item) % length, index(item) % length + 1))
+        else:
+            raise IndexError(f"index {item} is out of bounds for {where}")
+    return x.select(tuple(region)).arrange(axes)
+
+
+def elementwise(function: Callable[..., Any], operands: Sequence[Any]) -> Expression:
+    """The operands are expressions, NumPy arrays and scalars, and line up on their last axes."""
+    operands = [Constant(x).view() if isinstance(x, np.ndarray) else x for x in operands]
+    arrays = [x for x in operands if isinstance(x, Expression)]
+    ndim = len(np.broadcast_shapes(*(x.shape for x in arrays)))
+    weak = all(x.weak for x in arrays)
+    aligned, samples = [], []
+    for x in operands:
+        sample = x
+        if isinstance(x, Expression):
+            sample = np.ones((1,) * ndim, x.dtype)
+            if len(x.shape) < ndim:
+                x = x.arrange([*[None] * (ndim - len(x.shape)), *range(len(x.shape))])
+            if x.weak and not weak:
+                x, sample = Elementwise(_ITEM, [x], x.dtype), sample.item()
+        aligned.append(x)
+        samples.append(sample)
+    # Two times that are equal could make the trial divide by zero.
+    samples = [x + n if type(x) is float else x for n, x in enumerate(samples)]
+    with np.errstate(all="ignore"):
+        trial = np.asarray(function(*samples))
+    if trial.size != 1 or trial.dtype.kind not in "biufc":
+        raise TypeError("an elementwise function must return one number for each element; use x.map(f)")
+    return Elementwise(function, aligned, trial.dtype, weak)
+
+
+def cast(x: Expression, dtype: Any) -> Expression:
+    if x.dtype == dtype and not x.weak:
+        return x
+    return Elementwise(methodcaller("astype", np.dtype(dtype)), [x], np.dtype(dtype))
+
+
+def double(dtype: np.dtype[Any]) -> np.dtype[Any]:
+    return np.result_type(dtype, np.float64)
+
+
+def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, ddof: float = 0) -> Expression:
+    """Keeps the reduced axes. Sums of floats are float64, unless `dtype` says otherwise."""
+    if name in ("sum", "mean", "prod", "var") and _multiplies(x, set()):
+        x = _in_double(x, {})
+    if name == "var":
+        wide = double(x.dtype)
+        result = Reduction(x, Variance(axes, wide, ddof), np.finfo(wide).dtype)
+    else:
+        if name == "mean" or (name in ("sum", "prod") and x.dtype.kind in "fc"):
+            total = double(x.dtype)
+        else:
+            total = FOLDS[name].reduce(np.ones(1, x.dtype)).dtype
+        count = prod(x.shape[axis] for axis in axes) if name == "mean" else None
+        result = Reduction(x, Fold(axes, FOLDS[name], total, count), total)
+    return result.view() if dtype is None else cast(result.view(), dtype)
+
+
+def _is_narrow_arithmetic(x: Elementwise) -> bool:
+    return x.function in _ARITHMETIC and x.dtype.kind in "fc" and x.dtype != double(x.dtype)
+
+
+def _multiplies(x: Any, seen: set[int]) -> bool:
+    if not isinstance(x, Elementwise) or id(x) in seen or not _is_narrow_arithmetic(x):
+        return False
+    seen.add(id(x))
+    return x.function in _PRODUCTS or any(_multiplies(operand, seen) for operand in x.operands)
+
+
+def _in_double(x: Any, done: dict[Expression, Expression]) -> Any:
+    """The square of a density near 1e19 overflows float32 before any sum could widen it.
+
+    Anything but arithmetic, such as a comparison, still sees the values that NumPy would give it.
+    """
+    if not isinstance(x, Expression) or (isinstance(x, Elementwise) and x.function is _ITEM):
+        return x
+    if x not in done:
+        if isinstance(x, Elementwise) and _is_narrow_arithmetic(x):
+            operands = [_in_double(operand, done) for operand in x.operands]
+            done[x] = Elementwise(x.function, operands, double(x.dtype))
+        else:
+            done[x] = cast(x, double(x.dtype))
+    return done[x]

@@ -1,0 +1,129 @@
+"""State that is carried from step to step, one slot for each chunk."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import dask.array as da
+import numpy as np
+from dask.delayed import Delayed, delayed
+
+from tailrace.executor import nested
+from tailrace.executor.program import ABSENT, APPLY, CALL, INPUT, LITERAL, Formula
+from tailrace.graph.expressions import Expression, Region
+from tailrace.graph.tasks import Graph, Task
+from tailrace.graph.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, unoptimised
+
+MOST_TRACES = 4
+
+
+class State(Shaped):
+    """One array or object of a scan's state, as it is before the step."""
+
+    stateful = True
+    updates: Trace
+
+    def __init__(self, initials: Trace, number: int, depth: int) -> None:
+        self._initials, self._number, self.depth = initials, number, depth
+        self.shape_like(initials.collections[number])
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        position = self.locate(region)
+        first = self._initials.task(graph, self._number, position, 0)
+        formula = _deferred(first, {})
+        return graph.carry(
+            formula or (INPUT, 0),
+            () if formula else [first],
+            lambda: self.updates.task(graph, self._number, position, 0),
+            depth=self.depth,
+            nbytes=self.nbytes(region),
+            chunked=self.chunked,
+        )
+
+
+def _deferred(task: Task, done: dict[Task, Formula | None]) -> Formula | None:
+    """A value that needs no data as one formula, so that it is computed on the first step alone."""
+    if task not in done:
+        inputs = [_deferred(source, done) for source in task.inputs] if task.kind == CALL else [None]
+        constants = [(LITERAL, constant) for constant in task.details[1:]]
+        done[task] = (APPLY, task.details[0], [*constants, *inputs], {}) if all(inputs) else None
+    return done[task]
+
+
+class Scanned(Traced):
+    """An output of a scan. Its past cannot be computed again, so a lag carries it along."""
+
+    def __init__(self, arguments: Sequence[Expression], trace: Trace, number: int) -> None:
+        super().__init__(arguments, trace, number)
+        self.static, self.stateful = False, True
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        if not lag:
+            return super().build(graph, region, 0)
+        return graph.carry(
+            (LITERAL, ABSENT),
+            (),
+            lambda: self.chunk(graph, region, lag - 1),
+            depth=self.depth,
+            nbytes=self.nbytes(region),
+            chunked=self.chunked,
+        )
+
+
+def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
+    """Traces again while the state widens, as it does from `0` to an array of floats."""
+    _, arguments = nested.split(value, Expression)
+    depth = max(argument.depth for argument in arguments)
+    with unoptimised():
+        step = stand_in(value)
+        if callable(initial) and not isinstance(initial, Delayed):
+            initial = initial(step)
+        start = nested.apply(_lazy, initial)
+        for _ in range(MOST_TRACES):
+            skeleton, firsts = nested.split(start, LAZY)
+            initials = Trace(firsts)
+            states = [State(initials, number, depth) for number in range(len(firsts))]
+            returned = f(stand_in(nested.fill(skeleton, *(state.view() for state in states))), step)
+            if not isinstance(returned, tuple) or len(returned) != 2:
+                raise TypeError("the function given to scan must return a pair: (new_state, output)")
+            updates: list[Any] = []
+            start = _reconcile(start, returned[0], updates)
+            if list(map(id, nested.split(start, LAZY)[1])) == list(map(id, firsts)):
+                break
+        else:
+            raise ValueError("the state of a scan must keep its shape and type, but changes on every step")
+    skeleton, outputs = lazy_leaves(returned[1], "scan")
+    trace = Trace([*updates, *outputs])
+    for state in states:
+        state.updates = trace
+    numbers = range(len(updates), len(trace.collections))
+    return nested.fill(skeleton, *(Scanned(arguments, trace, number).view() for number in numbers))
+
+
+def _lazy(value: Any) -> Any:
+    if isinstance(value, np.ndarray | np.generic | int | float | complex):
+        return da.from_array(np.array(value), chunks=-1)
+    return value if isinstance(value, LAZY) else delayed(value, traverse=False)
+
+
+def _reconcile(old: Any, new: Any, updates: list[Any]) -> Any:
+    """`old`, widened to hold `new`. Appends the new value of each of its leaves to `updates`."""
+    olds, news = nested.children(old), nested.children(new)
+    if olds and news is not None:
+        if olds.keys() != news.keys():
+            raise ValueError(f"the state of a scan starts with the items {[*olds]}, but becomes {[*news]}")
+        return nested.rebuild(old, {key: _reconcile(olds[key], news[key], updates) for key in olds})
+    if news is None:
+        new = _lazy(new)
+    if not (is_sized(old) and is_sized(new)):
+        updates.append(delayed(new))
+        return old if isinstance(old, Delayed) else delayed(old)
+    dtype = np.result_type(old.dtype, new.dtype)
+    if old.shape == new.shape:
+        updates.append(new.astype(dtype).rechunk(old.chunks))
+        return old if dtype == old.dtype else old.astype(dtype)
+    if old.ndim:
+        raise ValueError(
+            f"the state of a scan must keep its shape, but goes from {old.shape} to {new.shape}: "
+            "start it in its final shape, for instance with initial=da.zeros_like"
+        )
+    return da.broadcast_to(old.astype(dtype), new.shape, chunks=new.chunks)

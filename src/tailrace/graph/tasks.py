@@ -1,0 +1,149 @@
+"""The tasks of one step, and the homes that they run at."""
+
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from tailrace.executor.program import CALL, RECALL, Formula
+from tailrace.protocol.jobs import KEEPER
+
+ANYWHERE = -2
+"""The home of a task with no inputs that every worker can run for itself: a time or a constant."""
+FAN_IN = 16
+SMALL_BYTES = 1 << 20
+
+
+class Task:
+    """`pull` is how strongly the value draws the tasks that use it to its home.
+
+    It is the size of the simulation's data behind the value, but no more than the value's own size, and
+    it thins out where several homes' values merge. So a piece outweighs a global mean of any size.
+    """
+
+    __slots__ = ("details", "home", "inputs", "kind", "nbytes", "number", "pinned", "pull")
+
+    def __init__(
+        self, kind: int, details: tuple[Any, ...], inputs: Sequence["Task"], nbytes: int | None, number: int
+    ) -> None:
+        self.kind, self.details, self.inputs, self.nbytes, self.number = kind, details, inputs, nbytes, number
+        self.home: int | None = None
+        self.pinned = False
+        self.pull = 0.0
+
+    def pin(self, home: int) -> None:
+        self.home, self.pinned = home, True
+        self.pull = 1e-9 if home == KEEPER else self.nbytes or 1
+
+    def follow_inputs(self) -> None:
+        pulls: dict[int, float] = {}
+        for task in self.inputs:
+            if task.home is not None and task.home != ANYWHERE:
+                pulls[task.home] = pulls.get(task.home, 0.0) + task.pull
+        if pulls:
+            self.home = max(pulls, key=pulls.__getitem__)
+            pull = pulls[self.home]
+            self.pull = max(1e-9, min(pull, self.nbytes or pull) * pull / sum(pulls.values()))
+
+
+@dataclass
+class Slot:
+    """One chunk of carried state. It is left as it was until `depth` earlier steps have been used."""
+
+    recall: Task
+    depth: int
+    spread: bool
+    """Whether it belongs beside the data, rather than with the keeper."""
+    find_update: Callable[[], Task]
+
+
+class Graph:
+    """Tasks in an order where each comes after its inputs."""
+
+    def __init__(self) -> None:
+        self.tasks: list[Task] = []
+        self.slots: list[Slot] = []
+        self.known: dict[Hashable, Task] = {}
+
+    def add(
+        self,
+        kind: int,
+        details: tuple[Any, ...],
+        inputs: Sequence[Task] = (),
+        nbytes: int | None = None,
+        home: int | None = None,
+    ) -> Task:
+        task = Task(kind, details, inputs, nbytes, len(self.tasks))
+        self.tasks.append(task)
+        if home is None:
+            task.follow_inputs()
+        else:
+            task.pin(home)
+        return task
+
+    def carry(
+        self,
+        initial: Formula,
+        inputs: Sequence[Task],
+        find_update: Callable[[], Task],
+        *,
+        depth: int,
+        nbytes: int | None,
+        chunked: bool,
+    ) -> Task:
+        """The task that gives a new slot's value before the step."""
+        recall = self.add(RECALL, (len(self.slots), depth, initial), inputs, nbytes)
+        self.slots.append(Slot(recall, depth, chunked or (nbytes or 0) > SMALL_BYTES, find_update))
+        return recall
+
+    def narrow(self, merge: Callable[..., Any], tasks: list[Task], nbytes: int) -> list[Task]:
+        """Merges the values of consecutive ranks, which mostly share a worker, until few are left."""
+        placed = [(n if task.home is None else max(task.home, 0), task) for n, task in enumerate(tasks)]
+        while len(placed) > FAN_IN:
+            groups = defaultdict(list)
+            for place, task in placed:
+                groups[place // FAN_IN].append(task)
+            placed = [
+                (place, self.add(CALL, (merge,), group, nbytes) if len(group) > 1 else group[0])
+                for place, group in groups.items()
+            ]
+        return [task for _, task in placed]
+
+    def place_state(self, updates: list[Task]) -> None:
+        """Puts each slot where its update is computed, which can in turn settle other slots' updates."""
+        for slot in self.slots:
+            if not slot.spread:
+                slot.recall.pin(KEEPER)
+        unsettled = [(slot.recall, update) for slot, update in zip(self.slots, updates, strict=True)]
+        while unsettled:
+            for recall, update in unsettled:
+                if not recall.pinned and update.home is not None and update.home >= 0:
+                    recall.pin(update.home)
+            before, unsettled = unsettled, [pair for pair in unsettled if not pair[0].pinned]
+            if len(unsettled) == len(before):
+                self._place_by_use({recall for recall, _ in unsettled})
+                unsettled = []
+            for task in self.tasks:
+                if not task.pinned:
+                    task.follow_inputs()
+
+    def _place_by_use(self, recalls: set[Task]) -> None:
+        homes = {
+            source: task.home
+            for task in reversed(self.tasks)
+            if task.home is not None
+            for source in task.inputs
+        }
+        for recall in recalls:
+            recall.pin(homes.get(recall, KEEPER))
+
+    def needed_by(self, last: Task) -> list[Task]:
+        """Culls. A task that no data drew anywhere, such as an array of zeros, joins one that uses it."""
+        needed = {last}
+        for task in reversed(self.tasks):
+            if task in needed:
+                needed.update(task.inputs)
+                for source in task.inputs:
+                    if source.home is None:
+                        source.home = task.home
+        return [task for task in self.tasks if task in needed]

@@ -1,0 +1,226 @@
+"""Runs an analyst's Dask code once, on stand-ins for one step, and turns its graph into tasks."""
+
+import operator
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import accumulate, product
+from math import prod
+from threading import RLock
+from typing import Any, NoReturn
+from uuid import uuid4
+
+import dask
+import dask.array as da
+import numpy as np
+from dask._expr import ProhibitReuse
+from dask._task_spec import Alias, DataNode, GraphNode, NestedContainer, TaskRef, convert_legacy_graph
+from dask._task_spec import Task as DaskTask
+from dask.delayed import Delayed, delayed
+from dask.highlevelgraph import HighLevelGraph
+
+from tailrace.executor import nested
+from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula, evaluate
+from tailrace.graph.expressions import Expression, Field, Region, cells
+from tailrace.graph.fields import Derived
+from tailrace.graph.tasks import Graph, Task
+
+LAZY = (da.Array, Delayed)
+_CONFIG_LOCK = RLock()
+
+
+@dataclass(frozen=True, eq=False)
+class _StandIn:
+    """The function of a stand-in's chunk. It survives the renaming of keys that Dask may do."""
+
+    expression: Expression
+    region: Region
+
+    def __call__(self) -> NoReturn:
+        raise TypeError(
+            "the function is traced once, before there is any data, so it cannot compute, convert or "
+            "branch on its arguments: use dask.array functions such as da.where, or wrap NumPy code in "
+            "dask.delayed"
+        )
+
+    def __dask_tokenize__(self) -> int:
+        return id(self)
+
+
+def stand_in(value: Any) -> Any:
+    """A Dask collection in the place of each expression."""
+    return nested.apply(lambda leaf: _collection(leaf) if isinstance(leaf, Expression) else leaf, value)
+
+
+def _collection(expression: Expression) -> Any:
+    name = f"step-{uuid4().hex}"
+    if expression.opaque:
+        return Delayed(name, {name: DaskTask(name, _StandIn(expression, ()))})
+    axes = [cells(edges) for edges in expression.edges]
+    keys = product([name], *(range(len(axis)) for axis in axes))
+    layer = {
+        key: DaskTask(key, _StandIn(expression, region))
+        for key, region in zip(keys, product(*axes), strict=True)
+    }
+    chunks = tuple(tuple(map(len, axis)) for axis in axes)
+    return da.Array(layer, name, chunks, meta=np.empty((0,) * len(axes), expression.dtype))
+
+
+@contextmanager
+def unoptimised() -> Iterator[None]:
+    """Dask's fusion would bury the stand-ins in other tasks. Its settings are global, hence the lock."""
+    with _CONFIG_LOCK, dask.config.set(array_optimize=_as_it_is, delayed_optimize=_as_it_is):
+        yield
+
+
+def _as_it_is(graph: Any, keys: Any, **_: Any) -> Any:
+    return graph
+
+
+def is_sized(collection: Any) -> bool:
+    """False for a Delayed, an empty array and one whose shape depends on the data."""
+    return isinstance(collection, da.Array) and bool(collection.size > 0)
+
+
+class Trace:
+    """The Dask graph behind some collections."""
+
+    def __init__(self, collections: Sequence[Any]) -> None:
+        with unoptimised():
+            self.collections = [c if is_sized(c) else delayed(c) for c in collections]
+        self._graphs = [collection.__dask_graph__() for collection in self.collections]
+
+    @cached_property
+    def _layers(self) -> dict[str, Any]:
+        return dict(HighLevelGraph.merge(*self._graphs).layers)
+
+    @cached_property
+    def _nodes(self) -> dict[Any, GraphNode]:
+        """Passing an array to `delayed` copies its whole graph. Here the copies become aliases."""
+        nodes: dict[Any, GraphNode] = convert_legacy_graph(
+            {key: node for layer in self._layers.values() for key, node in layer.items()}
+        )
+        for key, node in list(nodes.items()):
+            original = key
+            while isinstance(node, DaskTask) and node.func is ProhibitReuse._identity:
+                node, original = node.args[0], _without_suffix(original)
+            if original is not key:
+                nodes.setdefault(original, node)
+                nodes[key] = Alias(key, original)
+        return nodes
+
+    @cached_property
+    def _chunk_sizes(self) -> dict[str, tuple[tuple[int, ...], int]]:
+        """The largest chunk's shape and the item size, for each layer where Dask noted them."""
+        notes = {name: layer.collection_annotations or {} for name, layer in self._layers.items()}
+        return {
+            name: (note["chunksize"], np.dtype(note["dtype"]).itemsize)
+            for name, note in notes.items()
+            if "chunksize" in note and not np.isnan(note["chunksize"]).any()
+        }
+
+    def task(self, graph: Graph, number: int, position: tuple[int, ...], lag: int) -> Task:
+        """The task for one chunk of one collection. Chains can be long, so this does not recurse."""
+        collection = self.collections[number]
+        wanted = collection.key if isinstance(collection, Delayed) else (collection.name, *position)
+        known = graph.known
+        formulas: dict[Hashable, tuple[Formula, dict[Hashable, int]]] = {}
+        stack = [wanted]
+        while stack:
+            key = stack.pop()
+            if (self, key, lag) in known:
+                continue
+            node = self._nodes[key]
+            if isinstance(node, DaskTask) and isinstance(node.func, _StandIn):
+                known[self, key, lag] = node.func.expression.compute(graph, node.func.region, lag)
+            elif key not in formulas:
+                keys: dict[Hashable, int] = {}
+                formulas[key] = _formula(node, keys), keys
+                stack += [key, *reversed(keys)]
+            else:
+                formula, keys = formulas.pop(key)
+                inputs = [known[self, source, lag] for source in keys]
+                known[self, key, lag] = (
+                    inputs[0]
+                    if formula[0] == INPUT
+                    else graph.add(CALL, (evaluate, formula), inputs, self._nbytes(key, formula, keys))
+                )
+        return known[self, wanted, lag]
+
+    def _size_of(self, key: Hashable) -> tuple[tuple[int, ...], int] | None:
+        return self._chunk_sizes.get(key[0]) if isinstance(key, tuple) else None
+
+    def _nbytes(self, key: Hashable, formula: Formula, keys: dict[Hashable, int]) -> int | None:
+        """An estimate. Halos and the first stage of a reduction are far smaller than their layers say."""
+        size = self._size_of(key)
+        if formula[0] == APPLY and len(keys) == 1:
+            _, function, args, keywords = formula
+            if getattr(function, "__name__", "") == "getitem" and (source := self._size_of(next(iter(keys)))):
+                index = args[1][1] if args[1][0] == LITERAL else None
+                if isinstance(index, tuple) and all(isinstance(axis, slice) for axis in index):
+                    return prod(map(len, map(operator.getitem, map(range, source[0]), index))) * source[1]
+            options = getattr(function, "keywords", {}) | {name: arg[1] for name, arg in keywords.items()}
+            if size and options.get("keepdims") is True and isinstance(axes := options.get("axis"), tuple):
+                return prod(length for n, length in enumerate(size[0]) if n not in axes) * size[1]
+        return size and prod(size[0]) * size[1]
+
+
+def _without_suffix(key: Any) -> Any:
+    return (_without_suffix(key[0]), *key[1:]) if isinstance(key, tuple) else key.rpartition("-")[0]
+
+
+def _formula(node: Any, keys: dict[Hashable, int]) -> Formula:
+    """Numbers the node's inputs in `keys`, in their order of appearance."""
+    if isinstance(node, TaskRef | Alias):
+        return INPUT, keys.setdefault(node.target if isinstance(node, Alias) else node.key, len(keys))
+    if not isinstance(node, DaskTask):
+        return LITERAL, node.value if isinstance(node, DataNode) else node
+    args = [_formula(arg, keys) for arg in node.args]
+    if isinstance(node, NestedContainer) and node.klass is tuple and all(arg[0] == LITERAL for arg in args):
+        return LITERAL, tuple(arg[1] for arg in args)
+    return APPLY, node.func, args, {name: _formula(arg, keys) for name, arg in node.kwargs.items()}
+
+
+class Shaped(Field):
+    """A field with the shape, type and chunks of a Dask collection."""
+
+    def shape_like(self, collection: Any) -> None:
+        self.opaque = not is_sized(collection)
+        self.dtype = np.dtype(object) if self.opaque else collection.dtype
+        self.edges = () if self.opaque else tuple((0, *accumulate(map(int, n))) for n in collection.chunks)
+        self.chunked = any(len(edges) > 2 for edges in self.edges)
+
+
+class Traced(Shaped, Derived):
+    """One collection that an analyst's function returned."""
+
+    def __init__(self, arguments: Sequence[Expression], trace: Trace, number: int) -> None:
+        super().__init__(arguments)
+        self._trace, self._number = trace, number
+        self.shape_like(trace.collections[number])
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        position = self.locate(region)
+        if region != (whole := self.cell(position)):
+            return self.part_of(graph, whole, region, lag)
+        return self._trace.task(graph, self._number, position, lag)
+
+
+def lazy_leaves(result: Any, maker: str) -> tuple[Any, list[Any]]:
+    skeleton, collections = nested.split(result, LAZY)
+    if not collections:
+        raise TypeError(
+            f"the function given to {maker} returned a {type(result).__name__} that does not depend on the "
+            "step: return a Dask array, a Delayed, or a dict, tuple or dataclass that holds them"
+        )
+    return skeleton, collections
+
+
+def trace_map(f: Callable[..., Any], values: Sequence[Any]) -> Any:
+    """What `f` returns, with an expression in the place of each Dask collection."""
+    _, arguments = nested.split(values, Expression)
+    with unoptimised():
+        skeleton, collections = lazy_leaves(f(*stand_in(values)), "map")
+    trace = Trace(collections)
+    return nested.fill(skeleton, *(Traced(arguments, trace, n).view() for n in range(len(collections))))

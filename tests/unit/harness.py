@@ -1,0 +1,176 @@
+"""Runs compiled analyses through several Runners in one process, playing the ranks and the stores.
+
+sim = Simulation({"phi": steps}, splits=(2, 3))       # steps: a NumPy array, time first
+results = sim.run(sim["phi"].max(axis=(1, 2)), workers=3, skipped={2}, seed=0)
+[(r.step, r.status, r.value) for r in results]        # the steps that the analysis used
+"""
+
+import pickle
+import random
+from itertools import pairwise, product
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from tailrace.executor.runner import Runner
+from tailrace.graph import compile_job, source
+from tailrace.protocol import boxes, tasks
+from tailrace.protocol.arrays import Layout
+from tailrace.protocol.jobs import Part
+
+STATIC_STEP = -1
+
+
+class Result(NamedTuple):
+    step: int
+    status: str
+    value: Any
+    reason: str
+
+
+def grid(shape, splits):
+    """One box a rank. Each axis has a number of nearly equal blocks, or a list of the inner edges."""
+    axes = []
+    for length, split in zip(shape, [*splits, *[1] * len(shape)], strict=False):
+        inner = [length * n // split for n in range(1, split)] if isinstance(split, int) else split
+        axes.append([(start, stop, 1) for start, stop in pairwise(sorted({0, *inner, length}))])
+    return dict(enumerate(product(*axes)))
+
+
+class Simulation:
+    """`splits` is as in `grid`, or a dict by array of such splits or of {rank: box}.
+
+    Arrays named in `static` have no time axis. `every` maps names to their periods.
+    """
+
+    def __init__(self, arrays, splits=(2,), *, times=None, static=(), every=None, order="C"):
+        self.arrays, self.times, self.order = arrays, times, order
+        self.layouts = {}
+        for name, values in arrays.items():
+            shape = values.shape if name in static else values.shape[1:]
+            split = splits[name] if isinstance(splits, dict) else splits
+            blocks = split if isinstance(split, dict) else grid(shape, split)
+            period = (every or {}).get(name, 1)
+            self.layouts[name] = Layout(name, shape, values.dtype.name, blocks, period, name in static)
+        self.ranks = 1 + max(rank for layout in self.layouts.values() for rank in layout.blocks)
+        self.length = min(len(values) for name, values in arrays.items() if name not in static)
+
+    def __getitem__(self, name):
+        return source("run", self.layouts[name])
+
+    def compile(self, analysis):
+        return compile_job("job", {"analysis": analysis}, 20.0).analyses[0]
+
+    def mask(self, analysis, name):
+        """How many times each element of an array is among the analysis' reads."""
+        counts = np.zeros(self.layouts[name].shape, int)
+        for reads in self.compile(analysis).reads.values():
+            for read in reads:
+                if read.array == name:
+                    counts[tuple(slice(*span) for span in read.box)] += 1
+        return counts
+
+    def piece(self, reads, step, fragment=False):
+        """With `fragment`, the parts are cut up as other jobs' reads would cut them."""
+        parts, payload = [], bytearray()
+        for read in reads:
+            static = self.layouts[read.array].static
+            if static != (step == STATIC_STEP):
+                continue
+            whole = self.arrays[read.array] if static else self.arrays[read.array][step]
+            comb = tuple(boxes.span(range(*span)[::2]) for span in read.box)
+            for box in [comb, *boxes.subtract(read.box, comb)] if fragment else [read.box]:
+                payload += bytes(-len(payload) % 64)
+                parts.append(Part(read.array, box, len(payload), self.order))
+                payload += whole[*(slice(*span) for span in box), ...].tobytes(self.order)
+        return parts, bytes(payload)
+
+    def values(self, analysis, **options):
+        """The values of the steps that have one. No step may fail."""
+        results = self.run(analysis, **options)
+        for result in results:
+            assert result.status != "failed", result.reason
+        return [result.value for result in results if result.status == "ok"]
+
+    def run(self, analysis, *, workers=2, skipped=(), seed=None, fragment=False, primaries=None):
+        """With a seed, homes go to random workers, and inputs come shuffled and sometimes twice."""
+        spec = self.compile(analysis)
+        rng = None if seed is None else random.Random(seed)
+        if primaries is None:
+            primaries = [rank * workers // self.ranks for rank in range(self.ranks)] + [workers - 1]
+            if rng:
+                primaries = [rng.randrange(workers) for _ in primaries]
+        used = [step for step in spec.steps.between(0, self.length) if step not in skipped]
+        self.last_run = _Run(spec, primaries, used, rng)
+        for rank, reads in spec.reads.items():
+            for step in [STATIC_STEP, *used]:
+                parts, payload = self.piece(reads, step, fragment)
+                if parts:
+                    self.last_run.post(primaries[rank], tasks.Arrived(step, rank, parts), payload)
+        for step in used:
+            self.last_run.tell_all(
+                tasks.Stamped(step, float(step if self.times is None else self.times[step]))
+            )
+        return self.last_run.finish()
+
+
+class _Run:
+    """`state` has each home's last committed payload, and `sent` every Value with its size."""
+
+    def __init__(self, spec, primaries, used, rng):
+        self.spec, self.primaries, self.used, self.rng = spec, primaries, used, rng
+        self.runners = {worker: Runner() for worker in sorted({primaries[home] for home in spec.homes})}
+        self.queue, self.results, self.sent = [], [], []
+        self.carried, self.outcomes = {}, {}
+        self.state = dict.fromkeys(spec.state_bytes, b"")
+        for worker, runner in self.runners.items():
+            runner.receive(tasks.Load(0, worker, primaries, STATIC_STEP), spec.program)
+            assert runner.take() == [(tasks.Loaded(0), b"")]
+
+    def post(self, worker, message, payload=b""):
+        self.queue += [(worker, message, payload)] * (2 if self.rng and self.rng.random() < 0.2 else 1)
+
+    def tell_all(self, message):
+        for worker in self.runners:
+            self.post(worker, message)
+
+    def window(self, position):
+        return self.used[:position][::-1][: self.spec.depth]
+
+    def finish(self):
+        for position, step in enumerate(self.used):
+            self.tell_all(tasks.Begin(step, self.window(position)))
+        for position, step in enumerate(self.used):
+            for home, payload in self.state.items():
+                self.post(self.primaries[home], tasks.Carry(step, home), payload)
+            while step not in self.outcomes:
+                self.turn()
+            outcome, payload = self.outcomes[step]
+            if outcome.status != "failed":
+                self.state = {home: self.carried.pop((step, home)) for home in self.state}
+            self.results.append(
+                Result(step, outcome.status, pickle.loads(payload) if payload else None, outcome.reason)
+            )
+            for runner in self.runners.values():
+                runner.receive(tasks.Retain(step + 1, self.window(position + 1)), b"")
+        return self.results
+
+    def turn(self):
+        if self.rng:
+            self.rng.shuffle(self.queue)
+        count = self.rng.randint(1, 1 + len(self.queue) // 4) if self.rng else len(self.queue)
+        delivered, self.queue = self.queue[:count], self.queue[count:]
+        for worker, message, payload in delivered:
+            self.runners[worker].receive(message, payload)
+        busy = [runner for runner in self.runners.values() if runner.next_step() is not None]
+        assert delivered or busy, "the step is stuck"
+        for runner in busy:
+            for message, payload in runner.work():
+                match message:
+                    case tasks.Value():
+                        self.sent.append((message, len(payload)))
+                        self.post(message.worker, message, payload)
+                    case tasks.Carried():
+                        self.carried[message.step, message.home] = payload
+                    case tasks.Outcome():
+                        self.outcomes.setdefault(message.step, (message, payload))
