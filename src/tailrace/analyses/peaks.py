@@ -16,7 +16,7 @@ from tailrace.analyses.tiles import TILE_ELEMENTS, tiles
 class Finding(NamedTuple):
     beyond: int
     peak: float
-    index: tuple[int, ...]
+    place: tuple[int, ...]
 
 
 @dataclass(frozen=True)
@@ -33,7 +33,9 @@ class Watch:
     @classmethod
     def over(cls, dtype: np.dtype[Any], above: float | None, below: float | None) -> "Watch":
         """Levels are rounded as NumPy does it, so the count equals that of `x > above`."""
-        compared = np.dtype(np.float32 if dtype.kind == "f" and dtype.itemsize <= 4 else np.float64)
+        compared: np.dtype[Any] = np.dtype(
+            np.float32 if dtype.kind == "f" and dtype.itemsize <= 4 else np.float64
+        )
         largest = float(np.finfo(compared).max)
         rounded = dtype.type if dtype.kind == "f" else float
         with np.errstate(over="ignore"):
@@ -50,7 +52,7 @@ class Watch:
         return self.merge(
             *(
                 self._search_contiguous(
-                    piece[(*tile, ...)].astype(self.dtype, order="C"),
+                    np.array(piece[tile], self.dtype, order="C"),
                     tuple(first + cut.start for first, cut in zip(start, tile, strict=True)),
                 )
                 for tile in tiles(piece.shape, TILE_ELEMENTS)
@@ -59,8 +61,8 @@ class Watch:
 
     def merge(self, *findings: Finding) -> Finding:
         """Of equal peaks the first in C order wins, however the array is divided."""
-        worst = min(findings, key=lambda finding: (self._calm(finding.peak), finding.index))
-        return Finding(sum(finding.beyond for finding in findings), worst.peak, worst.index)
+        worst = min(findings, key=lambda finding: (self._calm(finding.peak), finding.place))
+        return Finding(sum(finding.beyond for finding in findings), worst.peak, worst.place)
 
     def _search_contiguous(self, piece: NDArray[Any], start: tuple[int, ...]) -> Finding:
         transposed = not piece.flags.c_contiguous

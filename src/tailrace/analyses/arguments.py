@@ -1,0 +1,23 @@
+"""Checks that the analyses share, made when an analysis is written and not when it runs."""
+
+from numbers import Integral
+
+from tailrace.graph import VirtualArray
+
+
+def require_numbers(analysis: str, x: object) -> None:
+    if not isinstance(x, VirtualArray):
+        raise TypeError(
+            f"{analysis} takes a virtual array, not a {type(x).__name__}: get one with client.array(name)"
+        )
+    if x.dtype.kind not in "biufc":
+        raise TypeError(
+            f"{analysis} takes an array of numbers, but the steps of this one are of type {x.dtype}: "
+            "pick an array out of them by its key, or return one from map"
+        )
+
+
+def whole_number(name: str, value: object, least: int) -> int:
+    if not isinstance(value, Integral) or int(value) < least:
+        raise ValueError(f"{name} must be a whole number, {least} or more, not {value!r}")
+    return int(value)

@@ -1,0 +1,77 @@
+"""The exact PCA of few features. The state is the mean and the scatter matrix of all samples so far."""
+
+import math
+from functools import partial
+from typing import Any, TypeAlias
+
+import dask.array as da
+import numpy as np
+from dask.delayed import Delayed, delayed
+from numpy.typing import NDArray
+
+from tailrace.analyses.moments import Moments, merge_moments, piece_moments, precise
+from tailrace.analyses.request import Request
+from tailrace.analyses.spectrum import decompose, orientation, pivots
+from tailrace.analyses.tree import reduce_chunks
+from tailrace.analyses.values import PCA
+from tailrace.graph import VirtualArray, scan
+
+MIN_REGROUPED_BYTES = 4 << 20
+"""Below this, cutting a step finer adds more tasks than it spreads work."""
+
+State: TypeAlias = tuple[Any, Any]
+"""The counts of samples and of steps left out, and the table of the moments."""
+
+
+def covariance_pca(x: VirtualArray, request: Request) -> VirtualArray:
+    table = da.zeros((request.features + 1, request.features), dtype=precise(x.dtype), chunks=-1)
+    request.require_publishable((request.n_components + 1) * table.itemsize)
+    return scan(partial(_advance, request), (np.zeros(2, np.int64), table), x)
+
+
+def _advance(request: Request, state: State, step: da.Array) -> tuple[State, Delayed]:
+    moments = reduce_chunks(
+        partial(piece_moments, feature_axes=request.feature_axes),
+        merge_moments,
+        _with_whole_samples(step, request.feature_axes),
+        nbytes=state[1].nbytes,
+    )
+    updated = delayed(_absorb, nout=2)(*(part.to_delayed().item() for part in state), moments)
+    counts, table = (
+        da.from_delayed(new, old.shape, old.dtype) for new, old in zip(updated, state, strict=True)
+    )
+    return (counts, table), delayed(partial(_describe, request))(updated)
+
+
+def _with_whole_samples(step: da.Array, feature_axes: tuple[int, ...]) -> da.Array:
+    """Where ranks divide a feature axis, regroups the step into chunks about as large as theirs."""
+    if all(step.numblocks[axis] == 1 for axis in feature_axes):
+        return step
+    chunks = {axis: -1 if axis in feature_axes else "auto" for axis in range(step.ndim)}
+    regrouped: da.Array = step.rechunk(
+        chunks,
+        block_size_limit=max(MIN_REGROUPED_BYTES, math.prod(step.chunksize) * step.itemsize),
+        method="tasks",
+    )
+    return regrouped
+
+
+def _absorb(counts: NDArray[np.int64], table: NDArray[Any], step: Moments) -> State:
+    samples, steps_left_out = counts.tolist()
+    merged = merge_moments(Moments(samples, table), step)
+    if not np.isfinite(merged.table).all():
+        return np.array([samples, steps_left_out + 1]), table
+    return np.array([merged.samples, steps_left_out]), merged.table
+
+
+def _describe(request: Request, state: State) -> PCA:
+    (samples, steps_left_out), table = state[0].tolist(), state[1]
+    scatters, directions = decompose(table[1:], samples)
+    vectors = None
+    if request.strides is not None:
+        leading = directions[: request.n_components]
+        rows = np.vstack([leading * orientation(pivots(leading)), table[0]])
+        rows = rows.reshape(-1, *request.feature_shape)[:, *request.thinning]
+        vectors = rows[:-1], rows[-1]
+    total = float(table[1:].trace().real)
+    return request.answer(scatters, total, vectors, samples=samples, steps_left_out=steps_left_out)

@@ -1,0 +1,79 @@
+"""Principal components of a growing run: checks the request, and picks the method by its shape."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
+
+from tailrace.analyses.arguments import require_numbers, whole_number
+from tailrace.analyses.covariance import covariance_pca
+from tailrace.analyses.pod import truncated_pca
+from tailrace.analyses.request import Request
+from tailrace.graph import VirtualArray
+
+MAX_COVARIANCE_FEATURES = 2048
+"""Each piece's scatter matrix then takes 32 MiB, and each step's eigenvectors about a second."""
+CHEAP_COVARIANCE_FEATURES = 512
+"""Up to here the exact method is worth its cost even for one sample a step."""
+MAX_TRUNCATED_SAMPLES = 256
+SPARE_DIRECTIONS = 16
+
+
+def incremental_pca(
+    x: VirtualArray,
+    n_components: int,
+    feature_axes: int | Sequence[int] | None = None,
+    *,
+    components: bool = True,
+    thin: int | Sequence[int] = 1,
+    spare: int = SPARE_DIRECTIONS,
+) -> VirtualArray:
+    """For each step, the `PCA` of all the steps used so far.
+
+    The feature axes are flattened into features, and time and the other axes are samples. By default
+    every spatial axis is a feature axis, which makes this a proper orthogonal decomposition.
+
+    With few features the result is exact. With many, `n_components + spare` directions are kept, spread
+    over the workers as `x` is, and the result's `error` says how much fell outside them.
+
+    `thin` publishes every Nth point of `components` and `mean` along each feature axis, and
+    `components=False` leaves both out. A step that holds NaN or infinity is counted, and not used.
+    """
+    require_numbers("incremental_pca", x)
+    if x.static:
+        raise TypeError("incremental_pca adds up steps, and a static array has none: use x.map(f)")
+    axes = _feature_axes(x, feature_axes)
+    strides = [whole_number("thin", stride, 1) for stride in np.ravel(thin).tolist()]
+    if len(strides) not in (1, len(axes)):
+        raise ValueError(f"thin takes one number, or one for each of the {len(axes)} feature axes")
+    request = Request(
+        x.shape[1:],
+        axes,
+        whole_number("n_components", n_components, 1),
+        strides * (len(axes) // len(strides)) if components else None,
+    )
+    spare = whole_number("spare", spare, 0)
+    features, samples = request.features, request.samples_a_step
+    if n_components > features:
+        raise ValueError(
+            f"n_components is {n_components}, but the feature axes hold only {features} features: "
+            "ask for fewer, or add feature axes"
+        )
+    if features <= (MAX_COVARIANCE_FEATURES if samples > 1 else CHEAP_COVARIANCE_FEATURES):
+        return covariance_pca(x, request)
+    if samples > MAX_TRUNCATED_SAMPLES:
+        raise ValueError(
+            f"{features:,} features and {samples:,} samples a step are too many together: slice the feature "
+            f"axes down to {MAX_COVARIANCE_FEATURES:,} features, or the others down to "
+            f"{MAX_TRUNCATED_SAMPLES} samples, or leave feature_axes out to make each step one sample"
+        )
+    return truncated_pca(x, request, min(features, n_components + spare))
+
+
+def _feature_axes(x: VirtualArray, given: int | Sequence[int] | None) -> tuple[int, ...]:
+    axes = normalize_axis_tuple(range(1, x.ndim) if given is None else given, x.ndim, "feature_axes")
+    if 0 in axes:
+        raise ValueError("axis 0 is time, which always counts samples: the spatial axes start at 1")
+    if not axes:
+        raise ValueError("a PCA needs a spatial axis for its features; x[:, None] adds one")
+    return tuple(axis - 1 for axis in axes)

@@ -1,0 +1,132 @@
+"""`derivative` and `alert`, compiled and run across workers."""
+
+import numpy as np
+import pytest
+
+from tailrace.analyses import Alert, alert, derivative
+from tests.unit.harness import Simulation
+
+TIMES = np.array([0.0, 0.1, 0.35, 0.4, 1.0, 1.7])
+
+
+@pytest.fixture
+def phi():
+    return np.random.default_rng(3).normal(0.25, 1, (len(TIMES), 10, 9, 8)).astype("f4")
+
+
+@pytest.mark.parametrize("dtype", ["f2", "f4", "f8", "c8"])
+def test_derivative_spans_uneven_times_and_skips(phi, dtype):
+    phi = (phi + 1j * phi[::-1] if dtype == "c8" else phi).astype(dtype)
+    sim = Simulation({"phi": phi}, (3, [2]), times=TIMES)
+    results = sim.run(derivative(sim["phi"]), skipped={2, 3}, seed=1)
+    assert [(r.step, r.status) for r in results] == [(0, "warmup"), (1, "ok"), (4, "ok"), (5, "ok")]
+    wide = phi.astype(np.promote_types(dtype, "f4"))
+    for result, before in zip(results[1:], (0, 1, 4), strict=True):
+        expected = (wide[result.step] - wide[before]) / float(TIMES[result.step] - TIMES[before])
+        np.testing.assert_array_equal(result.value, expected, strict=True)
+
+
+@pytest.mark.parametrize("dtype", ["u1", "i1", "u4", "i8", "u8"])
+def test_integer_differences_neither_wrap_nor_round(dtype):
+    low, high = np.iinfo(dtype).min, np.iinfo(dtype).max
+    counts = np.array([[high, low, high, 5], [low, high, high - 1, 3]], dtype)
+    sim = Simulation({"n": counts})
+    assert sim.values(derivative(sim["n"]))[0].tolist() == [float(low - high), float(high - low), -1, -2]
+
+
+def test_derivative_of_booleans_and_of_one_number_a_step(phi):
+    sim = Simulation({"phi": phi}, times=TIMES)
+    flips = np.diff((phi > 0).astype(float), axis=0) / np.diff(TIMES)[:, None, None, None]
+    np.testing.assert_array_equal(sim.values(derivative(sim["phi"] > 0)), flips)
+    growth = sim.values(derivative(sim["phi"].max(axis=(1, 2, 3))))
+    np.testing.assert_allclose(growth, np.diff(phi.max(axis=(1, 2, 3))) / np.diff(TIMES), rtol=1e-6)
+
+
+def test_a_second_derivative_warms_up_for_two_steps():
+    sim = Simulation({"x": np.arange(5.0)[:, None] ** 2 * np.ones(4)})
+    results = sim.run(derivative(derivative(sim["x"])))
+    assert [r.status for r in results] == ["warmup"] * 2 + ["ok"] * 3
+    np.testing.assert_array_equal([r.value for r in results[2:]], 2)
+
+
+def test_time_that_does_not_advance_fails_that_step_alone(phi):
+    sim = Simulation({"phi": phi}, times=[0, 1, 1, 0.5, 2, np.nan])
+    results = sim.run(derivative(sim["phi"]))
+    assert [r.status for r in results] == ["warmup", "ok", "failed", "failed", "ok", "failed"]
+    assert "changed by 0 " in results[2].reason
+    assert "changed by -0.5 " in results[3].reason
+
+
+def test_slicing_after_a_derivative_shrinks_the_contract(phi):
+    sim = Simulation({"phi": phi}, (3, 2), times=TIMES)
+    after, before = derivative(sim["phi"])[:, 7:, 4, ::2], derivative(sim["phi"][:, 7:, 4, ::2])
+    assert sim.mask(after, "phi").sum() == 3 * 4
+    np.testing.assert_array_equal(sim.values(after), sim.values(before))
+
+
+@pytest.mark.parametrize("order", "CF")
+@pytest.mark.parametrize("splits", [(1,), (3, [2]), (5, 4, 2)])
+def test_alert_equals_numpy(phi, splits, order):
+    sim = Simulation({"phi": phi}, splits, order=order)
+    found = sim.values(alert(sim["phi"], above=3.3), workers=3, seed=0)
+    for value, step in zip(found, phi, strict=True):
+        index = np.unravel_index(step.argmax(), step.shape)
+        assert value == Alert((step > 3.3).any(), (step > 3.3).sum(), step.max(), index)
+    assert {value.fired for value in found} == {True, False}
+
+
+def test_the_peak_is_placed_in_the_global_array(phi):
+    phi[1:, 8, 4, 6] = -50
+    sim = Simulation({"phi": phi}, (3, 2))
+    x = sim["phi"]
+    for view in x[:, 5:, :, ::2], x[:, ::-1, 4], x[:, -2, 4, 6], x.transpose(0, 3, 1, 2)[:, None, 2:]:
+        assert sim.values(alert(view, below=-20), fragment=True)[1] == Alert(True, 1, -50, (8, 4, 6))
+    assert sim.values(alert(abs(derivative(x))[:, 5:], above=20))[0].index == (8, 4, 6)
+
+
+def test_a_reduced_array_has_its_own_indices(phi):
+    phi[:, 8, 4, 6] = 50
+    sim = Simulation({"phi": phi}, (3, 2))
+    assert sim.values(alert(sim["phi"][:, 5:].max(axis=2), above=20))[0] == Alert(True, 1, 50, (3, 6))
+    assert sim.values(alert(sim["phi"].max(axis=(1, 2, 3)), above=20))[0] == Alert(True, 1, 50, ())
+
+
+def test_with_two_levels_the_peak_is_furthest_beyond_its_own():
+    sim = Simulation({"x": np.array([[12, 5, -3, 5], [14, 5, -3, 5], [5, 9, 2, 5]])})
+    assert sim.values(alert(sim["x"], above=10, below=0)) == [
+        Alert(True, 2, -3, (2,)),
+        Alert(True, 2, 14, (0,)),
+        Alert(False, 0, 9, (1,)),
+    ]
+
+
+@pytest.mark.parametrize("levels", [{"above": 100}, {"below": -100}, {}])
+@pytest.mark.parametrize("bad", [np.nan, np.inf, -np.inf])
+def test_a_blow_up_fires_whatever_the_level(phi, levels, bad):
+    phi[1, 7, 2, 3] = bad
+    sim = Simulation({"phi": phi[:3]}, (3, 2))
+    quiet, blown, after = sim.values(alert(sim["phi"], **levels))
+    assert (quiet.fired, blown.fired, blown.count, blown.index, after.fired) == (
+        False,
+        True,
+        1,
+        (7, 2, 3),
+        False,
+    )
+    np.testing.assert_equal(blown.peak, bad)
+
+
+@pytest.mark.parametrize(
+    ("write", "way_out"),
+    [
+        (lambda x: alert(x * 1j, above=1), r"abs\(x\)"),
+        (lambda x: alert(x, above=np.ones(8)), "x - level"),
+        (lambda x: alert(x, below=np.nan), "one real number"),
+        (lambda x: alert(x, above=1, below=2), "swap"),
+        (lambda x: alert(np.ones(3), above=1), "client.array"),
+        (lambda x: derivative(alert(x)), "array of numbers"),
+    ],
+)
+def test_refusals_name_the_way_out(phi, write, way_out):
+    with pytest.raises((TypeError, ValueError), match=way_out):
+        write(Simulation({"phi": phi})["phi"])

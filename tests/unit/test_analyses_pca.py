@@ -1,0 +1,189 @@
+"""`incremental_pca` against a batch PCA of all used steps."""
+
+import numpy as np
+import pytest
+from sklearn.decomposition import PCA
+
+from tailrace.analyses import derivative, incremental_pca
+from tests.unit.harness import Simulation
+
+EXACT, TRUNCATED = (2,), None
+both_methods = pytest.mark.parametrize("axes", [EXACT, TRUNCATED], ids=["exact", "truncated"])
+
+
+def field(steps, shape=(30, 24), modes=40, decay=0.7):
+    rng = np.random.default_rng(5)
+    amplitudes = rng.normal(size=(steps, modes)) * decay ** np.arange(modes)
+    return np.tensordot(amplitudes, rng.normal(size=(modes, *shape)), 1) + 0.25
+
+
+def as_rows(steps, axes):
+    axes = axes or tuple(range(1, steps.ndim))
+    moved = np.moveaxis(steps, axes, range(-len(axes), 0))
+    return moved.reshape(-1, np.prod(moved.shape[-len(axes) :])).astype(np.result_type(steps, float))
+
+
+def assert_batch(value, steps, axes, tolerance):
+    rows = as_rows(steps, axes)
+    batch = PCA(len(value.explained_variance), svd_solver="full").fit(rows)
+    assert value.n_samples == len(rows)
+    np.testing.assert_allclose(value.explained_variance, batch.explained_variance_, rtol=tolerance)
+    np.testing.assert_allclose(
+        value.explained_variance_ratio, batch.explained_variance_ratio_, rtol=tolerance
+    )
+    np.testing.assert_allclose(value.components, batch.components_, atol=10 * tolerance)
+    np.testing.assert_allclose(value.mean, batch.mean_, rtol=1e-13, atol=tolerance * rows.std())
+
+
+@pytest.mark.parametrize("order", "CF")
+@pytest.mark.parametrize("axes", [(3,), (1,), (-2,), (1, 3), (3, 2), (1, 2, 3)])
+def test_feature_axes_equal_scikit_learn(axes, order):
+    phi = field(8, (9, 7, 6)).astype("f4")
+    sim = Simulation({"phi": phi}, (5, [1, 3, 4]), order=order)
+    values = sim.values(incremental_pca(sim["phi"], 3, axes), workers=3, skipped={2}, seed=2)
+    assert_batch(values[4], phi[[0, 1, 3, 4, 5]], axes, 1e-5)
+    assert_batch(values[-1], np.delete(phi, 2, axis=0), axes, 1e-5)
+    assert values[-1].error == 0
+
+
+@both_methods
+@pytest.mark.parametrize(
+    "convert",
+    [
+        lambda phi: (1e19 * (1 + 1e-3 * phi)).astype("f4"),
+        lambda phi: (1e-19 * phi).astype("f4"),
+        lambda phi: 1e9 + phi,
+        lambda phi: phi.astype("f2"),
+        lambda phi: (128 + 10 * phi).astype("u1"),
+        lambda phi: phi > 0,
+    ],
+    ids=["density", "tiny", "offset", "half", "unsigned", "bool"],
+)
+def test_types_and_physical_units(axes, convert):
+    phi = convert(field(10))
+    sim = Simulation({"phi": phi}, (3,))
+    assert_batch(sim.values(incremental_pca(sim["phi"], 3, axes))[-1], phi, axes, 1e-5)
+
+
+@both_methods
+def test_complex_components_are_the_right_singular_vectors(axes):
+    phi = field(20).view(complex).reshape(10, 30, 24)
+    sim = Simulation({"phi": phi}, (3, 2))
+    value = sim.values(incremental_pca(sim["phi"], 3, axes))[-1]
+    rows = as_rows(phi, axes)
+    _, singular, vectors = np.linalg.svd(rows - rows.mean(axis=0), full_matrices=False)
+    largest = vectors[range(3), abs(vectors[:3]).argmax(axis=1)]
+    np.testing.assert_allclose(value.components, vectors[:3] / np.sign(largest)[:, None], atol=1e-9)
+    np.testing.assert_allclose(value.explained_variance, singular[:3] ** 2 / (len(rows) - 1))
+    np.testing.assert_allclose(value.mean, rows.mean(axis=0))
+
+
+@both_methods
+@pytest.mark.parametrize("bad", [np.nan, np.inf])
+def test_a_step_that_is_not_finite_is_left_out(axes, bad):
+    phi = field(9).astype("f4")
+    phi[0, 3, 3] = phi[4, 29, 1] = bad
+    sim = Simulation({"phi": phi}, (3,))
+    values = sim.values(incremental_pca(sim["phi"], 3, axes))
+    assert [value.steps_left_out for value in values] == [1] * 4 + [2] * 5
+    assert values[0].n_samples == 0
+    np.testing.assert_array_equal(values[4].components, values[3].components)
+    assert_batch(values[-1], np.delete(phi, [0, 4], axis=0), axes, 1e-5)
+
+
+@both_methods
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+def test_a_constant_field_has_no_directions(axes, dtype):
+    sim = Simulation({"phi": np.full((4, 30, 24), 1.1e19, dtype)}, (3,))
+    for value in sim.values(incremental_pca(sim["phi"], 3, axes)):
+        assert not np.any([value.explained_variance, value.explained_variance_ratio])
+        assert not value.components.any()
+        assert (value.mean == np.array(1.1e19, dtype)).all()
+
+
+@pytest.mark.parametrize("shape", [(6, 5), (30, 24)])
+def test_components_appear_as_the_samples_come(shape):
+    sim = Simulation({"phi": field(6, shape).astype("f4")}, (3,))
+    for rank, value in enumerate(sim.values(incremental_pca(sim["phi"], 4))):
+        present = np.arange(4) < rank
+        np.testing.assert_array_equal(value.explained_variance > 0, present)
+        np.testing.assert_allclose(value.components @ value.components.T, np.diag(present), atol=1e-6)
+
+
+@both_methods
+def test_components_can_be_thinned_or_left_out(axes):
+    sim = Simulation({"phi": field(6)}, (4, 3))
+    full, thin, bare = (
+        sim.values(incremental_pca(sim["phi"], 3, axes, **options))[-1]
+        for options in ({}, {"thin": 11}, {"components": False})
+    )
+    cut = (..., *[slice(None, None, 11)] * len(full.feature_shape))
+    expected = full.components.reshape(3, *full.feature_shape)[cut]
+    np.testing.assert_array_equal(thin.components.reshape(3, *thin.feature_shape), expected)
+    np.testing.assert_array_equal(thin.mean, full.mean.reshape(full.feature_shape)[cut].ravel())
+    assert (bare.components, bare.mean) == (None, None)
+    np.testing.assert_array_equal(bare.explained_variance, full.explained_variance)
+
+
+@both_methods
+def test_the_warm_up_of_the_input_is_no_sample(axes):
+    phi = field(8)
+    sim = Simulation({"phi": phi}, (3,))
+    values = sim.values(incremental_pca(derivative(sim["phi"]), 3, axes))
+    assert_batch(values[-1], np.diff(phi, axis=0), axes, 1e-9)
+
+
+def test_a_long_pod_stays_close_to_the_batch():
+    phi = field(120).astype("f4")
+    sim = Simulation({"phi": phi}, (3, 2))
+    value = sim.values(incremental_pca(sim["phi"], 4), workers=3)[-1]
+    assert_batch(value, phi, None, 1e-5)
+    assert 0 < value.error < 1e-5
+
+
+@pytest.mark.parametrize("spare", [0, 8])
+def test_the_reported_error_bounds_the_true_one(spare):
+    phi = field(60, decay=0.95)
+    sim = Simulation({"phi": phi})
+    value = sim.values(incremental_pca(sim["phi"], 4, spare=spare))[-1]
+    batch = PCA(4, svd_solver="full").fit(as_rows(phi, None))
+    shortfall = batch.explained_variance_ratio_ - value.explained_variance_ratio
+    assert 0 < shortfall.min() < shortfall.sum() < value.error < 1
+
+
+def test_the_basis_stays_with_the_ranks_and_does_not_grow():
+    sizes = []
+    for steps in 2, 30:
+        sim = Simulation({"phi": field(steps, (200, 100)).astype("f4")}, ([10, 100], 2))
+        sim.values(incremental_pca(sim["phi"], 2, components=False, spare=2), workers=6)
+        sizes.append({home: len(payload) for home, payload in sim.last_run.state.items()})
+        assert max(size for _, size in sim.last_run.sent) < 2000
+    assert sizes[0] == sizes[1]
+    for rank, rows in enumerate([10, 10, 90, 90, 100, 100]):
+        assert sizes[0][rank] == pytest.approx(rows * 50 * (4 * 4 + 8), abs=1000)
+
+
+@pytest.mark.parametrize("splits", [(1, 2, 2), (2, 2, 1)])
+def test_many_features_with_several_samples_a_step(splits):
+    phi = field(36, (50, 44), modes=12).reshape(6, 6, 50, 44)
+    sim = Simulation({"phi": phi}, splits)
+    assert_batch(sim.values(incremental_pca(sim["phi"], 3, (2, 3)))[-1], phi, (2, 3), 1e-9)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "way_out"),
+    [
+        ({"feature_axes": (0, 1)}, "time"),
+        ({"feature_axes": 4}, "out of bounds"),
+        ({"feature_axes": ()}, "spatial axis"),
+        ({"feature_axes": 3, "n_components": 301}, "only 300 features"),
+        ({"n_components": 0.95}, "whole number"),
+        ({"feature_axes": (2, 3)}, "90,000 features and 300 samples.*slice"),
+        ({}, "thin=N.*components=False"),
+        ({"thin": (2, 2)}, "each of the 3"),
+    ],
+)
+def test_refusals_name_the_way_out(arguments, way_out):
+    sim = Simulation({"phi": np.broadcast_to(np.float32(0), (1, 300, 300, 300))})
+    with pytest.raises(ValueError, match=way_out):
+        incremental_pca(sim["phi"], **{"n_components": 2, **arguments})
