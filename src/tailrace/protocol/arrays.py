@@ -34,7 +34,9 @@ class Block(Struct):
         self.dtype = dtype.name
         if not len(self.global_shape) == len(self.start) == len(self.shape):
             raise ValueError(f"global_shape, start and shape differ in length: {self}")
-        if not all(0 <= box[0] <= box[1] <= n > 0 for box, n in zip(self.box, self.global_shape, strict=True)):
+        if not all(
+            0 <= box[0] <= box[1] <= n > 0 for box, n in zip(self.box, self.global_shape, strict=True)
+        ):
             raise ValueError(f"the block does not lie inside its global shape: {self}")
         if self.every < 1 or (self.static and self.every != 1):
             raise ValueError(f"`every` must be 1 or more, and 1 for a static array: {self}")

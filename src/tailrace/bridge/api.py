@@ -1,0 +1,242 @@
+"""The bridge as a simulation calls it."""
+
+import secrets
+import socket
+import threading
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from math import isfinite
+from operator import index
+from time import perf_counter
+from typing import Any, Protocol, Self
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from tailrace.bridge.cutting import Arrays
+from tailrace.bridge.machine import Rank
+from tailrace.bridge.receipt import Receipt
+from tailrace.net import contact, loops
+from tailrace.net.pool import Buffer, Pool
+from tailrace.net.shell import Shell
+from tailrace.protocol.arrays import Block
+from tailrace.protocol.messages import Join
+
+WAKE_MARGIN = 0.9
+"""The share of `put_timeout` that a put may use up: the rest is for the thread to be woken."""
+PROMPT_TO_WAIT_AGAIN = 2
+
+
+class Communicator(Protocol):
+    def Get_rank(self) -> int: ...
+
+    def Get_size(self) -> int: ...
+
+
+@dataclass(frozen=True)
+class Statistics:
+    accepted: int
+    skipped: int
+    pending: int
+    sent_bytes: int
+    buffer_bytes: int
+    worst_stall_s: float
+    waiting_for: str
+    """What keeps the next step from being admitted. Empty if it is."""
+
+
+@dataclass(frozen=True)
+class Summary:
+    accepted: int
+    skipped: int
+    undelivered: list[int]
+    """Steps that are still pending, or that were accepted and now have only their worker's copy."""
+
+
+class Bridge:
+    """One rank's connection to an analysis cluster. Trouble in the cluster never raises in `put`."""
+
+    def __init__(
+        self,
+        address: contact.Address,
+        *,
+        arrays: Mapping[str, Block],
+        rank: int | None = None,
+        size: int | None = None,
+        comm: Communicator | None = None,
+        put_timeout: float = 0.2,
+        buffer_bytes: int | None = None,
+    ) -> None:
+        if comm is not None and rank is None and size is None:
+            rank, size = comm.Get_rank(), comm.Get_size()
+        elif comm is not None or rank is None or size is None:
+            raise TypeError("pass either `comm`, or both `rank` and `size`")
+        if not 0 <= rank < size:
+            raise ValueError(f"rank {rank} is not one of {size} ranks")
+        if not (isfinite(put_timeout) and put_timeout > 0):
+            raise ValueError(f"put_timeout must be a positive number of seconds, not {put_timeout}")
+        for name, block in arrays.items():
+            if not isinstance(name, str) or not isinstance(block, Block):
+                raise TypeError(f"`arrays` maps names to tailrace.Block, but it has {name!r}: {block!r}")
+        self.rank, self.size, self.put_timeout = index(rank), index(size), float(put_timeout)
+        self._blocks = {str(name): block for name, block in arrays.items()}
+        self._dtypes = {name: np.dtype(block.dtype) for name, block in self._blocks.items()}
+        budget = None if buffer_bytes is None else int(buffer_bytes)
+        join = Join(secrets.token_hex(8), "", self.rank, self.size, self._blocks, budget, self.put_timeout)
+        self._machine = Rank(join, socket.gethostname())
+        self._lock = threading.Lock()
+        self._shell = _RankShell(self._machine, contact.check(address), self._lock)
+        self._summary: Summary | None = None
+        self._worst_stall_s = 0.0
+        self._loop = loops.background()
+        self._loop.call_soon_threadsafe(self._shell.start)
+
+    def wait_for_analysis(self, timeout: float | None = 60) -> bool:
+        """True once the next step is admitted. Raises ValueError if the ranks' declarations clash."""
+        machine = self._machine
+        self._shell.wait(lambda: machine.admitted or machine.waiting.fatal, timeout)
+        if machine.waiting.fatal:
+            raise ValueError(machine.waiting.reason)
+        return machine.admitted
+
+    def put(self, arrays: Mapping[str, ArrayLike], time: float | None = None, wait: bool = True) -> Receipt:
+        """Hands over one step. The arrays are the caller's again as soon as this returns."""
+        began = perf_counter()
+        machine, shell = self._machine, self._shell
+        if self._summary is not None:
+            raise ValueError("the bridge is closed")
+        checked = self._check(arrays, machine.position)
+        label = float(machine.position if time is None else time)
+        if machine.position == 0:
+            machine.static = {name: a.copy("K") for name, a in checked.items() if self._blocks[name].static}
+        with self._lock:
+            receipt, cut = machine.begin()
+            piece = shell.buffers().take(cut.size_bytes) if cut and cut.nbytes else None
+        if cut:
+            parts = cut.copy(checked, piece) if piece else []
+            with self._lock:
+                machine.finish(receipt.step, label, parts, piece or b"")
+                hopeful = shell.expect(receipt, began + WAKE_MARGIN * self.put_timeout)
+            wait = wait and hopeful
+        self._loop.call_soon_threadsafe(shell.flush)
+        if wait:
+            receipt.wait(began + WAKE_MARGIN * self.put_timeout - perf_counter())
+        machine.stall_s = perf_counter() - began
+        self._worst_stall_s = max(self._worst_stall_s, machine.stall_s)
+        return receipt
+
+    def statistics(self) -> Statistics:
+        machine, outbox = self._machine, self._machine.outbox
+        with self._lock:
+            trouble = f"the scheduler: {self._shell.trouble}" if self._shell.trouble else ""
+            return Statistics(
+                accepted=outbox.totals["accepted"],
+                skipped=outbox.totals["skipped"],
+                pending=len(outbox.pending()) + len(outbox.abandoned),
+                sent_bytes=outbox.sent_bytes,
+                buffer_bytes=len(self._shell.pool) * self._shell.pool.size_bytes,
+                worst_stall_s=self._worst_stall_s,
+                waiting_for="" if machine.admitted else trouble or machine.waiting.reason,
+            )
+
+    def close(self, timeout: float | None = 30) -> Summary:
+        """Hands over what is in flight. Waits for the cluster, and never for another rank."""
+        if self._summary is None:
+            machine, outbox = self._machine, self._machine.outbox
+            with self._lock:
+                machine.close()
+            self._loop.call_soon_threadsafe(self._shell.flush)
+            self._shell.wait(lambda: machine.closed_cleanly, timeout)
+            with self._lock:
+                kept = [step for step, parcel in outbox.parcels.items() if parcel.receipt]
+                undelivered = sorted(outbox.abandoned + kept)
+                self._summary = Summary(outbox.totals["accepted"], outbox.totals["skipped"], undelivered)
+                outbox.abandon()
+            self._loop.call_soon_threadsafe(self._shell.stop)
+        return self._summary
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _check(self, arrays: Mapping[str, ArrayLike], step: int) -> Arrays:
+        checked: dict[str, Any] = {}
+        for name, given in arrays.items():
+            if name not in self._blocks:
+                raise ValueError(f"{name!r} was not declared; this rank declared {list(self._blocks)}")
+            if isinstance(given, np.ma.MaskedArray):
+                raise TypeError(
+                    f"{name!r} is masked, and a mask does not travel: put `{name}.filled(np.nan)`"
+                )
+            block, array = self._blocks[name], np.asarray(given)
+            if array.shape != block.shape:
+                raise ValueError(f"{name!r} has shape {array.shape}, but its block has shape {block.shape}")
+            if array.dtype != self._dtypes[name]:
+                raise TypeError(f"{name!r} has dtype {array.dtype}, but its block has dtype {block.dtype}")
+            checked[name] = array
+        if len(checked) < len(self._blocks):
+            for name, block in self._blocks.items():
+                if name not in checked and (step == 0 if block.static else step % block.every == 0):
+                    raise ValueError(f"{name!r} was declared, and is missing from step {step}")
+        return checked
+
+
+class _RankShell(Shell[Rank]):
+    """Adds the rank's buffers, and what its thread waits on."""
+
+    def __init__(self, machine: Rank, scheduler: str, lock: threading.Lock) -> None:
+        super().__init__(machine, scheduler=scheduler, lock=lock)
+        self.pool = Pool(0, _touched)
+        self._changed = threading.Condition(lock)
+        self._expected: list[tuple[Receipt, float]] = []
+        self._prompt = PROMPT_TO_WAIT_AGAIN
+
+    def buffers(self) -> Pool:
+        if self.pool.size_bytes != self.machine.contract.largest.size_bytes:
+            self.pool = Pool(self.machine.contract.largest.size_bytes, _touched)
+        return self.pool
+
+    def wait(self, until: Callable[[], bool], timeout: float | None) -> None:
+        with self._changed:
+            self._changed.wait_for(until, timeout)
+
+    def expect(self, receipt: Receipt, deadline: float) -> bool:
+        """Times the delivery. Returns whether recent ones were prompt enough to wait for this one."""
+        self._review()
+        self._expected.append((receipt, deadline))
+        return self._prompt >= PROMPT_TO_WAIT_AGAIN and self.machine.connected
+
+    def flush(self) -> None:
+        super().flush()
+        with self._changed:
+            self._review()
+            pool = self.buffers()
+            short = self.machine.reserved() - len(pool) if pool.size_bytes else 0
+            if short <= 0:
+                self._changed.notify_all()
+        if short > 0:  # One at a time, so that no sender waits long for this thread.
+            pool.grow()
+            self.flush_soon()
+
+    def stop(self) -> None:
+        super().stop()
+        self.machine.votes.clear()
+        self.pool.idle.clear()
+
+    def _review(self) -> None:
+        while self._expected:
+            receipt, deadline = self._expected[0]
+            if perf_counter() > deadline:
+                self._prompt = 0
+            elif receipt.status != "pending":
+                self._prompt += 1
+            else:
+                break
+            del self._expected[0]
+
+
+def _touched(size_bytes: int) -> Buffer:
+    """Has its pages faulted in now, so that `put` does not pay for them."""
+    return np.full(size_bytes, 0, np.uint8)

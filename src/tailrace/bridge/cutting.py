@@ -1,0 +1,70 @@
+"""Cutting the contracted elements out of a rank's arrays, into one piece."""
+
+from collections.abc import Iterable, Mapping
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.protocol import boxes, documents
+from tailrace.protocol.arrays import Block
+from tailrace.protocol.jobs import Part, Read
+from tailrace.protocol.messages import Term
+
+ALIGN_BYTES = 64
+
+Arrays: TypeAlias = Mapping[str, NDArray[Any]]
+
+
+class Cut:
+    """Where each contracted box lies in its block, and where it goes in the piece."""
+
+    def __init__(self, reads: Iterable[Read], blocks: Mapping[str, Block]) -> None:
+        self.nbytes = self.size_bytes = 0
+        self._moves: list[tuple[Read, Any, int, int]] = []
+        for read in documents.union(reads):
+            block = blocks[read.array]
+            length = boxes.size(read.box) * np.dtype(block.dtype).itemsize
+            offset = self.size_bytes + -self.size_bytes % ALIGN_BYTES
+            index = (*boxes.locate(read.box, block.box), ...)
+            self._moves.append((read, index, self.size_bytes, offset))
+            self.nbytes += length
+            self.size_bytes = offset + length
+
+    def copy(self, arrays: Arrays, piece: memoryview) -> list[Part]:
+        parts = []
+        for read, index, gap, offset in self._moves:
+            source = arrays[read.array][index]
+            # Keeping the array's own order makes this a straight copy, and never a transposition.
+            strides = [abs(stride) for stride, n in zip(source.strides, source.shape, strict=True) if n > 1]
+            part = Part(read.array, read.box, offset, "F" if strides[:1] < strides[-1:] else "C")
+            if gap < offset:
+                piece[gap:offset] = bytes(offset - gap)  # The buffer may have held anything before.
+            np.ndarray(source.shape, source.dtype, piece, offset, order=part.order)[...] = source
+            parts.append(part)
+        return parts
+
+
+class Contract:
+    """One rank's share of all the running jobs."""
+
+    def __init__(self, terms: list[Term], blocks: Mapping[str, Block]) -> None:
+        self.terms = terms
+        self._blocks = blocks
+        self._cuts: dict[tuple[bool, ...], Cut] = {}
+        self.largest = self._cut((True,) * len(terms))
+        static: dict[int, list[Read]] = {}
+        for term in terms:
+            static.setdefault(term.static_step, []).extend(r for r in term.reads if blocks[r.array].static)
+        self.static = {step: Cut(reads, blocks) for step, reads in static.items() if reads}
+
+    def at(self, step: int) -> Cut:
+        return self._cut(tuple(step in term.steps for term in self.terms))
+
+    def _cut(self, asking: tuple[bool, ...]) -> Cut:
+        if asking not in self._cuts:
+            reads = (
+                read for term, asks in zip(self.terms, asking, strict=True) if asks for read in term.reads
+            )
+            self._cuts[asking] = Cut((r for r in reads if not self._blocks[r.array].static), self._blocks)
+        return self._cuts[asking]

@@ -1,0 +1,266 @@
+"""A rank as a state machine: it joins, votes on offers, and pushes its pieces to one primary.
+
+A yes vote is a promise to copy the step, so it needs a free buffer. Reaching a step without having
+voted yes is the no vote. Neither is ever taken back while the run lasts.
+"""
+
+from collections.abc import Set
+
+from msgspec.structs import replace
+
+from tailrace.bridge.cutting import Arrays, Contract, Cut
+from tailrace.bridge.outbox import Outbox, Parcel
+from tailrace.bridge.receipt import Receipt
+from tailrace.protocol import messages as m
+from tailrace.protocol.documents import buffer_slots
+from tailrace.protocol.jobs import Part
+from tailrace.protocol.ledger import Notice
+from tailrace.protocol.machine import BEAT_TICKS, SCHEDULER, SUSPECT_TICKS, Link, Machine, Message, Payload
+
+MAX_RETRY_TICKS = 5
+JOIN_PATIENCE_TICKS = 100
+FAREWELL_PATIENCE_TICKS = 50
+
+
+class Rank(Machine):
+    def __init__(self, join: m.Join, machine: str) -> None:
+        super().__init__()
+        self.join = join
+        self.position = 0
+        """The next step to be put."""
+        self.outbox = Outbox(self._tell_primary)
+        self.static: Arrays | None = None
+        self.stall_s = 0.0
+        self.waiting = m.Wait("the scheduler")
+        self._machine = machine
+        self._closing = False
+        self._scheduler: Link | None = None
+        self._primary: Link | None = None
+        self._asked_at = self._ask_at = self._retry_ticks = 0
+        self._forget_run()
+
+    def _forget_run(self) -> None:
+        self.run = self._address = ""
+        self.notice = Notice()
+        self.contract = Contract([], self.join.blocks)
+        self.votes: set[int] = set()
+        self._epoch = self._silent = 0
+        self._routed = self._doubt = self._said_farewell = False
+        self._static_cut: set[int] = set()
+        self._told: m.Standing | None = None
+
+    @property
+    def slots(self) -> int:
+        return max(1, buffer_slots(self.contract.largest.nbytes, self.join.buffer_bytes))
+
+    @property
+    def connected(self) -> bool:
+        return self._routed and self._silent < SUSPECT_TICKS
+
+    @property
+    def admitted(self) -> bool:
+        """Whether the next step is."""
+        return self.position in self.notice.admitted and not self._leaving
+
+    @property
+    def closed_cleanly(self) -> bool:
+        if self._silent > FAREWELL_PATIENCE_TICKS:  # Only steps are worth waiting for a dead cluster.
+            return self._closing and not any(parcel.receipt for parcel in self.outbox.parcels.values())
+        return self._closing and not self.outbox.parcels and (self._said_farewell or not self.run)
+
+    @property
+    def _leaving(self) -> bool:
+        return self._closing or bool(self.notice.aborted)
+
+    def begin(self) -> tuple[Receipt, Cut | None]:
+        """Starts a put. Unless the step is skipped, the caller makes the cut and calls `finish`."""
+        step = self.position
+        self.position += 1
+        if step not in self.votes or self._said_farewell:
+            self.outbox.totals["skipped"] += 1
+            return Receipt(step, "skipped"), None
+        cut = self.contract.at(step)
+        receipt = Receipt(step, "pending", cut.nbytes)
+        self.outbox.parcels[step] = Parcel(receipt, admitted=step in self.notice.admitted)
+        return receipt, cut
+
+    def finish(self, step: int, time: float, parts: list[Part], piece: Payload) -> None:
+        copies: list[tuple[m.Copy, Payload]] = []
+        if self.join.rank == 0:
+            copies.append((m.Copy(m.Key(m.Kind.STAMP, step, 0), time=time), b""))
+        if parts:
+            copies.append((m.Copy(m.Key(m.Kind.PIECE, step, self.join.rank), parts), piece))
+        self.outbox.fill(step, copies)
+        if not copies or step not in self.notice.live:
+            self.outbox.judge(self.notice)
+
+    def close(self) -> None:
+        self._closing = True
+
+    def receive(self, link: Link, message: Message, payload: Payload) -> None:
+        match message:
+            case m.Got():
+                self.outbox.confirm(message.keys)
+            case Notice() if message.version > self.notice.version:
+                self.notice = message
+                self.outbox.judge(message)
+                self.votes &= {*message.offers, *message.admitted}
+            case m.Beat():
+                self._silent, self._doubt = 0, message.doubt
+            case m.Want():
+                self.outbox.supply(message.keys)
+            case m.Released():
+                self.outbox.released(message.keys)
+            case m.Route():
+                self._follow(message)
+            case m.Wait():
+                self.waiting, self._asked_at = message, self.ticks
+            case m.Directions():
+                self._stop_asking()
+                self._retry_ticks = 0
+                if message.run != self.run:
+                    self._drop_primary()
+                    self.outbox.abandon()
+                    self._forget_run()
+                    self.run, self.join = message.run, replace(self.join, cohort=message.run)
+                if message.epoch >= self._epoch:
+                    self._epoch = message.epoch
+                    self._move(message.address)
+
+    def closed(self, link: Link) -> None:
+        if link == self._scheduler:
+            self._scheduler = None
+            self._retry_ticks = min(MAX_RETRY_TICKS, self._retry_ticks + 1)
+            self._ask_at = self.ticks + self._retry_ticks
+        elif link == self._primary:
+            self._primary, self._routed, self._doubt = None, False, True
+
+    def watch(self, heard: Set[Link]) -> None:
+        if self._scheduler is not None and self.ticks - self._asked_at > JOIN_PATIENCE_TICKS:
+            self._stop_asking()
+        if not self._address:
+            return
+        # Only beats count as signs of life: the primary sends them while it hears this rank, so they
+        # show that both directions work.
+        self._silent += 1
+        if self.ticks % BEAT_TICKS == 0:
+            if self._primary is None:
+                self._move(self._address)
+            elif self._routed and self._told and self._told.stall_s != self.stall_s:
+                self._told = None
+            else:
+                self._tell_primary(m.Beat())
+
+    def advance(self, now: float) -> None:
+        if self._said_farewell and not self.outbox.parcels and not self._closing:
+            self._start_over()
+        silent = self._silent >= SUSPECT_TICKS
+        lost = not self.run or self._doubt or silent
+        if lost and self._scheduler is None and self.ticks >= self._ask_at and not self.closed_cleanly:
+            self._scheduler, self._asked_at = self.dial(SCHEDULER), self.ticks
+            self.send(self._scheduler, replace(self.join, suspect=self._address if silent else ""))
+        if not self._routed:
+            return
+        self._cut_static()
+        crowded = self._vote()
+        if self._leaving and not self._said_farewell and not self.outbox.pending():
+            self._said_farewell = True
+            self._add(m.Copy(m.Key(m.Kind.FAREWELL, self.position, self.join.rank)), b"")
+        self._report()
+        self.outbox.push()
+        self.outbox.release(len(self.outbox.parcels) if self._leaving else crowded)
+
+    def reserved(self) -> int:
+        """How many buffers are in use or promised."""
+        return len(self.outbox.parcels) + sum(step >= self.position for step in self.votes)
+
+    def _vote(self) -> int:
+        """Votes yes on the nearest offers. Returns how many more buffers it would take to do so on all."""
+        unvoted = [s for s in self.notice.offers if s >= self.position and s not in self.votes]
+        if not unvoted or self._leaving:
+            return 0
+        free = self.slots - self.reserved()
+        self.votes.update(unvoted[: max(0, free)])
+        return len(unvoted) - free
+
+    def _report(self) -> None:
+        no = frozenset(s for s in self.notice.offers if s < self.position and s not in self.votes)
+        told = self._told
+        if told and told.position == self.position and self.votes <= told.yes and no <= told.no:
+            low = told.low
+            if low == self.position or not self._heard(low):
+                return
+        low = min([self.position, *(step for step in self.outbox.parcels if not self._heard(step))])
+        holding = frozenset(self.outbox.parcels)
+        self._told = m.Standing(
+            self._epoch, self.position, low, frozenset(self.votes), no, holding, self.stall_s
+        )
+        self._tell_primary(self._told)
+
+    def _heard(self, step: int) -> bool:
+        return step not in self.outbox.parcels or self.outbox.parcels[step].admitted
+
+    def _cut_static(self) -> None:
+        if self.static is None or self._said_farewell:
+            return
+        for step, cut in self.contract.static.items():
+            if step not in self._static_cut:
+                self._static_cut.add(step)
+                piece = memoryview(bytearray(cut.size_bytes))
+                self._add(
+                    m.Copy(m.Key(m.Kind.PIECE, step, self.join.rank), cut.copy(self.static, piece)), piece
+                )
+
+    def _add(self, copy: m.Copy, payload: Payload) -> None:
+        self.outbox.parcels[copy.key.step] = Parcel(admitted=True)
+        self.outbox.fill(copy.key.step, [(copy, payload)])
+
+    def _follow(self, route: m.Route) -> None:
+        if route.epoch < self._epoch:
+            return
+        self._epoch = route.epoch
+        if not route.address:
+            self._start_over()
+        elif route.address != self._address:
+            self._move(route.address)
+        else:
+            if route.terms != self.contract.terms:
+                self.contract = Contract(route.terms, self.join.blocks)
+                self._static_cut &= set(self.contract.static)
+            self._routed, self._doubt, self._told, self._silent = True, False, None, 0
+            self.waiting = m.Wait("a job, and room for it on the workers")
+            self.outbox.offer_again()
+
+    def _move(self, address: str) -> None:
+        if address != self._address:
+            self._drop_primary()
+            self._address, self._silent, self._doubt = address, 0, False
+            self.waiting = m.Wait(f"the worker at {address}")
+        if self._primary is None:
+            self._primary = self.dial(address)
+            self._tell_primary(m.Attach(self.run, self._epoch, self.join.rank, self._machine))
+
+    def _start_over(self) -> None:
+        """The run went on without this rank, or ended. With all of its fellows it can form another."""
+        self._drop_primary()
+        self._stop_asking()
+        self.outbox.abandon()
+        self.join = replace(self.join, instance=f"{self.join.instance[:16]}{self.run}")
+        self.waiting = m.Wait(
+            f"a new run, since the last one ended: {self.notice.aborted or 'it was replaced'}"
+        )
+        self._forget_run()
+
+    def _drop_primary(self) -> None:
+        if self._primary is not None:
+            self.hangup(self._primary)
+        self._primary, self._routed = None, False
+
+    def _stop_asking(self) -> None:
+        if self._scheduler is not None:
+            self.hangup(self._scheduler)
+        self._scheduler, self._ask_at = None, self.ticks + 2
+
+    def _tell_primary(self, message: Message, payload: Payload = b"") -> None:
+        if self._primary is not None:
+            self.send(self._primary, message, payload)

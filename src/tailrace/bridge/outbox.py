@@ -1,0 +1,109 @@
+"""The steps that a rank has put and still answers for.
+
+The rank's buffer is a piece's second copy. It is kept until the step is spent, and handed over to the
+standby only when an offer needs its place, or when the rank leaves.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from tailrace.bridge.receipt import PutStatus, Receipt
+from tailrace.protocol.ledger import Notice
+from tailrace.protocol.machine import Message, Payload
+from tailrace.protocol.messages import Copy, Have, Key, Release
+
+
+@dataclass(slots=True)
+class Parcel:
+    """What one step sends, or a job's static arrays, or the farewell."""
+
+    receipt: Receipt | None = None
+    copies: dict[Key, tuple[Copy, Payload]] | None = None
+    """None while `put` is still copying."""
+    unconfirmed: set[Key] = field(default_factory=set)
+    admitted: bool = False
+    sent: bool = False
+    releasing: bool = False
+
+
+class Outbox:
+    def __init__(self, send: Callable[[Message, Payload], None]) -> None:
+        self.parcels: dict[int, Parcel] = {}
+        self.totals: dict[PutStatus, int] = {"accepted": 0, "skipped": 0}
+        self.sent_bytes = 0
+        self.abandoned: list[int] = []
+        """Steps that were still pending when their run ended."""
+        self._send = send
+
+    def pending(self) -> list[int]:
+        return [step for step, p in self.parcels.items() if p.receipt and p.receipt.status == "pending"]
+
+    def fill(self, step: int, copies: list[tuple[Copy, Payload]]) -> None:
+        if parcel := self.parcels.get(step):
+            parcel.copies = {copy.key: (copy, payload) for copy, payload in copies}
+            parcel.unconfirmed = set(parcel.copies)
+
+    def judge(self, notice: Notice) -> None:
+        """Applies the verdicts, and drops what is spent."""
+        for step, parcel in list(self.parcels.items()):
+            if parcel.receipt is None or parcel.copies is None:
+                continue
+            parcel.admitted = parcel.admitted or step in notice.admitted
+            if notice.is_spent(step) or (parcel.admitted and not parcel.copies):
+                self._settle(parcel, "accepted" if parcel.admitted else "skipped")
+                del self.parcels[step]
+
+    def push(self) -> None:
+        for _, parcel in sorted(self.parcels.items()):  # Static arrays have the lowest numbers.
+            if parcel.admitted and parcel.copies and not parcel.sent:
+                parcel.sent = True
+                self.supply(list(parcel.copies))
+
+    def supply(self, keys: list[Key]) -> None:
+        for key in keys:
+            if parcel := self._holding(key):
+                assert parcel.copies
+                copy, payload = parcel.copies[key]
+                self.sent_bytes += len(payload)
+                self._send(copy, payload)
+
+    def offer_again(self) -> None:
+        """After a change of placement the primary says which copies it lacks."""
+        for parcel in self.parcels.values():
+            parcel.releasing = False
+        self._send(Have([key for p in self.parcels.values() if p.sent for key in p.copies or ()]), b"")
+
+    def confirm(self, keys: list[Key]) -> None:
+        for key in keys:
+            if parcel := self._holding(key):
+                parcel.unconfirmed.discard(key)
+                if not parcel.unconfirmed:
+                    self._settle(parcel, "accepted")
+
+    def release(self, most: int) -> None:
+        """Has the oldest `most` steps handed over, and everything that is not a step."""
+        for _, parcel in sorted(self.parcels.items()):
+            if parcel.receipt is None or (most := most - 1) >= 0:  # noqa: SIM102
+                if parcel.copies and parcel.sent and not (parcel.unconfirmed or parcel.releasing):
+                    parcel.releasing = True
+                    self._send(Release(list(parcel.copies)), b"")
+
+    def released(self, keys: list[Key]) -> None:
+        for key in keys:
+            if parcel := self._holding(key):
+                assert parcel.copies
+                del parcel.copies[key]
+        self.parcels = {step: p for step, p in self.parcels.items() if p.copies or not p.sent}
+
+    def abandon(self) -> None:
+        self.abandoned += self.pending()
+        self.parcels.clear()
+
+    def _holding(self, key: Key) -> Parcel | None:
+        parcel = self.parcels.get(key.step)
+        return parcel if parcel and parcel.copies and key in parcel.copies else None
+
+    def _settle(self, parcel: Parcel, status: PutStatus) -> None:
+        if parcel.receipt and parcel.receipt.status == "pending":
+            self.totals[status] += 1
+            parcel.receipt.settle(status)

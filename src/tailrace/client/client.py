@@ -1,0 +1,113 @@
+"""The analyst's connection to a cluster."""
+
+import logging
+import secrets
+import time
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Self
+
+from tailrace.client.directory import Directory
+from tailrace.client.job import Job
+from tailrace.client.survey import Survey
+from tailrace.errors import ClusterError, JobRefused
+from tailrace.net import contact, loops
+from tailrace.protocol import documents
+from tailrace.protocol import messages as m
+from tailrace.protocol.documents import Run
+from tailrace.protocol.machine import TICK_S
+from tailrace.protocol.placement import Placement
+from tailrace.protocol.status import SchedulerStatistics, Status
+
+if TYPE_CHECKING:
+    from tailrace.graph import VirtualArray
+
+logger = logging.getLogger("tailrace")
+
+
+class Client:
+    """Safe to share between threads. Closing it leaves its jobs running."""
+
+    def __init__(self, address: contact.Address, timeout: float = 60) -> None:
+        """`timeout` is how long any call goes on trying while the scheduler is out of reach."""
+        self._directory = Directory(contact.check(address), timeout)
+        self._survey = Survey(self._directory)
+        self._run: Run | None = None
+        loops.call(self._directory.describe())
+
+    def array(self, name: str, timeout: float | None = None) -> "VirtualArray":
+        """Waits for a simulation to declare its arrays."""
+        arrays = self.arrays(timeout)
+        if name not in arrays:
+            raise KeyError(f"the simulation has no array {name!r}; it has {list(arrays)}")
+        return arrays[name]
+
+    def arrays(self, timeout: float | None = None) -> dict[str, "VirtualArray"]:
+        from tailrace.graph import source  # Watching a cluster needs no Dask.
+
+        began, said = time.monotonic(), ""
+        while not (overview := loops.call(self._directory.describe())).open_run:
+            if overview.rejected:
+                raise ValueError(overview.rejected)
+            if timeout is not None and time.monotonic() - began >= timeout:
+                raise TimeoutError(
+                    f"no run after {timeout:g} s: the cluster is waiting for {overview.waiting_for}"
+                )
+            if said != overview.waiting_for:
+                said = overview.waiting_for
+                logger.info("waiting for %s", said or "the next run")
+            time.sleep(TICK_S)
+        run = self._run
+        if run is None or run.id != overview.open_run:
+            run = self._run = loops.call(self._directory.fetch(overview.open_run, Run))
+        return {name: source(run.id, layout) for name, layout in run.layouts.items()}
+
+    def submit(
+        self, analyses: Mapping[str, "VirtualArray"], name: str | None = None, deadline: float = 20.0
+    ) -> Job:
+        """Starts a job over all future steps. A step that keeps an executor for `deadline` seconds fails."""
+        from tailrace.graph import compile_job
+
+        if not deadline > 0:
+            raise ValueError(f"deadline must be a positive number of seconds, not {deadline}")
+        job_id = secrets.randbits(60) + 1
+        name = f"job-{job_id % 16**6:06x}" if name is None else str(name)
+        packed = documents.pack(compile_job(name, analyses, float(deadline)))
+        directory = self._directory
+        answer, _ = loops.call(directory.ask(m.Submit(job_id), m.Answer, packed, directory.timeout_s))
+        if answer.refusal:
+            raise JobRefused(f"job {name!r} is refused: {answer.refusal}")
+        return Job(directory, next(job for job in self._placement().jobs if job.id == job_id))
+
+    def job(self, name: str) -> Job:
+        """The latest job of that name, running or not."""
+        jobs = {job.name: job for job in self.jobs()}
+        if name not in jobs:
+            raise KeyError(f"the cluster has no job {name!r}; it has {list(jobs)}")
+        return jobs[name]
+
+    def jobs(self) -> list[Job]:
+        return [Job(self._directory, job) for job in self._placement().jobs]
+
+    def status(self) -> Status:
+        return loops.call(self._survey.status())
+
+    def scheduler_statistics(self) -> SchedulerStatistics:
+        return loops.call(self._directory.describe()).statistics
+
+    def close(self) -> None:
+        loops.background().call_soon_threadsafe(self._directory.caller.close)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _placement(self) -> Placement:
+        """A scheduler that has just started knows of no job until its workers have reported."""
+        deadline = time.monotonic() + self._directory.timeout_s
+        while not (overview := loops.call(self._directory.describe())).placement.epoch:
+            if time.monotonic() >= deadline:
+                raise ClusterError(f"the cluster is still waiting for {overview.waiting_for}")
+            time.sleep(TICK_S)
+        return overview.placement

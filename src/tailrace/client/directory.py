@@ -1,0 +1,60 @@
+"""What a client knows of the cluster. It asks the scheduler only when that has gone out of date."""
+
+import asyncio
+import logging
+import time
+from typing import TypeVar
+
+from tailrace.client.calls import PATIENCE_S, Caller
+from tailrace.errors import ClusterError
+from tailrace.protocol import documents
+from tailrace.protocol import messages as m
+from tailrace.protocol.documents import Document
+from tailrace.protocol.machine import SCHEDULER, TICK_S, Message, Payload
+from tailrace.protocol.placement import Placement
+
+logger = logging.getLogger("tailrace")
+M = TypeVar("M", bound=Message)
+
+
+class Directory:
+    def __init__(self, scheduler: str, timeout_s: float) -> None:
+        self.caller = Caller(scheduler)
+        self.placement = Placement()
+        self.timeout_s = timeout_s
+        self._scheduler = scheduler
+
+    async def ask(
+        self, question: Message, kind: type[M], payload: Payload = b"", patience_s: float = PATIENCE_S
+    ) -> tuple[M, Payload]:
+        """Asks the scheduler, again and again until the client's timeout."""
+        deadline, said = time.monotonic() + self.timeout_s, ""
+        while True:
+            try:
+                return await self.caller.ask(SCHEDULER, question, kind, payload, patience_s)
+            except ClusterError as error:
+                if time.monotonic() >= deadline:
+                    raise ClusterError(
+                        f"no scheduler at {self._scheduler} after {self.timeout_s:g} s: {error}"
+                    ) from None
+                if said != (said := str(error)):
+                    logger.info("waiting for the scheduler at %s: %s", self._scheduler, said)
+            await asyncio.sleep(TICK_S)
+
+    async def describe(self) -> m.Overview:
+        return self._remember((await self.ask(m.Describe(), m.Overview))[0])
+
+    async def describe_once(self) -> m.Overview:
+        return self._remember((await self.caller.ask(SCHEDULER, m.Describe(), m.Overview))[0])
+
+    async def fetch(self, name: str, kind: type[Document]) -> Document:
+        _, packed = await self.ask(m.Fetch(name), m.Fetched)
+        if not packed:
+            raise ClusterError("the cluster no longer retains this job or its run")
+        return documents.unpack(packed, kind)
+
+    def _remember(self, overview: m.Overview) -> m.Overview:
+        if overview.placement.epoch > self.placement.epoch:
+            self.placement = overview.placement
+            self.caller.forget({SCHEDULER, *(member.address for member in self.placement.members)})
+        return overview

@@ -1,0 +1,155 @@
+"""A submitted job, and the stream of each analysis' results."""
+
+import asyncio
+import pickle
+import time
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from typing import TYPE_CHECKING, Any, Self
+
+from tailrace.client import tables
+from tailrace.client.directory import Directory
+from tailrace.errors import ClusterError, ResultsMissed
+from tailrace.net import loops
+from tailrace.protocol import messages as m
+from tailrace.protocol.documents import Run
+from tailrace.protocol.jobs import JobSpec, ResultStatus
+from tailrace.protocol.machine import TICK_S, Payload
+from tailrace.protocol.placement import JobEntry, Lane
+
+if TYPE_CHECKING:
+    import pandas as pd
+    import xarray as xr
+
+    from tailrace.graph import Contract
+
+
+@dataclass(frozen=True, slots=True)
+class Result:
+    step: int
+    time: float | None
+    """Rank 0's label. A skipped step sends nothing, so it has none."""
+    status: ResultStatus
+    value: Any = None
+    reason: str = ""
+    """Why the step was skipped, failed or lost."""
+
+
+class Job:
+    def __init__(self, directory: Directory, entry: JobEntry) -> None:
+        self.name = entry.name
+        self.analyses = [lane.name for lane in entry.lanes]
+        self._directory, self._entry = directory, entry
+
+    @cached_property
+    def contract(self) -> "Contract":
+        """What the job reads from each array."""
+        from tailrace.graph import Contract  # Reading results needs no Dask.
+
+        spec = loops.call(self._directory.fetch(self._entry.document, JobSpec))
+        return Contract(spec, loops.call(self._directory.fetch(spec.run, Run)).layouts)
+
+    def results(self, analysis: str, start: int | None = None, timeout: float | None = None) -> "Results":
+        """Each step that the analysis asked for, in order, until the run or the job ends.
+
+        A negative `start` counts back from the latest result. `timeout` bounds the wait for each one.
+        """
+        if analysis not in self.analyses:
+            raise KeyError(f"job {self.name!r} has no analysis {analysis!r}; it has {self.analyses}")
+        return Results(self._directory, self._entry.lanes[self.analyses.index(analysis)], start or 0, timeout)
+
+    def cancel(self) -> None:
+        """Ends the job. What it has published stays readable."""
+        directory = self._directory
+        loops.call(directory.ask(m.Cancel(self._entry.id), m.Answer, patience_s=directory.timeout_s))
+
+    def __repr__(self) -> str:
+        return f"Job({self.name!r}, analyses={self.analyses})"
+
+
+class Results:
+    """An iterator that can go on after a TimeoutError or a ResultsMissed."""
+
+    def __init__(self, directory: Directory, lane: Lane, step: int, timeout_s: float | None) -> None:
+        self._directory, self._lane, self._step, self._timeout_s = directory, lane, int(step), timeout_s
+        self._ready: deque[tuple[Iterator[int], m.Record, Payload]] = deque()
+        self._ended = False
+        self._last_contact = time.monotonic()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Result:
+        deadline = None if self._timeout_s is None else time.monotonic() + self._timeout_s
+        self._last_contact = time.monotonic()
+        while True:
+            while self._ready:
+                steps, record, value = self._ready[0]
+                if (step := next(steps, None)) is not None:
+                    loaded = pickle.loads(value) if record.status == "ok" else None
+                    return Result(step, record.time, record.status, loaded, record.reason)
+                self._ready.popleft()
+            if self._ended:
+                raise StopIteration
+            self._take(*loops.call(self._poll(deadline)))
+
+    def to_pandas(self) -> "pd.DataFrame":
+        """Reads to the end."""
+        return tables.to_pandas(self)
+
+    def to_xarray(self) -> "xr.Dataset":
+        """Reads to the end."""
+        return tables.to_xarray(self)
+
+    def _take(self, answer: m.Records, values: Payload) -> None:
+        steps, self._step, self._ended = self._lane.steps, answer.step, answer.ended
+        if 0 <= answer.step < answer.oldest:
+            self._step = answer.oldest
+            if missed := steps.between(answer.step, answer.oldest):
+                raise ResultsMissed(self._lane.name, missed)
+        used = 0
+        for record, size in zip(answer.records, answer.sizes, strict=True):
+            covered = steps.between(max(self._step, record.start), record.head.step)
+            self._ready.append((iter(covered), record, values[used : used + size]))
+            self._step, used = record.head.step, used + size
+
+    async def _poll(self, deadline: float | None) -> tuple[m.Records, Payload]:
+        """Follows the analysis' keeper from worker to worker, until there is news."""
+        directory = self._directory
+        while True:
+            placement = directory.placement
+            lane = placement.lanes().get(self._lane.id)
+            if lane is None:
+                raise ClusterError(f"the cluster no longer retains the job of {self._lane.name!r}")
+            try:
+                keeper = placement.members[lane.keepers[0]].address
+                answer, values = await directory.caller.ask(keeper, m.Poll(lane.id, self._step), m.Records)
+                self._last_contact = time.monotonic()
+                if (
+                    answer.records
+                    or answer.ended
+                    or answer.step != self._step
+                    or answer.oldest > answer.step >= 0
+                ):
+                    return answer, values
+                doubt = answer.doubt
+            except ClusterError:
+                doubt = True
+            if doubt:
+                await self._relocate(placement.epoch)
+            if deadline is not None and time.monotonic() >= deadline:
+                raise TimeoutError(f"{self._lane.name!r} had no result within {self._timeout_s:g} s")
+
+    async def _relocate(self, epoch: int) -> None:
+        try:
+            await self._directory.describe_once()
+            self._last_contact = time.monotonic()
+        except ClusterError as error:
+            if time.monotonic() - self._last_contact > self._directory.timeout_s:
+                raise ClusterError(
+                    f"the cluster has been out of reach for {self._directory.timeout_s:g} s: {error}"
+                ) from None
+        if self._directory.placement.epoch == epoch:
+            await asyncio.sleep(TICK_S / 2)

@@ -1,0 +1,138 @@
+"""A cluster of real processes on this machine, listening on loopback only."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Self
+
+import psutil
+
+from tailrace.client import Client
+from tailrace.errors import ClusterError
+from tailrace.net import contact
+from tailrace.protocol.machine import TICK_S
+from tailrace.protocol.placement import ONE_THREAD
+
+START_TIMEOUT_S = 180.0
+
+
+class Process:
+    """A scheduler or a worker, with everything that it starts."""
+
+    def __init__(self, role: str, options: dict[str, object]) -> None:
+        # With the caller's import path, executors find the analyst's own modules.
+        path = os.pathsep.join(os.path.abspath(entry) for entry in sys.path)
+        self._popen = subprocess.Popen(
+            [sys.executable, "-P", "-m", __name__, role, json.dumps(options)],
+            stdin=subprocess.PIPE,
+            env={**os.environ, **ONE_THREAD, "PYTHONPATH": path},
+            start_new_session=True,
+        )
+        self._address = ""
+
+    @property
+    def pids(self) -> list[int]:
+        """Its own first. A worker's helpers follow, and its executors come last."""
+        if self._popen.poll() is None:
+            with suppress(psutil.Error):
+                return [
+                    self._popen.pid,
+                    *(child.pid for child in psutil.Process(self._popen.pid).children(True)),
+                ]
+        return []
+
+    @property
+    def address(self) -> str:
+        """Empty until it listens."""
+        if not self._address and self._popen.poll() is None:
+            for each in psutil.Process(self._popen.pid).net_connections("tcp"):
+                if each.status == psutil.CONN_LISTEN:
+                    self._address = contact.join(*each.laddr)
+        return self._address
+
+    def kill(self) -> None:
+        """Ends it at once, as a crash would."""
+        if self._popen.stdin and not self._popen.stdin.closed:
+            with suppress(ProcessLookupError):
+                os.killpg(self._popen.pid, signal.SIGKILL)
+            self._popen.stdin.close()
+            self._popen.wait()
+
+    def check(self) -> None:
+        if self._popen.poll() is not None:
+            raise ClusterError(
+                f"a process of the cluster ended with status {self._popen.returncode} as it started"
+            )
+
+
+class LocalCluster:
+    def __init__(
+        self,
+        workers: int = 4,
+        memory_limit: int | None = None,
+        lost_timeout: float = 30.0,
+        rank_timeout: float = 5.0,
+    ) -> None:
+        """Returns once all workers serve. `memory_limit` is in bytes, for each worker."""
+        if workers < 0:
+            raise ValueError(f"a cluster cannot have {workers} workers")
+        self._memory_limit = None if memory_limit is None else int(memory_limit)
+        self._folder = tempfile.TemporaryDirectory(prefix="tailrace-")
+        self.address = str(Path(self._folder.name, "contact.json"))
+        self._options: dict[str, object] = {"lost_timeout_s": lost_timeout, "rank_timeout_s": rank_timeout}
+        self.workers: list[Process] = []
+        self.scheduler = Process("scheduler", {**self._options, "contact_file": self.address})
+        try:
+            self._await([self._start_worker(None) for _ in range(workers)])
+        except BaseException:
+            self.close()
+            raise
+        self.token = contact.read(self.address).token
+
+    def add_worker(self, machine: str | None = None) -> Process:
+        """Returns once it serves. `machine` has it count as being on another machine."""
+        worker = self._start_worker(machine)
+        self._await([worker])
+        return worker
+
+    def restart_scheduler(self) -> None:
+        """Kills the scheduler, and starts an empty one at the same address."""
+        self.scheduler.kill()
+        port = contact.read(self.address).port
+        self.scheduler = Process("scheduler", {**self._options, "contact_file": self.address, "port": port})
+        self._await([])
+
+    def close(self) -> None:
+        for process in (*self.workers, self.scheduler):
+            process.kill()
+        self._folder.cleanup()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _start_worker(self, machine: str | None) -> Process:
+        options = {"address": self.address, "memory_limit_bytes": self._memory_limit, "machine": machine}
+        self.workers.append(Process("worker", dict(options)))
+        return self.workers[-1]
+
+    def _await(self, workers: list[Process]) -> None:
+        deadline = time.monotonic() + START_TIMEOUT_S
+        with Client(self.address) as client:
+            while workers:
+                for process in (self.scheduler, *workers):
+                    process.check()
+                serving = {each.address for each in client.status().workers if each.state == "serving"}
+                if len(serving) >= len(workers) and all(worker.address in serving for worker in workers):
+                    return
+                if time.monotonic() > deadline:
+                    raise ClusterError(f"only {len(serving)} workers serve after {START_TIMEOUT_S:g} s")
+                time.sleep(TICK_S)

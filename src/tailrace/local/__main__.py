@@ -1,0 +1,25 @@
+"""One process of a LocalCluster. It ends when its parent does, however that happens."""
+
+import json
+import logging
+import os
+import sys
+import threading
+from importlib import import_module
+from pathlib import Path
+
+
+def _end_with_parent() -> None:
+    while os.read(0, 1):
+        pass
+    os._exit(1)
+
+
+role, options = sys.argv[1], json.loads(sys.argv[2])
+if "contact_file" in options:
+    options["contact_file"] = Path(options["contact_file"])
+logging.basicConfig(
+    level=os.environ.get("TAILRACE_LOG", "ERROR"), format=f"%(asctime)s {role} %(process)d: %(message)s"
+)
+threading.Thread(target=_end_with_parent, daemon=True).start()
+import_module(f"tailrace.{role}").serve(**options)

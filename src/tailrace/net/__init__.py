@@ -1,0 +1,1 @@
+"""Sockets: authentication, framing, and the shell that drives a state machine."""

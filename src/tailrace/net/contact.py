@@ -1,0 +1,76 @@
+"""Finding a cluster: `tcp://host:port` with TAILRACE_TOKEN, or the scheduler's contact file."""
+
+import os
+import tempfile
+from pathlib import Path
+from typing import TypeAlias
+from urllib.parse import urlsplit
+
+import msgspec
+
+from tailrace.errors import ClusterError
+
+TOKEN_VARIABLE = "TAILRACE_TOKEN"
+
+Address: TypeAlias = str | os.PathLike[str]
+
+
+class Contact(msgspec.Struct, frozen=True):
+    host: str
+    port: int
+    token: str
+
+    @property
+    def address(self) -> str:
+        return join(self.host, self.port)
+
+    def __repr__(self) -> str:
+        return f"Contact({self.address})"
+
+
+def join(host: str, port: int) -> str:
+    return f"tcp://[{host}]:{port}" if ":" in host else f"tcp://{host}:{port}"
+
+
+def split(address: str) -> tuple[str, int]:
+    url = urlsplit(address)
+    if url.scheme != "tcp" or not url.hostname or url.port is None:
+        raise ValueError(f"{address!r} is neither tcp://host:port nor the path of a contact file")
+    return url.hostname, url.port
+
+
+def check(address: Address) -> str:
+    """Raises ValueError for an address that no amount of waiting would make good."""
+    text = os.fspath(address)
+    host, _, port = text.rpartition(":")
+    if "://" in text:
+        split(text)
+        if not os.environ.get(TOKEN_VARIABLE):
+            raise ValueError(f"{text} needs the cluster's token in {TOKEN_VARIABLE}")
+        return text
+    if host and port.isdigit() and "/" not in text:
+        raise ValueError(f"{text!r} is ambiguous: write tcp://{text}, or ./{text} for a contact file")
+    return os.path.abspath(os.path.expanduser(text))
+
+
+def read(address: Address) -> Contact:
+    """Raises ClusterError while the contact file is missing or unfinished."""
+    text = check(address)
+    if "://" in text:
+        return Contact(*split(text), os.environ[TOKEN_VARIABLE])
+    try:
+        return msgspec.json.decode(Path(text).read_bytes(), type=Contact)
+    except OSError as error:
+        raise ClusterError(f"the contact file {text} cannot be read: {error.strerror}") from None
+    except msgspec.DecodeError as error:
+        raise ClusterError(f"the contact file {text} is empty or unfinished: {error}") from None
+
+
+def write(path: Path, contact: Contact) -> None:
+    """Only its owner can read the file, and nobody sees it half-written."""
+    try:
+        with tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False) as draft:
+            draft.write(msgspec.json.encode(contact))
+        os.replace(draft.name, path)
+    except OSError as error:
+        raise ClusterError(f"the contact file {path} cannot be written: {error.strerror}") from None

@@ -1,0 +1,85 @@
+"""Event loops: one in the background of a user's process, and one that is a server's whole life."""
+
+import asyncio
+import logging
+import os
+import resource
+import signal
+import socket
+import threading
+from collections.abc import Callable, Coroutine
+from functools import cache
+from typing import Any, TypeVar
+
+import uvloop
+
+from tailrace.errors import ClusterError
+
+BACKLOG = 4096
+T = TypeVar("T")
+_starting = threading.Lock()
+
+
+def background() -> asyncio.AbstractEventLoop:
+    """The loop that all bridges and clients of this process share."""
+    with _starting:
+        return _start(os.getpid())
+
+
+def call(work: Coroutine[Any, Any, T]) -> T:
+    """Runs `work` in the background and waits. An interrupt cancels it."""
+    future = asyncio.run_coroutine_threadsafe(work, background())
+    try:
+        return future.result()
+    finally:
+        future.cancel()
+
+
+@cache
+def _start(pid: int) -> asyncio.AbstractEventLoop:
+    """Cached by process, because a forked child has the loop but not its thread."""
+    loop = uvloop.new_event_loop()
+
+    def run() -> None:
+        # Signals belong to the host program, and a broken socket must not send it SIGPIPE.
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        # A batch thread does not preempt the rank that wakes it, which is still inside `put`.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        loop.run_forever()
+
+    threading.Thread(target=run, name="tailrace", daemon=True).start()
+    return loop
+
+
+def serve(main: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
+    """Runs `main(stop)` until it returns. SIGTERM and SIGINT set `stop`."""
+
+    def crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        error = context.get("exception")
+        logging.getLogger("tailrace").error(context["message"], exc_info=error)
+        if error and not isinstance(error, OSError):
+            os._exit(1)  # The cluster survives a crash, but not a machine with a broken invariant.
+
+    async def run() -> None:
+        loop, stop = asyncio.get_running_loop(), asyncio.Event()
+        loop.set_exception_handler(crash)
+        for number in (signal.SIGTERM, signal.SIGINT):
+            loop.add_signal_handler(number, stop.set)
+        await main(stop)
+
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would put simulation data on a disk.
+    uvloop.run(run())
+
+
+def listen(host: str, port: int) -> socket.socket:
+    try:
+        family = socket.getaddrinfo(host, port)[0][0]
+        return socket.create_server((host, port), family=family, backlog=BACKLOG)
+    except OSError as error:
+        raise ClusterError(f"cannot listen on {host} port {port}: {error.strerror}") from None
+
+
+def raise_file_limit() -> int:
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    return most

@@ -1,0 +1,151 @@
+"""Runs a state machine on real sockets and a real clock."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Coroutine
+from contextlib import AbstractContextManager, nullcontext
+from itertools import count
+from typing import Any, Generic, TypeVar
+
+from tailrace.errors import ClusterError
+from tailrace.net import connection, contact
+from tailrace.net.connection import Connection
+from tailrace.protocol.machine import SCHEDULER, TICK_S, Dial, Link, Machine, Message, Payload, Send
+
+logger = logging.getLogger("tailrace")
+M = TypeVar("M", bound=Machine)
+
+
+class Shell(Generic[M]):
+    """Lives on one event loop. Other threads may touch the machine while they hold `lock`."""
+
+    def __init__(
+        self,
+        machine: M,
+        *,
+        scheduler: str = "",
+        token: str = "",
+        lock: AbstractContextManager[Any] | None = None,
+    ) -> None:
+        self.machine = machine
+        self.token = token
+        self.trouble = ""
+        """Why the scheduler could not be reached the last time, if it could not."""
+        self.connections: dict[Link, Connection] = {}
+        self._scheduler = scheduler
+        self._scheduler_link: Link | None = None
+        self._lock = lock or nullcontext()
+        self._accepted = count(1)
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._flush_due = False
+        self._timer: asyncio.TimerHandle | None = None
+
+    def start(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._tick()
+
+    def stop(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+            self._timer = None
+        for each in self.connections.values():
+            each.close()
+        self.connections.clear()
+
+    def accept(self) -> Connection:
+        return self.connect(next(self._accepted), self.token, dialled=False)
+
+    def connect(self, link: Link, token: str | None, *, dialled: bool) -> Connection:
+        made = Connection(_Listener(self, link), token, dialled=dialled, allocate=self.allocate)
+        self.connections[link] = made
+        return made
+
+    def allocate(self, message: Message, size_bytes: int) -> memoryview:
+        return connection.allocate(message, size_bytes)
+
+    def received(self, link: Link, message: Message, payload: Payload) -> None:
+        if link == self._scheduler_link:
+            self.trouble = ""
+        with self._lock:
+            self.machine.receive(link, message, payload)
+        self.flush_soon()
+
+    def lost(self, link: Link, reason: str) -> None:
+        if link == self._scheduler_link and reason != self.trouble:
+            self.trouble = reason
+            logger.info("waiting for the scheduler at %s: %s", self._scheduler, reason)
+        self.connections.pop(link, None)
+        with self._lock:
+            self.machine.closed(link)
+        self.flush_soon()
+
+    def dial(self, link: Link, address: str) -> None:
+        if address == SCHEDULER:
+            self._scheduler_link = link
+            try:
+                found = contact.read(self._scheduler)  # Each time: the scheduler may have moved.
+            except (ClusterError, ValueError) as error:
+                self.lost(link, str(error))
+                return
+            address, self.token = found.address, found.token
+        self.spawn(self.connect(link, self.token, dialled=True).open(address))
+
+    def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
+        to.send(message, payload)
+
+    def hangup(self, link: Link) -> None:
+        if link in self.connections:
+            self.connections.pop(link).close()
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        task = self._loop.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    def flush_soon(self) -> None:
+        if not self._flush_due:
+            self._flush_due = True
+            self._loop.call_soon(self.flush)
+
+    def flush(self) -> None:
+        self._flush_due = False
+        if self._timer is None:
+            return
+        with self._lock:
+            actions = self.machine.flush(time.monotonic())
+        written: dict[Connection, None] = {}
+        for action in actions:
+            if type(action) is Send:
+                if to := self.connections.get(action.link):
+                    self.send(action.link, to, action.message, action.payload)
+                    written[to] = None
+            elif type(action) is Dial:
+                self.dial(*action)
+            else:
+                self.hangup(action.link)
+        for to in written:
+            to.drain()
+
+    def tick(self) -> None:
+        heard = {link for link, each in self.connections.items() if each.heard}
+        for link in heard:
+            self.connections[link].heard = False
+        with self._lock:
+            self.machine.tick(heard)
+
+    def _tick(self) -> None:
+        self._timer = self._loop.call_later(TICK_S, self._tick)
+        self.tick()
+        self.flush()
+
+
+class _Listener:
+    def __init__(self, shell: Shell[Any], link: Link) -> None:
+        self._shell, self._link = shell, link
+
+    def received(self, message: Message, payload: Payload) -> None:
+        self._shell.received(self._link, message, payload)
+
+    def lost(self, reason: str) -> None:
+        self._shell.lost(self._link, reason)

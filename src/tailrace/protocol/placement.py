@@ -1,0 +1,111 @@
+"""Who does what during one epoch. Every worker holds a copy, so the scheduler can get it back."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from tailrace.protocol.jobs import KEEPER, Steps
+
+DATA_SHARE = 0.6
+EXECUTOR_SHARE = 0.25
+RESULT_SHARE = 0.05
+"""Of a worker's memory limit: for pieces and state, for running tasks, and for retained results."""
+MIN_EXECUTOR_BYTES = 128 << 20
+ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
+"""A worker's environment. Workers are the unit of parallelism, so BLAS must not add its own."""
+
+
+def executor_bytes(memory_limit_bytes: int) -> int:
+    return max(MIN_EXECUTOR_BYTES, int(EXECUTOR_SHARE * memory_limit_bytes))
+
+
+class Member(Struct, frozen=True):
+    id: str
+    """Names one process: a worker that restarts at the same address is another member."""
+    address: str
+    machine: str
+    machine_bytes: int
+    memory_limit_bytes: int | None = None
+    """None takes an equal share of the machine."""
+
+
+class Head(Struct, frozen=True, array_like=True):
+    """Where an analysis stands: the steps before `step` are settled, and it carries `base`'s state."""
+
+    step: int = 0
+    base: int | None = None
+
+
+class Lane(Struct, frozen=True):
+    """One analysis of one job."""
+
+    id: int
+    name: str
+    steps: Steps
+    depth: int
+    keepers: list[int] = []
+    """The worker that decides and publishes its results, and then the one with the second copy."""
+    resume: Head = Head()
+    fences: list[tuple[int, int]] = []
+    """Recent epochs and the steps they resumed at. Work past a fence, done before it, is void."""
+    span: tuple[int, int] | None = None
+    """Its first step and its end, once its job is over."""
+
+
+class JobEntry(Struct, frozen=True):
+    id: int
+    name: str
+    run: str
+    state: Literal["running", "finished", "cancelled"]
+    contract_bytes: int
+    contract_share: float
+    lanes: list[Lane]
+
+    @property
+    def document(self) -> str:
+        return str(self.id)
+
+    @property
+    def static_step(self) -> int:
+        """The job's static arrays travel once, as the piece of a step that no simulation has."""
+        return -self.id
+
+
+class Placement(Struct, frozen=True):
+    epoch: int = 0
+    members: list[Member] = []
+    """Workers are named by their place here. Each has its memory limit filled in."""
+    benched: list[Member] = []
+    """Alive, but given no work. They hand over what they hold."""
+    run: str = ""
+    primaries: list[int] = []
+    """By rank."""
+    standbys: list[int] = []
+    """By worker: who holds its second copies. A lone worker is its own standby."""
+    jobs: list[JobEntry] = []
+    rank_timeout_ticks: int = 0
+
+    @property
+    def root(self) -> int:
+        """The relay tree starts where rank 0's time labels arrive, so they travel only downwards."""
+        return self.primaries[0] if self.primaries else 0
+
+    def running(self) -> list[JobEntry]:
+        return [job for job in self.jobs if job.state == "running"]
+
+    def lanes(self) -> dict[int, Lane]:
+        return {lane.id: lane for job in self.jobs for lane in job.lanes}
+
+    def documents(self) -> set[str]:
+        named = {self.run, *(name for job in self.jobs for name in (job.run, job.document))}
+        return named - {""}
+
+    def holders(self, home: int, lane: Lane | None = None) -> list[int]:
+        """The one or two workers that hold a home's data, the primary first."""
+        if home == KEEPER:
+            assert lane is not None
+            return lane.keepers
+        return self.pair(self.primaries[home])
+
+    def pair(self, worker: int) -> list[int]:
+        return list(dict.fromkeys((worker, self.standbys[worker])))

@@ -1,0 +1,72 @@
+"""Ranks that wait for their fellows. They stay connected, so a dead one drops out by itself."""
+
+from collections import defaultdict
+
+from tailrace.protocol import arrays
+from tailrace.protocol.arrays import name_ranks
+from tailrace.protocol.documents import Run
+from tailrace.protocol.machine import Link, Machine
+from tailrace.protocol.messages import Join, Wait
+
+REMIND_TICKS = 30
+
+
+class Lobby:
+    def __init__(self, machine: Machine) -> None:
+        self.joins: dict[Link, Join] = {}
+        self.state = Wait("a simulation")
+        self._machine = machine
+        self._told: dict[Link, tuple[bool, int]] = {}
+        self._judged: dict[str, tuple[list[Link], Run | Wait]] = {}
+
+    def enter(self, link: Link, join: Join) -> None:
+        self.joins[link] = join
+
+    def leave(self, link: Link) -> None:
+        self.joins.pop(link, None)
+        self._told.pop(link, None)
+
+    def muster(self, run_id: str, obstacle: str) -> Run | None:
+        """Forms a run if one is complete and there is no obstacle. Tells the others why they wait."""
+        cohorts: dict[str, list[Link]] = defaultdict(list)
+        for link, join in self.joins.items():
+            cohorts[join.cohort].append(link)
+        judged, self._judged = self._judged, {}
+        self.state = Wait("a simulation")
+        for cohort, links in sorted(cohorts.items(), reverse=True):
+            known, verdict = judged.get(cohort, (None, self.state))
+            if known != links or (isinstance(verdict, Run) and not obstacle):
+                verdict = _judge(run_id, [self.joins[link] for link in links])
+            self._judged[cohort] = (links, verdict)
+            if isinstance(verdict, Run) and not obstacle:
+                return verdict
+            self.state = Wait(obstacle) if isinstance(verdict, Run) else verdict
+            for link in links:
+                fatal, told_at = self._told.get(link, (None, 0))
+                if fatal != self.state.fatal or self._machine.ticks - told_at >= REMIND_TICKS:
+                    self._told[link] = (self.state.fatal, self._machine.ticks)
+                    self._machine.send(link, self.state)
+        return None
+
+
+def _judge(run_id: str, joins: list[Join]) -> Run | Wait:
+    by_size: dict[int, list[int]] = defaultdict(list)
+    by_rank: dict[int, Join] = {}
+    for join in joins:
+        by_size[join.size].append(join.rank)
+        if by_rank.setdefault(join.rank, join).instance != join.instance:
+            return Wait(
+                f"two processes claim to be rank {join.rank}: is another simulation running?", fatal=True
+            )
+    if len(by_size) > 1:
+        sides = "; ".join(f"{size} on {name_ranks(ranks)}" for size, ranks in by_size.items())
+        return Wait(f"the ranks disagree on their number: {sides}", fatal=True)
+    if len(by_rank) < joins[0].size:
+        return Wait(f"{name_ranks(rank for rank in range(joins[0].size) if rank not in by_rank)} to join")
+    ordered = [join for _, join in sorted(by_rank.items())]
+    try:
+        layouts = arrays.assemble([join.blocks for join in ordered])
+    except ValueError as error:
+        return Wait(str(error), fatal=True)
+    budgets, timeout_s = [join.buffer_bytes for join in ordered], min(join.put_timeout_s for join in ordered)
+    return Run(run_id, layouts, [join.instance for join in ordered], budgets, timeout_s)

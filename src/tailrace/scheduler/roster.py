@@ -1,0 +1,97 @@
+"""Which workers there are, and which of them are fit to serve.
+
+One that does not answer a seal is left out. Of those that answer but cannot reach each other, or their
+ranks, one at a time is benched, for longer on each occasion.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from tailrace.protocol.machine import Link
+from tailrace.protocol.messages import Report
+from tailrace.protocol.placement import Member
+
+RANKS = "ranks"
+"""Stands for any rank as an accuser."""
+MEMORY_TICKS = 300
+FIRST_BENCH_TICKS = 30
+MAX_BENCH_TICKS = 1200
+
+
+@dataclass(slots=True)
+class Worker:
+    link: Link
+    member: Member
+    leaving: bool
+    report: Report | None = None
+
+
+class Roster:
+    def __init__(self) -> None:
+        self.workers: dict[Link, Worker] = {}
+        self.departed: set[str] = set()
+        """Their links closed, so there is no point in waiting for them."""
+        self.evictions = 0
+        self._charges: set[tuple[str, str]] = set()
+        self._history: dict[tuple[str, str], int] = {}
+        self._bench: dict[str, tuple[int, int]] = {}
+        """The tick until which a worker is benched, and for how long it was."""
+        self._serving: list[str] = []
+        self._newcomers: set[str] = set()
+
+    def find(self, member_id: str) -> Worker | None:
+        return next((worker for worker in self.workers.values() if worker.member.id == member_id), None)
+
+    def accuse(self, accuser: str, suspects: Iterable[str]) -> None:
+        self._charges.update((accuser, suspect) for suspect in suspects)
+
+    def awaited(self, members: Iterable[Member]) -> bool:
+        """Whether a report may still come from a worker that nobody suspects."""
+        expected = {member.id for member in members} - self.departed
+        expected |= {worker.member.id for worker in self.workers.values()}
+        expected -= {suspect for _, suspect in self._charges}
+        return any(expected - {worker.member.id for worker in self.workers.values() if worker.report})
+
+    def is_due_back(self, member: Member, ticks: int) -> bool:
+        worker = self.find(member.id)
+        return worker is not None and not worker.leaving and not self._is_benched(member.id, ticks)
+
+    def select(self, ticks: int) -> tuple[list[Worker], list[Worker]]:
+        """Splits the workers that reported into those that serve and those on the bench."""
+        here = {worker.member.id: worker for worker in self.workers.values() if worker.report}
+        self._history = {pair: at for pair, at in self._history.items() if ticks - at < MEMORY_TICKS}
+        self._bench = {name: term for name, term in self._bench.items() if ticks - term[0] < MAX_BENCH_TICKS}
+        disputes = sorted(pair for pair in self._charges if pair[0] in {RANKS, *here} and pair[1] in here)
+        self._history |= dict.fromkeys(disputes, ticks)
+        if disputes and len(here) > 1:
+            self._bench = {name: (min(until, ticks), term) for name, (until, term) in self._bench.items()}
+            self._evict(self._culprit(disputes), ticks)
+        for name in self._serving:
+            if name not in here and name not in self.departed:
+                self._evict(name, ticks)
+        staying = [worker for worker in here.values() if not worker.leaving] or list(here.values())
+        serving = [worker for worker in staying if not self._is_benched(worker.member.id, ticks)] or staying
+        names = [worker.member.id for worker in serving]
+        self._newcomers, self._serving = set(names) - set(self._serving), names
+        self._charges.clear()
+        self.departed.clear()
+        return serving, [worker for name, worker in here.items() if name not in set(names)]
+
+    def _culprit(self, disputes: list[tuple[str, str]]) -> str:
+        """The one at odds with the most others. In a tie a newcomer, who holds least, or the accused."""
+        opponents: dict[str, set[str]] = defaultdict(set)
+        for accuser, suspect in self._history:
+            opponents[accuser].add(suspect)
+            opponents[suspect].add(accuser)
+        accused = {suspect for _, suspect in disputes}
+        parties = sorted({party for pair in disputes for party in pair} - {RANKS})
+        return max(parties, key=lambda name: (len(opponents[name]), name in self._newcomers, name in accused))
+
+    def _evict(self, name: str, ticks: int) -> None:
+        term = min(MAX_BENCH_TICKS, 3 * self._bench[name][1]) if name in self._bench else FIRST_BENCH_TICKS
+        self._bench[name] = (ticks + term, term)
+        self.evictions += 1
+
+    def _is_benched(self, name: str, ticks: int) -> bool:
+        return name in self._bench and ticks < self._bench[name][0]

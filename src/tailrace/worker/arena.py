@@ -1,0 +1,67 @@
+"""The shared memory that pieces are received into, and that executors read without a copy."""
+
+import mmap
+import os
+
+import numpy as np
+
+from tailrace.net.pool import Buffer, Pool
+
+SPAN_BYTES = 1 << 40
+"""Address space only. A page costs memory from when it is written until it is given back."""
+IDLE_TICKS = 300
+
+
+class Arena:
+    def __init__(self) -> None:
+        self.fd = os.memfd_create("tailrace-pieces")
+        os.ftruncate(self.fd, SPAN_BYTES)
+        self._map = mmap.mmap(self.fd, SPAN_BYTES)
+        self._all = np.frombuffer(self._map, np.uint8)
+        self._origin = self._all.ctypes.data
+        self._end = 0
+        self._pools: dict[int, Pool] = {}
+        self._holes: dict[int, list[Buffer]] = {}
+        self._spare: dict[int, int] = {}
+        """By size: the fewest idle buffers that there have been lately, which nobody needs."""
+        self._ticks = 0
+
+    @property
+    def resident_bytes(self) -> int:
+        return os.fstat(self.fd).st_blocks * 512
+
+    def take(self, size_bytes: int) -> memoryview:
+        pool = self._pool(size_bytes)
+        taken = pool.take(size_bytes)
+        self._spare[pool.size_bytes] = min(self._spare.get(pool.size_bytes, 0), len(pool.idle))
+        return taken
+
+    def offset(self, piece: memoryview) -> int:
+        assert isinstance(piece.obj, np.ndarray)
+        return int(piece.obj.ctypes.data - self._origin)
+
+    def tick(self, budget_bytes: int) -> None:
+        """Gives idle buffers back to the system: those not needed lately, and all if over budget."""
+        self._ticks += 1
+        over = self.resident_bytes > budget_bytes
+        if over or self._ticks % IDLE_TICKS == 0:
+            for size_bytes, pool in self._pools.items():
+                for _ in range(len(pool.idle) if over else self._spare.get(size_bytes, 0)):
+                    buffer = pool.idle.popleft()
+                    self._map.madvise(mmap.MADV_REMOVE, self.offset(buffer.data), size_bytes)
+                    self._holes.setdefault(size_bytes, []).append(buffer)
+                self._spare[size_bytes] = len(pool.idle)
+
+    def _pool(self, size_bytes: int) -> Pool:
+        """Sizes are rounded up by a sixteenth at most, so that uneven pieces share buffers."""
+        unit = max(mmap.PAGESIZE, 1 << max(0, size_bytes.bit_length() - 5))
+        size_bytes += -size_bytes % unit
+        if size_bytes not in self._pools:
+            self._pools[size_bytes] = Pool(size_bytes, self._make)
+        return self._pools[size_bytes]
+
+    def _make(self, size_bytes: int) -> Buffer:
+        if self._holes.get(size_bytes):
+            return self._holes[size_bytes].pop()
+        self._end += size_bytes
+        return self._all[self._end - size_bytes : self._end]

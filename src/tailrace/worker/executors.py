@@ -1,0 +1,106 @@
+"""Starting, watching and ending executor processes. Each is forked from one that has Dask loaded."""
+
+import asyncio
+import multiprocessing
+import os
+import signal
+import socket
+from contextlib import suppress
+from importlib import import_module
+from multiprocessing.connection import Connection
+
+import psutil
+
+from tailrace.net.progress import IDLE, LOADING, Progress
+from tailrace.protocol.machine import TICK_S
+from tailrace.protocol.messages import Died
+
+STOPPED_CHECK_TICKS = 5
+LOAD_DEADLINE_S = 120.0
+MODULE = "tailrace.executor.process"
+"""Named, and not imported, because the store itself never loads Dask."""
+
+_context = multiprocessing.get_context("forkserver")
+
+
+def prepare() -> None:
+    """Returns once executors can be forked without delay."""
+    _context.set_forkserver_preload([MODULE, __name__])
+    first = _context.Process(target=int)
+    first.start()
+    first.join()
+
+
+def _main(store: socket.socket, arena: Connection, progress: Connection, limit_bytes: int) -> None:
+    import_module(MODULE).main(store, arena.fileno(), progress.fileno(), limit_bytes)
+
+
+class Executor:
+    def __init__(self, arena_fd: int, limit_bytes: int, deadline_s: float) -> None:
+        self.socket, theirs = socket.socketpair()
+        self._progress = Progress()
+        self._deadline_s = deadline_s
+        # Wrapped like this, plain descriptors are passed on to the child.
+        self._passed = (theirs, Connection(os.dup(arena_fd)), Connection(os.dup(self._progress.fd)))
+        self._process = _context.Process(target=_main, args=(*self._passed, limit_bytes))
+        self._gauge: psutil.Process | None = None
+        self._seen, self._ticks = self._progress.read(), 0
+        self._inherited_bytes = 0
+        self._death: Died | None = None
+
+    async def start(self) -> None:
+        """In a thread, because it takes a second if the process to fork from has to be started again."""
+        with suppress(OSError, EOFError, psutil.Error):  # Its socket closes, which reports the death.
+            await asyncio.to_thread(self._process.start)
+            self._gauge = psutil.Process(self._process.pid)
+            self._inherited_bytes = self._anonymous_bytes()
+        for passed in self._passed:
+            passed.close()
+        if self._death:
+            self.kill()
+
+    def own_bytes(self) -> int:
+        """Memory that it shares neither with the store nor with the process it was forked from."""
+        return max(0, self._anonymous_bytes() - self._inherited_bytes)
+
+    def cpu_s(self) -> float:
+        with suppress(psutil.Error):
+            return sum(self._gauge.cpu_times()[:2]) if self._gauge else 0.0
+        return 0.0
+
+    def watch(self) -> None:
+        mark = self._progress.read()
+        self._ticks = self._ticks + 1 if mark == self._seen else 0
+        self._seen, step = mark, mark[1]
+        deadline_s = LOAD_DEADLINE_S if step == LOADING else self._deadline_s
+        if self._gauge and self._ticks % STOPPED_CHECK_TICKS == STOPPED_CHECK_TICKS - 1:
+            with suppress(psutil.Error):
+                if self._gauge.status() == psutil.STATUS_STOPPED:
+                    self.kill("was stopped by a signal")
+        if step != IDLE and self._ticks * TICK_S > deadline_s:
+            self.kill(f"overran its deadline of {deadline_s:g} s", final=True)
+
+    def kill(self, cause: str = "", *, final: bool = False) -> Died:
+        step = self._progress.read()[1]
+        self._death = self._death or Died(None if step in (IDLE, LOADING) else step, cause, final)
+        if self._gauge:
+            with suppress(psutil.Error):
+                self._gauge.kill()
+        return self._death
+
+    def death(self) -> Died:
+        """Why its socket closed."""
+        code = None
+        if self._gauge and not self._death:
+            self._process.join(0.1)
+            code = self._process.exitcode
+        if code and code < 0:
+            return self.kill(f"was killed by {signal.Signals(-code).name} ({signal.strsignal(-code)})")
+        return self.kill("ended its process" if code is None else f"exited with status {code}")
+
+    def _anonymous_bytes(self) -> int:
+        with suppress(psutil.Error):
+            if self._gauge:
+                memory = self._gauge.memory_info()
+                return memory.rss - memory.shared
+        return 0

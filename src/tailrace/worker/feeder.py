@@ -1,0 +1,227 @@
+"""One analysis on one worker: gives its executor the inputs, and passes on what comes out.
+
+The executor holds nothing that the store does not, so a new one can always take over.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from tailrace.protocol import messages as m
+from tailrace.protocol import tasks
+from tailrace.protocol.jobs import ResultStatus
+from tailrace.protocol.machine import EXECUTOR, Link, Machine, Message, Payload
+from tailrace.worker.ranks import Ranks
+from tailrace.worker.replicas import Item, Replicas
+from tailrace.worker.view import Analysis, View
+
+TRIES = 2
+
+
+class Surroundings(NamedTuple):
+    machine: Machine
+    replicas: Replicas
+    ranks: Ranks
+    stamps: dict[int, float]
+    tell: Callable[[int, Message, Payload], None]
+    """Sends to a worker, which may be this one."""
+
+
+class Feeder:
+    _first: int | None
+    """The analysis' first step, once the ledger has it."""
+    _windows: dict[int, list[int]]
+    """The steps that have begun, each with its lagged steps."""
+    _retained: tasks.Retain
+    _carried: int | None
+
+    def __init__(self, around: Surroundings, view: View, analysis: Analysis) -> None:
+        self._machine, self._replicas, self._ranks, self._stamps, self._tell = around
+        self.link: Link = self._machine.dial(EXECUTOR)
+        self.loaded = False
+        self.error = ""
+        self._crashes: Counter[int | None] = Counter()
+        self.install(view, analysis)
+
+    def install(self, view: View, analysis: Analysis) -> None:
+        self._view, self.analysis, lane = view, analysis, analysis.lane
+        self._lane = lane
+        self._reads = {rank: analysis.spec.reads[rank] for rank in view.ranks if rank in analysis.spec.reads}
+        self._state_homes = [h for h in analysis.spec.state_bytes if view.primary(h, lane) == view.me]
+        self._turn = lane.resume
+        self._finished: set[int] = set()
+        self._values: dict[int, list[Payload]] = {}
+        self._load()
+
+    def follow_ledger(self) -> None:
+        ledger, lane = self._view.ledger, self._lane
+        if (track := ledger.tracks.get(lane.id)) is None:
+            return
+        if self._first is None:
+            self._first = track.first
+            for step, time in self._stamps.items():
+                self.stamped(step, time)
+            for item in self._replicas.items.values():
+                self.added(item)
+        start = max(track.head.step, lane.resume.step)
+        used = [step for step in ledger.notice.live if step >= track.first and step in lane.steps]
+        retain = tasks.Retain(start, [step for step in used if step < start][::-1][: lane.depth])
+        if retain != self._retained:
+            self._retained = retain
+            self._machine.send(self.link, retain)
+            self._windows = {step: window for step, window in self._windows.items() if step >= start}
+            self._values = {step: values for step, values in self._values.items() if step >= start}
+            self._finished = {step for step in self._finished if step >= start}
+        decided = ledger.notice.decided
+        for place, step in enumerate(used):
+            if start <= step < decided and step not in self._windows:
+                self._windows[step] = used[max(0, place - lane.depth) : place][::-1]
+                if self.error:
+                    self._end(step, "failed", self.error)
+                elif step not in self._finished:
+                    self._machine.send(self.link, tasks.Begin(step, self._windows[step]))
+        self._carry()
+
+    def added(self, item: Item) -> None:
+        key = item.copy.key
+        if key.kind is m.Kind.PIECE and key.home in self._reads:
+            if key.step == self.analysis.static_step or self._uses(key.step):
+                self._machine.send(
+                    self.link, tasks.Arrived(key.step, key.home, item.copy.parts), item.payload
+                )
+        elif key.kind is m.Kind.STATE and key.lane == self._lane.id:
+            self._carry()
+
+    def stamped(self, step: int, time: float) -> None:
+        if self._uses(step):
+            self._machine.send(self.link, tasks.Stamped(step, time))
+
+    def value(self, step: int, payload: Payload) -> None:
+        if step >= self._retained.first and step not in self._finished:
+            self._values.setdefault(step, []).append(payload)
+            self._machine.send(self.link, tasks.Value(self._view.epoch, step, self._view.me), payload)
+
+    def turn(self, turn: m.Turn) -> None:
+        self._turn = max(self._turn, turn.head, key=lambda head: head.step)
+        self._carry()
+
+    def receive(self, message: tasks.Output, payload: Payload) -> None:
+        match message:
+            case tasks.Loaded():
+                self.loaded = True
+                self._break(message.error)
+            case _ if message.epoch != self._view.epoch:
+                pass
+            case tasks.Value():
+                self._tell(message.worker, m.Routed(self._lane.id, message.step), payload)
+            case tasks.Carried():
+                key = m.Key(m.Kind.STATE, message.step, message.home, self._lane.id)
+                self._replicas.add(m.Copy(key), payload, shared=True, fresh=True)
+            case tasks.Outcome():
+                self._end(message.step, message.status, message.reason, payload)
+            case tasks.Finished():
+                self._finished.add(message.step)
+                self._values.pop(message.step, None)
+                self._crashes.pop(message.step, None)
+
+    def died(self, death: m.Died) -> None:
+        """A step gets a second try, in case the cause lay elsewhere."""
+        if death.step is None and self.loaded:
+            return
+        self._crashes[death.step] += 1
+        if death.final or self._crashes[death.step] >= TRIES:
+            if death.step is None:
+                self.loaded = True
+                self._break(f"loading the analysis {death.cause}")
+            else:
+                del self._crashes[death.step]
+                self._end(death.step, "failed", f"the analysis {death.cause}")
+
+    def restart(self) -> None:
+        self.link = self._machine.dial(EXECUTOR)
+        self._load()
+
+    def report_losses(self) -> None:
+        """Ends each step for which an input will never come."""
+        ledger = self._view.ledger
+        for step in self._windows:
+            if step < ledger.notice.reached:
+                for key in self._inputs(step):
+                    if self._replicas.is_coming(key):
+                        continue
+                    if self._ranks.never_put(key.home, key.step):
+                        self._end(step, "lost", f"rank {key.home} closed before it put the step")
+                    elif ledger.complete and self._ranks.cannot_supply(key.home, key.step):
+                        self._end(step, "lost", f"no copy is left of rank {key.home}'s data for the step")
+                    else:
+                        continue
+                    break
+        due = self._due()
+        if ledger.complete and due is not None and not all(map(self._replicas.is_coming, self._states())):
+            reason = "no copy is left of the carried state, which starts again after this step"
+            self._tell(self._lane.keepers[0], m.Ended(self._lane.id, due, "lost", reason, restart=True), b"")
+
+    def _inputs(self, step: int) -> Iterator[m.Key]:
+        assert self._view.run
+        layouts, steps = self._view.run.layouts, (step, *self._windows[step])
+        if self._view.me == self._view.placement.root:
+            yield from (m.Key(m.Kind.STAMP, each, 0) for each in steps)
+        for rank, reads in self._reads.items():
+            static = {layouts[read.array].static for read in reads}
+            if False in static:
+                yield from (m.Key(m.Kind.PIECE, each, rank) for each in steps)
+            if True in static:
+                yield m.Key(m.Kind.PIECE, self.analysis.static_step, rank)
+
+    def _load(self) -> None:
+        view, analysis = self._view, self.analysis
+        self._first, self._windows = None, {}
+        self._retained = tasks.Retain(0, [])
+        self._carried = None
+        if not self.error:
+            primaries = [*view.placement.primaries, self._lane.keepers[0]]
+            load = tasks.Load(view.epoch, view.me, primaries, analysis.static_step)
+            self._machine.send(self.link, load, analysis.spec.program)
+        for step, values in self._values.items():
+            for payload in values:
+                self._machine.send(self.link, tasks.Value(view.epoch, step, view.me), payload)
+        self.follow_ledger()
+
+    def _break(self, error: str) -> None:
+        if error and not self.error:
+            self.error = error
+            self._machine.hangup(self.link)
+            for step in self._windows:
+                self._end(step, "failed", error)
+
+    def _uses(self, step: int) -> bool:
+        return self._first is not None and step >= self._first and step in self._lane.steps
+
+    def _due(self) -> int | None:
+        """The one step whose starting state is known. The ledger and the keeper's turns race to say."""
+        track = self._view.ledger.tracks.get(self._lane.id)
+        if track and track.head.step > self._turn.step:
+            self._turn = track.head
+        return min((step for step in self._windows if step >= self._turn.step), default=None)
+
+    def _states(self) -> list[m.Key]:
+        base = self._turn.base
+        return (
+            [] if base is None else [m.Key(m.Kind.STATE, base, h, self._lane.id) for h in self._state_homes]
+        )
+
+    def _carry(self) -> None:
+        step = self._due() if self._state_homes else None
+        if step is None or step == self._carried or step in self._finished:
+            return
+        items = [self._replicas.get(key) for key in self._states()]
+        if all(items):
+            self._carried = step
+            payloads = [item.payload for item in items if item] or [b""] * len(self._state_homes)
+            for home, payload in zip(self._state_homes, payloads, strict=True):
+                self._machine.send(self.link, tasks.Carry(step, home), payload)
+
+    def _end(self, step: int, status: ResultStatus, reason: str, payload: Payload = b"") -> None:
+        if status == "failed":
+            self._finished.add(step)
+        self._tell(self._lane.keepers[0], m.Ended(self._lane.id, step, status, reason), payload)

@@ -1,0 +1,98 @@
+"""The worker that settles an analysis' steps, one after the other, and writes their records.
+
+A step's record is written once its carried state is on two workers. It is committed, and visible, once
+the record is on two workers as well.
+"""
+
+from tailrace.protocol import messages as m
+from tailrace.protocol.jobs import KEEPER, ResultStatus
+from tailrace.protocol.machine import Payload
+from tailrace.protocol.placement import Head
+from tailrace.worker.feeder import Surroundings
+from tailrace.worker.results import Results
+from tailrace.worker.view import Analysis, View
+
+
+class Keeper:
+    def __init__(self, around: Surroundings, results: Results, view: View, analysis: Analysis) -> None:
+        self.committed: Head | None = None
+        self._around, self._results, self._view = around, results, view
+        self._lane = analysis.lane
+        self._state_homes = set(analysis.spec.state_bytes)
+        self._state_workers = sorted({view.primary(home, self._lane) for home in self._state_homes})
+        self._written = self._lane.resume
+        self._outcomes: dict[int, tuple[m.Ended, Payload]] = {}
+        self._losses: dict[int, m.Ended] = {}
+        self._saved: dict[int, set[int]] = {}
+
+    def receive(self, message: m.Ended | m.Saved, payload: Payload) -> None:
+        if message.step < self._written.step:
+            return
+        if isinstance(message, m.Saved):
+            self._saved.setdefault(message.step, set()).add(message.home)
+        elif message.status != "lost":
+            self._outcomes.setdefault(message.step, (message, payload))
+        elif message.restart or message.step not in self._losses:
+            self._losses[message.step] = message
+
+    def advance(self) -> None:
+        track = self._view.ledger.tracks.get(self._lane.id)
+        if track is None:
+            return
+        if self._written.step < track.first:
+            self._written = track.head
+        while self._written.step < self._view.ledger.end_of(self._lane) and self._write_next():
+            pass
+        self.committed = self.committed or track.head
+        while self.committed.step < self._written.step:
+            if (found := self._results.visible(self._lane, self.committed.step)) is None:
+                break
+            self.committed = found[0].head
+
+    def _write_next(self) -> bool:
+        ledger, head = self._view.ledger, self._written
+        notice, end = ledger.notice, ledger.end_of(self._lane)
+        asked = self._lane.steps.between(head.step, end)
+        if not asked:
+            self._write(Head(end, head.base), "skipped")
+        elif asked[0] in notice.admitted:
+            return self._settle(asked[0])
+        elif asked[0] < (known := min(notice.reached, notice.decided)):
+            reason, until = ledger.why_skipped(asked[0])
+            stop = min(known, until, end, *(step for step in notice.admitted if step in asked))
+            self._write(Head(stop, head.base), "skipped", reason)
+        else:
+            return False
+        return True
+
+    def _settle(self, step: int) -> bool:
+        base, time = self._written.base, self._around.stamps.get(step)
+        ended, payload = self._outcomes.get(step, (None, b""))
+        if ended and time is not None and ended.status == "failed":
+            pass
+        elif ended and time is not None and self._saved.get(step, set()) >= self._state_homes:
+            base = step if self._state_homes else None
+        elif step in self._losses:
+            ended, payload = self._losses[step], b""
+            base = None if ended.restart else base
+        else:
+            return False
+        for waiting in (self._outcomes, self._losses, self._saved):
+            waiting.pop(step, None)
+        self._write(Head(step + 1, base), ended.status, ended.reason, time, payload)
+        for worker in self._state_workers:
+            self._around.tell(worker, m.Turn(self._lane.id, self._written), b"")
+        return True
+
+    def _write(
+        self,
+        head: Head,
+        status: ResultStatus,
+        reason: str = "",
+        time: float | None = None,
+        value: Payload = b"",
+    ) -> None:
+        start, self._written = self._written.step, head
+        record = m.Record(start, head, status, reason, time, self._results.oldest_to_keep(self._lane))
+        copy = m.Copy(m.Key(m.Kind.RESULT, start, KEEPER, self._lane.id), record=record)
+        self._around.replicas.add(copy, value, shared=True, fresh=True)

@@ -1,0 +1,201 @@
+"""The store's process: its sockets, its shared memory and its executors."""
+
+import asyncio
+import logging
+import os
+import secrets
+import signal
+import socket
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+from msgspec.structs import replace
+
+from tailrace.errors import ClusterError
+from tailrace.net import contact, loops
+from tailrace.net.connection import Connection
+from tailrace.net.shell import Shell
+from tailrace.protocol import tasks
+from tailrace.protocol.machine import EXECUTOR, TICK_S, Link, Message, Payload
+from tailrace.protocol.messages import Copy, Install, Kind, Vitals, Wait
+from tailrace.protocol.placement import DATA_SHARE, ONE_THREAD, Member, executor_bytes
+from tailrace.worker import executors
+from tailrace.worker.arena import Arena
+from tailrace.worker.executors import Executor
+from tailrace.worker.machine import Store
+
+logger = logging.getLogger("tailrace")
+
+HANDOVER_TIMEOUT_S = 30.0
+FILES_NEEDED = 256
+MEMORY_CHECK_TICKS = 10
+
+
+def serve(
+    address: contact.Address,
+    *,
+    host: str | None = None,
+    port: int = 0,
+    memory_limit_bytes: int | None = None,
+    machine: str | None = None,
+) -> None:
+    """Runs a worker until SIGTERM or SIGINT, and then hands its data over.
+
+    `host` defaults to the local address that leads to the scheduler, and `machine` to the host name.
+    """
+    scheduler = contact.check(address)
+    if (limit := loops.raise_file_limit()) < FILES_NEEDED:
+        raise ClusterError(f"`ulimit -n` is {limit}, and a worker needs {FILES_NEEDED}")
+    os.environ.update(ONE_THREAD)
+
+    async def main(stop: asyncio.Event) -> None:
+        await asyncio.to_thread(executors.prepare)
+        route = host if host not in (None, "0.0.0.0", "::") else await _route_to(scheduler, stop)
+        if not route:
+            return
+        listener = loops.listen(host or route, port)
+        own = contact.join(route, listener.getsockname()[1])
+        member = Member(
+            secrets.token_hex(8), own, machine or socket.gethostname(), _machine_bytes(), memory_limit_bytes
+        )
+        shell = _StoreShell(Store(member), scheduler=scheduler, token=secrets.token_hex())
+        shell.start()
+        server = await asyncio.get_running_loop().create_server(
+            shell.accept, sock=listener, backlog=loops.BACKLOG
+        )
+        logger.info("worker listening at %s", own)
+        await stop.wait()
+        await shell.hand_over()
+        server.close()
+        shell.stop()
+        if shell.refusal:
+            raise ClusterError(shell.refusal)
+
+    loops.serve(main)
+
+
+async def _route_to(scheduler: str, stop: asyncio.Event) -> str | None:
+    said = ""
+    while not stop.is_set():
+        try:
+            found = contact.read(scheduler)
+            family, _, _, _, target = socket.getaddrinfo(found.host, found.port, type=socket.SOCK_DGRAM)[0]
+            with socket.socket(family, socket.SOCK_DGRAM) as probe:
+                probe.connect(target)  # Consults the routing table, and sends nothing.
+                return str(probe.getsockname()[0])
+        except (ClusterError, OSError) as error:
+            if said != (said := str(error)):
+                logger.info("waiting for the scheduler: %s", said)
+        await asyncio.sleep(2 * TICK_S)
+    return None
+
+
+def _machine_bytes() -> int:
+    """The machine's memory, or the tightest limit of the control groups that this process is in."""
+    limits = [psutil.virtual_memory().total]
+    for line in Path("/proc/self/cgroup").read_text().splitlines():
+        _, controllers, group = line.split(":", 2)
+        root, name = ("memory", "memory.limit_in_bytes") if controllers else ("", "memory.max")
+        if controllers in ("", "memory"):
+            for level in (Path(group), *Path(group).parents):
+                with suppress(OSError, ValueError):  # No such level is mounted here, or it says "max".
+                    limits.append(int(Path(f"/sys/fs/cgroup/{root}{level}", name).read_text()))
+    return min(limits)
+
+
+class _StoreShell(Shell[Store]):
+    def __init__(self, machine: Store, *, scheduler: str, token: str) -> None:
+        super().__init__(machine, scheduler=scheduler, token=token)
+        self.refusal = ""
+        self._arena = Arena()
+        self._cpu_s: dict[Link, float] = {}
+        self._executors: dict[Link, Executor] = {}
+
+    @property
+    def _limit_bytes(self) -> int:
+        view, member = self.machine.view, self.machine.member
+        return (view.workers[view.me].memory_limit_bytes if view.workers else None) or member.machine_bytes
+
+    async def hand_over(self) -> None:
+        self.machine.leave()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(HANDOVER_TIMEOUT_S):
+                while not self.machine.may_leave:
+                    await asyncio.sleep(TICK_S / 2)
+
+    def allocate(self, message: Message, size_bytes: int) -> memoryview:
+        if isinstance(message, Copy) and message.key.kind is Kind.PIECE:
+            return self._arena.take(size_bytes)
+        return super().allocate(message, size_bytes)
+
+    def received(self, link: Link, message: Message, payload: Payload) -> None:
+        if isinstance(message, Wait):
+            self.refusal = message.reason
+            signal.raise_signal(signal.SIGTERM)
+            return
+        serving = self.machine.view.serving
+        super().received(link, message, payload)
+        if isinstance(message, Install) and serving != self.machine.view.serving:
+            logger.info("worker %s", "benched" if serving else "serving")
+
+    def dial(self, link: Link, address: str) -> None:
+        if address != EXECUTOR:
+            super().dial(link, address)
+        elif feeder := next((each for each in self.machine.feeders.values() if each.link == link), None):
+            executor = self._executors[link] = Executor(
+                self._arena.fd, executor_bytes(self._limit_bytes), feeder.analysis.deadline_s
+            )
+            self.spawn(self.connect(link, None, dialled=True).adopt(executor.socket))
+            self.spawn(executor.start())
+
+    def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
+        if isinstance(message, tasks.Arrived) and isinstance(payload, memoryview):
+            to.send(message, payload, self._arena.offset(payload))
+        elif isinstance(message, Vitals):
+            self._cpu_s.update((link, executor.cpu_s()) for link, executor in self._executors.items())
+            cpu_s = time.process_time() + sum(self._cpu_s.values())
+            to.send(replace(message, memory_bytes=self._memory_bytes(), cpu_s=cpu_s))
+        else:
+            to.send(message, payload)
+
+    def hangup(self, link: Link) -> None:
+        super().hangup(link)
+        if link in self._executors:
+            self._executors.pop(link).kill()
+
+    def lost(self, link: Link, reason: str) -> None:
+        if link in self._executors:
+            death = self._executors.pop(link).death()
+            logger.warning("an executor %s", death.cause)
+            self.received(link, death, b"")
+        super().lost(link, reason)
+
+    def tick(self) -> None:
+        super().tick()
+        self._arena.tick(int(DATA_SHARE * self._limit_bytes))
+        for executor in self._executors.values():
+            executor.watch()
+        if self.machine.ticks % MEMORY_CHECK_TICKS == 0 and self._executors:
+            sizes = {executor: executor.own_bytes() for executor in self._executors.values()}
+            if (
+                sum(sizes.values()) > executor_bytes(self._limit_bytes)
+                and self._memory_bytes() > self._limit_bytes
+            ):
+                largest = max(sizes, key=sizes.__getitem__)
+                largest.kill(f"ran out of memory at {sizes[largest] >> 20} MiB")
+
+    def stop(self) -> None:
+        super().stop()
+        for executor in self._executors.values():
+            executor.kill()
+
+    def _memory_bytes(self) -> int:
+        own = psutil.Process().memory_info()
+        return (
+            own.rss
+            - own.shared
+            + self._arena.resident_bytes
+            + sum(e.own_bytes() for e in self._executors.values())
+        )

@@ -1,0 +1,203 @@
+"""A primary's side of its ranks: their routes, pieces, votes and departures."""
+
+from collections.abc import Set
+from dataclasses import dataclass, field
+
+from tailrace.protocol import messages as m
+from tailrace.protocol.jobs import FOREVER
+from tailrace.protocol.ledger import Tally
+from tailrace.protocol.machine import BEAT_TICKS, Link, Machine, Message, Payload
+from tailrace.worker.replicas import Replicas
+from tailrace.worker.view import View
+
+UNSEEN_FACTOR = 6
+"""A rank that has not come at all may only be busy, so it gets longer than one that hung up."""
+
+
+@dataclass(slots=True)
+class Seat:
+    link: Link | None = None
+    hung_up: bool = False
+    silent_ticks: int = 0
+    standing: m.Standing | None = None
+    """From this epoch."""
+    closed_at: int | None = None
+    beside: bool = False
+    """On this machine while the standby is not, so its buffer does not count as a second copy."""
+    to_confirm: set[m.Key] = field(default_factory=set)
+    to_release: set[m.Key] = field(default_factory=set)
+
+
+class Ranks:
+    def __init__(self, machine: Machine, replicas: Replicas, view: View) -> None:
+        self.attached: dict[Link, m.Attach] = {}
+        self.received_bytes = 0
+        self._machine, self._replicas, self._view = machine, replicas, view
+        self._seats: dict[int, Seat] = {}
+        self._sealed = True
+        self._heard: set[Link] = set()
+
+    def seal(self) -> None:
+        self._sealed = True
+
+    def install(self, view: View) -> None:
+        before = self._seats if view.placement.run == self._view.placement.run else {}
+        self._view, self._sealed = view, False
+        self._seats = {rank: Seat() for rank in view.ranks}
+        for rank in self._seats.keys() & before.keys():
+            self._seats[rank] = Seat(hung_up=before[rank].hung_up, silent_ticks=before[rank].silent_ticks)
+        for key in self._replicas.items:
+            self.note(key)
+        for link in list(self.attached):
+            self._route(link)
+
+    def attach(self, link: Link, attach: m.Attach) -> None:
+        self.attached[link] = attach
+        if not self._sealed:
+            self._route(link)
+
+    def receive(self, link: Link, message: Message, payload: Payload) -> None:
+        seat = self._seats.get(self.attached[link].rank)
+        if seat is None or seat.link != link:
+            return
+        match message:
+            case m.Standing() if message.epoch == self._view.epoch:
+                seat.standing = message
+            case m.Copy():
+                self.received_bytes += len(payload)
+                self._replicas.add(message, payload, shared=False)
+                self._confirm(seat, [message.key])
+            case m.Have() if not self._sealed:
+                self._confirm(seat, self._replicas.consider(link, message.keys))
+            case m.Release():
+                seat.to_release.update(message.keys)
+                for key in message.keys:
+                    self._replicas.share(key)
+                self._answer(seat)
+
+    def closed(self, link: Link) -> None:
+        rank = self.attached.pop(link).rank
+        self._heard.discard(link)
+        if (seat := self._seats.get(rank)) and seat.link == link:
+            seat.link, seat.hung_up, seat.silent_ticks = None, True, 0
+            for key in [key for key in self._replicas.items if key.home == rank]:
+                self._replicas.share(key)
+
+    def note(self, key: m.Key) -> None:
+        if key.kind is m.Kind.FAREWELL and key.home in self._seats:
+            self._seats[key.home].closed_at = key.step
+
+    def secured(self, key: m.Key) -> None:
+        if seat := self._seats.get(key.home):
+            self._answer(seat)
+
+    def announce(self) -> None:
+        for seat in self._seats.values():
+            if seat.link is not None:
+                self._machine.send(seat.link, self._view.ledger.notice)
+                self._answer(seat)
+
+    def watch(self, heard: Set[Link], doubt: bool) -> None:
+        self._heard |= heard & self.attached.keys()
+        if self._machine.ticks % BEAT_TICKS == 0:
+            for link in sorted(self._heard):
+                self._machine.send(link, m.Beat(doubt))
+            self._heard.clear()
+        if not doubt and not self._sealed:
+            for seat in self._seats.values():
+                seat.silent_ticks = 0 if seat.link in heard else seat.silent_ticks + 1
+
+    def never_put(self, rank: int, step: int) -> bool:
+        closed_at = self._seats[rank].closed_at
+        return closed_at is not None and max(step, 0) >= closed_at
+
+    def cannot_supply(self, rank: int, step: int) -> bool:
+        seat = self._seats[rank]
+        if seat.closed_at is not None or self._is_gone(seat):
+            return True
+        return bool(
+            seat.standing and 0 <= step < seat.standing.position and step not in seat.standing.holding
+        )
+
+    def tally(self) -> Tally:
+        offers = frozenset(self._view.ledger.notice.offers)
+        yes, no, gone = offers, frozenset[int](), set()
+        reached, low, stall_s, present, active = 0, FOREVER, 0.0, True, 0
+        for rank, seat in self._seats.items():
+            standing = seat.standing
+            if standing:
+                reached, stall_s = max(reached, standing.position), max(stall_s, standing.stall_s)
+            if seat.closed_at is not None:
+                reached, yes = max(reached, seat.closed_at), frozenset()
+            elif self._is_gone(seat):
+                gone.add(rank)
+                yes = frozenset()
+            elif standing:
+                active, low = active + 1, min(low, standing.low)
+                yes, no = yes & standing.yes, no | standing.no
+                present = present and seat.link is not None
+            else:
+                active, low, yes, present = active + 1, 0, frozenset(), False
+        return Tally(
+            epoch=self._view.epoch,
+            serial=self._view.ledger.notice.serial,
+            reached=reached,
+            low=low,
+            yes=yes if self._seats else None,
+            no=no & offers,
+            present=present,
+            active=active > 0,
+            left=active < len(self._seats),
+            gone=frozenset(gone),
+            stall_s=stall_s,
+        )
+
+    def _is_gone(self, seat: Seat) -> bool:
+        """A rank that is connected but silent is only paused, unless the run is being wound up anyway."""
+        timeout = self._view.placement.rank_timeout_ticks
+        if self._view.ledger.notice.aborted:
+            return seat.silent_ticks > timeout
+        return seat.link is None and seat.silent_ticks > timeout * (1 if seat.hung_up else UNSEEN_FACTOR)
+
+    def _route(self, link: Link) -> None:
+        view, attach = self._view, self.attached[link]
+        if attach.epoch > view.epoch:
+            return
+        if attach.run != view.placement.run:
+            self._machine.send(link, m.Route(view.epoch, ""))
+            return
+        holders = [view.workers[worker] for worker in view.placement.holders(attach.rank)]
+        if (seat := self._seats.get(attach.rank)) is None:
+            self._machine.send(link, m.Route(view.epoch, holders[0].address))
+            return
+        if seat.link is not None:
+            older, link = sorted((seat.link, link))
+            self._machine.hangup(older)
+            self._replicas.closed(older)
+            del self.attached[older]
+        seat.link, seat.hung_up, seat.silent_ticks = link, False, 0
+        seat.beside = attach.machine == holders[0].machine != holders[-1].machine
+        terms = [
+            m.Term(analysis.static_step, analysis.lane.steps, analysis.spec.reads[attach.rank])
+            for analysis in view.analyses.values()
+            if attach.rank in analysis.spec.reads
+        ]
+        self._machine.send(link, m.Route(view.epoch, holders[0].address, terms))
+        self._machine.send(link, view.ledger.notice)
+
+    def _confirm(self, seat: Seat, keys: list[m.Key]) -> None:
+        if seat.beside:
+            seat.to_confirm.update(keys)
+            for key in keys:
+                self._replicas.share(key)
+            self._answer(seat)
+        elif keys and seat.link is not None:
+            self._machine.send(seat.link, m.Got(keys))
+
+    def _answer(self, seat: Seat) -> None:
+        for keys, answer in ((seat.to_confirm, m.Got), (seat.to_release, m.Released)):
+            if keys and seat.link is not None:
+                done = sorted(k for k in keys if self._replicas.is_secure(k) or self._view.is_obsolete(k))
+                if done:
+                    keys.difference_update(done)
+                    self._machine.send(seat.link, answer(done))

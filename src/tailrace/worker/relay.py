@@ -1,0 +1,48 @@
+"""The relay tree: ledgers and time labels go down it, and tallies are merged on their way up."""
+
+from tailrace.protocol.ledger import Tally
+from tailrace.protocol.machine import BEAT_TICKS, Link, Machine, Message
+from tailrace.protocol.messages import Beat
+from tailrace.worker.peers import Peers
+from tailrace.worker.view import View
+
+FAN_IN = 16
+
+
+class Relay:
+    def __init__(self, machine: Machine, peers: Peers, view: View) -> None:
+        self.merged: Tally | None = None
+        """None until every child has been heard in this epoch."""
+        self._machine = machine
+        count, root = len(view.placement.members), view.placement.root
+        place = (view.me - root) % count
+        below = range(place * FAN_IN + 1, min(count, (place + 1) * FAN_IN + 1))
+        self._children = {(child + root) % count: peers.link((child + root) % count) for child in below}
+        self._parent = peers.link(((place - 1) // FAN_IN + root) % count) if place else None
+        self._tallies: dict[int, Tally] = {}
+        self._sent: Tally | None = None
+        self._sent_at = 0
+
+    def pass_down(self, message: Message) -> None:
+        for link in self._children.values():
+            self._machine.send(link, message)
+
+    def hear(self, child: int, tally: Tally) -> None:
+        self._tallies[child] = tally
+
+    def pass_up(self, own: Tally, scheduler: Link | None) -> None:
+        if len(self._tallies) == len(self._children):
+            for tally in self._tallies.values():
+                own = own.merge(tally)
+            self.merged = own
+        link = scheduler if self._parent is None else self._parent
+        if link is None:
+            return
+        news = self.merged and (self._sent is None or self.merged.adds_to(self._sent))
+        if news or self._machine.ticks - self._sent_at >= BEAT_TICKS:
+            self._sent_at = self._machine.ticks
+            if self.merged and self.merged != self._sent:
+                self._sent = self.merged
+                self._machine.send(link, self.merged)
+            elif self._parent is None:
+                self._machine.send(link, Beat())

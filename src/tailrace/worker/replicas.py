@@ -1,0 +1,172 @@
+"""Everything that a worker holds, and the one way in which it gets to be in two places.
+
+Pieces, time labels, farewells, carried state and results are all items. Whoever has one tells its
+holders (`Have`); a holder asks one source for what it lacks (`Want`), and confirms to them all (`Got`).
+A worker that is no longer a holder keeps its copy until both holders have confirmed.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from tailrace.protocol.machine import Link, Machine, Payload
+from tailrace.protocol.messages import Copy, Got, Have, Key, Kind, Want
+from tailrace.worker.peers import Peers
+from tailrace.worker.view import View
+
+
+@dataclass(slots=True)
+class Item:
+    copy: Copy
+    payload: Payload
+    shared: bool
+    """False while its rank keeps the second copy."""
+    waiting: set[int] = field(default_factory=set)
+    """The holders that have yet to confirm it in this epoch."""
+
+
+class Replicas:
+    def __init__(
+        self,
+        machine: Machine,
+        peers: Peers,
+        view: View,
+        *,
+        added: Callable[[Item], None],
+        secured: Callable[[Key], None],
+    ) -> None:
+        self.items: dict[Key, Item] = {}
+        """All but the results, which are many and long-lived."""
+        self.results: dict[Key, Item] = {}
+        self._machine, self._peers, self._view = machine, peers, view
+        self._added, self._secured = added, secured
+        self._sealed = True
+        self._sources: dict[Key, list[Link]] = {}
+        self._moving: set[Key] = set()
+
+    @property
+    def settled(self) -> bool:
+        return not self._moving
+
+    def get(self, key: Key) -> Item | None:
+        return self._shelf(key).get(key)
+
+    def is_coming(self, key: Key) -> bool:
+        """Whether it is here, or on its way."""
+        return key in self._shelf(key) or key in self._sources
+
+    def is_secure(self, key: Key) -> bool:
+        """Whether both of its workers hold it."""
+        item = self.get(key)
+        return item is not None and item.shared and not item.waiting
+
+    def seal(self) -> None:
+        self._sealed = True
+        self._sources.clear()
+
+    def install(self, view: View, is_void: Callable[[Key], bool]) -> None:
+        self._view, self._sealed = view, False
+        self._moving.clear()
+        for key in [*self.items, *self.results]:
+            if is_void(key) or view.is_obsolete(key):
+                self.drop(key)
+        everything = [*self.items.values(), *self.results.values()]
+        for item in everything:
+            item.shared = item.shared or view.holders(item.copy.key)[0] != view.me
+        self._announce([item for item in everything if item.shared])
+
+    def add(self, copy: Copy, payload: Payload, *, shared: bool, fresh: bool = False) -> None:
+        """A `fresh` item was made here, so the other holder cannot have it yet. The first copy counts."""
+        key = copy.key
+        for link in self._sources.pop(key, ()):
+            self._machine.send(link, Got([key]))
+        if key in self._shelf(key) or self._view.is_obsolete(key):
+            return
+        item = self._shelf(key)[key] = Item(copy, payload, shared=False)
+        self._added(item)
+        if not shared:
+            return
+        if fresh or self._view.holders(key)[0] == self._view.me:
+            self.share(key, fresh=fresh)
+        else:
+            item.shared = True
+
+    def share(self, key: Key, *, fresh: bool = False) -> None:
+        """Has the standby hold the item too."""
+        item = self.get(key)
+        if item is None or item.shared:
+            return
+        item.shared = True
+        item.waiting = set(self._view.holders(key)) - {self._view.me}
+        if not item.waiting:
+            self._secured(key)
+        elif not self._sealed:
+            link = self._link(next(iter(item.waiting)), key)
+            self._machine.send(link, *((item.copy, item.payload) if fresh else (Have([key]), b"")))
+
+    def consider(self, link: Link, keys: Iterable[Key]) -> list[Key]:
+        """Asks `link` for those of its keys that nobody else is sending. Returns those not needed."""
+        wanted, needless = [], []
+        for key in keys:
+            if key in self._shelf(key) or self._view.is_obsolete(key):
+                needless.append(key)
+            else:
+                self._sources.setdefault(key, []).append(link)
+                wanted += [key] * (len(self._sources[key]) == 1)
+        if wanted:
+            self._machine.send(link, Want(wanted))
+        return needless
+
+    def supply(self, link: Link, keys: Iterable[Key]) -> None:
+        for key in keys:
+            if item := self.get(key):
+                self._machine.send(link, item.copy, item.payload)
+
+    def confirm(self, worker: int, keys: Iterable[Key]) -> None:
+        for key in keys:
+            item = self.get(key)
+            if item and worker in item.waiting:
+                item.waiting.remove(worker)
+                if not item.waiting:
+                    self._moving.discard(key)
+                    if self._view.me in self._view.holders(key):
+                        self._secured(key)
+                    else:
+                        self.drop(key)
+
+    def closed(self, link: Link) -> None:
+        for key, links in list(self._sources.items()):
+            if link in links:
+                asked = links[0] == link
+                links[:] = [other for other in links if other != link]
+                if not links:
+                    del self._sources[key]
+                elif asked:
+                    self._machine.send(links[0], Want([key]))
+
+    def collect(self) -> None:
+        """Drops what the latest ledger has made obsolete."""
+        for key in [key for key in (*self.items, *self._sources) if self._view.is_obsolete(key)]:
+            self.drop(key)
+
+    def drop(self, key: Key) -> None:
+        self._shelf(key).pop(key, None)
+        self._moving.discard(key)
+        for link in self._sources.pop(key, ()):
+            self._machine.send(link, Got([key]))
+
+    def _announce(self, items: list[Item]) -> None:
+        keys: dict[Link, list[Key]] = {}
+        for item in items:
+            key = item.copy.key
+            item.waiting = set(self._view.holders(key)) - {self._view.me}
+            for worker in sorted(item.waiting):
+                self._moving.add(key)
+                keys.setdefault(self._link(worker, key), []).append(key)
+        for link, its_keys in keys.items():
+            self._machine.send(link, Have(sorted(its_keys)))
+
+    def _link(self, worker: int, key: Key) -> Link:
+        return self._peers.link(worker, bulk=key.kind is Kind.PIECE)
+
+    def _shelf(self, key: Key) -> dict[Key, Item]:
+        return self.results if key.kind is Kind.RESULT else self.items

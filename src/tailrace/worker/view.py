@@ -1,0 +1,62 @@
+"""One worker's picture of the cluster during an epoch."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from tailrace.protocol.documents import Run
+from tailrace.protocol.jobs import AnalysisSpec, JobSpec
+from tailrace.protocol.ledger import Ledger
+from tailrace.protocol.messages import Key, Kind
+from tailrace.protocol.placement import Lane, Placement
+
+
+class Analysis(NamedTuple):
+    """A running lane, with what its job's document says about it."""
+
+    lane: Lane
+    spec: AnalysisSpec
+    static_step: int
+    deadline_s: float
+
+
+class View:
+    def __init__(
+        self, placement: Placement, ledger: Ledger, member: str, run: Run | None, specs: Mapping[int, JobSpec]
+    ) -> None:
+        self.placement = placement
+        self.epoch = placement.epoch
+        self.ledger = ledger
+        self.run = run
+        self.workers = placement.members + placement.benched
+        self.me = next((i for i, worker in enumerate(self.workers) if worker.id == member), -1)
+        self.serving = 0 <= self.me < len(placement.members)
+        self.ranks = [rank for rank, primary in enumerate(placement.primaries) if primary == self.me]
+        self.lanes = placement.lanes()
+        self.analyses = {
+            lane.id: Analysis(lane, spec, job.static_step, specs[job.id].deadline_s)
+            for job in placement.running()
+            for lane, spec in zip(job.lanes, specs[job.id].analyses, strict=True)
+        }
+        self._static_steps = {job.static_step for job in placement.running()}
+
+    def holders(self, key: Key) -> list[int]:
+        return self.placement.holders(key.home, self.lanes.get(key.lane))
+
+    def primary(self, home: int, lane: Lane) -> int:
+        return self.placement.holders(home, lane)[0]
+
+    def is_obsolete(self, key: Key) -> bool:
+        """Once true it stays true, so a worker with an older ledger only errs towards keeping."""
+        match key.kind:
+            case Kind.PIECE | Kind.STAMP if key.step >= 0:
+                return self.ledger.notice.is_spent(key.step)
+            case Kind.PIECE:
+                return key.step not in self._static_steps
+            case Kind.STATE if key.lane in self.analyses:
+                track = self.ledger.tracks.get(key.lane)
+                return track is not None and key.step < track.head.step and key.step != track.head.base
+            case Kind.STATE:
+                return True
+            case Kind.RESULT:
+                return key.lane not in self.lanes
+        return False
