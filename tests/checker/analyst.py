@@ -34,7 +34,7 @@ def analyses_of(phi) -> dict:
     sample = phi[:, :: carried_stride(phi.shape[1])]
     return {
         "total": tailrace.scan(add, np.int64(0), phi.map(lambda x: x.sum(dtype="float64").astype("int64"))),
-        "carried": tailrace.scan(add_and_weigh, np.zeros(sample.shape[1:], "int64"), sample),
+        "carried": tailrace.scan(add_and_weigh, lambda x: da.zeros_like(x, "int64"), sample),
         "rate": tailrace.derivative(phi).map(lambda x: abs(x).sum(dtype="float64")),
         "alert": tailrace.alert(phi, above=THRESHOLD),
         "modes": tailrace.incremental_pca(phi, n_components=COMPONENTS, feature_axes=(2,)),
