@@ -1,5 +1,6 @@
 """The commands. Each imports only what it runs, so a worker starts quickly and without Dask."""
 
+import logging
 import signal
 import sys
 from collections.abc import Callable
@@ -83,7 +84,7 @@ def demo(
 ) -> None:
     """Run a small turbulence simulation and analyse it live."""
     _interrupt_once()
-    log_as("demo")
+    log_as("demo", logging.WARNING)
     from tailrace.cli.demo import run
 
     run(ranks, workers, steps, port)
@@ -93,7 +94,7 @@ def demo(
 def cluster(workers: Workers = 4, memory_limit: MemoryLimit = None) -> None:
     """Run a scheduler and workers on this machine, on loopback."""
     _interrupt_once()
-    log_as("cluster")
+    log_as("cluster", logging.WARNING)
     note(f"Waiting for a scheduler and {workers} worker{'s' * (workers > 1)} to start")
     try:
         with tailrace.LocalCluster(workers=workers, memory_limit=memory_limit) as local:

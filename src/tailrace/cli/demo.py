@@ -30,7 +30,7 @@ def run(ranks: int, workers: int, steps: int, port: int) -> None:
         say(f"Cluster: {cluster.address}")
         say(f"Dashboard: {url}#token={cluster.token}")
         note(f"Waiting for {ranks} rank{'s' * (ranks > 1)} of a Hasegawa-Wakatani turbulence solver")
-        simulation = stack.enter_context(Simulation(str(cluster.address), ranks, steps))
+        simulation = stack.enter_context(Simulation(cluster.address, ranks, steps))
         job = analyses.submit(client)
         print(job.contract, flush=True)
         with _display() as show:

@@ -1,19 +1,22 @@
 """What the live view remembers of a run. Every collection here has a fixed limit."""
 
+import math
 import time
 from collections import deque
+from itertools import chain
 
 from msgspec import Struct, structs
 
 from tailrace.analyses.values import Alert
 from tailrace.client import Result
 from tailrace.dashboard import plots
+from tailrace.dashboard.figures import latest_jobs
 from tailrace.protocol.status import JobStatus, Status
 
 HISTORY_STEPS = 400
 STRIP_STEPS = 200
 EPISODES = 20
-SILENT_S = 5.0
+SILENT_S = 8.0
 REASON_CHARACTERS = 1000
 
 
@@ -86,19 +89,23 @@ class Panel:
         if result.status == "ok":
             self.drawing = plots.draw(result.value)
         self.history.append((result.step, self.drawing.numbers if result.status == "ok" else {}))
-        if isinstance(result.value, Alert):
-            self._note(result.step, result.value)
+        if isinstance(result.value, Alert) and result.value.fired:
+            self._fire(result.step, result.value)
+        elif result.status == "ok":
+            self.quieten()
 
-    def _note(self, step: int, alert: Alert) -> None:
-        ongoing = self.episodes.pop() if self.firing else None
-        if alert.fired:
-            steps = ongoing.first_step if ongoing else step, step, step
-            details = plots.number(alert.peak), tuple(map(int, alert.index)), int(alert.count)
-            self.episodes.append(Episode(self.job, self.analysis, *steps, *details))
-            if not (ongoing and self._widest and self._widest.count >= alert.count):
-                self._widest = self.episodes[-1]
-        elif ongoing and self._widest:
-            self.episodes.append(structs.replace(self._widest, last_step=ongoing.last_step, firing=False))
+    def quieten(self) -> None:
+        if self.firing and self._widest:
+            last_step = self.episodes[-1].last_step
+            self.episodes[-1] = structs.replace(self._widest, last_step=last_step, firing=False)
+        self._widest = None
+
+    def _fire(self, step: int, alert: Alert) -> None:
+        first_step = self.episodes.pop().first_step if self.firing else step
+        details = plots.number(alert.peak), tuple(map(int, alert.index)), int(alert.count)
+        self.episodes.append(Episode(self.job, self.analysis, first_step, step, step, *details))
+        if self._widest is None or alert.count > self._widest.count:
+            self._widest = self.episodes[-1]
 
     def view(self, since: int) -> PanelView:
         drawn = None
@@ -124,11 +131,14 @@ class Board:
     def silent(self) -> bool:
         return time.monotonic() - self._heard > SILENT_S
 
+    def note_silence(self) -> None:
+        self._heard = -math.inf
+
     @property
     def finished(self) -> bool:
         """The run is over, and all its results are on the board."""
         run = self.status and self.status.run
-        ended = [panel.ended for job in self._jobs.values() for panel in job]
+        ended = [panel.ended for panel in chain(*self._jobs.values())]
         return bool(run and run.state != "running" and all(ended))
 
     def update(self, status: Status) -> dict[str, list[Panel]]:
@@ -143,12 +153,16 @@ class Board:
         # A cancelled job's name can be used again, and then only the first step tells the two apart.
         listed = {
             (job.run, job.name, job.first_step): job
-            for job in status.jobs
+            for job in latest_jobs(status)
             if job.first_step is not None and job.state != "cancelled" and (not run or job.run == run.id)
         }
         for gone in self._jobs.keys() - listed.keys():
             for panel in self._jobs.pop(gone):
                 panel.dropped = True
+        # An alert that stops watching in mid-run is no longer news. One that fired as the run ended is.
+        for panel in chain(*self._jobs.values()):
+            if panel.ended and run and run.state == "running" and run.step > (panel.step or 0) + 1:
+                panel.quieten()
         fresh = {key: self._panels(job) for key, job in listed.items() if key not in self._jobs}
         self._jobs |= fresh
         return {name: panels for (_, name, _), panels in fresh.items()}
@@ -169,7 +183,7 @@ class Board:
         panel.problem = f"Cannot read a result: {problem}"[:REASON_CHARACTERS]
 
     def snapshot(self, since: int) -> Snapshot:
-        panels = [panel for job in self._jobs.values() for panel in job]
+        panels = list(chain(*self._jobs.values()))
         episodes = [episode for panel in panels for episode in panel.episodes]
         episodes.sort(key=lambda episode: (episode.firing, episode.last_step), reverse=True)
         return Snapshot(

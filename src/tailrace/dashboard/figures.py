@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from tailrace.protocol.status import Status
+from tailrace.protocol.status import JobStatus, Status
 
 
 class Figure(NamedTuple):
@@ -17,6 +17,11 @@ class Figure(NamedTuple):
 class Row(NamedTuple):
     labels: dict[str, str]
     figures: list[Figure]
+
+
+def latest_jobs(status: Status) -> list[JobStatus]:
+    """A name can be used again once its job is over, and then it means the later job."""
+    return list({job.name: job for job in status.jobs}.values())
 
 
 def tables(status: Status) -> dict[str, list[Row]]:
@@ -48,14 +53,14 @@ def tables(status: Status) -> dict[str, list[Row]]:
                 Figure("contract_ratio", "share", "The contract's share of all arrays.", job.contract_share),
             ],
         )
-        for job in status.jobs
+        for job in latest_jobs(status)
     ]
     analyses = [
         Row(
             {"job_name": job.name, "analysis": analysis.name},
             [Figure("next_step", "next step", "All earlier steps are published.", analysis.committed)],
         )
-        for job in status.jobs
+        for job in latest_jobs(status)
         for analysis in job.analyses
     ]
     workers = [

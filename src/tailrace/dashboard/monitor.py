@@ -10,9 +10,11 @@ from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.protocol.status import Status
 
 POLL_S = 0.25
+PROBES_PER_S = 256
+"""A status asks every worker, so a large cluster is polled less often."""
 BACKLOG_STEPS = 200
 """How far back a monitor that starts in mid-run reads."""
-TROUBLE = (ClusterError, OSError, LookupError)
+TROUBLE = (ClusterError, OSError, LookupError, ValueError)
 
 log = logging.getLogger("tailrace")
 
@@ -53,7 +55,10 @@ class Monitor:
                 self._refresh()
             except TROUBLE as error:
                 log.debug("No status: %s", error)
-            self._closed.wait(POLL_S)
+                with self._lock:
+                    self._board.note_silence()
+            workers = len(self._board.status.workers) if self._board.status else 0
+            self._closed.wait(max(POLL_S, workers / PROBES_PER_S))
 
     def _refresh(self) -> None:
         status = self._client.status()

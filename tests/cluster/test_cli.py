@@ -1,0 +1,151 @@
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+import tailrace
+from tailrace import native
+from tailrace.cli.json_lines import jsonable
+from tailrace.cli.options import parse_size
+from tests.cluster.commands import Command, eventually, one_rank, run
+
+ODD_NAME = "[bold]é\x1b[2J\n[/red]"
+
+
+def strict(line):
+    return json.loads(line, parse_constant=lambda name: pytest.fail(f"{name} is not JSON"))
+
+
+def serving(client):
+    return [worker for worker in client.status().workers if worker.state == "serving"]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "cause"),
+    [
+        (["scheduler", "--interface", "ib7"], "'ib7' does not exist; this machine has lo (127.0.0.1)"),
+        (["worker", "contact", "--interface", "lo", "--host", "127.0.0.1"], "either --host or --interface"),
+        (["worker", "contact", "--memory-limit", "lots"], "like 4GB"),
+        (["worker", "contact", "--memory-limit", "4"], "only 4 bytes"),
+        (["worker", "127.0.0.1:1"], "tcp://127.0.0.1:1"),
+        (["worker", "tcp://127.0.0.1:1"], "TAILRACE_TOKEN"),
+        (["scheduler", "--lost-timeout", "nan"], "positive number of seconds"),
+        (["scheduler", "--contact-file", "absent/contact"], "absent"),
+        (["status", "absent.json", "--timeout", "0.3"], "absent.json"),
+        (["demo", "--ranks", "0"], "--ranks"),
+        (["config"], "--cflags"),
+        (["wrker"], "'worker'"),
+    ],
+)
+def test_a_mistake_gets_one_line_with_the_cause(arguments, cause, tmp_path):
+    code, out, err = run(*arguments, cwd=tmp_path, env={"TAILRACE_TOKEN": ""})
+    assert code != 0 and out == "" and "Traceback" not in err
+    assert err.splitlines()[-1].startswith("tailrace: ") and cause in err.splitlines()[-1]
+
+
+@pytest.mark.parametrize("role", ["scheduler", "demo"])
+def test_a_busy_port_is_named(role, tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        port = taken.getsockname()[1]
+        code, _, err = run(role, "--port", port, cwd=tmp_path)
+    assert code == 1 and str(port) in err.splitlines()[-1] and "Traceback" not in err
+
+
+def test_sizes_are_read_as_people_write_them():
+    sizes = {"4GB": 4e9, "4 gb": 4e9, "1.5GiB": 1.5 * 2**30, "4G": 4 * 2**30, "512Mi": 2**29, "2e9": 2e9}
+    assert {text: parse_size(text) for text in sizes} == sizes
+
+
+def test_version_and_build_flags():
+    assert run("--version") == (0, f"tailrace {tailrace.__version__}\n", "")
+    assert (
+        run("config", "--cflags", "--fortran-module")[1] == f"{native.fortran_module()} {native.cflags()}\n"
+    )
+
+
+def test_the_serving_roles_import_no_dask():
+    script = "import sys, tailrace.cli, tailrace.worker, tailrace.scheduler; print(*sys.modules)"
+    loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    assert not {"dask", "aiohttp", "scipy"} & set(loaded)
+
+
+def test_any_value_becomes_strict_json():
+    value = {
+        1: np.array([[1, np.nan], [np.inf, -np.inf]], np.float32),
+        "z": np.array([1 + 2j]),
+        "more": (np.int8(3), np.bool_(True), complex(np.nan, 1), np.array(2.5), range(2), None),
+    }
+    assert strict(json.dumps(jsonable(value))) == {
+        "1": [[1, "NaN"], ["Infinity", "-Infinity"]],
+        "z": {"real": [1], "imag": [2]},
+        "more": [3, True, {"real": "NaN", "imag": 1}, 2.5, "range(0, 2)", None],
+    }
+
+
+@pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGINT, signal.SIGKILL])
+def test_workers_wait_for_a_scheduler_and_leave_with_their_command(stop, tmp_path):
+    contact = tmp_path / "contact.json"
+    options = "--count", 2, "--memory-limit", "1GB", "--machine", "rack 1", "--interface", "lo"
+    with Command("worker", contact, *options) as workers:
+        workers.line(str(contact))
+        with Command("scheduler", "--contact-file", contact, "--interface", "lo") as scheduler:
+            with tailrace.Client(contact) as client:
+                eventually(lambda: len(serving(client)) == 2)
+                described = {(worker.machine, worker.memory_limit_bytes) for worker in serving(client)}
+            assert described == {("rack 1", 10**9)}
+            os.killpg(workers.process.pid, stop)
+            assert workers.wait() == (-stop if stop == signal.SIGKILL else 0)
+            eventually(lambda: not workers.family())
+            scheduler.process.terminate()
+            assert scheduler.wait() == 0
+    assert "Traceback" not in "".join(workers.err + scheduler.err)
+
+
+def test_cluster_status_and_watch():
+    def refuse(piece):
+        raise ValueError(ODD_NAME)
+
+    with Command("cluster", "--workers", 2) as cluster:
+        address = eventually(lambda: cluster.out)[0].strip()
+        with (
+            Command("watch", address, ODD_NAME, "--json") as for_scripts,
+            Command("watch", address, ODD_NAME) as for_people,
+            tailrace.Client(address) as client,
+        ):
+            for watch in (for_scripts, for_people):
+                watch.line("Waiting for a job named")
+            with one_rank(address) as put:
+                phi = client.array("phi")
+                broken = phi.map(lambda step: step.map_blocks(refuse, meta=step._meta))
+                analyses = {"row": phi[:, 0, :2] * 1j, "hot": tailrace.alert(phi, above=2), ODD_NAME: broken}
+                client.submit(analyses, name=ODD_NAME)
+                calm, blown = put(1.0), put(np.nan)
+            assert for_scripts.wait() == for_people.wait() == 0
+
+        results = {(line["analysis"], line["step"]): line for line in map(strict, for_scripts.out)}
+        assert results["row", calm]["value"] == {"real": [0, 0], "imag": [1, 1]}
+        assert results["hot", blown]["value"] == {"fired": True, "count": 128, "peak": "NaN", "index": [0, 0]}
+        assert results[ODD_NAME, calm]["status"] == "failed"
+        assert ODD_NAME in results[ODD_NAME, calm]["reason"]
+        assert len(for_people.out) == len(for_scripts.out) == len(results)
+        assert "FIRED in 128 cells" in "".join(for_people.out)
+
+        status = strict(run("status", address, "--json")[1])
+        assert (status["run"]["accepted"], status["jobs"][0]["name"], len(status["workers"])) == (
+            2,
+            ODD_NAME,
+            2,
+        )
+        for shown in ("".join(for_people.out), run("status", address)[1]):
+            assert r"[bold]é\x1b[2J\n[/red]" in shown and "\x1b" not in shown
+        code, _, err = run("watch", address, ODD_NAME, "--analysis", "cold")
+        assert code == 1 and "'cold'" in err and "'hot'" in err
+
+        cluster.process.terminate()
+        assert cluster.wait() == 0
+        assert cluster.family() == []

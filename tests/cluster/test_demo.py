@@ -1,0 +1,67 @@
+import os
+import pty
+import re
+import signal
+import threading
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+import tailrace
+from tailrace.demo import analyses, solver
+from tests.cluster.commands import Command, eventually
+from tests.unit.test_solver import run as solve
+
+
+def test_the_demo_analyses_a_real_run_and_leaves_nothing_behind(tmp_path):
+    with Command("demo", "--ranks", 3, "--steps", 45, env={"TMPDIR": str(tmp_path)}) as demo:
+        address = demo.line("Cluster: ").removeprefix("Cluster: ")
+        demo.line("accepted")
+        with tailrace.Client(address) as client:
+            job = client.job("edge")
+            picture = next(result for result in job.results("density") if result.status == "ok")
+            alert = next(job.results("blobs", start=picture.step)).value
+        assert demo.wait() == 0
+        assert demo.family() == []
+    expected = solve(1, solver.ripples(), picture.step)["density"]
+    np.testing.assert_allclose(picture.value, expected, atol=1e-8)
+    assert alert.peak == pytest.approx(expected[analyses.EDGE :].max())
+    output = "".join(demo.out)
+    assert sum(map(int, re.search(r"Done: (\d+) steps accepted, (\d+) skipped", output).groups())) == 45
+    assert all(re.search(rf"{name} +#44 ", output) for name in job.analyses)
+    assert re.search(r"Dashboard: http://127\.0\.0\.1:\d+/#token=", output)
+    assert "ALERT blobs" in output and "stall" in output
+    assert "\x1b" not in output and "failed" not in output
+    assert not list(tmp_path.iterdir())
+
+
+def test_ctrl_c_in_a_terminal_leaves_nothing_behind():
+    terminal, seen_by_demo = pty.openpty()
+    screen = bytearray()
+
+    def read():
+        with open(terminal, "rb", buffering=0) as output, suppress(OSError):
+            while chunk := output.read(4096):
+                screen.extend(chunk)
+
+    threading.Thread(target=read, daemon=True).start()
+    arguments = "demo", "--ranks", 2, "--workers", 1, "--steps", 0
+    with Command(*arguments, stdout=seen_by_demo, env={"TERM": "xterm", "COLUMNS": "100"}) as demo:
+        os.close(seen_by_demo)
+        eventually(lambda: "■".encode() in screen and b"variance" in screen)
+        os.killpg(demo.process.pid, signal.SIGINT)
+        assert demo.wait() == 130
+        assert demo.family() == []
+    assert "Traceback" not in "".join(demo.err)
+
+
+@pytest.mark.parametrize("victim", ["demo", "rank"])
+def test_a_killed_process_takes_the_rest_with_it(victim):
+    with Command("demo", "--ranks", 2, "--workers", 1, "--steps", 0) as demo:
+        demo.line("accepted")
+        ranks = [process for process in demo.family() if "tailrace.demo.rank" in process.cmdline()]
+        (ranks[1] if victim == "rank" else demo.process).kill()
+        assert demo.wait() != 0
+        eventually(lambda: not demo.family())
+    assert victim == "demo" or re.fullmatch(r"tailrace: rank \d was killed by SIGKILL\n", demo.err[-1])
