@@ -11,6 +11,7 @@ from itertools import pairwise, product
 from typing import Any, NamedTuple
 
 import numpy as np
+from hypothesis import strategies as st
 
 from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job, source
@@ -35,6 +36,19 @@ def grid(shape, splits):
         inner = [length * n // split for n in range(1, split)] if isinstance(split, int) else split
         axes.append([(start, stop, 1) for start, stop in pairwise(sorted({0, *inner, length}))])
     return dict(enumerate(product(*axes)))
+
+
+@st.composite
+def tilings(draw, shape):
+    """Blocks that come from cutting one block in two, again and again, and so rarely form a grid."""
+    blocks = [boxes.dense([0] * len(shape), shape)]
+    for _ in range(draw(st.integers(0, 6))):
+        box = blocks.pop(draw(st.integers(0, len(blocks) - 1)))
+        axis = draw(st.integers(0, len(shape) - 1))
+        start, stop, _ = box[axis]
+        edges = sorted({start, draw(st.integers(start, stop)), stop})
+        blocks += [(*box[:axis], (low, high, 1), *box[axis + 1 :]) for low, high in pairwise(edges)]
+    return dict(enumerate(blocks))
 
 
 class Simulation:

@@ -15,6 +15,8 @@ import numpy as np
 from tailrace.executor.reducers import Array, Reducer
 
 TILE_ELEMENTS = 1 << 16
+MERGE_ELEMENTS = 1 << 10
+"""Tiles' partial results pile up to this size, since merging few numbers at a time is all overhead."""
 
 Index: TypeAlias = tuple[slice, ...]
 _ALL = slice(None)
@@ -34,6 +36,7 @@ class Operation(NamedTuple):
     function: Callable[..., Any]
     operands: tuple[int, ...]
     result: int
+    """If it is among the operands, the function is a ufunc that overwrites it."""
 
 
 @dataclass(frozen=True)
@@ -64,19 +67,18 @@ class Kernel:
         if len(tiles) == 1:
             return reducer.start(self._run(registers, shape))
         kept = [axis for axis in range(len(shape)) if axis not in reducer.axes]
-        partials: dict[tuple[int, ...], tuple[Index, Array]] = {}
+        groups: dict[tuple[int, ...], tuple[Index, list[Array]]] = {}
         for tile, values in self._each(registers, tiles):
-            partial = reducer.start(values)
-            corner = tuple(tile[axis].start for axis in kept)
-            if corner in partials:
-                partial = reducer.merge(partials[corner][1], partial)
-            partials[corner] = tile, partial
-        if len(partials) == 1:
-            return partial
+            _, partials = groups.setdefault(tuple([tile[axis].start for axis in kept]), (tile, []))
+            partials.append(partial := reducer.start(values))
+            if len(partials) * partial.size > MERGE_ELEMENTS:
+                partials[:] = [reducer.merge(*partials)]
+        if len(groups) == 1:
+            return reducer.merge(*partials)
         lengths = [length if axis in kept else 1 for axis, length in enumerate(shape)]
         result = np.empty((*partial.shape[: -len(shape)], *lengths), partial.dtype)
-        for tile, partial in partials.values():
-            result[..., *_within(tile, lengths)] = partial
+        for tile, partials in groups.values():
+            result[..., *_within(tile, lengths)] = reducer.merge(*partials)
         return result
 
     def _prepare(self, chunks: Sequence[Any]) -> tuple[list[Any], tuple[int, ...], list[Index]]:
@@ -104,7 +106,10 @@ class Kernel:
 
 def _perform(operations: Sequence[Operation], registers: list[Any]) -> None:
     for function, operands, result in operations:
-        registers[result] = function(*[registers[operand] for operand in operands])
+        values = [registers[operand] for operand in operands]
+        registers[result] = (
+            function(*values, out=registers[result]) if result in operands else function(*values)
+        )
 
 
 def _within(tile: Index, shape: Sequence[int]) -> Index:

@@ -46,24 +46,30 @@ class Variance:
 
     def start(self, tile: Array) -> Array:
         deviations = tile.astype(self.dtype)
-        mean = deviations.mean(self.axes, keepdims=True)
-        deviations -= mean
-        squares = _squared(deviations).sum(self.axes, keepdims=True)
-        return np.stack([np.full_like(mean, tile.size // mean.size), mean, squares])
+        total = np.add.reduce(deviations, self.axes, keepdims=True)
+        partial = np.empty((3, *np.shape(total)), self.dtype)
+        partial[0] = count = tile.size // total.size
+        partial[1] = total / count
+        deviations -= partial[1]
+        partial[2] = np.add.reduce(_square(deviations), self.axes, keepdims=True)
+        return partial
 
     def merge(self, *partials: Array) -> Array:
+        if len(partials) == 1:
+            return partials[0]
         counts, means, squares = np.stack(partials, axis=1)
         count = counts.sum(0)
         mean = means[0] + (counts * (means - means[0])).sum(0) / count
-        return np.stack([count, mean, (squares + counts * _squared(means - mean)).sum(0)])
+        return np.stack([count, mean, (squares + counts * _square(means - mean)).sum(0)])
 
     def finish(self, *partials: Array) -> Array:
         count, _, squares = self.merge(*partials).real
         return np.asarray(squares / np.maximum(count - self.ddof, 0))
 
 
-def _squared(values: Array) -> Array:
-    return values.real**2 + values.imag**2 if values.dtype.kind == "c" else values * values
+def _square(values: Array) -> Array:
+    """The squared magnitudes. It may overwrite `values`."""
+    return values.real**2 + values.imag**2 if values.dtype.kind == "c" else np.square(values, out=values)
 
 
 Reducer: TypeAlias = Fold | Variance

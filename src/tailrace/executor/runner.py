@@ -6,12 +6,13 @@ need. Ready tasks run last in, first out, so one piece's intermediate values are
 piece is begun.
 """
 
+import linecache
 import pickle
-import sysconfig
+import sys
 import traceback
 from collections import Counter, defaultdict
+from copy import deepcopy
 from dataclasses import dataclass, field
-from pathlib import Path
 from typing import Any, TypeAlias
 
 import cloudpickle
@@ -45,7 +46,8 @@ Emitted: TypeAlias = list[tuple[Output, Payload]]
 _Arrival: TypeAlias = tuple[int, int, int]
 """PIECE, a step and a rank; STAMP, a step and 0; or RECALL, a step and a home."""
 
-_LIBRARIES = (sysconfig.get_path("stdlib"), str(Path(np.__file__).parents[1]), str(Path(__file__).parent))
+_LIBRARIES = {"cloudpickle", "dask", "numpy", "scipy", "tailrace", "toolz", *sys.stdlib_module_names}
+"""A failure is put down to the innermost line outside these."""
 
 
 @dataclass(slots=True)
@@ -285,7 +287,7 @@ class Runner:
             slot, depth, initial = task.details
             if history < depth:
                 return ABSENT
-            return state[slot] if slot in state else program.evaluate(initial, *inputs)
+            return state[slot] if slot in state else deepcopy(program.evaluate(initial, *inputs))
         updates = {
             slot: value
             for (slot, depth), value in zip(task.details, inputs, strict=True)
@@ -335,8 +337,10 @@ def _explain(error: BaseException) -> str:
             "calling cloudpickle.register_pickle_by_value(module) before submitting"
         )
     reason = f"{type(error).__name__}: {error}".removesuffix(": ")
-    for frame in reversed(traceback.extract_tb(error.__traceback__)):
-        if not frame.filename.startswith(_LIBRARIES):
-            line = f": {frame.line}" if frame.line else ""
-            return f"{reason} ({frame.filename}, line {frame.lineno}, in {frame.name}{line})"
+    for frame, number in reversed(list(traceback.walk_tb(error.__traceback__))):
+        if frame.f_globals.get("__name__", "").partition(".")[0] not in _LIBRARIES:
+            # The code of a function that was pickled by value no longer names its file.
+            file, function = frame.f_globals.get("__file__", frame.f_code.co_filename), frame.f_code.co_name
+            place = f"{file}, line {number}, in {function}: {linecache.getline(file, number).strip()}"
+            return f"{reason} ({place.removesuffix(': ')})"
     return reason

@@ -5,7 +5,7 @@ from dataclasses import replace
 from functools import partial, partialmethod
 from html import escape
 from math import inf, prod
-from operator import index
+from operator import index, itemgetter
 from typing import Any, NoReturn, TypeAlias
 
 import dask.array as da
@@ -123,6 +123,8 @@ class VirtualArray(NDArrayOperatorsMixin):
             if key not in items:
                 raise KeyError(f"{key!r} is not among the items {list(items)}")
             return self.derive(items[key])
+        if self.opaque and isinstance(key, str):
+            return self.map(itemgetter(key))
         spatial = operations.spell_out(key, self.ndim)
         timeline = self.timeline if self.static else self._slice_time(spatial.pop(0))
         if self.opaque and not spatial:

@@ -8,7 +8,8 @@ grid, so only what is asked for is ever read.
 
 from abc import ABC, abstractmethod
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Iterator, Sequence
+from collections import Counter
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import pairwise, product
@@ -21,7 +22,8 @@ from tailrace.executor import kernels
 from tailrace.executor.kernels import Arrangement, Kernel, Operation
 from tailrace.executor.nested import Leaf
 from tailrace.executor.program import CALL
-from tailrace.graph.tasks import Graph, Task
+from tailrace.graph.tasks import ANYWHERE, Graph, Task
+from tailrace.protocol.jobs import KEEPER
 
 Region: TypeAlias = tuple[range, ...]
 Edges: TypeAlias = tuple[tuple[int, ...], ...]
@@ -131,8 +133,11 @@ class Expression(Leaf, ABC):
             graph.known[key] = graph.add(CALL, self._call, self.inputs(graph, region, lag), nbytes)
         return graph.known[key]
 
-    def gather(self, graph: Graph, region: Region, lag: int, home: int | None = None) -> Task:
-        """One array for a region whose axes are each whole, or within one cell."""
+    def gather(self, graph: Graph, region: Region, lag: int, turn: int | None = None) -> Task:
+        """One array for a region whose axes are each whole, or within one cell.
+
+        It is joined at the keeper or, given a `turn`, at the home of that chunk, counting round.
+        """
         axes = [
             [(cell, as_slice(cell)) for cell in cells(edges)]
             if len(axis) == edges[-1]
@@ -144,7 +149,10 @@ class Expression(Leaf, ABC):
         if len(chunks) == 1:
             return chunks[0]
         details = (kernels.join, tuple(map(len, region)), [tuple(at for _, at in part) for part in parts])
-        return graph.add(CALL, details, chunks, count(region) * self.dtype.itemsize, home)
+        home = KEEPER if turn is None else chunks[turn % len(chunks)].home
+        return graph.add(
+            CALL, details, chunks, count(region) * self.dtype.itemsize, None if home == ANYWHERE else home
+        )
 
     @cached_property
     def _call(self) -> tuple[Any, ...]:
@@ -152,8 +160,10 @@ class Expression(Leaf, ABC):
 
     @cached_property
     def kernel(self) -> Kernel:
-        registers: list[Any] = []
+        order = _operations(self, {})
+        users = Counter(x for operation in order for x in operation.operands if isinstance(x, Expression))
         numbers: dict[Expression, int] = {view: number for number, view in enumerate(self.views)}
+        registers: list[Any] = []
         once: list[Operation] = []
         tiled: list[Operation] = []
 
@@ -161,19 +171,17 @@ class Expression(Leaf, ABC):
             registers.append(value)
             return len(self.views) + len(registers) - 1
 
-        def emit(operand: Any) -> int:
-            if not isinstance(operand, Expression):
-                return register(operand)
-            if isinstance(operand, Elementwise) and operand not in numbers:
-                operands = tuple(map(emit, operand.operands))
-                numbers[operand] = register(None)
-                operation = Operation(operand.function, operands, numbers[operand])
-                (tiled if prod(operand.shape) > 1 else once).append(operation)
-            return numbers[operand]
-
-        output = emit(self)
+        for operation in order:
+            operands = tuple(
+                numbers[x] if isinstance(x, Expression) else register(x) for x in operation.operands
+            )
+            spent = [x for x in operation.operands if operation.can_overwrite(x) and users[x] == 1]
+            numbers[operation] = numbers[spent[0]] if spent else register(None)
+            (tiled if prod(operation.shape) > 1 else once).append(
+                Operation(operation.function, operands, numbers[operation])
+            )
         arrangements = tuple(view.arrangement for view in self.views)
-        return Kernel(arrangements, tuple(registers), tuple(once), tuple(tiled), output, self.dtype)
+        return Kernel(arrangements, tuple(registers), tuple(once), tuple(tiled), numbers[self], self.dtype)
 
 
 @dataclass(unsafe_hash=True)
@@ -251,6 +259,21 @@ class Elementwise(Expression):
             done[id(self)] = Elementwise(self.function, operands, self.dtype, self.weak)
         return done[id(self)]
 
+    def can_overwrite(self, operand: Any) -> bool:
+        """Whether the operand is a temporary array that could take this operation's result."""
+        return (
+            isinstance(operand, Elementwise)
+            and isinstance(self.function, np.ufunc)
+            and isinstance(operand.function, np.ufunc)
+            and (operand.shape, operand.dtype) == (self.shape, self.dtype)
+            and prod(self.shape) > 1
+        )
 
-def regions(edges: Edges) -> Iterator[Region]:
-    return product(*map(cells, edges))
+
+def _operations(x: Any, found: dict[Elementwise, None]) -> dict[Elementwise, None]:
+    """Each after its operands."""
+    if isinstance(x, Elementwise) and x not in found:
+        for operand in x.operands:
+            _operations(operand, found)
+        found[x] = None
+    return found

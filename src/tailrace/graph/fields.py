@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from itertools import product
+from math import ceil, prod
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,8 @@ from tailrace.graph.tasks import ANYWHERE, SMALL_BYTES, Graph, Task
 from tailrace.protocol import boxes
 from tailrace.protocol.arrays import Layout, tiling
 from tailrace.protocol.jobs import KEEPER
+
+JOIN_BYTES = 32 << 20
 
 
 class Source(Field):
@@ -103,7 +106,7 @@ class Along(Derived):
             raise ValueError("these arguments change axes other than the named ones; use x.map(f) instead")
         self.dtype = sample.dtype
         self.edges = tuple(
-            (0, sample.shape[n]) if n in axes else edges for n, edges in enumerate(argument.edges)
+            (0, sample.shape[n]) if n in axes else edges for n, edges in enumerate(_spread(argument, axes))
         )
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
@@ -111,6 +114,20 @@ class Along(Derived):
         if region != whole:
             return self.part_of(graph, whole, region, lag)
         lines = tuple(range(self._argument.shape[n]) if n in self._axes else x for n, x in enumerate(region))
-        return graph.add(
-            CALL, (self._function,), [self._argument.gather(graph, lines, lag)], self.nbytes(region)
-        )
+        joined = self._argument.gather(graph, lines, lag, turn=sum(self.locate(region)))
+        return graph.add(CALL, (self._function,), [joined], self.nbytes(region))
+
+
+def _spread(argument: Expression, axes: Sequence[int]) -> list[tuple[int, ...]]:
+    """Cuts the grid across the lines, so that the ranks along them share the work of joining them."""
+    edges = list(argument.edges)
+    widths = {n: max(map(len, cells(axis))) for n, axis in enumerate(edges) if n not in axes}
+    nbytes = prod(widths.values()) * prod(argument.shape[n] for n in axes) * argument.dtype.itemsize
+    parts = min(prod(len(edges[n]) - 1 for n in axes), ceil(nbytes / JOIN_BYTES))
+    if widths:
+        widest = max(widths, key=widths.__getitem__)
+        cuts = {
+            cell.start + len(cell) * n // parts for cell in cells(edges[widest]) for n in range(parts + 1)
+        }
+        edges[widest] = tuple(sorted(cuts))
+    return edges

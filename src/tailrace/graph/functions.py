@@ -76,7 +76,9 @@ def _lookup(function: Any, *args: Any, **options: Any) -> VirtualArray:
 @_implements(np.nanmin, np.nanmax)
 def _reduction(function: Any, *args: Any, **options: Any) -> VirtualArray:
     x, named = _named(function, args, options)
-    result: VirtualArray = x.reduce(function.__name__.replace("am", "m"), **named)
+    result: VirtualArray = x.reduce(
+        {np.amin: "min", np.amax: "max"}.get(function, function.__name__), **named
+    )
     return result
 
 

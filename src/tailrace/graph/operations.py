@@ -98,7 +98,8 @@ def elementwise(function: Callable[..., Any], operands: Sequence[Any]) -> Expres
     arrays = [x for x in operands if isinstance(x, Expression)]
     ndim = len(np.broadcast_shapes(*(x.shape for x in arrays)))
     weak = all(x.weak for x in arrays)
-    aligned, samples = [], []
+    aligned: list[Any] = []
+    samples: list[Any] = []
     for x in operands:
         sample = x
         if isinstance(x, Expression):
@@ -106,11 +107,10 @@ def elementwise(function: Callable[..., Any], operands: Sequence[Any]) -> Expres
             if len(x.shape) < ndim:
                 x = x.arrange([*[None] * (ndim - len(x.shape)), *range(len(x.shape))])
             if x.weak and not weak:
-                x, sample = Elementwise(_ITEM, [x], x.dtype), sample.item()
+                # Unequal samples, or the trial of a function that divides by a time step would raise.
+                x, sample = Elementwise(_ITEM, [x], x.dtype), x.dtype.type(len(samples) + 1).item()
         aligned.append(x)
         samples.append(sample)
-    # Two times that are equal could make the trial divide by zero.
-    samples = [x + n if type(x) is float else x for n, x in enumerate(samples)]
     with np.errstate(all="ignore"):
         trial = np.asarray(function(*samples))
     if trial.size != 1 or trial.dtype.kind not in "biufc":
@@ -129,7 +129,9 @@ def double(dtype: np.dtype[Any]) -> np.dtype[Any]:
 
 
 def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, ddof: float = 0) -> Expression:
-    """Keeps the reduced axes. Sums of floats are float64, unless `dtype` says otherwise."""
+    """Keeps the reduced axes. Floats add up in float64, whatever `dtype` the result is then given."""
+    if dtype is not None and np.dtype(dtype).kind != x.dtype.kind:
+        x = cast(x, dtype)
     if name in ("sum", "mean", "prod", "var") and _multiplies(x, set()):
         x = _in_double(x, {})
     if name == "var":

@@ -1,0 +1,204 @@
+"""Dask code, contracts, placement and refusals."""
+
+import threading
+
+import dask
+import dask.array as da
+import numpy as np
+import pytest
+
+from tailrace import scan
+from tailrace.graph import Contract, compile_job, fields, source
+from tailrace.protocol.arrays import Layout
+from tests.unit.harness import Simulation, grid
+
+DATA = np.random.default_rng(0).normal(size=(3, 12, 10)).astype("float32")
+
+
+@pytest.fixture
+def sim():
+    return Simulation({"x": DATA}, (3, [4]))
+
+
+def blockwise_sum(step):
+    total = 0
+    for block in step.to_delayed().ravel():
+        total = total + dask.delayed(np.sum)(block)
+    return total
+
+
+@pytest.mark.parametrize(
+    "f",
+    [
+        lambda a: (a - a.mean()).T @ a,
+        lambda a: a.map_overlap(lambda b: np.roll(b, 1, 0) - b, depth=1, boundary="periodic"),
+        lambda a: da.linalg.svd(a.rechunk({1: -1}))[1],
+        lambda a: da.histogram(a, bins=5, range=(-2, 2))[0],
+        lambda a: a[a > 1],
+        lambda a: a[:0],
+        lambda a: a.topk(3, axis=0)[::-1, [7, 1]],
+        lambda a: da.where(da.eye(12, chunks=5)[:, :10] > 0, a, da.arange(10, chunks=3)),
+        lambda a: dask.delayed(np.vdot)(dask.delayed(np.sort)(a + 1), a + 1),
+        lambda a: dask.delayed(sum)([a.max(), a.min()], start=a.mean()),
+        lambda a: dask.delayed(np.sum)(da.from_delayed(dask.delayed(np.sort)(a), a.shape, a.dtype)[:, 2] + 1),
+        blockwise_sum,
+    ],
+)
+def test_map_runs_dask_code(sim, f):
+    for step, value in zip(DATA, sim.values(sim["x"].map(f), workers=3, seed=0), strict=True):
+        np.testing.assert_allclose(value, f(da.from_array(step, ((4, 4, 4), (4, 6)))).compute(), atol=1e-4)
+
+
+def test_map_blocks_sees_matching_pieces_of_arrays_on_different_grids():
+    sim = Simulation({"x": DATA, "y": DATA * 2}, {"x": (3,), "y": ([5], 2)})
+    result = sim["x"].map_blocks(lambda a, b, scale: (b - a) * scale, sim["y"], scale=3)
+    np.testing.assert_array_equal(sim.values(result), DATA * 3)
+
+
+def test_map_blocks_may_change_the_shape(sim):
+    peaks = sim["x"].map_blocks(lambda block: block.max(keepdims=True), chunks=(1, 1))
+    expected = np.maximum.reduceat(DATA.reshape(3, 3, 4, 10).max(2), [0, 4], axis=2)
+    np.testing.assert_array_equal(sim.values(peaks), expected)
+
+
+@pytest.mark.parametrize(
+    ("f", "read"),
+    [
+        (lambda x: x.map(np.hypot, x.lag(1), elementwise=True)[:, 3:9:2, -1], np.s_[3:9:2, -1]),
+        (lambda x: x.mean(1)[:, ::3], np.s_[:, ::3]),
+        (lambda x: (x - x.mean(2, keepdims=True))[:, 5, 1], np.s_[5]),
+        (lambda x: np.fft.rfft(x, axis=2)[:, 1::5, 0], np.s_[1::5]),
+        (lambda x: np.diff(x, axis=1)[:, 3:5], np.s_[3:6]),
+        (lambda x: x.map(lambda a: a + 1)[:, 5, 5], np.s_[4:8, 4:]),
+        (lambda x: x[:, ::2].map(lambda a: a[:2].sum()), np.s_[:4:2]),
+    ],
+)
+def test_what_is_read(sim, f, read):
+    expected = np.zeros(DATA.shape[1:], int)
+    expected[read] = 1
+    np.testing.assert_array_equal(sim.mask(f(sim["x"]), "x"), expected)
+
+
+def test_reads_that_fill_a_box_are_one_read(sim):
+    assert {len(reads) for reads in sim.compile(np.diff(sim["x"], axis=1)).reads.values()} == {1}
+
+
+def test_only_slices_and_elementwise_maths_have_an_origin(sim):
+    x = sim["x"]
+    assert (x - x.mean(1, keepdims=True))[:, ::-1, 3].origin.locate([2]) == (9, 3)
+    assert [y.origin for y in (x.max(1), x + x[:, ::-1], x.map(abs), x.time)] == [None] * 4
+
+
+def test_the_contract_counts_each_element_once_and_escapes_names():
+    sim = Simulation({"<b>": DATA, "unread": DATA}, (3,))
+    x = sim["<b>"]
+    spec = compile_job("<i>", {"a": x[::2, 8:, ::2], "b": x[::2, 10:, ::4].lag(1)}, 1.0)
+    contract = Contract(spec, sim.layouts)
+    assert (contract.nbytes, contract.share) == (80, 80 / 960)
+    assert str(contract).splitlines() == [
+        "Job '<i>' reads 80 B a step, 8.33% of the output",
+        "array  region     steps               ranks  bytes  share",
+        "<b>    [8:, ::2]  steps 0, 2, 4, ...  1      80 B   16.7%",
+    ]
+    html = contract._repr_html_()
+    assert "&lt;b&gt;" in html
+    assert "<b>" not in html
+    assert "<i>" not in html
+
+
+def test_a_virtual_array_prints_its_facts(sim):
+    x = sim["x"][2:20:3, :4]
+    assert (
+        repr(x) == "<VirtualArray shape: (inf, 4, 10); dtype: float32; steps: steps 2, 5, ..., 17; chunks: 2>"
+    )
+    assert "<td>(inf, 4, 10)</td>" in x._repr_html_()
+
+
+def test_results_are_bit_identical_under_any_placement():
+    data = np.random.default_rng(0).normal(size=(2, 60, 50, 7)).astype("float32")
+    sim = Simulation({"x": data}, (6, 6))
+    x = sim["x"]
+    analysis = x.map(
+        lambda a, spread: (
+            dask.delayed(np.sum)(a.blocks[0].blocks[:, 0].T[::2]),
+            (a - a[::-1]).sum(),
+            spread,
+        ),
+        x.var((1, 2, 3)),
+    )
+    first, *others = [sim.values(analysis, workers=workers, seed=workers) for workers in (1, 2, 5, 36)]
+    assert others == [first] * 3
+
+
+def test_a_reduction_sends_one_value_from_each_worker():
+    sim = Simulation({"x": np.ones((1, 16, 32, 2))}, (16, 32))
+    assert sim.values(sim["x"].sum((1, 2, 3)), workers=32) == [1024]
+    assert len(sim.last_run.sent) == 30 + 2
+
+
+def test_only_halos_cross_between_workers():
+    sim = Simulation({"x": np.ones((1, 300, 300))}, (3, 3))
+    x = sim["x"]
+    for stencil in (np.gradient(x, axis=1), x.map(lambda a: a.map_overlap(abs, depth=1, boundary="none"))):
+        sim.values(stencil.max((1, 2)), workers=9)
+        assert max(nbytes for _, nbytes in sim.last_run.sent) < 2000
+
+
+def test_the_ranks_along_a_transform_share_its_work(monkeypatch):
+    monkeypatch.setattr(fields, "JOIN_BYTES", 1024)
+    sim = Simulation({"x": np.ones((1, 64, 64))}, (4,))
+    scratch = sim.compile(np.fft.fft(sim["x"], axis=1)[:, 0]).scratch_bytes
+    assert [scratch[rank] for rank in range(4)] == [3 * 16 * 16 * 8] * 4
+
+
+def test_a_dask_reduction_does_not_claim_its_inputs_size_as_scratch():
+    x = source("run", Layout("x", (4096, 4096), "float32", grid((4096, 4096), (4, 4))))
+    (spec,) = compile_job("job", {"peak": x.map(lambda a: a.max() + a.var())}, 1.0).analyses
+    assert max(spec.scratch_bytes.values()) < 1024
+
+
+LOCK = threading.Lock()
+HUGE = Layout("huge", (8192, 8192), "float32", {0: ((0, 8192, 1),) * 2})
+REFUSALS = [
+    (lambda x: x.max(), r"time axis.*axis=\(1, 2\).*scan"),
+    (lambda x: np.mean(x, axis=0), "mean would run over the time axis"),
+    (lambda x: np.diff(x, axis=0), r"x\.lag"),
+    (lambda x: np.fft.fftn(x), "time axis"),
+    (lambda x: np.gradient(x), "time axis"),
+    (lambda x: x[1:] - x[:-1], r"x - x\.lag\(1\)"),
+    (lambda x: x[1:] - x, r"steps 1, 2, 3, \.\.\. and another has every step.*lag"),
+    (lambda x: x[::2] * x.time, "slice their time axes alike"),
+    (lambda x: x[0], "first axis is time"),
+    (lambda x: x[None], "time must stay"),
+    (lambda x: x.T, r"x\.transpose\(0, 2, 1\)"),
+    (lambda x: x.reshape(12, -1), "time must stay"),
+    (lambda x: x[4:4], "time slice is empty"),
+    (lambda x: x[:, :, 400:], "slice 400: is empty on axis 2, whose length is 10"),
+    (lambda x: x[:, 12], "index 12 is out of bounds for axis 1"),
+    (lambda x: x[:, 0, 0, 0], "too many indices"),
+    (lambda x: x[x > 0], "np.where"),
+    (lambda x: x - x.mean(1), "keepdims=True"),
+    (lambda x: x + np.ones((3, 12, 10)), "line time up"),
+    (lambda x: x + x[:, 1:], "broadcast"),
+    (lambda x: x.lag(-1), "future"),
+    (lambda x: 1 if x.max((1, 2)) > 3 else 0, "holds no data"),
+    (lambda x: np.asarray(x), "holds no data"),
+    (lambda x: np.histogram(x), r"histogram.*x\.map"),
+    (lambda x: x.map(lambda a: float(a.max())), "traced once"),
+    (lambda x: x.map(lambda a: 3), "does not depend on the step"),
+    (lambda x: x.map(lambda a: {"a": a}) + 1, "Python object"),
+    (lambda x: x.map_blocks(lambda a: a + LOCK.locked()), "analysis 'a' cannot be sent.*lock"),
+    (lambda x: scan(lambda s, a: s + a, 0, x), r"\(new_state, output\)"),
+    (lambda x: scan(lambda s, a: (a, a), np.zeros(3), x), r"from \(3,\) to \(12, 10\)"),
+    (lambda x: scan(lambda s, a: ({"b": a}, a), {"a": 0}, x), "items"),
+    (lambda x: scan(lambda s, a: (s + a, s), 0, x)[::10], "slice the time axis of its input"),
+    (lambda x: x + source("another", HUGE)[:, 0, 0], "different runs"),
+    (lambda x: source("run", HUGE), r"analysis 'a': the result takes 256\.0 MiB.*at most 64 MiB"),
+    (lambda x: DATA, "ndarray, not a virtual array"),
+]
+
+
+@pytest.mark.parametrize(("f", "message"), REFUSALS)
+def test_what_cannot_work_is_refused_at_once(sim, f, message):
+    with pytest.raises((TypeError, ValueError, IndexError), match=message):
+        compile_job("job", {"a": f(sim["x"])}, 1.0)

@@ -1,0 +1,163 @@
+"""The same code on a virtual array and on a NumPy array gives the same answer."""
+
+import numpy as np
+import pytest
+from hypothesis import assume, given, settings
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import basic_indices
+
+from tailrace.executor import kernels
+from tailrace.graph import fields
+from tests.unit.harness import Simulation, tilings
+
+SHAPE = (7, 9, 4)
+DATA = np.random.default_rng(0).normal(size=(3, *SHAPE))
+SPLITS = ([1, 4], [5], [3])
+WEIGHTS = np.linspace(1, 2, 4)
+SPACE = (1, 2, 3)
+
+CASES = {
+    "arithmetic": lambda x: (2 - x) * x / (1 + x**2) - abs(-x) % 0.3,
+    "shared operand": lambda x: (y := x + 1) * (y - 2) + np.real(y) + y,
+    "comparisons": lambda x: (x > 0) & ~(x >= 1) | (x == x[:, :1]),
+    "two outputs": lambda x: np.divmod(x, 0.4)[1] + np.modf(x)[1],
+    "ufunc options": lambda x: np.add(x, 1, dtype="float32"),
+    "constant": lambda x: WEIGHTS * x + [1, 2, 3, 4] + DATA[:1] + np.float64(2),
+    "outer product": lambda x: x[:, :, None, 0, 0] * x[:, None, 1, :, 2],
+    "neighbours": lambda x: x[:, 1:] - x[:, :-1],
+    "mirror": lambda x: x + x[:, ::-1, ::-1],
+    "complex": lambda x: ((z := x + 1j * x[:, ::-1]).conj() * z).real + z.imag + np.angle(z),
+    "astype": lambda x: (x * 10).astype("int16") // 3,
+    "where": lambda x: np.where(x > 0, x, WEIGHTS),
+    "clip": lambda x: np.clip(x, -0.5, None) + x.clip(max=x[:, :1]) + x.round(1) + np.ones_like(x),
+    "lookup": lambda x: np.interp(x, [-1, 0, 1], [5, 1, 2]) + np.digitize(x, [-1, 0, 1]),
+    "transpose": lambda x: x.transpose(0, 3, 1, 2)[:, 1:, ::-2] + 1,
+    "moveaxis": lambda x: np.moveaxis(x, 1, -1) + np.swapaxes(np.transpose(x, (0, 2, 1, 3)), 2, 3),
+    "flip": lambda x: np.flip(x, (1, 3)),
+    "squeeze": lambda x: np.expand_dims(x[:, 2:3].squeeze(1), (1, -1)),
+    "reshape": lambda x: x.reshape(x.shape[0], -1)[:, 5:40],
+    "sum": lambda x: x.sum(axis=(1, 3)),
+    "count": lambda x: (x > 0).sum(SPACE) + np.count_nonzero(x > 1, SPACE),
+    "sum of integers": lambda x: (x * 3).sum(1, dtype=int),
+    "prod": lambda x: np.prod(x, axis=-1),
+    "extremes": lambda x: np.amax(x, 1) - x.min(1) + np.ptp(x, 1) + np.maximum.reduce(x, axis=1),
+    "any and all": lambda x: (x > 1).any(2) ^ np.all(x > -1, axis=2),
+    "standardised": lambda x: (x - x.mean((1, 2), keepdims=True)) / x.std((1, 2), ddof=1, keepdims=True),
+    "complex variance": lambda x: np.var(x + 1j * x**2, axis=SPACE),
+    "nested reductions": lambda x: np.std(x.max(1)[:, ::2], axis=2).mean(1),
+    "nan extremes": lambda x: np.nanmax(y := np.where(x > 1.5, np.nan, x), 2) + np.nanmin(y, 2) + y.max(2),
+    "nan moments": lambda x: np.nanmean(y := np.where(x > 1, np.nan, x), (1, 2)) + np.nanstd(y, (1, 2)),
+    "argmax": lambda x: x.argmax(2),
+    "norm": lambda x: np.linalg.norm(x, axis=(1, 2)),
+    "average": lambda x: np.average(x, axis=1, weights=np.arange(7)) + np.average(x, 1, x * x),
+    "median": lambda x: np.median(x, axis=(1, 2)) + np.percentile(x, 90, axis=(1, 2)),
+    "sort": lambda x: np.sort(x, axis=2)[:, :, -2:],
+    "cumsum": lambda x: x.cumsum(axis=1),
+    "roll": lambda x: np.roll(x, 2, axis=2) - x,
+    "take": lambda x: np.take(x, [5, 0, 5], axis=1),
+    "diff": lambda x: np.diff(x, 2, axis=2),
+    "trapezoid": lambda x: np.trapezoid(x, np.arange(9) ** 2, axis=2) + np.trapezoid(x, dx=0.5, axis=2),
+    "gradient": lambda x: np.gradient(x, 0.5, axis=1, edge_order=2) + np.gradient(x, axis=(2, 3))[1],
+    "uneven gradient": lambda x: np.gradient(x, np.arange(9.0) ** 2, axis=2),
+    "rfft": lambda x: np.fft.irfft(np.fft.rfft(x, axis=2)[:, :, :3], 9, axis=2),
+    "fft2": lambda x: np.fft.fftshift(np.fft.fft2(x), axes=2)[:, ::-3],
+    "fftn": lambda x: np.fft.fftn(x, axes=SPACE),
+    "stack": lambda x: np.stack([x, np.concatenate([x[:, 3:], -x[:, :3]], axis=1)], axis=-1),
+    "matmul": lambda x: x @ WEIGHTS + (x @ np.outer(WEIGHTS, [1, 2]))[..., 1] + x.dot(WEIGHTS),
+}
+
+
+def check(sim, f, **options):
+    virtual, expected = f(sim["x"]), f(sim.arrays["x"])
+    assert (virtual.shape[1:], virtual.dtype) == (expected.shape[1:], expected.dtype)
+    values = np.array(sim.values(virtual, **options))
+    assert values.dtype == expected.dtype
+    np.testing.assert_allclose(values, expected, rtol=1e-10, atol=1e-12)
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_functions(name):
+    check(Simulation({"x": DATA}, SPLITS), CASES[name], workers=3, seed=0)
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_functions_in_small_tiles_of_fortran_pieces(name, monkeypatch):
+    monkeypatch.setattr(kernels, "TILE_ELEMENTS", 5)
+    monkeypatch.setattr(kernels, "MERGE_ELEMENTS", 6)
+    monkeypatch.setattr(fields, "JOIN_BYTES", 64)
+    check(Simulation({"x": DATA}, (2, 2), order="F"), CASES[name], fragment=True)
+
+
+@pytest.mark.parametrize("dtype", ["bool", "int8", "uint16", "int64", "float64", "complex128"])
+@pytest.mark.parametrize("name", ["sum", "mean", "var", "max", "any"])
+def test_reductions_of_each_type(dtype, name):
+    sim = Simulation({"x": abs(DATA * 40).astype(dtype)}, SPLITS)
+    check(sim, lambda x: getattr(x, name)(axis=(1, 2)))
+
+
+def test_an_array_with_no_spatial_axes():
+    check(Simulation({"x": np.arange(3.0)}, ()), lambda x: x * 2 + x.var(axis=()))
+
+
+def test_in_place_operators_rebind():
+    sim = Simulation({"x": DATA})
+    x = y = sim["x"]
+    y += 1
+    np.testing.assert_array_equal(sim.values(y - x), DATA + 1 - DATA)
+
+
+def indices(shape):
+    return basic_indices(shape, allow_newaxis=True).map(lambda key: (slice(None), *np.index_exp[key]))
+
+
+@settings(max_examples=150, deadline=None)
+@given(tilings(SHAPE), st.data(), st.booleans(), st.sampled_from("CF"))
+def test_slices_read_exactly_their_elements(blocks, data, fragment, order):
+    sim = Simulation({"x": DATA}, {"x": blocks}, order=order)
+    first = data.draw(indices(SHAPE))
+    second = data.draw(indices(DATA[first].shape[1:]))
+    assume(DATA[first][second].size)
+    check(sim, lambda x: np.exp(x[first] * 2)[second], fragment=fragment, seed=1)
+
+    numbers = np.arange(DATA[0].size).reshape(1, *SHAPE)
+    taken = numbers[first][second][0]
+    x = sim["x"][first]
+    sliced = ((x - x.lag(1)) / (x.time - x.time.lag(1)))[second]
+    assert np.array_equal(sim.mask(sliced, "x"), np.isin(numbers[0], taken))
+    for position, number in np.ndenumerate(taken):
+        assert numbers[0][sliced.origin.locate(position)] == number
+
+
+@settings(max_examples=40, deadline=None)
+@given(tilings(SHAPE), tilings(SHAPE), st.sets(st.sampled_from(SPACE)).map(tuple))
+def test_arrays_on_different_grids_combine(these, those, axes):
+    sim = Simulation({"n": DATA, "v": DATA[::-1]}, {"n": these, "v": those})
+    flux = (sim["n"] * sim["v"][:, ::-1]).var(axes)
+    np.testing.assert_allclose(sim.values(flux, seed=2), (DATA * DATA[::-1, ::-1]).var(axes), atol=1e-12)
+
+
+DENSITY = (3e19 * (1 + 1e-3 * np.random.default_rng(1).normal(size=(2, 64, 64, 40)))).astype("float32")
+
+
+@pytest.mark.parametrize(
+    "f",
+    [
+        lambda n: n.sum(SPACE),
+        lambda n: n.var(SPACE),
+        lambda n: n.std(1),
+        lambda n: (n * n).mean(SPACE) - n.mean(SPACE) ** 2,
+        lambda n: np.sqrt(n**2 + n[:, ::-1] ** 2).mean(3),
+        lambda n: (n - n.mean(SPACE, keepdims=True)).max(SPACE),
+        lambda n: np.linalg.norm(n, axis=(1, 2)),
+        lambda n: np.nanvar(n, axis=SPACE),
+    ],
+)
+def test_float32_densities_neither_overflow_nor_lose_fluctuations(f):
+    sim = Simulation({"n": DENSITY}, (2,))
+    np.testing.assert_allclose(sim.values(f(sim["n"])), f(DENSITY.astype(float)), rtol=1e-7)
+
+
+def test_a_comparison_under_a_sum_sees_float32_values():
+    sim = Simulation({"x": np.full((1, 6), 0.1, "float32")})
+    x = sim["x"]
+    assert sim.values((x * (x * 3 == np.float32(0.1) * 3) * (x <= 0.1)).sum(1)) == [pytest.approx(0.6)]

@@ -1,0 +1,222 @@
+"""One runner, fed by hand."""
+
+import pickle
+import re
+import sys
+import threading
+import weakref
+from types import ModuleType
+
+import dask
+import numpy as np
+import pytest
+
+from tailrace import scan
+from tailrace.executor import pieces, runner
+from tailrace.executor.runner import Runner
+from tailrace.protocol.jobs import KEEPER
+from tailrace.protocol.tasks import (
+    Arrived,
+    Begin,
+    Carried,
+    Carry,
+    Finished,
+    Load,
+    Loaded,
+    Outcome,
+    Retain,
+    Stamped,
+    Value,
+)
+from tests.unit.harness import STATIC_STEP, Simulation
+
+DATA = np.arange(4 * 6.0).reshape(4, 6)
+SIM = Simulation({"x": DATA}, (2,))
+X = SIM["x"]
+
+
+class Driver:
+    def __init__(self, analysis, worker=0, primaries=(0, 0, 0)):
+        self.spec, self.runner = SIM.compile(analysis), Runner()
+        self.runner.receive(Load(7, worker, list(primaries), STATIC_STEP), self.spec.program)
+        assert self.runner.take() == [(Loaded(7), b"")]
+
+    def pieces(self, step, ranks=(0, 1)):
+        for rank in ranks:
+            parts, payload = SIM.piece(self.spec.reads[rank], step)
+            self.runner.receive(Arrived(step, rank, parts), memoryview(payload))
+
+    def tell(self, *messages):
+        """Then runs all that can run. Returns the outputs, and keeps their payloads."""
+        for message in messages:
+            self.runner.receive(message, b"")
+        emitted = []
+        while self.runner.next_step() is not None:
+            emitted += self.runner.work()
+        self.payloads = [payload for _, payload in emitted]
+        return [message for message, _ in emitted]
+
+
+def done(step, status="ok"):
+    return [Outcome(7, step, status), Finished(7, step)]
+
+
+def test_a_later_step_does_not_wait_for_an_earlier_one_and_the_earliest_runs_first():
+    driver = Driver(X.sum(1))
+    driver.pieces(2)
+    driver.pieces(1)
+    assert driver.tell(Begin(2, []), Begin(1, []), Begin(0, [])) == done(1) + done(2)
+    driver.pieces(0)
+    assert driver.tell() == done(0)
+    assert pickle.loads(driver.payloads[0]) == DATA[0].sum()
+
+
+def test_a_finished_or_settled_step_does_not_run_again():
+    driver = Driver(X.sum(1))
+    driver.pieces(0)
+    assert driver.tell(Begin(0, [])) == done(0)
+    assert driver.tell(Begin(0, []), Begin(1, []), Retain(2, [])) == []
+    driver.pieces(1)
+    assert driver.tell(Begin(1, [])) == []
+
+
+def test_only_tasks_that_use_the_time_wait_for_it():
+    driver = Driver(X.sum(1) * X.time, worker=1, primaries=(0, 1, 0))
+    driver.pieces(0, [1])
+    assert driver.tell(Begin(0, [])) == [Value(7, 0, 0), Finished(7, 0)]
+    driver = Driver((X * X.time).sum(1), worker=1, primaries=(0, 1, 0))
+    driver.pieces(0, [1])
+    assert driver.tell(Begin(0, [])) == []
+    assert driver.tell(Stamped(0, 2.0)) == [Value(7, 0, 0), Finished(7, 0)]
+
+
+def test_values_are_batched_and_may_precede_their_step_come_twice_or_be_stale():
+    sender, keeper = (Driver(X.sum(1), worker, primaries=(1, 1, 0)) for worker in (1, 0))
+    sender.pieces(0)
+    assert sender.tell(Begin(0, [])) == [Value(7, 0, 0), Finished(7, 0)]
+    for message in (Value(6, 1, 0), Value(7, 0, 0), Value(7, 0, 0)):
+        keeper.runner.receive(message, sender.payloads[0])
+    assert keeper.tell(Begin(0, []), Begin(1, [])) == done(0)
+
+
+def test_a_worker_with_no_tasks_finishes_each_step():
+    assert Driver(X.sum(1), worker=3).tell(Begin(0, [])) == [Finished(7, 0)]
+
+
+def test_only_tasks_that_read_state_wait_for_it_and_the_outcome_follows_the_state():
+    total = scan(lambda state, step: (state + step, state), 0.0, X.sum(1))
+    driver = Driver(total, worker=1, primaries=(1, 1, 0))
+    driver.pieces(0)
+    assert driver.tell(Begin(0, [])) == [Value(7, 0, 0), Finished(7, 0)]
+
+    driver = Driver(total)
+    driver.pieces(0)
+    driver.pieces(1)
+    assert driver.tell(Begin(0, []), Begin(1, [])) == []
+    assert driver.tell(Carry(0, KEEPER)) == [Carried(7, 0, KEEPER), *done(0)]
+    driver.runner.receive(Carry(1, KEEPER), driver.payloads[0])
+    assert driver.tell() == [Carried(7, 1, KEEPER), *done(1)]
+    assert pickle.loads(driver.payloads[1]) == DATA[0].sum()
+
+
+def test_state_is_carried_through_a_warm_up():
+    driver = Driver(scan(lambda state, step: (state + step,) * 2, 0.0, X.lag(1).sum(1)))
+    assert driver.tell(Begin(0, []), Carry(0, KEEPER)) == [Carried(7, 0, KEEPER), *done(0, "warmup")]
+
+
+def test_retain_lets_go_of_all_but_the_lagged_pieces():
+    driver = Driver(X - X.lag(1))
+    held = []
+    for step in range(3):
+        parts, payload = SIM.piece(driver.spec.reads[0], step)
+        memory = np.frombuffer(payload, "uint8")
+        driver.runner.receive(Arrived(step, 0, parts), memory.data)
+        driver.tell(Begin(step, [step - 1][:step]))
+        held.append(weakref.ref(memory))
+    del memory
+    driver.tell(Retain(3, [2]))
+    assert [reference() is not None for reference in held] == [False, False, True]
+
+
+def test_a_piece_is_read_in_place_unless_it_is_in_several_parts():
+    (read,) = SIM.compile(X).reads[1]
+    for fragment in (False, True):
+        parts, payload = SIM.piece([read], 1, fragment)
+        memory = bytearray(payload)
+        leaf = pieces.cut(parts, memoryview(memory), "x", "float64", ((4, 6, 1),))
+        assert leaf.tolist() == DATA[1, 4:].tolist()
+        assert not leaf.flags.writeable
+        assert np.shares_memory(leaf, np.frombuffer(memory, "uint8")) != fragment
+
+
+def test_one_pieces_intermediates_are_gone_before_the_next_is_begun():
+    sim = Simulation({"x": np.ones((1, 8))}, (8,))
+    chain = sim["x"].map_blocks(Tracked.make, dtype=float).map_blocks(Tracked.alive, dtype=float)
+    assert sim.values(chain, workers=1)[0].tolist() == [1] * 8
+
+
+class Tracked:
+    made = weakref.WeakValueDictionary()
+
+    @staticmethod
+    def make(block):
+        Tracked.made[object()] = copy = block.copy()
+        return copy
+
+    @staticmethod
+    def alive(block):
+        return np.full(block.shape, float(sum(made.size for made in Tracked.made.values())))
+
+
+def divide(values):
+    return 1 // int(values[0] - 6)
+
+
+def overwrite(block):
+    block[0] = 0
+    return block
+
+
+@pytest.mark.parametrize(
+    ("f", "reason"),
+    [
+        (divide, r"ZeroDivisionError: .*test_runner\.py, line \d+, in divide: return 1 // int"),
+        (lambda values: np.ones(1 << 58), r"MemoryError: .*test_runner\.py"),
+        (lambda values: sys.exit(3), "SystemExit: 3"),
+        (lambda values: threading.Lock(), "a value that goes to another worker cannot be pickled.*lock"),
+        (lambda values: np.ones(1000), "at most 64 MiB"),
+        (lambda values: __import__("no_such_module"), "module 'no_such_module' is missing on the workers"),
+    ],
+)
+def test_a_step_that_fails_says_why(f, reason, monkeypatch):
+    monkeypatch.setattr(runner, "MAX_RESULT_BYTES", 4000)
+    result = SIM.run(X.map(dask.delayed(f)))[1]
+    assert result.status == "failed"
+    assert re.search(reason, result.reason)
+
+
+def test_a_failure_ends_its_step_alone():
+    driver = Driver(X.map(dask.delayed(divide)))
+    driver.pieces(1)
+    driver.pieces(2)
+    outcome, *rest = driver.tell(Begin(1, []), Begin(2, []))
+    assert (outcome.step, outcome.status, rest) == (1, "failed", [Finished(7, 1), *done(2)])
+
+
+def test_a_function_cannot_write_to_a_piece():
+    assert "read-only" in SIM.run(X.map_blocks(overwrite, dtype=float))[0].reason
+
+
+def test_a_missing_module_is_reported_by_the_workers_that_need_it(monkeypatch):
+    module = ModuleType("my_tools")
+    exec("def double(x): return 2 * x", vars(module))
+    with monkeypatch.context() as patch:
+        patch.setitem(sys.modules, "my_tools", module)
+        spec = SIM.compile(X.map_blocks(module.double)[:, :2])
+    errors = []
+    for worker in (0, 1):
+        loading = Runner()
+        loading.receive(Load(0, worker, [0, 1, 1], STATIC_STEP), spec.program)
+        errors += [message.error for message, _ in loading.take()]
+    assert errors[0].startswith("module 'my_tools' is missing on the workers")
+    assert errors[1] == ""
