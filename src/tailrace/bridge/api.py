@@ -148,9 +148,9 @@ class Bridge:
             self._loop.call_soon_threadsafe(self._shell.flush)
             self._shell.wait(lambda: machine.closed_cleanly, timeout)
             with self._lock:
-                kept = [step for step, parcel in outbox.parcels.items() if parcel.receipt]
-                undelivered = sorted(outbox.abandoned + kept)
-                self._summary = Summary(outbox.totals["accepted"], outbox.totals["skipped"], undelivered)
+                self._summary = Summary(
+                    outbox.totals["accepted"], outbox.totals["skipped"], outbox.undelivered()
+                )
                 outbox.abandon()
             self._loop.call_soon_threadsafe(self._shell.stop)
         return self._summary

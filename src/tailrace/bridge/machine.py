@@ -46,7 +46,6 @@ class Rank(Machine):
         self.votes: set[int] = set()
         self._epoch = self._silent = 0
         self._routed = self._doubt = self._said_farewell = False
-        self._static_cut: set[int] = set()
         self._told: m.Standing | None = None
 
     @property
@@ -65,7 +64,7 @@ class Rank(Machine):
     @property
     def closed_cleanly(self) -> bool:
         if self._silent > FAREWELL_PATIENCE_TICKS:  # Only steps are worth waiting for a dead cluster.
-            return self._closing and not any(parcel.receipt for parcel in self.outbox.parcels.values())
+            return self._closing and not self.outbox.steps()
         return self._closing and not self.outbox.parcels and (self._said_farewell or not self.run)
 
     @property
@@ -161,18 +160,22 @@ class Rank(Machine):
             self.send(self._scheduler, replace(self.join, suspect=self._address if silent else ""))
         if not self._routed:
             return
-        self._cut_static()
+        if self.contract.static and not self._said_farewell:
+            self._cut_static()
         crowded = self._vote()
         if self._leaving and not self._said_farewell and not self.outbox.pending():
             self._said_farewell = True
             self._add(m.Copy(m.Key(m.Kind.FAREWELL, self.position, self.join.rank)), b"")
         self._report()
         self.outbox.push()
-        self.outbox.release(len(self.outbox.parcels) if self._leaving else crowded)
+        if self._leaving:
+            self.outbox.release(list(self.outbox.parcels))
+        elif crowded > 0:
+            self.outbox.release(self.outbox.steps()[:crowded])
 
     def reserved(self) -> int:
         """How many buffers are in use or promised."""
-        return len(self.outbox.parcels) + sum(step >= self.position for step in self.votes)
+        return len(self.outbox.steps()) + sum(step >= self.position for step in self.votes)
 
     def _vote(self) -> int:
         """Votes yes on the nearest offers. Returns how many more buffers it would take to do so on all."""
@@ -201,11 +204,10 @@ class Rank(Machine):
         return step not in self.outbox.parcels or self.outbox.parcels[step].admitted
 
     def _cut_static(self) -> None:
-        if self.static is None or self._said_farewell:
+        if self.static is None:
             return
         for step, cut in self.contract.static.items():
-            if step not in self._static_cut:
-                self._static_cut.add(step)
+            if step not in self.outbox.parcels:
                 piece = memoryview(bytearray(cut.size_bytes))
                 self._add(
                     m.Copy(m.Key(m.Kind.PIECE, step, self.join.rank), cut.copy(self.static, piece)), piece
@@ -225,8 +227,9 @@ class Rank(Machine):
             self._move(route.address)
         else:
             if route.terms != self.contract.terms:
-                self.contract = Contract(route.terms, self.join.blocks)
-                self._static_cut &= set(self.contract.static)
+                before, self.contract = self.contract, Contract(route.terms, self.join.blocks)
+                for step in before.static.keys() - self.contract.static.keys():
+                    self.outbox.parcels.pop(step, None)
             self._routed, self._doubt, self._told, self._silent = True, False, None, 0
             self.waiting = m.Wait("a job, and room for it on the workers")
             self.outbox.offer_again()

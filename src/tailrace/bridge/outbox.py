@@ -35,8 +35,15 @@ class Outbox:
         """Steps that were still pending when their run ended."""
         self._send = send
 
+    def steps(self) -> list[int]:
+        """Oldest first."""
+        return [step for step, parcel in self.parcels.items() if parcel.receipt]
+
     def pending(self) -> list[int]:
         return [step for step, p in self.parcels.items() if p.receipt and p.receipt.status == "pending"]
+
+    def undelivered(self) -> list[int]:
+        return sorted(self.abandoned + self.steps())
 
     def fill(self, step: int, copies: list[tuple[Copy, Payload]]) -> None:
         if parcel := self.parcels.get(step):
@@ -80,13 +87,11 @@ class Outbox:
                 if not parcel.unconfirmed:
                     self._settle(parcel, "accepted")
 
-    def release(self, most: int) -> None:
-        """Has the oldest `most` steps handed over, and everything that is not a step."""
-        for _, parcel in sorted(self.parcels.items()):
-            if parcel.receipt is None or (most := most - 1) >= 0:  # noqa: SIM102
-                if parcel.copies and parcel.sent and not (parcel.unconfirmed or parcel.releasing):
-                    parcel.releasing = True
-                    self._send(Release(list(parcel.copies)), b"")
+    def release(self, steps: list[int]) -> None:
+        for parcel in map(self.parcels.__getitem__, steps):
+            if parcel.copies and parcel.sent and not (parcel.unconfirmed or parcel.releasing):
+                parcel.releasing = True
+                self._send(Release(list(parcel.copies)), b"")
 
     def released(self, keys: list[Key]) -> None:
         for key in keys:

@@ -87,7 +87,11 @@ class Results:
         while True:
             while self._ready:
                 steps, record, value = self._ready[0]
-                if (step := next(steps, None)) is not None:
+                if record.status is None:
+                    if missed := list(steps):
+                        gap = self._lane.steps.between(missed[0], missed[-1] + 1)
+                        raise ResultsMissed(self._lane.name, gap)
+                elif (step := next(steps, None)) is not None:
                     loaded = pickle.loads(value) if record.status == "ok" else None
                     return Result(step, record.time, record.status, loaded, record.reason)
                 self._ready.popleft()

@@ -25,13 +25,13 @@ START_TIMEOUT_S = 180.0
 class Process:
     """A scheduler or a worker, with everything that it starts."""
 
-    def __init__(self, role: str, options: dict[str, object]) -> None:
+    def __init__(self, role: str, options: dict[str, object], folder: str) -> None:
         # With the caller's import path, executors find the analyst's own modules.
         path = os.pathsep.join(os.path.abspath(entry) for entry in sys.path)
         self._popen = subprocess.Popen(
             [sys.executable, "-P", "-m", __name__, role, json.dumps(options)],
             stdin=subprocess.PIPE,
-            env={**os.environ, **ONE_THREAD, "PYTHONPATH": path},
+            env={**os.environ, **ONE_THREAD, "PYTHONPATH": path, "TMPDIR": folder},
             start_new_session=True,
         )
         self._address = ""
@@ -87,7 +87,9 @@ class LocalCluster:
         self.address = str(Path(self._folder.name, "contact.json"))
         self._options: dict[str, object] = {"lost_timeout_s": lost_timeout, "rank_timeout_s": rank_timeout}
         self.workers: list[Process] = []
-        self.scheduler = Process("scheduler", {**self._options, "contact_file": self.address})
+        self.scheduler = Process(
+            "scheduler", {**self._options, "contact_file": self.address}, self._folder.name
+        )
         try:
             self._await([self._start_worker(None) for _ in range(workers)])
         except BaseException:
@@ -105,7 +107,9 @@ class LocalCluster:
         """Kills the scheduler, and starts an empty one at the same address."""
         self.scheduler.kill()
         port = contact.read(self.address).port
-        self.scheduler = Process("scheduler", {**self._options, "contact_file": self.address, "port": port})
+        self.scheduler = Process(
+            "scheduler", {**self._options, "contact_file": self.address, "port": port}, self._folder.name
+        )
         self._await([])
 
     def close(self) -> None:
@@ -121,7 +125,7 @@ class LocalCluster:
 
     def _start_worker(self, machine: str | None) -> Process:
         options = {"address": self.address, "memory_limit_bytes": self._memory_limit, "machine": machine}
-        self.workers.append(Process("worker", dict(options)))
+        self.workers.append(Process("worker", dict(options), self._folder.name))
         return self.workers[-1]
 
     def _await(self, workers: list[Process]) -> None:

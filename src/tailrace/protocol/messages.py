@@ -38,7 +38,8 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
 
     start: int
     head: Head
-    status: ResultStatus
+    status: ResultStatus | None
+    """None if the steps were settled, but no copy is left that says how."""
     reason: str = ""
     time: float | None = None
     oldest: int = 0

@@ -301,10 +301,11 @@ class Scheduler(Machine):
         for worker in [worker for worker in self.roster.workers.values() if worker.report is None]:
             self._dismiss(worker)
         self._absent |= dict.fromkeys((member.id for member in self.placement.members), self._sealed_at)
-        for worker in serving:
+        for worker in (*serving, *(worker for worker in benched if worker.leaving)):
             self._absent.pop(worker.member.id, None)
         placement, budget = self.catalogue.place(self.placement, self._epoch, serving, benched)
-        self.placement = replace(placement, rank_timeout_ticks=self._rank_timeout_ticks)
+        closing = serving[0].leaving and not (self._absent and self.catalogue.running())
+        self.placement = replace(placement, rank_timeout_ticks=self._rank_timeout_ticks, closing=closing)
         ledger = self._ledger = self.catalogue.admission.install(self.placement, budget)
         for worker in (*serving, *benched):
             assert worker.report

@@ -31,6 +31,13 @@ def prepare() -> None:
     first.join()
 
 
+def _wake_helpers() -> None:
+    """No executor starts while the process that it is forked from is stopped."""
+    for helper in psutil.Process().children():
+        with suppress(psutil.Error):
+            helper.resume()
+
+
 def _main(store: socket.socket, arena: Connection, progress: Connection, limit_bytes: int) -> None:
     import_module(MODULE).main(store, arena.fileno(), progress.fileno(), limit_bytes)
 
@@ -77,6 +84,8 @@ class Executor:
             with suppress(psutil.Error):
                 if self._gauge.status() == psutil.STATUS_STOPPED:
                     self.kill("was stopped by a signal")
+        elif self._ticks % STOPPED_CHECK_TICKS == STOPPED_CHECK_TICKS - 1:
+            _wake_helpers()
         if step != IDLE and self._ticks * TICK_S > deadline_s:
             self.kill(f"overran its deadline of {deadline_s:g} s", final=True)
 

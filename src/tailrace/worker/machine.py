@@ -33,6 +33,8 @@ class Store(Machine):
         self.view = View(Placement(), Ledger(), member.id, None, {})
         self.feeders: dict[int, Feeder] = {}
         self.leaving = False
+        self.refusal = ""
+        """Why the scheduler will not have this worker."""
         self._sealed = 0
         """The latest epoch heard of. The store runs only while its view is of that epoch."""
         self._documents: dict[str, bytes] = {}
@@ -56,11 +58,15 @@ class Store(Machine):
         return self.view.epoch == self._sealed > 0
 
     @property
+    def suspects(self) -> list[str]:
+        return self._peers.suspects()
+
+    @property
     def may_leave(self) -> bool:
         """Whether everything has been handed over, or there is nobody to take it."""
         if self.running and not self.view.serving:
             return not (self._replicas.items or self._replicas.results)
-        return len(self.view.workers) <= 1 or self._adrift_ticks > 2 * SUSPECT_TICKS
+        return self.view.placement.closing or not self.view.epoch or self._adrift_ticks > 2 * SUSPECT_TICKS
 
     def leave(self) -> None:
         self.leaving = True
@@ -121,7 +127,7 @@ class Store(Machine):
         self._stirred = False
         if self._relay:
             self._relay.pass_up(self._tally(), self._scheduler)
-            suspects = self._peers.suspects()
+            suspects = self.suspects
             if suspects and suspects != self._accused and self._scheduler is not None:
                 self.send(self._scheduler, m.Accuse(self.view.epoch, suspects))
             self._accused = suspects
@@ -144,6 +150,8 @@ class Store(Machine):
                 self.send(link, m.Report(message.epoch, view.placement, view.ledger, heads, held, suspects))
             case m.Install() if message.placement.epoch == self._sealed:
                 self._install(message)
+            case m.Wait():
+                self.refusal = message.reason
             case m.Fetch():
                 self.send(link, m.Fetched(message.name), self._documents.get(message.name, b""))
 

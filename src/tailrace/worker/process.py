@@ -70,8 +70,8 @@ def serve(
         await shell.hand_over()
         server.close()
         shell.stop()
-        if shell.refusal:
-            raise ClusterError(shell.refusal)
+        if shell.machine.refusal:
+            raise ClusterError(shell.machine.refusal)
 
     loops.serve(main)
 
@@ -108,7 +108,6 @@ def _machine_bytes() -> int:
 class _StoreShell(Shell[Store]):
     def __init__(self, machine: Store, *, scheduler: str, token: str) -> None:
         super().__init__(machine, scheduler=scheduler, token=token)
-        self.refusal = ""
         self._arena = Arena()
         self._cpu_s: dict[Link, float] = {}
         self._executors: dict[Link, Executor] = {}
@@ -132,9 +131,7 @@ class _StoreShell(Shell[Store]):
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if isinstance(message, Wait):
-            self.refusal = message.reason
             signal.raise_signal(signal.SIGTERM)
-            return
         serving = self.machine.view.serving
         super().received(link, message, payload)
         if isinstance(message, Install) and serving != self.machine.view.serving:

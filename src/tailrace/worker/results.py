@@ -76,7 +76,7 @@ class Results:
         return log.starts[place] if place else log.oldest
 
     def visible(self, lane: Lane, step: int) -> tuple[m.Record, Payload] | None:
-        """The committed record that covers the step. One of which no copy is left becomes a loss."""
+        """The committed record that covers the step. A blank replaces one of which no copy is left."""
         log = self._logs.setdefault(lane.id, _Log())
         place = bisect_right(log.starts, step)
         item = self._item(lane.id, log.starts[place - 1]) if place else None
@@ -86,8 +86,8 @@ class Results:
         if step < lane.resume.step and self._view.ledger.complete:
             start = record.head.step if record else log.oldest
             head = Head(min([lane.resume.step, *log.starts[place : place + 1]]), lane.resume.base)
-            lost = m.Record(start, head, "lost", "no copy is left of the result")
-            copy = m.Copy(m.Key(m.Kind.RESULT, start, KEEPER, lane.id), record=lost)
+            blank = m.Record(start, head, None)
+            copy = m.Copy(m.Key(m.Kind.RESULT, start, KEEPER, lane.id), record=blank)
             self._replicas.add(copy, b"", shared=True, fresh=True)
         return None
 
