@@ -1,22 +1,26 @@
 """Time the kernels of the built-in analyses on one core: `python benchmarks/kernels.py`.
 
-Each kernel goes round more pieces than fit in the cache that it could count on, and every answer is
-checked against whole-piece NumPy in float64.
+Each kernel goes round many pieces, so that none waits in the core's own cache. Its answer for the first
+is checked against whole-piece NumPy.
 """
 
 import statistics
 import time
+from functools import partial
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
 from tailrace.analyses import _native
+from tailrace.analyses.derivatives import rate
 from tailrace.analyses.moments import piece_moments
 from tailrace.analyses.peaks import Watch
+from tailrace.analyses.tiles import TILE_ELEMENTS, tiles
 
 PIECES = {"48 MB": ((500, 375, 64), 12), "1 MiB": ((64, 64, 64), 64)}
 ROUNDS = 5
 LEVEL = 3.0
+INTERVAL = 0.3
 TILE_ROWS = 2048
 
 
@@ -62,6 +66,29 @@ def tiled_scatter(piece):
     return (gram - np.outer(sums, sums) / len(rows)) / float(scale) ** 2
 
 
+def numpy_rate(now, before, interval):
+    change = now - before
+    change /= interval
+    return change
+
+
+def whole_growth(pair):
+    return abs(numpy_rate(*pair, INTERVAL)).max()
+
+
+def tiled_growth(kernel, pair):
+    """Cuts the pieces as an executor does."""
+    now, before = (piece.T if np.isfortran(piece) else piece for piece in pair)
+    return max(
+        abs(kernel(now[tile], before[tile], INTERVAL)).max() for tile in tiles(now.shape, TILE_ELEMENTS)
+    )
+
+
+GROWTHS = {
+    "whole NumPy": whole_growth,
+    "tiled NumPy": partial(tiled_growth, numpy_rate),
+    "native": partial(tiled_growth, rate),
+}
 WATCH = Watch.over(np.dtype(np.float32), LEVEL, None)
 ALERTS = {
     "whole NumPy": whole_alert,
@@ -86,6 +113,10 @@ def report(label, kernel, pieces, error):
 
 
 def compare(pieces, names, note=""):
+    pairs = list(zip(pieces[::2], pieces[1::2], strict=True))
+    for name in names:
+        assert GROWTHS[name](pairs[0]) == whole_growth(pairs[0])
+        report(f"growth, {name}{note}", GROWTHS[name], pairs, 0)
     for name in names:
         assert ALERTS[name](pieces[0]) == whole_alert(pieces[0])
         report(f"alert, {name}{note}", ALERTS[name], pieces, 0)
@@ -99,8 +130,8 @@ def compare(pieces, names, note=""):
 def main():
     for label, (shape, count) in PIECES.items():
         print(label, shape)
-        piece = np.random.default_rng(0).standard_normal(shape, np.float32) + 0.25
-        pieces = [piece.copy() for _ in range(count)]
+        rng = np.random.default_rng(0)
+        pieces = [rng.standard_normal(shape, np.float32) + 0.25 for _ in range(count)]
         report("one read (max)", np.max, pieces, 0)
         compare(pieces, list(ALERTS))
         compare([np.asfortranarray(piece) for piece in pieces], ["native"], ", Fortran order")

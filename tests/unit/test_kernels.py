@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from tailrace.analyses import _native
+from tailrace.analyses.derivatives import rate
 from tailrace.analyses.moments import merge_moments, piece_moments
 from tailrace.analyses.peaks import Watch
 from tailrace.analyses.tiles import tiles
@@ -40,6 +41,15 @@ def lanes(request):
 @pytest.fixture
 def rng():
     return np.random.default_rng(7)
+
+
+@layouts
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+@pytest.mark.parametrize("shape", [(1,), (9, 31, 17)])
+def test_rate_equals_numpy_to_the_bit(rng, layout, dtype, shape):
+    now, before = rng.normal(size=(2, *shape)).astype(dtype)
+    for earlier in layout(before), before:
+        np.testing.assert_array_equal(rate(layout(now), earlier, 0.3), (now - before) / 0.3, strict=True)
 
 
 def naive_search(piece, above, below):
@@ -143,6 +153,8 @@ def test_merged_moments_equal_those_of_the_whole(rng):
 def test_the_native_module_refuses_what_it_would_misread():
     with pytest.raises(ValueError, match="float32 or float64"):
         _native.survey(np.zeros(4, np.int32), 0, 1)
+    with pytest.raises(ValueError, match="one size"):
+        _native.rate(np.zeros(4), np.zeros(3), 1, np.empty(4))
     with pytest.raises(ValueError, match="features"):
         _native.moments(np.zeros((4, 3), "f4"), 1, np.empty((3, 3)))
 

@@ -2,6 +2,9 @@ from typing import Any
 
 from numpy.typing import NDArray
 
+def rate(now: NDArray[Any], before: NDArray[Any], interval: float, out: NDArray[Any], /) -> None:
+    """Put `(now - before) / interval` in `out`. All are C-contiguous, and all float32 or all float64."""
+
 def survey(values: NDArray[Any], low: float, high: float, /) -> tuple[int, tuple[int, int], tuple[int, int]]:
     """Count the C-contiguous floats that are not in [low, high], and find the extremes.
 

@@ -5,9 +5,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.analyses import _native
 from tailrace.analyses.arguments import require_numbers
 from tailrace.graph import VirtualArray
 
+_NATIVE_TYPES = (np.dtype(np.float32), np.dtype(np.float64))
 _HALF_WORD = 1 << 32
 
 
@@ -19,7 +21,7 @@ def derivative(x: VirtualArray) -> VirtualArray:
     """
     require_numbers("derivative", x)
     interval = (x.time - x.time.lag(1)).map(_forward, elementwise=True)
-    return x.map(_rate, x.lag(1), interval, elementwise=True)
+    return x.map(rate, x.lag(1), interval, elementwise=True)
 
 
 def _forward(interval: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -31,8 +33,16 @@ def _forward(interval: NDArray[np.float64]) -> NDArray[np.float64]:
     return interval
 
 
-def _rate(now: NDArray[Any], before: NDArray[Any], interval: float) -> NDArray[Any]:
+def _stored_alike(a: NDArray[Any], b: NDArray[Any]) -> bool:
+    return a.flags.forc and a.strides == b.strides and a.flags.aligned and b.flags.aligned
+
+
+def rate(now: NDArray[Any], before: NDArray[Any], interval: float) -> NDArray[Any]:
     change: NDArray[Any]
+    if now.dtype == before.dtype in _NATIVE_TYPES and _stored_alike(now, before):
+        change = np.empty_like(now)
+        _native.rate(now.ravel("K"), before.ravel("K"), interval, change.ravel("K"))
+        return change
     if now.dtype.kind in "fc":
         change = np.subtract(now, before, dtype=np.promote_types(now.dtype, np.float32))
     elif now.itemsize < 8:

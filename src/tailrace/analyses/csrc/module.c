@@ -1,4 +1,4 @@
-/* The two loops that read every byte of the main job. `_native.pyi` describes them for callers. */
+/* The loops that read every byte of the main job. `_native.pyi` describes them for callers. */
 
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
@@ -46,6 +46,23 @@ static const Loops *widest_loops(long lanes) {
         return &loops_avx2;
 #endif
     return &loops_baseline;
+}
+
+static PyObject *rate(PyObject *module, PyObject *args) {
+    Py_buffer now, before, out;
+    double interval;
+    if (!PyArg_ParseTuple(args, "y*y*dw*", &now, &before, &interval, &out))
+        return NULL;
+    int alike = now.len == out.len && before.len == out.len && (out.itemsize == 4 || out.itemsize == 8);
+    if (alike)
+        (out.itemsize == 4 ? loops->rate32 : loops->rate64)(now.buf, before.buf, interval, out.buf,
+                                                            out.len / out.itemsize);
+    PyBuffer_Release(&now);
+    PyBuffer_Release(&before);
+    PyBuffer_Release(&out);
+    if (!alike)
+        return PyErr_Format(PyExc_ValueError, "rate takes three float32 or float64 arrays of one size");
+    Py_RETURN_NONE;
 }
 
 static PyObject *survey(PyObject *module, PyObject *args) {
@@ -106,6 +123,7 @@ static PyObject *limit_lanes(PyObject *module, PyObject *args) {
 }
 
 static PyMethodDef methods[] = {
+    {"rate", rate, METH_VARARGS, NULL},
     {"survey", survey, METH_VARARGS, NULL},
     {"moments", moments, METH_VARARGS, NULL},
     {"limit_lanes", limit_lanes, METH_VARARGS, NULL},

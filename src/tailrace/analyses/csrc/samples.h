@@ -13,10 +13,22 @@ typedef struct {
 } Samples;
 
 typedef struct {
+    void (*rate32)(const void *, const void *, double, void *, Py_ssize_t);
+    void (*rate64)(const void *, const void *, double, void *, Py_ssize_t);
     Survey (*survey32)(const void *, Py_ssize_t, double, double);
     Survey (*survey64)(const void *, Py_ssize_t, double, double);
     int (*moments)(const Samples *, double *);
 } Loops;
+
+/* The processor's own prefetcher stops at each page's end. */
+#define STRETCH_BYTES 2048
+#define STRETCH (STRETCH_BYTES / (Py_ssize_t)sizeof(REAL))
+#define PREFETCH_BYTES 8192
+
+INLINE void prefetch_stretch(const void *current) {
+    for (int ahead = 0; ahead < STRETCH_BYTES; ahead += CACHE_LINE_BYTES)
+        __builtin_prefetch((const char *)current + PREFETCH_BYTES + ahead, 0, 2);
+}
 
 /* Products are summed in float32 over one tile only. At 64 features a tile fits the L1 cache. */
 #define TILE_ROWS 128

@@ -5,8 +5,6 @@
  * The pass only notes which stretch holds each extreme; that stretch alone is read again. */
 
 #define KEY_OF(bits) ((bits) ^ (((bits) >> (8 * sizeof(KEY) - 1)) & KEY_MAX))
-#define STRETCH (2048 / (Py_ssize_t)sizeof(KEY))
-#define PREFETCH_BYTES 8192
 
 TARGET static Survey SURVEY(const void *data, Py_ssize_t size, double low, double high) {
     const REAL *values = data, floor = (REAL)low, ceiling = (REAL)high;
@@ -17,8 +15,7 @@ TARGET static Survey SURVEY(const void *data, Py_ssize_t size, double low, doubl
     for (Py_ssize_t start = 0; start < size; start += STRETCH) {
         Py_ssize_t end = Py_MIN(size, start + STRETCH);
         KEY least = KEY_MAX, most = -KEY_MAX - 1, inside = 0;
-        for (size_t ahead = 0; ahead < STRETCH * sizeof(KEY); ahead += CACHE_LINE_BYTES)
-            __builtin_prefetch((const char *)(values + start) + PREFETCH_BYTES + ahead, 0, 2);
+        prefetch_stretch(values + start);
         for (Py_ssize_t i = start; i < end; i++) {
             KEY key = KEY_OF(bits[i]);
             least = key < least ? key : least;
@@ -44,8 +41,3 @@ TARGET static Survey SURVEY(const void *data, Py_ssize_t size, double low, doubl
     }
     return (Survey){count, {where[0], where[1]}, {tied[0], tied[1]}};
 }
-
-#undef SURVEY
-#undef REAL
-#undef KEY
-#undef KEY_MAX
