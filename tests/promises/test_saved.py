@@ -52,8 +52,8 @@ def test_a_worker_is_cut_off_and_comes_back(stack, network, tmp_path, fault):
     run.start(3)
     for victim in (0, 2):
         with CUTS[fault](site, victim):
-            # Credits granted before the cut carry a few steps, so progress is demanded twice.
-            run.flows()
+            # Steps admitted before the cut may flow on for a while, and prove nothing.
+            time.sleep(2.5)
             run.flows()
         run.repaired(3)
     run.finish()
