@@ -84,8 +84,8 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     with Simulation(field, [cores.ranks] * options.processes) as simulation:
         unbridged = usage.memory({"ranks": simulation.pids})["ranks"].pss_bytes
         with rig.running(simulation, cores) as run:
-            figures = {"setup": setup, "start_s": {"join": round(run.join_s, 2)}}
-            figures["start_s"]["submit"] = round(run.submit_s, 2)
+            start_s = {"join": round(run.join_s, 2), "submit": round(run.submit_s, 2)}
+            figures = {"setup": setup, "start_s": start_s}
             with usage.Sampler(run.roles, cores.scheduler) as sampler:
                 run.play(_pace(options, options.warm))
                 figures |= _timed_steps(run, options)

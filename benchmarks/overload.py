@@ -2,8 +2,9 @@
 
 throttle   The PCA sleeps on each piece, so that it runs at 30%, 70% or 95% of the simulation's speed,
            less its own work. An alert, a derivative and a maximum of every tenth step run beside it.
-           Evenness is the least and the greatest share accepted in any 50 steps after the first 50,
-           and the longest run of skips. Memory is the peak PSS in each quarter of the run.
+           Until the first skip a backlog builds up, so the steady share and the evenness count from
+           there. Evenness is the least and the greatest share accepted in any 50 steps, and the
+           longest run of skips. Memory is the peak PSS in each quarter of the run.
 pace       One run changes between steps of 2 ms, steps of 5 s and bursts, with no rest between.
            "recovers_after" counts a stretch's steps before the first accepted one.
 endure     100,000 tiny steps, with a subscriber that reads one result and then no more. Memory,
@@ -63,10 +64,12 @@ def throttle(speed: float, steps: int, period_s: float, seed: int) -> dict[str, 
             phase = run.play(Pace([period_s] * steps))
         answers = run.answers()
     accepted = phase.accepted
-    windows = np.convolve(accepted[WINDOW:], np.ones(WINDOW) / WINDOW, "valid")
+    steady = accepted[accepted.argmin() :]
+    windows = np.lib.stride_tricks.sliding_window_view(steady, min(WINDOW, len(steady))).mean(axis=1)
     quarters = np.array_split(sampler.samples, min(4, len(sampler.samples)))
     return {
         "accepted": round(accepted.mean(), 3),
+        "steady": {"from_step": len(accepted) - len(steady), "accepted": round(steady.mean(), 3)},
         "of_every_tenth": round(accepted[::10].mean(), 3),
         "in_50_steps": [round(windows.min().item(), 2), round(windows.max().item(), 2)],
         "longest_skip": _longest_skip(accepted),
@@ -129,8 +132,8 @@ def main() -> None:
     add("--steps", type=int, help="throttle: 1,000; endure: 100,000")
     add("--period", type=float, help="seconds a step; throttle: 0.1; endure: 0.002")
     options = parser.parse_args()
-    if options.steps is not None and options.steps < 2 * WINDOW:
-        parser.error(f"--steps must be {2 * WINDOW} or more")
+    if options.steps is not None and options.steps < 10:
+        parser.error("--steps must be 10 or more")
     if options.scenario == "pace":
         rig.report(pace(STRETCHES, options.seed), options.json)
     elif options.scenario == "endure":

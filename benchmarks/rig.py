@@ -178,5 +178,5 @@ def report(figures: dict[str, Any], as_json: bool) -> None:
 
 def _words(value: Any) -> str:
     if isinstance(value, dict):
-        return ", ".join(f"{name} {part}" for name, part in value.items() if part != [])
+        return ", ".join(f"{name} {part}" for name, part in value.items())
     return str(value)

@@ -1,0 +1,92 @@
+"""The benchmarks run at a tiny size, and their checker tells right answers from wrong ones."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from sklearn.decomposition import PCA
+
+from benchmarks.workload import COMPONENTS, THRESHOLD, VARIANTS, Checker, Field, Reference, time_of
+
+ROOT = Path(__file__).parents[2]
+TINY = "--ranks 4 --workers 2 --processes 2 --chunk 4 4 16 --warm 1"
+
+
+def benchmark(command):
+    arguments = [sys.executable, "-m", *f"benchmarks.{command}".split()]
+    done = subprocess.run(arguments, cwd=ROOT, capture_output=True, text=True, timeout=200)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def test_live_checks_every_answer_through_a_kill():
+    awkward = "--uneven --strided --fortran --kill-worker-at 2"
+    figures = json.loads(benchmark(f"live {TINY} --steps 12 --period 0.25 {awkward} --json"))
+    assert figures["answers"]["checked"] == 3 * 13
+    assert figures["answers"]["wrong"] == 0
+    assert figures["steps"]["accepted"] + figures["steps"]["skipped"] == 12
+    assert figures["stall_ms"]["median"] > 0
+
+
+def test_scale_stores_figures_and_draws_them(tmp_path):
+    results, image = tmp_path / "scale.json", tmp_path / "scale.png"
+    benchmark(f"scale {TINY} --steps 4 --period 0.25 --results {results} --image {image}")
+    assert json.loads(results.read_text())["4"]["scheduler"]["messages_a_step"] > 0
+    assert image.read_bytes().startswith(b"\x89PNG")
+
+
+def test_slowdown_times_steps_with_and_without_a_bridge():
+    output = benchmark("slowdown --ranks 1 --workers 1 --chunk 4 4 16 --seconds 0.05 --rounds 1 --json")
+    figures = json.loads(output)
+    assert len(figures["step_s"]["plain"]) == len(figures["step_s"]["bridged"]) == 1
+    assert figures["answers"]["checked"] == 3 * 5
+
+
+def assemble(field, step, stale_rank=None):
+    whole = np.empty(field.block(0).global_shape)
+    for rank in range(field.ranks):
+        sent = step - VARIANTS if rank == stale_rank else step
+        chunk = field.variant(rank, sent % VARIANTS)
+        chunk[0, 0] = field.stamp(rank, sent)
+        whole[tuple(slice(*span) for span in field.block(rank).box)] = chunk
+    return field.select(whole)
+
+
+def answers(field, arrays):
+    """The main job's results for the last of `arrays`, from NumPy and scikit-learn."""
+    *earlier, step = arrays
+    now = arrays[step]
+    samples = np.concatenate(list(arrays.values())).reshape(-1, now.shape[-1])
+    pca = PCA(COMPONENTS, svd_solver="full").fit(samples)
+    fitted = "components", "explained_variance", "explained_variance_ratio", "mean", "n_samples"
+    *place, feature = np.unravel_index(now.argmax(), now.shape)
+    index, count = (*place, field.features[feature]), (now > THRESHOLD).sum()
+    values = {
+        "growth": None,
+        "modes": SimpleNamespace(**{name: getattr(pca, f"{name}_") for name in fitted}),
+        "alert": SimpleNamespace(fired=count > 0, count=count, peak=now.max(), index=index),
+    }
+    if earlier:
+        values["growth"] = abs(now - arrays[earlier[-1]]).max() / (time_of(step) - time_of(earlier[-1]))
+    return {
+        name: SimpleNamespace(status="warmup" if value is None else "ok", time=time_of(step), value=value)
+        for name, value in values.items()
+    }
+
+
+@pytest.mark.parametrize("stale_rank", [None, 4])
+@pytest.mark.parametrize("awkward", [False, True])
+def test_the_checker_passes_numpy_and_catches_one_piece_of_another_step(awkward, stale_rank):
+    field = Field(6, (8, 5, 16), seed=1, uneven=awkward, strided=awkward, fortran=awkward)
+    variants = [[field.variant(rank, number) for number in range(VARIANTS)] for rank in range(field.ranks)]
+    checker = Checker(field, Reference.merge(Reference.of(field, *pair) for pair in enumerate(variants)))
+    arrays = {}
+    for step in (0, 1, 4, 6, 8):
+        assert not checker.errors
+        arrays[step] = assemble(field, step, stale_rank if step == 8 else None)
+        checker.check(step, True, answers(field, arrays))
+    assert bool(checker.errors) == (stale_rank is not None)
