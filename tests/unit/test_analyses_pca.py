@@ -46,6 +46,20 @@ def test_feature_axes_equal_scikit_learn(axes, order):
     assert values[-1].error == 0
 
 
+def test_ranks_that_divide_only_the_features_share_the_work():
+    phi = field(2, (257, 256, 32), modes=3).astype("f4").repeat(2, axis=1)
+    sim = Simulation({"phi": phi}, (1, 1, 4))
+    analysis = incremental_pca(sim["phi"], 3, 3)
+    scratch = sim.compile(analysis).scratch_bytes
+    assert all(0 < scratch[rank] < phi[0].nbytes / 2 for rank in range(4))
+    value = sim.values(analysis, workers=4)[-1]
+    rows = as_rows(phi, (3,))
+    np.testing.assert_allclose(
+        value.explained_variance, np.linalg.eigvalsh(np.cov(rows.T))[:-4:-1], rtol=1e-6
+    )
+    np.testing.assert_allclose(value.mean, rows.mean(axis=0), atol=1e-6)
+
+
 @both_methods
 @pytest.mark.parametrize(
     "convert",

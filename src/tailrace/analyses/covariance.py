@@ -1,6 +1,5 @@
 """The exact PCA of few features. The state is the mean and the scatter matrix of all samples so far."""
 
-import math
 from functools import partial
 from typing import Any, TypeAlias
 
@@ -10,14 +9,12 @@ from dask.delayed import Delayed, delayed
 from numpy.typing import NDArray
 
 from tailrace.analyses.moments import Moments, merge_moments, piece_moments, precise
+from tailrace.analyses.regroup import regroup
 from tailrace.analyses.request import Request
 from tailrace.analyses.spectrum import decompose, orientation, pivots
 from tailrace.analyses.tree import reduce_chunks
 from tailrace.analyses.values import PCA
 from tailrace.graph import VirtualArray, scan
-
-MIN_REGROUPED_BYTES = 4 << 20
-"""Below this, cutting a step finer adds more tasks than it spreads work."""
 
 State: TypeAlias = tuple[Any, Any]
 """The counts of samples and of steps left out, and the table of the moments."""
@@ -33,7 +30,7 @@ def _advance(request: Request, state: State, step: da.Array) -> tuple[State, Del
     moments = reduce_chunks(
         partial(piece_moments, feature_axes=request.feature_axes),
         merge_moments,
-        _with_whole_samples(step, request.feature_axes),
+        regroup(step, request.feature_axes),
         nbytes=state[1].nbytes,
     )
     updated = delayed(_absorb, nout=2)(*(part.to_delayed().item() for part in state), moments)
@@ -41,19 +38,6 @@ def _advance(request: Request, state: State, step: da.Array) -> tuple[State, Del
         da.from_delayed(new, old.shape, old.dtype) for new, old in zip(updated, state, strict=True)
     )
     return (counts, table), delayed(partial(_describe, request))(updated)
-
-
-def _with_whole_samples(step: da.Array, feature_axes: tuple[int, ...]) -> da.Array:
-    """Where ranks divide a feature axis, regroups the step into chunks about as large as theirs."""
-    if all(step.numblocks[axis] == 1 for axis in feature_axes):
-        return step
-    chunks = {axis: -1 if axis in feature_axes else "auto" for axis in range(step.ndim)}
-    regrouped: da.Array = step.rechunk(
-        chunks,
-        block_size_limit=max(MIN_REGROUPED_BYTES, math.prod(step.chunksize) * step.itemsize),
-        method="tasks",
-    )
-    return regrouped
 
 
 def _absorb(counts: NDArray[np.int64], table: NDArray[Any], step: Moments) -> State:
