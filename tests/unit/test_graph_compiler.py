@@ -1,14 +1,17 @@
 """Dask code, contracts, placement and refusals."""
 
+import re
 import threading
+from pathlib import Path
 
 import dask
 import dask.array as da
 import numpy as np
 import pytest
 
+import tailrace
 from tailrace import scan
-from tailrace.graph import Contract, compile_job, fields, source
+from tailrace.graph import Contract, VirtualArray, compile_job, fields, source
 from tailrace.protocol.arrays import Layout
 from tests.unit.harness import Simulation, grid
 
@@ -136,6 +139,13 @@ def test_a_reduction_sends_one_value_from_each_worker():
     assert len(sim.last_run.sent) == 30 + 2
 
 
+def test_a_dask_tree_ends_at_the_keeper():
+    sim = Simulation({"x": np.ones((1, 8))}, (4,))
+    total = scan(lambda total, step: (total + step.sum(),) * 2, 0.0, sim["x"])
+    assert sim.values(total, workers=4) == [8]
+    assert [message.worker for message, _ in sim.last_run.sent] == [3, 3, 3]
+
+
 def test_only_halos_cross_between_workers():
     sim = Simulation({"x": np.ones((1, 300, 300))}, (3, 3))
     x = sim["x"]
@@ -151,10 +161,29 @@ def test_the_ranks_along_a_transform_share_its_work(monkeypatch):
     assert [scratch[rank] for rank in range(4)] == [3 * 16 * 16 * 8] * 4
 
 
-def test_a_dask_reduction_does_not_claim_its_inputs_size_as_scratch():
+def test_only_values_that_wait_for_other_homes_count_as_scratch():
     x = source("run", Layout("x", (4096, 4096), "float32", grid((4096, 4096), (4, 4))))
-    (spec,) = compile_job("job", {"peak": x.map(lambda a: a.max() + a.var())}, 1.0).analyses
-    assert max(spec.scratch_bytes.values()) < 1024
+    analyses = {
+        "local": x.map(lambda a: (a * a + a * 2).max() + a.var()),
+        "waits": x.map(lambda a: (a * a - a.mean()).max()),
+    }
+    local, waits = compile_job("job", analyses, 1.0).analyses
+    assert max(local.scratch_bytes.values()) < 1024
+    assert [waits.scratch_bytes[rank] >> 20 for rank in range(16)] == [4] * 16
+
+
+def test_the_manuals_examples_run():
+    field = np.random.default_rng(0).normal(size=(21, 8, 6, 4)).astype("float32")
+    sim = Simulation({"phi": field, "n": field, "volume": field[0] ** 2}, (2, 2), static={"volume"})
+    names = {"np": np, "da": da, "dask": dask, "tailrace": tailrace} | {
+        name: sim[name] for name in sim.layouts
+    }
+    manual = Path(__file__).parents[2] / "docs" / "language.md"
+    for block in re.findall(r"```python\n(.*?)```", manual.read_text(), re.DOTALL):
+        exec(block, names)
+    arrays = [value for value in names.values() if isinstance(value, VirtualArray)]
+    assert len(arrays) > 10
+    assert all(sim.values(array) for array in arrays)
 
 
 LOCK = threading.Lock()
@@ -185,6 +214,8 @@ REFUSALS = [
     (lambda x: np.asarray(x), "holds no data"),
     (lambda x: np.histogram(x), r"histogram.*x\.map"),
     (lambda x: x.map(lambda a: float(a.max())), "traced once"),
+    (lambda x: x.map(lambda a: a * x), r"x\.map\(f, y\)"),
+    (lambda x: x.map(lambda a: (a, x)), r"x\.map\(f, y\)"),
     (lambda x: x.map(lambda a: 3), "does not depend on the step"),
     (lambda x: x.map(lambda a: {"a": a}) + 1, "Python object"),
     (lambda x: x.map_blocks(lambda a: a + LOCK.locked()), "analysis 'a' cannot be sent.*lock"),

@@ -183,7 +183,7 @@ def overwrite(block):
         (divide, r"ZeroDivisionError: .*test_runner\.py, line \d+, in divide: return 1 // int"),
         (lambda values: np.ones(1 << 58), r"MemoryError: .*test_runner\.py"),
         (lambda values: sys.exit(3), "SystemExit: 3"),
-        (lambda values: threading.Lock(), "a value that goes to another worker cannot be pickled.*lock"),
+        (lambda values: threading.Lock(), "the result cannot be pickled.*lock"),
         (lambda values: np.ones(1000), "at most 64 MiB"),
         (lambda values: __import__("no_such_module"), "module 'no_such_module' is missing on the workers"),
     ],
@@ -201,6 +201,11 @@ def test_a_failure_ends_its_step_alone():
     driver.pieces(2)
     outcome, *rest = driver.tell(Begin(1, []), Begin(2, []))
     assert (outcome.step, outcome.status, rest) == (1, "failed", [Finished(7, 1), *done(2)])
+
+
+def test_a_value_that_cannot_travel_fails_its_step():
+    locks = X.map_blocks(lambda block: np.array([threading.Lock()] * len(block)), dtype=object)
+    assert "goes to another worker cannot be pickled" in SIM.run(locks.map(dask.delayed(len)))[0].reason
 
 
 def test_a_function_cannot_write_to_a_piece():

@@ -20,7 +20,7 @@ from tailrace.graph.fields import TIME, Source
 from tailrace.graph.operations import Origin
 from tailrace.graph.scans import trace_scan
 from tailrace.graph.timeline import USE_LAG, Timeline, combine
-from tailrace.graph.tracing import trace_map
+from tailrace.graph.tracing import LAZY, trace_map
 from tailrace.protocol.arrays import Layout
 from tailrace.protocol.jobs import FOREVER
 
@@ -28,6 +28,8 @@ Axes: TypeAlias = int | Sequence[int] | None
 
 FUNCTIONS: dict[Callable[..., Any], Callable[..., Any]] = {}
 """What stands for each NumPy function. `tailrace.graph.functions` fills it."""
+
+_PASS_IT = "to use a second virtual array inside a function, pass it in, as in x.map(f, y)"
 
 
 class VirtualArray(NDArrayOperatorsMixin):
@@ -268,6 +270,9 @@ class VirtualArray(NDArrayOperatorsMixin):
 
     __array__ = __bool__ = __float__ = __int__ = __iter__ = _no_data
 
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(f"a virtual array cannot be pickled: {_PASS_IT}")
+
     def _facts(self) -> dict[str, str]:
         facts = {"shape": str(self.shape), "dtype": str(self.dtype), "steps": str(self.timeline)}
         if not self.opaque:
@@ -316,6 +321,8 @@ def apply_elementwise(function: Callable[..., Any], *operands: Any) -> VirtualAr
 def _operand(x: Any) -> Any:
     if isinstance(x, VirtualArray):
         return x.expression
+    if isinstance(x, LAZY):
+        raise TypeError(f"a virtual array met a Dask collection: {_PASS_IT}")
     if x is None or np.isscalar(x):
         return x
     return np.asarray(x)

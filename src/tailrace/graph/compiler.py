@@ -4,7 +4,6 @@ import pickle
 from collections import defaultdict
 from collections.abc import Mapping
 from math import prod
-from typing import Any
 
 from tailrace.executor import kernels, nested, program
 from tailrace.executor.program import CALL, PIECE, PUBLISH, RECALL, SAVE, Record
@@ -42,6 +41,7 @@ def _compile(name: str, array: VirtualArray) -> AnalysisSpec:
     values = [x.gather(graph, tuple(map(range, x.shape)), 0) for x in expressions]
     result = graph.add(CALL, (nested.fill, skeleton), values, 0, KEEPER)
     saved = graph.narrow(kernels.nothing, _save_state(graph), 0)
+    graph.end_trees_at_keeper()
     tasks = graph.needed_by(graph.add(PUBLISH, (depth,), [result, *saved], 0, KEEPER))
     records = _records(tasks)
     try:
@@ -121,14 +121,18 @@ def _state(tasks: list[Task]) -> dict[int, int]:
 
 
 def _scratch(tasks: list[Task]) -> dict[int, int]:
-    """A value waits if a task needs it together with another, and is charged where that task runs."""
-    waiting: set[tuple[Any, Task]] = {
-        (task.home, source)
-        for task in tasks
-        if len(task.inputs) > 1
-        for source in task.inputs
-        if source.home != ANYWHERE and (source.kind == CALL or source.home != task.home)
-    }
+    """Values wait for others that take more exchanges between homes to make. The rest are used at once."""
+    exchanges: dict[Task, int] = {}
+    waiting: set[tuple[int, Task]] = set()
+    for task in tasks:
+        sources = [source for source in task.inputs if source.home != ANYWHERE]
+        latest = exchanges[task] = max(
+            [exchanges[source] + (source.home != task.home) for source in sources],
+            default=task.kind == RECALL,
+        )
+        for source in sources:
+            if source.home != task.home or (source.kind == CALL and exchanges[source] < latest):
+                waiting.add((_home(task), source))
     scratch: dict[int, int] = defaultdict(int)
     for home, source in waiting:
         scratch[home] += source.nbytes or 0

@@ -11,10 +11,9 @@ from tailrace.executor import kernels
 from tailrace.executor.program import CALL, PIECE, STAMP
 from tailrace.executor.reducers import Array, Reducer
 from tailrace.graph.expressions import Expression, Field, Region, as_slice, cells, count
-from tailrace.graph.tasks import ANYWHERE, SMALL_BYTES, Graph, Task
+from tailrace.graph.tasks import ANYWHERE, Graph, Task
 from tailrace.protocol import boxes
 from tailrace.protocol.arrays import Layout, tiling
-from tailrace.protocol.jobs import KEEPER
 
 JOIN_BYTES = 32 << 20
 
@@ -85,10 +84,7 @@ class Reduction(Derived):
         partials = [
             graph.add(CALL, self._start, argument.inputs(graph, cell, lag), nbytes) for cell in product(*axes)
         ]
-        # The result is most likely bound for the keeper, so ending there saves a hop.
-        lone = len(partials) > 1 and nbytes <= SMALL_BYTES and all(len(edges) == 2 for edges in self.edges)
-        partials = graph.narrow(self._merge, partials, nbytes)
-        return graph.add(CALL, (self._finish,), partials, nbytes, KEEPER if lone else None)
+        return graph.add(CALL, (self._finish,), graph.narrow(self._merge, partials, nbytes), nbytes)
 
 
 class Along(Derived):

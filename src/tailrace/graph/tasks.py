@@ -5,13 +5,16 @@ from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from tailrace.executor.program import CALL, RECALL, Formula
+from tailrace.executor.program import CALL, PIECE, RECALL, Formula
 from tailrace.protocol.jobs import KEEPER
 
 ANYWHERE = -2
 """The home of a task with no inputs that every worker can run for itself: a time or a constant."""
 FAN_IN = 16
 SMALL_BYTES = 1 << 20
+"""State in one chunk lives at the keeper up to this size."""
+LIGHT_BYTES = 1 << 18
+"""What a task may take along from its home to end at the keeper."""
 
 
 class Task:
@@ -44,6 +47,14 @@ class Task:
             self.home = max(pulls, key=pulls.__getitem__)
             pull = pulls[self.home]
             self.pull = max(1e-9, min(pull, self.nbytes or pull) * pull / sum(pulls.values()))
+
+    def merges_peers(self) -> bool:
+        """True of partial results from several homes, and false of a chunk and its halos."""
+        local = [task.nbytes or 0 for task in self.inputs if task.home == self.home]
+        remote = [
+            task.nbytes or 0 for task in self.inputs if task.home not in (self.home, ANYWHERE, KEEPER, None)
+        ]
+        return bool(remote) and max(local, default=0) <= max(remote) and sum(local) <= LIGHT_BYTES
 
 
 @dataclass
@@ -136,6 +147,26 @@ class Graph:
         }
         for recall in recalls:
             recall.pin(homes.get(recall, KEEPER))
+
+    def end_trees_at_keeper(self) -> None:
+        """Saves a hop: a task that first brings every rank's share together has its users at the keeper."""
+        everyone = sum(
+            {1 << task.home for task in self.tasks if task.kind == PIECE and task.home is not None}
+        )
+        behind = [0] * len(self.tasks)
+        moved = False
+        for task in self.tasks:
+            if moved and not task.pinned:
+                task.follow_inputs()
+            if task.home is None or task.home < 0:
+                continue
+            ranks = 1 << task.home
+            for source in task.inputs:
+                ranks |= behind[source.number]
+            if ranks & everyone == everyone and not task.pinned and task.merges_peers():
+                task.pin(KEEPER)
+                ranks, moved = 0, True
+            behind[task.number] = ranks
 
     def needed_by(self, last: Task) -> list[Task]:
         """Culls. A task that no data drew anywhere, such as an array of zeros, joins one that uses it."""

@@ -40,8 +40,8 @@ class _StandIn:
     def __call__(self) -> NoReturn:
         raise TypeError(
             "the function is traced once, before there is any data, so it cannot compute, convert or "
-            "branch on its arguments: use dask.array functions such as da.where, or wrap NumPy code in "
-            "dask.delayed"
+            "branch on its arguments: use dask.array functions such as da.where, or run NumPy code through "
+            "map_blocks or dask.delayed"
         )
 
     def __dask_tokenize__(self) -> int:
