@@ -26,5 +26,5 @@ machine. The price is that the page cannot show a pixel's exact value; `watch --
 
 The demo's alert fires on 43 steps in a row, so a row for each step would push every other alert off the list. The first
 version of an episode showed its last step. A screenshot showed why that is useless: the last step of a burst is always
-just above the level, and the list read 10.01, 10.54, 10.28, 10.1, 10.14 for bursts that reached 12. A finished episode
+just above the level, and the list read 10.01, 10.54, 10.28, 10.1, 10.14 for bursts that reached up to 12. A finished episode
 now shows its step with the most cells, which means the same for `above` and for `below`.

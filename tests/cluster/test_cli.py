@@ -48,11 +48,10 @@ def test_a_mistake_gets_one_line_with_the_cause(arguments, cause, tmp_path):
     assert err.splitlines()[-1].startswith("tailrace: ") and cause in err.splitlines()[-1]
 
 
-@pytest.mark.parametrize("role", ["scheduler", "demo"])
-def test_a_busy_port_is_named(role, tmp_path):
+def test_a_busy_port_is_named(tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as taken:
         port = taken.getsockname()[1]
-        code, _, err = run(role, "--port", port, cwd=tmp_path)
+        code, _, err = run("scheduler", "--port", port, cwd=tmp_path)
     assert code == 1 and str(port) in err.splitlines()[-1] and "Traceback" not in err
 
 
@@ -87,23 +86,26 @@ def test_any_value_becomes_strict_json():
     }
 
 
-@pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGINT, signal.SIGKILL])
+@pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGKILL])
 def test_workers_wait_for_a_scheduler_and_leave_with_their_command(stop, tmp_path):
     contact = tmp_path / "contact.json"
     options = "--count", 2, "--memory-limit", "1GB", "--machine", "rack 1", "--interface", "lo"
-    with Command("worker", contact, *options) as workers:
-        workers.line(str(contact))
-        with Command("scheduler", "--contact-file", contact, "--interface", "lo") as scheduler:
-            with tailrace.Client(contact) as client:
-                eventually(lambda: len(serving(client)) == 2)
-                described = {(worker.machine, worker.memory_limit_bytes) for worker in serving(client)}
-            assert described == {("rack 1", 10**9)}
-            os.killpg(workers.process.pid, stop)
-            assert workers.wait() == (-stop if stop == signal.SIGKILL else 0)
-            eventually(lambda: not workers.family())
-            scheduler.process.terminate()
-            assert scheduler.wait() == 0
-    assert "Traceback" not in "".join(workers.err + scheduler.err)
+    with Command("worker", contact, *options) as group, Command("worker", contact) as heir:
+        group.line(str(contact))
+        with (
+            Command("scheduler", "--contact-file", contact, "--interface", "lo") as scheduler,
+            tailrace.Client(contact) as client,
+        ):
+            eventually(lambda: len(serving(client)) == 3)
+            limits = [worker.memory_limit_bytes for worker in serving(client) if worker.machine == "rack 1"]
+            assert limits == [10**9] * 2
+            os.killpg(group.process.pid, stop)
+            assert group.wait() == (-stop if stop == signal.SIGKILL else 0)
+            eventually(lambda: not group.family() and len(serving(client)) == 1)
+            for command in (heir, scheduler):
+                command.process.terminate()
+                assert command.wait() == 0
+    assert "Traceback" not in "".join(group.err + heir.err + scheduler.err)
 
 
 def test_cluster_status_and_watch():

@@ -13,7 +13,7 @@ from prometheus_client.parser import text_string_to_metric_families
 import tailrace
 from tailrace.analyses.values import Alert
 from tailrace.dashboard import board, plots
-from tests.cluster.commands import Command, eventually, one_rank
+from tests.cluster.commands import Command, eventually, one_rank, run
 
 MARKUP = '<img src=x onerror="document.title=1">"\\'
 QUIET = ["--disable-background-networking", "--disable-component-update", "--disable-sync", "--no-first-run"]
@@ -22,7 +22,7 @@ QUIET = ["--disable-background-networking", "--disable-component-update", "--dis
 @pytest.fixture
 def live():
     with (
-        tailrace.LocalCluster(workers=3) as cluster,
+        tailrace.LocalCluster(workers=2) as cluster,
         tailrace.Client(cluster.address) as client,
         Command("dashboard", cluster.address, "--port", 0) as dashboard,
     ):
@@ -62,7 +62,7 @@ def test_the_page_through_a_reload_a_failure_and_a_new_run(live, page):
         page.fill("#token", token)
         page.click("button")
         expect(page.locator("#room" if token == live.cluster.token else "#refusal")).to_be_visible()
-    expect(page.locator("#serving")).to_have_text("3 of 3 serving")
+    expect(page.locator("#serving")).to_have_text("2 of 2 serving")
 
     noise = np.random.default_rng(0).random((3, 8, 16))
     with one_rank(live.cluster.address) as put:
@@ -98,7 +98,8 @@ def test_the_page_through_a_reload_a_failure_and_a_new_run(live, page):
         calm = put(0.0)
         expect(card("picture")).to_contain_text(f"step {calm}")
         expect(page.locator("#alarm")).to_have_text("No alert is firing")
-        expect(page.locator("#serving")).to_contain_text("2 of")
+        expect(page.locator("#serving")).to_contain_text("1 of")
+        expect(page.locator("#workers .gone")).to_have_count(1)
 
     with one_rank(live.cluster.address, shape=(4,)) as put:
         eventually(lambda: live.client.array("phi").shape[1:] == (4,))
@@ -134,6 +135,10 @@ def test_metrics_need_the_token_match_the_status_and_spare_the_scheduler(live):
         assert samples["tailrace_run_accepted_total", status.run.id] == status.run.accepted == 1
         assert samples["tailrace_job_contract_ratio", MARKUP] == status.jobs[0].contract_share == 0.5
         assert samples["tailrace_cluster_state", "healthy"] == samples["tailrace_up",] == 1
+
+        port = live.url.rstrip("/").rpartition(":")[2]
+        code, _, err = run("dashboard", live.cluster.address, "--port", port)
+        assert code == 1 and err.startswith(f"tailrace: the dashboard cannot listen on 127.0.0.1 port {port}")
 
         before, started = live.client.scheduler_statistics().messages_in, time.monotonic()
         for _ in range(200):

@@ -14,8 +14,8 @@ from tests.cluster.commands import Command, eventually
 from tests.unit.test_solver import run as solve
 
 
-def test_the_demo_analyses_a_real_run_and_leaves_nothing_behind(tmp_path):
-    with Command("demo", "--ranks", 3, "--steps", 45, env={"TMPDIR": str(tmp_path)}) as demo:
+def test_the_demo_analyses_a_real_run_and_leaves_nothing_behind():
+    with Command("demo", "--ranks", 3, "--steps", 45) as demo:
         address = demo.line("Cluster: ").removeprefix("Cluster: ")
         demo.line("accepted")
         with tailrace.Client(address) as client:
@@ -33,7 +33,7 @@ def test_the_demo_analyses_a_real_run_and_leaves_nothing_behind(tmp_path):
     assert re.search(r"Dashboard: http://127\.0\.0\.1:\d+/#token=", output)
     assert "ALERT blobs" in output and "stall" in output
     assert "\x1b" not in output and "failed" not in output
-    assert not list(tmp_path.iterdir())
+    assert not os.path.exists(os.path.dirname(address))
 
 
 def test_ctrl_c_in_a_terminal_leaves_nothing_behind():

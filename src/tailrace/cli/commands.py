@@ -3,7 +3,9 @@
 import logging
 import signal
 import sys
+import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -42,7 +44,7 @@ def report_errors(command: Callable[[], int | None]) -> int:
     except typer.TyperException as error:
         note(f"tailrace: {error.format_message()}")
         return error.exit_code
-    except (ClusterError, OSError, ValueError, LookupError) as error:
+    except (ClusterError, OSError, ValueError, KeyError) as error:
         note(f"tailrace: {error.args[0] if isinstance(error, KeyError) else error}")
         return 1
 
@@ -62,6 +64,18 @@ def _interrupt_once() -> None:
 
     for request in requests:
         signal.signal(request, interrupt)
+
+
+def _announce_cluster(workers: int) -> None:
+    note(f"Waiting for a scheduler and {workers} worker{'s' * (workers > 1)} to start")
+
+
+def _stay_up(address: str, remark: str) -> None:
+    with suppress(KeyboardInterrupt):
+        say(address)
+        note(f"{remark} Ctrl-C stops it.")
+        while True:
+            time.sleep(1)  # A signal that lands on another thread is handled only when this one wakes.
 
 
 @app.callback(invoke_without_command=True)
@@ -85,6 +99,7 @@ def demo(
     """Run a small turbulence simulation and analyse it live."""
     _interrupt_once()
     log_as("demo", logging.WARNING)
+    _announce_cluster(workers)
     from tailrace.cli.demo import run
 
     run(ranks, workers, steps, port)
@@ -95,15 +110,9 @@ def cluster(workers: Workers = 4, memory_limit: MemoryLimit = None) -> None:
     """Run a scheduler and workers on this machine, on loopback."""
     _interrupt_once()
     log_as("cluster", logging.WARNING)
-    note(f"Waiting for a scheduler and {workers} worker{'s' * (workers > 1)} to start")
-    try:
-        with tailrace.LocalCluster(workers=workers, memory_limit=memory_limit) as local:
-            say(local.address)
-            note("The cluster is up at that address, waiting for ranks and analysts. Ctrl-C stops it.")
-            while True:
-                signal.pause()
-    except KeyboardInterrupt:
-        note("The cluster has stopped")
+    _announce_cluster(workers)
+    with tailrace.LocalCluster(workers=workers, memory_limit=memory_limit) as local:
+        _stay_up(local.address, "The cluster is up at that address, waiting for ranks and analysts.")
 
 
 @app.command()
@@ -213,18 +222,12 @@ def dashboard(
     from tailrace.dashboard.server import serving
     from tailrace.net import contact
 
-    try:
-        with (
-            tailrace.Client(address, timeout=timeout) as client,
-            Monitor(client) as monitor,
-            serving(monitor, contact.read(address).token, host, port) as url,
-        ):
-            say(url)
-            note("The page asks for the token, which is in the contact file or TAILRACE_TOKEN. Ctrl-C stops.")
-            while True:
-                signal.pause()
-    except KeyboardInterrupt:
-        note("The dashboard has stopped")
+    with (
+        tailrace.Client(address, timeout=timeout) as client,
+        Monitor(client) as monitor,
+        serving(monitor, contact.read(address).token, host, port) as url,
+    ):
+        _stay_up(url, "The page asks for the token, which is in the contact file or TAILRACE_TOKEN.")
 
 
 @app.command()

@@ -22,7 +22,6 @@ REFRESH_S = 0.2
 
 def run(ranks: int, workers: int, steps: int, port: int) -> None:
     with ExitStack() as stack:
-        note(f"Waiting for a scheduler and {workers} worker{'s' * (workers > 1)} to start")
         cluster = stack.enter_context(LocalCluster(workers=workers))
         client = stack.enter_context(Client(cluster.address))
         monitor = stack.enter_context(Monitor(client))

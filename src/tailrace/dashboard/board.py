@@ -16,6 +16,7 @@ from tailrace.protocol.status import JobStatus, Status
 HISTORY_STEPS = 400
 STRIP_STEPS = 200
 EPISODES = 20
+DEPARTED_WORKERS = 8
 SILENT_S = 8.0
 REASON_CHARACTERS = 1000
 
@@ -57,6 +58,8 @@ class Snapshot(Struct, frozen=True):
     silent: bool
     """The cluster has not answered for a while, so the rest is stale."""
     status: Status | None
+    departed: list[str]
+    """Workers that left during this run, and that the status therefore no longer lists."""
     verdicts: list[tuple[int, str]]
     stalls: plots.Lines
     alerts: list[Episode]
@@ -124,6 +127,7 @@ class Board:
         # Starting from the clock keeps versions rising when the dashboard restarts under an open page.
         self._version = time.time_ns() // 1000
         self._jobs: dict[tuple[str, str, int], list[Panel]] = {}
+        self._departed: list[str] = []
         self._verdicts: dict[int, str] = {}
         self._stalls: deque[tuple[int, dict[str, float]]] = deque(maxlen=HISTORY_STEPS)
 
@@ -144,8 +148,12 @@ class Board:
     def update(self, status: Status) -> dict[str, list[Panel]]:
         """Takes a new status, and returns the panels of the jobs that it shows for the first time."""
         before, run = self.status and self.status.run, status.run
+        known = self._departed + [worker.name for worker in (self.status or status).workers]
+        present = {worker.name for worker in status.workers}
+        self._departed = [name for name in known if name not in present][-DEPARTED_WORKERS:]
         self.status, self._heard = status, time.monotonic()
         if run and (not before or before.id != run.id):
+            self._departed.clear()
             self._verdicts.clear()
             self._stalls.clear()
         if run and run.step and (not self._stalls or self._stalls[-1][0] < run.step - 1):
@@ -190,6 +198,7 @@ class Board:
             self._version,
             self.silent,
             self.status,
+            list(self._departed),
             sorted(self._verdicts.items()),
             plots.series(self._stalls, []),
             episodes[: max(EPISODES, sum(panel.firing for panel in panels))],

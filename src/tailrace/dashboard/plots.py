@@ -141,9 +141,12 @@ def _describe(part: object) -> str:
     if part.size == 1:
         return number(part.item()) if part.dtype.kind in "fc" else str(part.item())
     described = f"{' x '.join(map(str, part.shape))} {part.dtype}"
-    if not part.size:
-        return described
     values = abs(part) if part.dtype.kind == "c" else part
+    if not (finite := np.isfinite(values)).all():
+        values = values[finite]
+        described += f", {part.size - values.size} not finite,"
+    if not values.size:
+        return described.rstrip(",")
     return f"{described} from {number(values.min().item())} to {number(values.max().item())}"
 
 

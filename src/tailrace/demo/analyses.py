@@ -4,12 +4,13 @@ import numpy as np
 
 import tailrace
 
+START_TIMEOUT_S = 120
 EDGE = 96
 BLOB_DENSITY = 10.0
 
 
 def submit(client: tailrace.Client) -> tailrace.Job:
-    density, phi = client.array("density"), client.array("phi")
+    density, phi = client.array("density", timeout=START_TIMEOUT_S), client.array("phi")
     edge = phi[:, EDGE:]
     analyses = {
         "density": density,

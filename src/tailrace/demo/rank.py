@@ -45,6 +45,7 @@ def simulate(orders: Orders) -> Report:
         for name, field in slab.arrays().items()
     }
     stalls_s: deque[float] = deque(maxlen=10_000)
+    worst_stall_s = 0.0
     with tailrace.Bridge(orders.address, rank=orders.rank, size=orders.size, arrays=blocks) as bridge:
         while not bridge.wait_for_analysis(timeout=0.2) and not _told_to_stop(0):
             pass
@@ -52,11 +53,11 @@ def simulate(orders: Orders) -> Report:
             started = time.monotonic()
             bridge.put(slab.arrays(), time=slab.time)
             stalls_s.append(time.monotonic() - started)
+            worst_stall_s = max(worst_stall_s, stalls_s[-1])
             slab.advance(STEP_TIME)
             if meet(_STOP if _told_to_stop(started + STEP_S - time.monotonic()) else _GO) == _STOP:
                 break
-        summary = bridge.close(timeout=10)
-        worst_stall_s = bridge.statistics().worst_stall_s
+        summary = bridge.close(timeout=1 if _told_to_stop(0) else 10)
     return Report(summary.accepted, summary.skipped, float(np.median(stalls_s)), worst_stall_s)
 
 

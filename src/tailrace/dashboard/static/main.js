@@ -13,6 +13,7 @@ let version = 0;
 
 const place = (index) => `(${index.join(", ")})`;
 const count = (value) => value.toLocaleString("en");
+const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
 
 function showState(target, state) {
   write(target, state);
@@ -36,7 +37,7 @@ function notice({ silent, status }) {
 
 function showFlow(run, verdicts) {
   const arrays = run?.arrays.map((array) => `${array.name} ${array.shape.join("×")}`).join(", ");
-  write(byId("run"), run ? `run ${run.id} · ${run.state} · ${count(run.ranks)} ranks · ${arrays}` : "no run yet");
+  write(byId("run"), run ? `run ${run.id} · ${run.state} · ${counted(run.ranks, "rank")} · ${arrays}` : "no run yet");
   for (const [id, value] of Object.entries({ steps: run?.step, accepted: run?.accepted, skipped: run?.skipped })) {
     write(byId(id), count(value ?? 0));
   }
@@ -55,7 +56,7 @@ function showAlerts(alerts) {
   const told = firing.map(
     (alert) =>
       `${alert.job} / ${alert.analysis}: peak ${alert.peak} at ${place(alert.index)}, ` +
-      `${count(alert.count)} cell${alert.count === 1 ? "" : "s"}, since step ${alert.first_step}`,
+      `${counted(alert.count, "cell")}, since step ${alert.first_step}`,
   );
   write(byId("alarm"), firing.length ? `ALERT  ${told.join("  ·  ")}` : "No alert is firing");
   byId("alarm").className = firing.length ? "firing" : "";
@@ -72,7 +73,7 @@ function showAlerts(alerts) {
   fillTable(byId("alerts"), ["analysis", "steps", "peak", "place"], rows, "None so far.");
 }
 
-function showCluster({ state, run, jobs, workers }) {
+function showCluster({ state, run, jobs, workers }, departed) {
   showState(byId("health"), state);
   const contracts = jobs
     .filter((job) => !run || job.run === run.id)
@@ -85,7 +86,7 @@ function showCluster({ state, run, jobs, workers }) {
     }));
   fillTable(byId("jobs"), ["job", "state", "contract"], contracts, "No job has been submitted.");
   const serving = (worker) => worker.state === "serving";
-  const rows = workers
+  const rows = [...departed.map((name) => ({ name, state: "gone", ranks: "" })), ...workers]
     .toSorted((a, b) => serving(a) - serving(b))
     .map((worker) => {
       const [used, limit] = [worker.memory_bytes, worker.memory_limit_bytes];
@@ -135,7 +136,7 @@ function show(snapshot) {
   byId("room").hidden = !snapshot.status;
   if (snapshot.status) {
     showFlow(snapshot.status.run, snapshot.verdicts);
-    showCluster(snapshot.status);
+    showCluster(snapshot.status, snapshot.departed);
     showAlerts(snapshot.alerts);
     showPanels(snapshot.panels);
     stalls.show([snapshot.stalls]);

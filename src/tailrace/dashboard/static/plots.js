@@ -73,7 +73,7 @@ function drawLines(box, first) {
         {
           ...AXIS,
           ...(logarithmic && { incrs: whole }),
-          space: 26,
+          space: (_chart, _axis, _low, _high, height) => Math.min(30, height / 4),
           size: (_, labels) => 14 + 6.5 * Math.max(3, ...(labels ?? []).map((text) => text.length)),
           values: (_, ticks) => ticks.map((tick) => (logarithmic ? `1e${tick}` : label(tick, 9))),
         },
