@@ -12,7 +12,7 @@ from tailrace.protocol.placement import Member
 from tailrace.scheduler.machine import Scheduler
 from tailrace.worker import relay
 from tailrace.worker.machine import Store
-from tests.checker.judge import Violation, judge
+from tests.checker.judge import USED, Violation, judge
 from tests.checker.records import Excuses, Record
 from tests.simulated import users
 from tests.simulated.users import Canceller, Reader, Simulation, Submitter
@@ -208,14 +208,21 @@ class _Scenario:
         world.run(
             200, lambda: all(reader.done for reader in readers) and not any(n.alive for n in simulation.nodes)
         )
-        late = cluster.read(100, self.names, "late")
+        lanes = cluster.scheduler.machine.placement.lanes().values()
+        # With both keepers gone, nobody knows what the last of their results said.
+        late = (
+            []
+            if self.storm and any(lane.doubted for lane in lanes)
+            else cluster.read(100, self.names, "late")
+        )
         world.run(60, lambda: all(reader.done for reader in late))
         record = Record(simulation.logs(), [reader.reading for reader in readers + late])
         if not self.storm and any(reading.missed for reading in record.readings):
             return [Violation("whole", None, "a published result was forgotten")]
-        accepted = sorted({put.step for log in record.ranks for put in log.puts if put.final == "accepted"})
+        accepted = {put.step for log in record.ranks for put in log.puts if put.final == "accepted"}
+        accepted |= {got.step for reader in readers for got in reader.reading.results if got.status in USED}
         excuses = Excuses(lost=self.storm, failed=frozenset(self.names if self.storm else ()))
-        return judge(record, users.models(self.size, accepted), excuses)
+        return judge(record, users.models(self.size, sorted(accepted)), excuses)
 
     def _recover_from_nothing(self):
         self.cluster.submit(200, self.size, ("corner",))

@@ -29,6 +29,10 @@ class Member(Struct, frozen=True):
     """None takes an equal share of the machine."""
 
 
+FORFEIT = -1
+"""The base of an analysis whose state must not be built on. No worker holds it."""
+
+
 class Head(Struct, frozen=True, array_like=True):
     """Where an analysis stands: the steps before `step` are settled, and it carries `base`'s state."""
 
@@ -48,6 +52,8 @@ class Lane(Struct, frozen=True):
     resume: Head = Head()
     fences: list[tuple[int, int]] = []
     """Recent epochs and the steps they resumed at. Work past a fence, done before it, is void."""
+    doubted: int = 0
+    """Both keepers were lost, and may have published steps up to this one. State restarts only past it."""
     span: tuple[int, int] | None = None
     """Its first step and its end, once its job is over."""
 

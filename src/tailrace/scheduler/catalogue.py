@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from math import prod
+from operator import attrgetter
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,7 +11,8 @@ from tailrace.protocol import documents
 from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import FOREVER, JobSpec
 from tailrace.protocol.ledger import Ledger
-from tailrace.protocol.placement import Head, JobEntry, Lane, Placement
+from tailrace.protocol.messages import Report
+from tailrace.protocol.placement import FORFEIT, Head, JobEntry, Lane, Placement
 from tailrace.scheduler import budget, placing
 from tailrace.scheduler.admission import Admission
 from tailrace.scheduler.budget import Budget
@@ -18,6 +20,8 @@ from tailrace.scheduler.roster import Worker
 
 RETAINED_JOBS = 32
 RETAINED_FENCES = 16
+
+_step = attrgetter("step")
 
 
 class Catalogue:
@@ -120,41 +124,42 @@ class Catalogue:
             del self.jobs[job_id]
         lanes = [lane for job in self.jobs.values() for lane in job.lanes]
         keepers = iter(placing.keepers([[moved[k] for k in lane.keepers] for lane in lanes], len(members)))
+        reports = {worker.member.id: worker.report for worker in (*serving, *benched) if worker.report}
         for job in list(self.jobs.values()):
             placed = []
             for lane in job.lanes:
-                resume = self._resume(lane, before, serving, benched)
-                fences = [*lane.fences, (epoch, resume.step)][-RETAINED_FENCES:]
+                lane = self._resumed(lane, before, reports)
+                fences = [*lane.fences, (epoch, lane.resume.step)][-RETAINED_FENCES:]
                 span = lane.span
                 if span is None and job.state != "running":
                     track = self.admission.ledger.tracks.get(lane.id)
-                    span = (track.first if track else resume.step, resume.step)
-                pair = placement.pair(next(keepers))
-                placed.append(replace(lane, keepers=pair, resume=resume, fences=fences, span=span))
+                    span = (track.first if track else lane.resume.step, lane.resume.step)
+                placed.append(replace(lane, keepers=placement.pair(next(keepers)), fences=fences, span=span))
             self.jobs[job.id] = replace(job, lanes=placed)
         placement = replace(placement, jobs=list(self.jobs.values()))
         self.documents = {name: self.documents[name] for name in placement.documents()}
         return placement, self._plan(placement, self._specs) if self.run else Budget()
 
-    def _resume(
-        self, lane: Lane, before: Placement, serving: Sequence[Worker], benched: Sequence[Worker]
-    ) -> Head:
-        """A record that a surviving keeper holds counts as committed, since an analyst may have seen it.
+    def _resumed(self, lane: Lane, before: Placement, reports: dict[str, Report]) -> Lane:
+        """Resumes after the last record that every surviving keeper holds, as an analyst may have seen it.
 
-        Nothing is visible until both keepers hold it, so one of them is enough to ask. A benched one is
-        the last resort: it may be unable to hand over a record that only it has.
+        A record that one of them lacks was never visible. Building on it would rest on a single copy.
         """
         track = self.admission.ledger.tracks.get(lane.id)
-        heads = [lane.resume, *([track.head] if track else [])]
-        keepers = {before.members[keeper].id for keeper in lane.keepers}
-        for workers in (serving, benched):
-            if reports := [
-                worker.report for worker in workers if worker.report and worker.member.id in keepers
-            ]:
-                current = (report for report in reports if report.placement.epoch == before.epoch)
-                heads += [report.heads[lane.id] for report in current if lane.id in report.heads]
-                break
-        return max(heads, key=lambda head: head.step)
+        committed = max(lane.resume, track.head if track else Head(), key=_step)
+        keepers = (before.members[keeper].id for keeper in lane.keepers)
+        held = [
+            report.heads.get(lane.id, Head()) if report.placement.epoch == before.epoch else Head()
+            for keeper in keepers
+            if (report := reports.get(keeper))
+        ]
+        if held:
+            return replace(lane, resume=max(committed, min(held, key=_step), key=_step))
+        if track is None:
+            return lane
+        notice = self.admission.ledger.notice
+        doubted = 1 + max([notice.reached, *notice.offers, *notice.admitted])
+        return replace(lane, resume=Head(committed.step, FORFEIT), doubted=doubted)
 
     def _plan(self, placement: Placement, specs: dict[int, JobSpec]) -> Budget:
         assert self.run

@@ -20,6 +20,7 @@ from tailrace.scheduler.roster import RANKS, Roster, Worker
 
 REPORT_TICKS = 8
 """A seal stops waiting once no report has come for this long."""
+SUSPECT_REPORT_TICKS = 3
 START_TICKS = 8
 """The workers of an earlier scheduler get this long to come back, before a new cluster may form."""
 GATHER_TICKS = 2
@@ -38,6 +39,7 @@ class Scheduler(Machine):
         self._lost_timeout_ticks, self._rank_timeout_ticks = lost_timeout_ticks, rank_timeout_ticks
         self._ledger = Ledger()
         """The latest that went out under the placement."""
+        self._inherited = False
         self._lobby = Lobby(self)
         self._sealed_at: int | None = 0
         self._reported_at = self._installed_at = 0
@@ -57,7 +59,8 @@ class Scheduler(Machine):
         if not self.roster.workers:
             return "a worker"
         if self._sealed_at is not None:
-            return "a worker that holds the latest results" if self._lacks_keepers() else "the next placement"
+            stuck = self.ticks - self._reported_at > REPORT_TICKS and self._lacks_keepers()
+            return "a worker that holds the latest results" if stuck else "the next placement"
         if self.catalogue.run is None or self.catalogue.ended:
             return self._lobby.state.reason
         return "" if self.catalogue.running() else "a job"
@@ -263,7 +266,11 @@ class Scheduler(Machine):
         reports = {link: worker.report for link, worker in self.roster.workers.items() if worker.report}
         if not reports or not self._catch_up(reports):
             return False
-        if self.roster.awaited(self.placement.members) and self.ticks - self._reported_at < REPORT_TICKS:
+        quiet_ticks = self.ticks - self._reported_at
+        awaited = self.roster.awaited(
+            self.placement.members, even_suspects=quiet_ticks < SUSPECT_REPORT_TICKS
+        )
+        if awaited and quiet_ticks < REPORT_TICKS:
             return False
         if self._lacks_keepers():
             return self.ticks - self._sealed_at >= self._lost_timeout_ticks
@@ -285,6 +292,7 @@ class Scheduler(Machine):
                 self.send(link, m.Fetch(name))
         if not missing:
             self._fetching.clear()
+            self._inherited = True
             self.placement, self._ledger = newest.placement, newest.ledger
             self.catalogue.restore(newest.placement, newest.ledger)
         return not missing
@@ -292,8 +300,15 @@ class Scheduler(Machine):
     def _lacks_keepers(self) -> bool:
         """Whether some analysis may have published results that no reporting worker knows of."""
         reported = {worker.member.id for worker in self.roster.workers.values() if worker.report}
-        lanes = (lane for job in self.placement.running() for lane in job.lanes)
-        return any(reported.isdisjoint(self.placement.members[k].id for k in lane.keepers) for lane in lanes)
+        members, lanes = (
+            self.placement.members,
+            [lane for job in self.placement.running() for lane in job.lanes],
+        )
+        here = [[members[keeper].id in reported for keeper in lane.keepers] for lane in lanes]
+        # The missing workers could have gone on by themselves under an earlier scheduler.
+        if self._inherited and lanes and not any(map(all, here)):
+            return True
+        return not all(map(any, here))
 
     def _install(self) -> None:
         assert self._sealed_at is not None
@@ -314,7 +329,7 @@ class Scheduler(Machine):
             worker.report = None
         self._root, self._root_silent, self._root_deaf = serving[placement.root].link, 0, 0
         self._sealed_at = self._change_at = None
-        self._installed_at = self.ticks
+        self._installed_at, self._inherited = self.ticks, False
         self.epochs += 1
         for link, join in list(self._lobby.joins.items()):
             self._direct(link, join)

@@ -16,7 +16,7 @@ RANKS = "ranks"
 """Stands for any rank as an accuser."""
 MEMORY_TICKS = 300
 FIRST_BENCH_TICKS = 30
-MAX_BENCH_TICKS = 1200
+MAX_BENCH_TICKS = 450
 
 
 @dataclass(slots=True)
@@ -44,14 +44,19 @@ class Roster:
         return next((worker for worker in self.workers.values() if worker.member.id == member_id), None)
 
     def accuse(self, accuser: str, suspects: Iterable[str]) -> None:
-        self._charges.update((accuser, suspect) for suspect in suspects)
+        """A benched worker's word counts for nothing. An empty accuser is the scheduler itself."""
+        if accuser in ("", RANKS) or accuser in self._serving:
+            self._charges.update((accuser, suspect) for suspect in suspects)
 
-    def awaited(self, members: Iterable[Member]) -> bool:
-        """Whether a report may still come from a worker that nobody suspects."""
+    def awaited(self, members: Iterable[Member], *, even_suspects: bool) -> bool:
+        """Whether a report may still come. A deaf worker suspects all, so an accuser has to answer too."""
+        reported = {worker.member.id for worker in self.workers.values() if worker.report}
         expected = {member.id for member in members} - self.departed
         expected |= {worker.member.id for worker in self.workers.values()}
-        expected -= {suspect for _, suspect in self._charges}
-        return any(expected - {worker.member.id for worker in self.workers.values() if worker.report})
+        if not even_suspects:
+            credible = {"", RANKS, *reported}
+            expected -= {suspect for accuser, suspect in self._charges if accuser in credible}
+        return not expected <= reported
 
     def is_due_back(self, member: Member, ticks: int) -> bool:
         worker = self.find(member.id)

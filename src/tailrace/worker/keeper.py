@@ -74,7 +74,7 @@ class Keeper:
             base = step if self._state_homes else None
         elif step in self._losses:
             ended, payload = self._losses[step], b""
-            base = None if ended.restart else base
+            base = None if ended.restart and step >= self._lane.doubted else base
         else:
             return False
         for waiting in (self._outcomes, self._losses, self._saved):

@@ -127,6 +127,7 @@ class Store(Machine):
         self._stirred = False
         if self._relay:
             self._relay.pass_up(self._tally(), self._scheduler)
+        if self._relay or self.leaving:  # A stalled handover needs a new epoch too.
             suspects = self.suspects
             if suspects and suspects != self._accused and self._scheduler is not None:
                 self.send(self._scheduler, m.Accuse(self.view.epoch, suspects))

@@ -1,0 +1,10 @@
+"""The scheduler's load as the cluster grows, with the production state machines."""
+
+from tests.checker.judge import judge_loads
+from tests.simulated.scale import measure
+
+
+def test_the_scheduler_load_is_flat():
+    loads = [measure(workers) for workers in (2, 20, 40)]
+    assert judge_loads(loads) == []
+    assert max(load.messages for load in loads) <= 16

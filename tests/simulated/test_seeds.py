@@ -1,0 +1,50 @@
+"""The production state machines under seeded faults. Replay a seed with `python -m tests.simulated SEED`."""
+
+from unittest import mock
+
+import pytest
+
+from tailrace.bridge.outbox import Outbox
+from tailrace.protocol.placement import Placement
+from tailrace.scheduler import catalogue
+from tailrace.worker import machine
+from tests.simulated import scenario
+
+BATCH = 25
+
+
+@pytest.mark.parametrize("first", range(0, 250, BATCH))
+def test_the_promises_hold(first):
+    assert {seed: found for seed in range(first, first + BATCH) if (found := scenario.run(seed))} == {}
+
+
+def test_a_seed_replays_exactly():
+    def record():
+        events = []
+        scenario.run(3, lambda now, end, item: events.append((now, repr(end and end.node), repr(item))))
+        return events
+
+    assert record() == record()
+
+
+def _forget_once_confirmed(outbox, keys, confirm=Outbox.confirm):
+    confirm(outbox, keys)
+    outbox.released(keys)
+
+
+PLANTED = {
+    "the rank keeps no second copy": mock.patch.object(Outbox, "confirm", _forget_once_confirmed),
+    "state and results have no second copy": mock.patch.object(Placement, "pair", lambda _, worker: [worker]),
+    "work from an older epoch is not voided": mock.patch.object(
+        machine, "_voider", lambda *_: lambda _: False
+    ),
+    "an analysis resumes behind its results": mock.patch.object(
+        catalogue.Catalogue, "_resumed", lambda _, lane, *__: lane
+    ),
+}
+
+
+@pytest.mark.parametrize("bug", PLANTED)
+def test_a_planted_bug_is_caught(bug):
+    with PLANTED[bug]:
+        assert any(scenario.run(seed) for seed in range(400))
