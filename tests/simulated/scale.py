@@ -31,7 +31,7 @@ def measure(workers):
     load = Load(size, workers, scheduler.messages / timed, scheduler.bytes / timed)
     world.run(0.25)
     world.kill(cluster.workers[workers // 2])
-    assert world.run(20, lambda: all(reader.done for reader in readers))
+    assert world.run(20, lambda: all(reader.done for reader in readers) and all(simulation.closed))
     record = Record(simulation.logs(), [reader.reading for reader in readers])
     assert judge(record, users.models(size, list(range(STEPS)))) == []
     assert {log.closed.accepted for log in record.ranks} == {STEPS}

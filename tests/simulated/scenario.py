@@ -162,7 +162,6 @@ def run(seed, trace=None):
 
 class _Scenario:
     def __init__(self, rng, trace):
-        users.draws.seed(rng.random())
         self.rng, self.note = rng, trace or (lambda *_: None)
         self.storm = rng.random() < 0.3
         self.world = world = World(rng, rng.choice([0.0005, 0.005, 0.02]), rng.choice([0.001, 0.01, 0.1]))
@@ -173,6 +172,9 @@ class _Scenario:
         self.simulation = Simulation(world, self.size, rng.choice([0.1, 0.3, 1.0]), buffer_bytes, beside)
         self.faults = Faults(self.cluster, self.simulation)
         self.names = tuple(sorted(rng.sample(ANALYSES, 3)))
+        users.job_spec(self.size, self.names)  # Tracing draws too, but only the first time.
+        users.job_spec(self.size, ("total",))
+        users.draws.seed(rng.random())
 
     def run(self):
         world, cluster, simulation, rng = self.world, self.cluster, self.simulation, self.rng
