@@ -14,7 +14,8 @@ set -euo pipefail
 analysis=${1:?usage: sbatch side_by_side.sbatch ANALYSIS.py SIMULATION [ARGUMENT...]}
 simulation=${2:?name the simulation after the analysis script}
 shift 2
-: "${INTERFACE:=ib0}" "${ANALYSIS_NODES:=1}" "${WORKERS_PER_NODE:=4}" "${RANKS_PER_NODE:=4}" "${WORKER_MEMORY:=4GB}"
+: "${INTERFACE:=ib0}" "${ANALYSIS_NODES:=1}" "${WORKERS_PER_NODE:=4}" "${WORKER_MEMORY:=4GB}"
+: "${RANKS_PER_NODE:=4}" "${FINISH_S:=120}"
 
 # The first nodes analyse and the rest simulate. A single node does both.
 first_simulation_node=$((SLURM_JOB_NUM_NODES > 1 ? ANALYSIS_NODES : 0))
@@ -39,6 +40,7 @@ done
 srun --overlap --mpi=none --job-name=workers --kill-on-bad-exit=0 --no-kill \
     --relative=0 --nodes="$ANALYSIS_NODES" --ntasks="$ANALYSIS_NODES" --cpus-per-task="$SLURM_CPUS_ON_NODE" \
     tailrace worker "$contact" --interface "$INTERFACE" --count "$WORKERS_PER_NODE" --memory-limit "$WORKER_MEMORY" &
+workers=$!
 
 python -u "$analysis" "$contact" >"analysis-$SLURM_JOB_ID.out" &
 analyst=$!
@@ -47,4 +49,13 @@ srun --overlap --job-name=simulation --kill-on-bad-exit=1 \
     --relative="$first_simulation_node" --nodes="$simulation_nodes" --ntasks=$((simulation_nodes * RANKS_PER_NODE)) \
     "$simulation" "$contact" "$@"
 
-wait "$analyst" # The last results come after the last step.
+# The last results come after the last step, but a stuck script must not hold the allocation.
+if ! timeout "$FINISH_S" tail --pid="$analyst" -f /dev/null; then
+    echo "$analysis is still running $FINISH_S s after the simulation; raise FINISH_S if it needs to" >&2
+    exit 1
+fi
+wait "$analyst"
+
+# Through Slurm, because srun answers a SIGTERM by killing its tasks outright.
+scancel --signal=TERM "$SLURM_JOB_ID"
+wait "$workers"

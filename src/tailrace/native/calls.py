@@ -6,6 +6,7 @@ from collections.abc import Callable
 from ctypes import POINTER, c_char_p, c_double, c_int, c_void_p
 from dataclasses import dataclass, field
 from itertools import count
+from threading import TIMEOUT_MAX
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -72,7 +73,7 @@ class Calls:
 
     def wait_for_analysis(self, handle: int, timeout_s: float) -> int:
         bridge = self._find(handle).bridge
-        if bridge.wait_for_analysis(timeout_s):
+        if bridge.wait_for_analysis(_limit(timeout_s)):
             return 1
         self._report(f"tailrace_wait_for_analysis: still waiting for {bridge.statistics().waiting_for}")
         return 0
@@ -100,7 +101,7 @@ class Calls:
         if not receipts or not receipts[0].step <= step <= receipts[-1].step:
             raise ValueError(f"step {step} is not among the latest {KEPT_RECEIPTS} that this bridge put")
         receipt = receipts[step - receipts[0].step]
-        receipt.wait(timeout_s)
+        receipt.wait(_limit(timeout_s))
         return _fill_receipt(out, receipt)
 
     def statistics(self, handle: int, out: Pointer) -> int:
@@ -109,7 +110,7 @@ class Calls:
         return 0
 
     def close(self, handle: int, timeout_s: float, out: Pointer) -> int:
-        undelivered = self._find(handle).bridge.close(timeout_s).undelivered
+        undelivered = self._find(handle).bridge.close(_limit(timeout_s)).undelivered
         if out:
             self.statistics(handle, out)
         del self._open[handle]
@@ -121,6 +122,11 @@ class Calls:
         if handle not in self._open:
             raise ValueError("the bridge is closed")
         return self._open[handle]
+
+
+def _limit(timeout_s: float) -> float | None:
+    """C and Fortran say "no limit" with INFINITY, DBL_MAX or huge()."""
+    return None if timeout_s >= TIMEOUT_MAX else timeout_s
 
 
 def _fill_receipt(out: Pointer, receipt: Receipt) -> int:

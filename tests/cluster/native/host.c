@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fenv.h>
 #include <locale.h>
+#include <math.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
@@ -11,7 +12,8 @@
 #include <tailrace.h>
 #include <unistd.h>
 
-#define TRAPS (FE_DIVBYZERO | FE_INVALID | FE_OVERFLOW | FE_UNDERFLOW)
+/* With FE_INEXACT among them, almost any arithmetic under the host's modes traps. */
+#define TRAPS FE_ALL_EXCEPT
 
 static volatile sig_atomic_t alarms, expect_trap;
 static tailrace_bridge *bridge;
@@ -57,7 +59,7 @@ int main(int argc, char **argv) {
                             .shape = {3, 4, 5}, .ghosts = {1, 2, 0}};
     bridge = tailrace_open(argv[argc - 1], 0, 1, &block, 1, NULL);
     setitimer(ITIMER_REAL, &(struct itimerval){{0, 2000}, {0, 2000}}, NULL);
-    printf("ready=%d\n", tailrace_wait_for_analysis(bridge, 60));
+    printf("ready=%d\n", tailrace_wait_for_analysis(bridge, INFINITY));
     setitimer(ITIMER_REAL, &(struct itimerval){{0, 0}, {0, 0}}, NULL);
     printf("alarms=%d\nthreads=%d\n", alarms, count_threads());
 

@@ -3,6 +3,7 @@
  * No function aborts, exits or makes an MPI call. One that fails returns TAILRACE_ERROR (or NULL),
  * prints the cause on stderr and keeps it for tailrace_error(). Trouble in the analysis cluster is
  * no failure: it shows as skipped steps. Any thread may call, one at a time for each bridge.
+ * A timeout may be INFINITY.
  */
 #ifndef TAILRACE_H
 #define TAILRACE_H

@@ -43,8 +43,8 @@ static void start(void) { tailrace_start_interpreter(&calls, report); }
 
 tailrace_bridge *tailrace_open(const char *address, int rank, int size, const tailrace_block *blocks,
                                int count, const tailrace_options *options) {
-    /* The bridge's thread inherits this mask. So the host's signals go to the host's threads, and a
-     * broken connection cannot end the process with SIGPIPE. */
+    /* Signals wait until the host has its SIGINT handler back, and the bridge's thread starts with
+     * them blocked. */
     sigset_t blocked, host_mask;
     sigfillset(&blocked);
     const int faults[] = {SIGBUS, SIGFPE, SIGILL, SIGSEGV};

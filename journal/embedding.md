@@ -1,0 +1,40 @@
+# C and Fortran ranks embed the Python bridge
+
+A second bridge in C would mean a second copy of the voting and retry protocol, outside the simulator
+that tests the first. So the library wraps the Python one. That leaves three problems: finding the right
+Python, calling it cheaply, and keeping it from disturbing its host.
+
+## Finding Python
+
+| Option | Verdict |
+|---|---|
+| A shared library in the wheel | Not built. A wheel does not know where it will be installed, so the library would have to guess its environment from its own path, and an editable install has none to find. |
+| Link the host to `libpython` with a run path | Tried on a C++ program and conda's Python 3.13: `ldd` showed the host taking `libgcc_s` from conda. A `libmpi` there would be found the same way. A missing environment also stops the host in the loader. |
+| A static library, compiled by `tailrace config`, that opens `libpython` by its full path | Chosen. It builds once, in 0.8 s, and whoever needs it has a compiler. A missing environment is an error code. |
+
+`sysconfig` misleads: conda's Python reports `Py_ENABLE_SHARED` 0 and names `libpython3.13.a`, yet ships
+the shared library. The name is therefore made from `LIBDIR` and `LDVERSION`, which held for pyenv,
+Debian and conda. An isolated interpreter ignores `PYTHONPATH`, which module systems and
+`pip install --target` rely on, so its value at link time is compiled in.
+
+## Calling it
+
+The C functions call `ctypes` callbacks, which take the GIL and release it. All argument handling is then
+Python, and the C has no reference counts. The worry was the cost. In two runs of
+`benchmarks.languages`, a 4 KiB put without waiting took 24 and 44 µs longer from C than from Python, and
+33 and 65 µs longer from Fortran. At 48 MB the languages changed places between the runs. That is the most
+that a version on the C API could save, so none was written.
+
+## Leaving the host alone
+
+Each guard in the C was removed in turn, and `tests/cluster/native/host.c` was run again.
+
+| Guard removed | What happened |
+|---|---|
+| Restoring the SIGINT handler | Python took SIGINT. An isolated interpreter installs no handlers, but importing `signal` does. |
+| The default floating-point environment | Nothing, with traps on division by zero, invalid, overflow and underflow. The guess that importing NumPy would trap was wrong, and the test proved nothing. With the inexact trap on as well, the host dies without the guard, so the test enables it. |
+| Blocking signals during open | Nothing, since the bridge's thread blocks them itself. The guard stays for the moments before it does, and while Python holds SIGINT. |
+
+NumPy's BLAS was the largest cost. On 32 cores, `import numpy` and a pause of 0.3 s used 3.7 s of CPU on
+32 threads, which spin before they sleep. With `OPENBLAS_NUM_THREADS=1` they used 0.074 s on one (five runs
+each). Every rank on a node would pay that, so the variable is set for the import and then put back.
