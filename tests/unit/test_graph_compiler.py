@@ -161,6 +161,14 @@ def test_the_ranks_along_a_transform_share_its_work(monkeypatch):
     assert [scratch[rank] for rank in range(4)] == [3 * 16 * 16 * 8] * 4
 
 
+def test_an_all_to_all_is_spread_over_the_ranks():
+    x = source("run", Layout("x", (4096, 4096), "float32", grid((4096, 4096), (32,))))
+    (spec,) = compile_job(
+        "job", {"a": x.map(lambda a: a.rechunk((-1, 128), threshold=1024).max())}, 1.0
+    ).analyses
+    assert max(spec.scratch_bytes.values()) <= 5 << 20
+
+
 def test_only_values_that_wait_for_other_homes_count_as_scratch():
     x = source("run", Layout("x", (4096, 4096), "float32", grid((4096, 4096), (4, 4))))
     analyses = {
@@ -209,6 +217,7 @@ REFUSALS = [
     (lambda x: x - x.mean(1), "keepdims=True"),
     (lambda x: x + np.ones((3, 12, 10)), "line time up"),
     (lambda x: x + x[:, 1:], "broadcast"),
+    (lambda x: sum(x.lag(k) for k in range(1000)), "in a row.*scan"),
     (lambda x: x.lag(-1), "future"),
     (lambda x: 1 if x.max((1, 2)) > 3 else 0, "holds no data"),
     (lambda x: np.asarray(x), "holds no data"),

@@ -38,7 +38,7 @@ def _compile(name: str, array: VirtualArray) -> AnalysisSpec:
         raise ValueError(f"analysis {name!r}: {program.too_large(nbytes)}")
     depth = max((x.depth for x in expressions), default=0)
     graph = Graph()
-    values = [x.gather(graph, tuple(map(range, x.shape)), 0) for x in expressions]
+    values = [x.gather(graph, tuple(map(range, x.shape)), 0, KEEPER) for x in expressions]
     result = graph.add(CALL, (nested.fill, skeleton), values, 0, KEEPER)
     saved = graph.narrow(kernels.nothing, _save_state(graph), 0)
     graph.end_trees_at_keeper()

@@ -22,12 +22,14 @@ from tailrace.executor import kernels
 from tailrace.executor.kernels import Arrangement, Kernel, Operation
 from tailrace.executor.nested import Leaf
 from tailrace.executor.program import CALL
-from tailrace.graph.tasks import ANYWHERE, Graph, Task
-from tailrace.protocol.jobs import KEEPER
+from tailrace.graph.tasks import Graph, Task
 
 Region: TypeAlias = tuple[range, ...]
 Edges: TypeAlias = tuple[tuple[int, ...], ...]
 """A grid: where its cells start on each axis, and then the axis' length."""
+
+LONGEST_CHAIN = 300
+"""Expressions are rewritten recursively, within Python's limit of 1,000 frames."""
 
 
 def cells(edges: Sequence[int]) -> list[range]:
@@ -96,6 +98,7 @@ class Expression(Leaf, ABC):
     edges: Edges
     weak: bool
     views: tuple["View", ...]
+    height = 0
 
     @property
     def depth(self) -> int:
@@ -133,11 +136,8 @@ class Expression(Leaf, ABC):
             graph.known[key] = graph.add(CALL, self._call, self.inputs(graph, region, lag), nbytes)
         return graph.known[key]
 
-    def gather(self, graph: Graph, region: Region, lag: int, turn: int | None = None) -> Task:
-        """One array for a region whose axes are each whole, or within one cell.
-
-        It is joined at the keeper or, given a `turn`, at the home of that chunk, counting round.
-        """
+    def gather(self, graph: Graph, region: Region, lag: int, home: int | None = None, turn: int = 0) -> Task:
+        """One array for a region whose axes are each whole, or within one cell."""
         axes = [
             [(cell, as_slice(cell)) for cell in cells(edges)]
             if len(axis) == edges[-1]
@@ -149,10 +149,7 @@ class Expression(Leaf, ABC):
         if len(chunks) == 1:
             return chunks[0]
         details = (kernels.join, tuple(map(len, region)), [tuple(at for _, at in part) for part in parts])
-        home = KEEPER if turn is None else chunks[turn % len(chunks)].home
-        return graph.add(
-            CALL, details, chunks, count(region) * self.dtype.itemsize, None if home == ANYWHERE else home
-        )
+        return graph.add(CALL, details, chunks, count(region) * self.dtype.itemsize, home, turn)
 
     @cached_property
     def _call(self) -> tuple[Any, ...]:
@@ -246,6 +243,12 @@ class Elementwise(Expression):
     ) -> None:
         self.function, self.operands, self.dtype, self.weak = function, operands, dtype, weak
         arrays = [operand for operand in operands if isinstance(operand, Expression)]
+        self.height = 1 + max(array.height for array in arrays)
+        if self.height > LONGEST_CHAIN:
+            raise ValueError(
+                f"more than {LONGEST_CHAIN} elementwise operations in a row: put the loop in a function for "
+                "x.map(f, *others, elementwise=True), or keep a running value with tailrace.scan"
+            )
         self.views = tuple(dict.fromkeys(view for array in arrays for view in array.views))
         self.shape = np.broadcast_shapes(*(array.shape for array in arrays))
         self.edges = tuple(

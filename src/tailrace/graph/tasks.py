@@ -13,8 +13,9 @@ ANYWHERE = -2
 FAN_IN = 16
 SMALL_BYTES = 1 << 20
 """State in one chunk lives at the keeper up to this size."""
-LIGHT_BYTES = 1 << 18
-"""What a task may take along from its home to end at the keeper."""
+KEEPER_BYTES = 4 << 20
+"""How much input the tasks that move to the keeper may have in all."""
+NEAR_TIE = 0.75
 
 
 class Task:
@@ -24,7 +25,7 @@ class Task:
     it thins out where several homes' values merge. So a piece outweighs a global mean of any size.
     """
 
-    __slots__ = ("details", "home", "inputs", "kind", "nbytes", "number", "pinned", "pull")
+    __slots__ = ("details", "home", "inputs", "kind", "nbytes", "number", "pinned", "pull", "turn")
 
     def __init__(
         self, kind: int, details: tuple[Any, ...], inputs: Sequence["Task"], nbytes: int | None, number: int
@@ -33,6 +34,8 @@ class Task:
         self.home: int | None = None
         self.pinned = False
         self.pull = 0.0
+        self.turn = 0
+        """Chooses among homes that pull about equally, so that an all-to-all does not pile up at one."""
 
     def pin(self, home: int) -> None:
         self.home, self.pinned = home, True
@@ -45,8 +48,14 @@ class Task:
                 pulls[task.home] = pulls.get(task.home, 0.0) + task.pull
         if pulls:
             self.home = max(pulls, key=pulls.__getitem__)
+            if len(pulls) > 1 and self._joins():
+                equals = [home for home, pull in pulls.items() if pull >= NEAR_TIE * pulls[self.home]]
+                self.home = equals[self.turn % len(equals)]
             pull = pulls[self.home]
             self.pull = max(1e-9, min(pull, self.nbytes or pull) * pull / sum(pulls.values()))
+
+    def _joins(self) -> bool:
+        return (self.nbytes or 0) > max(task.nbytes or 0 for task in self.inputs)
 
     def merges_peers(self) -> bool:
         """True of partial results from several homes, and false of a chunk and its halos."""
@@ -54,7 +63,7 @@ class Task:
         remote = [
             task.nbytes or 0 for task in self.inputs if task.home not in (self.home, ANYWHERE, KEEPER, None)
         ]
-        return bool(remote) and max(local, default=0) <= max(remote) and sum(local) <= LIGHT_BYTES
+        return bool(remote) and max(local, default=0) <= max(remote) and not self._joins()
 
 
 @dataclass
@@ -83,8 +92,10 @@ class Graph:
         inputs: Sequence[Task] = (),
         nbytes: int | None = None,
         home: int | None = None,
+        turn: int = 0,
     ) -> Task:
         task = Task(kind, details, inputs, nbytes, len(self.tasks))
+        task.turn = turn
         self.tasks.append(task)
         if home is None:
             task.follow_inputs()
@@ -154,7 +165,7 @@ class Graph:
             {1 << task.home for task in self.tasks if task.kind == PIECE and task.home is not None}
         )
         behind = [0] * len(self.tasks)
-        moved = False
+        room, moved = KEEPER_BYTES, False
         for task in self.tasks:
             if moved and not task.pinned:
                 task.follow_inputs()
@@ -164,8 +175,10 @@ class Graph:
             for source in task.inputs:
                 ranks |= behind[source.number]
             if ranks & everyone == everyone and not task.pinned and task.merges_peers():
-                task.pin(KEEPER)
-                ranks, moved = 0, True
+                nbytes = sum(source.nbytes or 0 for source in task.inputs)
+                if nbytes <= room:
+                    task.pin(KEEPER)
+                    ranks, room, moved = 0, room - nbytes, True
             behind[task.number] = ranks
 
     def needed_by(self, last: Task) -> list[Task]:

@@ -141,11 +141,12 @@ class Trace:
             else:
                 formula, keys = formulas.pop(key)
                 inputs = [known[self, source, lag] for source in keys]
-                known[self, key, lag] = (
-                    inputs[0]
-                    if formula[0] == INPUT
-                    else graph.add(CALL, (evaluate, formula), inputs, self._nbytes(key, formula, keys))
-                )
+                if formula[0] == INPUT:
+                    known[self, key, lag] = inputs[0]
+                    continue
+                nbytes = self._nbytes(key, formula, keys)
+                turn = sum(n for n in key if isinstance(n, int)) if isinstance(key, tuple) else 0
+                known[self, key, lag] = graph.add(CALL, (evaluate, formula), inputs, nbytes, turn=turn)
         return known[self, wanted, lag]
 
     def _size_of(self, key: Hashable) -> tuple[tuple[int, ...], int] | None:

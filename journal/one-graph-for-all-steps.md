@@ -1,0 +1,70 @@
+# One graph for all steps
+
+A step of 4,096 pieces must cost no planning, a slice must shrink what the ranks send wherever it is written, and an
+analyst must still be able to write any Dask code. Timings here are medians on one core of a shared 32-core Xeon with
+2 MiB of L2 cache a core, with Python 3.11, NumPy 2.4 and Dask 2026.11.
+
+## Expressions of our own, with Dask inside `map`
+
+The first plan was to trace everything with `dask.array`. But Dask culls whole chunks, so `(a * b)[:, ::2]` would send
+twice what it needs, and its tasks make a whole-piece temporary for each operation.
+
+So a virtual array is a small expression: elementwise operations over *views* of *fields*. A slice, transposition or lag
+rewrites only the views, and so passes through the maths. The compiler asks for one region at a time, and a field makes
+tasks only for the regions asked for, so culling and the contract need no pass of their own. The Dask graph that
+`map` or `scan` traces is one more kind of field.
+
+Both routes are in the tree, since `map` is the Dask one. For `abs((x - x.lag(1)) / dt).max(...)`:
+
+| | Expression | The same inside `map` |
+|---|---|---|
+| Trace and compile, 4,096 ranks | 0.19 s | 1.16 s |
+| Task records for 16 ranks | 81 | 111 |
+| One step of 16 pieces of 1 MiB | 5.1 ms | 13.8 ms |
+| One step of one 48 MiB piece | 12.1 ms | 25.1 ms |
+
+A step is timed in one `Runner`, from `Begin` to `Retain`, with the pieces already in memory; the Dask column divides by
+a constant there. With pieces of 32 elements the step takes 0.6 ms, which is the runner's whole overhead for 16 pieces.
+A job of the derivative's maximum, a PCA over 128 features and an alert compiles for 4,096 ranks in 0.74 s.
+
+`map` calls its function when it is written, not at `submit`. The shape is then known at once, a loop variable cannot
+change under the function, and a lagged copy of the graph has the same random draws.
+
+Dask's optimiser is off during tracing, because its fusion hides the stand-ins for the step inside other tasks. That was
+not enough: passing an array to `delayed` copies the array's whole graph under new keys, and the first run executed a
+copied stand-in. The copies now become aliases of their originals, which also keeps the work from being done twice.
+
+## Each home is pickled apart
+
+All executors load the program at once. Unpickling all of the derivative's 20,756 records takes 45 ms, and those of 16
+homes 0.5 ms. Functions and constants are pickled once each, and loaded only by a worker that uses them.
+
+## Placement follows the data, not the size
+
+"Beside the largest input" fails for state. A PCA basis is larger than the piece that it meets, but has no home until
+one is chosen, and `basis @ rotation` has only the rotation's home to go by. So each value has a *pull*: the size of the
+simulation's data behind it, thinned wherever homes merge. A first pass places the updates with no pull from the
+state, each chunk of state takes its update's home, and a second pass places the rest.
+
+Three corrections came from counting messages:
+
+- A Dask tree ended at rank 0 and only then went to the keeper: 4 messages a step for an alert on 4 workers, and 5 for
+  a PCA. The task that first brings every rank together now runs at the keeper, and both take 3.
+- That rule also caught a stencil on 3 x 3 ranks, whose middle chunk touches every rank, and a whole all-to-all. It now
+  takes only merges of like partial results, up to 4 MiB in all.
+- Taking equal homes in turn spreads an all-to-all, but raised a Dask maximum over 256 workers from 255 messages to 927.
+  Only tasks that join their inputs into something larger take turns.
+
+No choice depends on the workers. A strided value that leaves its home is copied even if it stays on the worker, since
+pickling would change its layout, and NumPy's sums round differently in different layouts.
+
+## Warm-up is a value
+
+A lag that reaches before the first step yields `ABSENT`, and so does each task that receives it. The same graph
+therefore runs on every step. That alone would let a scan's counter advance while its sum still waits for a lag, so
+each slot of state also knows how many earlier steps its scan needs.
+
+## Time slices
+
+An analysis has one set of steps. `x[1:] - x[:-1]` is refused rather than translated into a lag: after a skipped step,
+the two would differ. Thinning a scan's output is refused too, because it would silently thin the input.
