@@ -36,17 +36,18 @@ is dropped on different steps points in different directions.
 
 ## Ranks that divide a feature axis
 
-Cross terms need whole samples, so such pieces must meet. The first version (49cb89f) called Dask's `rechunk`. A task
-runs beside the first of its largest inputs, and every merged chunk of a line of ranks listed the same rank first.
-`regroup.py` rotates that list instead. The table has the ranks whose workers receive merged chunks, and the most that
-one of them holds, as the compiler estimates them.
+Cross terms need whole samples, so such pieces must meet. The table has the ranks whose workers receive merged chunks,
+and the most that one of them holds, as the compiler estimates them.
 
-| Ranks | `rechunk` | Rotated |
+| Option | 1 × 1 × 16 ranks, pieces of 16 MiB | 16 × 32 × 8 ranks, pieces of 48 MB |
 |---|---|---|
-| 1 × 1 × 16, pieces of 16 MiB | 1 rank, 268 MB | 16 ranks, 17 MB |
-| 16 × 32 × 8, pieces of 48 MB | 512 ranks, 563 MB | 4,096 ranks, 149 MB |
+| `rechunk` to automatic chunks; a task runs beside its first largest input (49cb89f) | 1 rank, 268 MB | 512 ranks, 563 MB |
+| A layer of our own that rotates each task's inputs (b324856) | 16 ranks, 17 MB | 4,096 ranks, 149 MB |
+| Automatic chunks; the compiler takes near ties in turn | 7 ranks, 67 MB | 2,411 ranks, 244 MB |
+| One axis cut into shares, then `rechunk`; near ties in turn | 16 ranks, 17 MB | 4,096 ranks, 149 MB |
 
-With blocks of unequal width along the feature axis, only the widest ones attract the work.
+The last stays. It spreads as well as the rotation with less code, and also copes with blocks of slightly unequal
+width. Rotating and taking turns together used only every other rank.
 
 ## A step with NaN
 

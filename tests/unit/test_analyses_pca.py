@@ -51,7 +51,7 @@ def test_ranks_that_divide_only_the_features_share_the_work():
     sim = Simulation({"phi": phi}, (1, 1, 4))
     analysis = incremental_pca(sim["phi"], 3, 3)
     scratch = sim.compile(analysis).scratch_bytes
-    assert all(0 < scratch[rank] < phi[0].nbytes / 2 for rank in range(4))
+    assert max(scratch.values()) < 0.3 * phi[0].nbytes
     value = sim.values(analysis, workers=4)[-1]
     rows = as_rows(phi, (3,))
     np.testing.assert_allclose(

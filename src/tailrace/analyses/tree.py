@@ -20,10 +20,6 @@ def chunk_starts(array: da.Array) -> Iterable[tuple[int, ...]]:
     return product(*(cached_cumsum(sizes, initial_zero=True)[:-1] for sizes in array.chunks))
 
 
-def layer_over(name: str, tasks: Iterable[Task], inputs: Sequence[Any]) -> HighLevelGraph:
-    return HighLevelGraph.from_collections(name, {task.key: task for task in tasks}, inputs)
-
-
 def reduce_chunks(
     leaf: Callable[..., Any],
     merge: Callable[..., Any],
@@ -51,6 +47,7 @@ def reduce_chunks(
         tasks += level
     if finish is not None:
         tasks.append(Task((name, len(tasks), 0), finish, tasks[-1].ref()))
-    graph = layer_over(name, tasks, arrays)
+    inputs: Sequence[Any] = arrays
+    graph = HighLevelGraph.from_collections(name, {task.key: task for task in tasks}, inputs)
     graph.layers[name].collection_annotations = {"chunksize": (nbytes,), "dtype": "uint8"}
     return Delayed(tasks[-1].key, graph, layer=name)
