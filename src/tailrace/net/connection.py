@@ -194,7 +194,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def _handshake(self, token: bytes, dialled: bool) -> _Parser:
         assert self._transport
-        _watch_for_dead_peer(self._transport.get_extra_info("socket"))
+        _tune(self._transport.get_extra_info("socket"))
         mine = GREETING.pack(MAGIC, __version__.encode(), secrets.token_bytes(16))
         self._transport.write(mine)
         theirs = bytes((yield GREETING.size))
@@ -223,8 +223,10 @@ class Connection(asyncio.BufferedProtocol):
             listener.lost(reason)
 
 
-def _watch_for_dead_peer(sock: socket.socket) -> None:
-    """A machine that loses power closes nothing, so the kernel has to notice."""
+def _tune(sock: socket.socket) -> None:
+    # BBR, the default on some systems, paces bursts with timers, which doubles the sender's CPU time.
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    # A machine that loses power closes nothing, so the kernel has to notice.
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_PEER_S // 2)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, DEAD_PEER_S // 6)

@@ -17,6 +17,8 @@ from tailrace.protocol.messages import Died
 
 STOPPED_CHECK_TICKS = 5
 LOAD_DEADLINE_S = 120.0
+KEEP_FREED_MEMORY = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(64 << 20)}
+"""Otherwise glibc gives each task's temporaries back, and faulting them in again takes most of the time."""
 MODULE = "tailrace.executor.process"
 """Named, and not imported, because the store itself never loads Dask."""
 
@@ -25,6 +27,7 @@ _context = multiprocessing.get_context("forkserver")
 
 def prepare() -> None:
     """Returns once executors can be forked without delay."""
+    os.environ.update(KEEP_FREED_MEMORY)
     _context.set_forkserver_preload([MODULE, __name__])
     first = _context.Process(target=int)
     first.start()
