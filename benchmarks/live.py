@@ -9,6 +9,7 @@ A barrier couples the ranks' steps, lost time is never made up, and warm-up step
   results     the same, to the last of the three results
   gap         the longest time between two steps' last results
   GB/s        contracted bytes over the CPU seconds of all the workers' processes, idle ones included
+  CPU         of each role's processes; the ranks' includes the barrier's polling and the bare copies
   memory      the peak of the summed PSS; the ranks' is over what they held before they had bridges
   scheduler   what it counts at its sockets, in and out, heartbeats included
   join        from the first Bridge() until the analyst has the array
@@ -112,6 +113,7 @@ def _timed_steps(run: Run, options: argparse.Namespace) -> dict[str, Any]:
     after = run.client.scheduler_statistics()
     phase = run.collect(played)
     cpu_s = {role: used - cpu_before[role] for role, used in usage.cpu_seconds(run.roles).items()}
+    workers = run.client.status().workers
 
     def counted(*counters: str) -> int:
         return sum(getattr(after, counter) - getattr(before, counter) for counter in counters)
@@ -120,14 +122,16 @@ def _timed_steps(run: Run, options: argparse.Namespace) -> dict[str, Any]:
         "scheduler": {
             "messages_a_step": round(counted("messages_in", "messages_out") / options.steps, 1),
             "bytes_a_step": round(counted("bytes_in", "bytes_out") / options.steps),
+            "new_epochs": counted("epochs"),
             "evictions": counted("evictions"),
-        }
+        },
+        "workers": {"serving": sum(worker.state == "serving" for worker in workers)},
     }
     if not killing:  # A killed worker takes its counters with it.
-        received = np.array([worker.received_bytes for worker in run.client.status().workers])
+        received = np.array([worker.received_bytes for worker in workers])
         gigabytes = run.simulation.field.step_bytes * phase.accepted.sum() / 1e9
         figures["cpu_ms_a_step"] = {role: round(1e3 * s / options.steps, 1) for role, s in cpu_s.items()}
-        figures["workers"] = {
+        figures["workers"] |= {
             "gb_s_a_core": round(gigabytes / max(cpu_s["workers"], 0.01), 3),
             "busiest_over_mean_bytes": round(received.max() / max(received.mean(), 1), 2),
         }

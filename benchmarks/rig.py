@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from importlib import import_module
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -68,6 +69,7 @@ class Run:
             "workers": [worker.pids[0] for worker in cluster.workers],
             "scheduler": cluster.scheduler.pids[:1],
         }
+        import_module("tailrace.analyses")  # Loading Dask is no part of the ranks' joining.
         began = time.monotonic()
         simulation.join(str(cluster.address))
         self.array = client.array("x", timeout=PATIENCE_S)

@@ -29,6 +29,7 @@ def test_live_checks_every_answer_through_a_kill():
     assert figures["answers"]["checked"] == 3 * 13
     assert figures["answers"]["wrong"] == 0
     assert figures["steps"]["accepted"] + figures["steps"]["skipped"] == 12
+    assert figures["workers"]["serving"] == 1
     assert figures["stall_ms"]["median"] > 0
 
 

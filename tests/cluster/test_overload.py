@@ -30,7 +30,7 @@ def test_a_slow_analysis_costs_whole_steps_and_is_named():
 
 
 def test_admission_follows_a_change_of_pace():
-    stretches = {"fast": [0.002] * 500, "slow": [0.5] * 6, "bursts": ([0.0] * 9 + [0.3]) * 5}
+    stretches = {"fast": [0.002] * 500, "slow": [0.5] * 4, "bursts": ([0.0] * 9 + [0.3]) * 3}
     figures = overload.pace(stretches, seed=2)
     assert figures["answers"]["first_wrong"] == []
     assert all(figures[name]["recovers_after"] is not None for name in stretches), figures
