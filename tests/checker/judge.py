@@ -37,6 +37,10 @@ class Model(Protocol):
         """What is wrong with `got` as the result that left `state` behind."""
 
 
+class Lagging:
+    """Marks a model that reads the previous step. A step lost for want of that one may still be read."""
+
+
 class RunningSum(NamedTuple):
     """An exact sum over the used steps of `of_step(step)`."""
 
@@ -207,6 +211,8 @@ def _values(reading: Reading, model: Model | None) -> Iterator[Violation]:
             return
         if got.status == "lost" and states[-1] is not model.initial:
             states.append(model.initial)
+        if got.status == "lost" and isinstance(model, Lagging):
+            states.insert(-1, model.advance(model.initial, got.step))
         if got.status not in USED:
             continue
         states = [model.advance(state, got.step) for state in states]

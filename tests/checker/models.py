@@ -5,7 +5,7 @@ from functools import cache
 import numpy as np
 
 from tests.checker.field import COLUMNS, LEVELS, THRESHOLD, Field, time_of
-from tests.checker.judge import Model, RunningSum
+from tests.checker.judge import Lagging, Model, RunningSum
 
 COMPONENTS = 3
 CARRIED_ROWS = 16384
@@ -67,7 +67,7 @@ def _differs(name: str, got, expected, scale=None) -> str | None:
     return f"{name} is {got}, and should be {expected}"
 
 
-class Rate:
+class Rate(Lagging):
     """The summed magnitude of the derivative. The state is the last two steps used."""
 
     initial = ()

@@ -51,6 +51,8 @@ def figures(record: Record, gap_s: float | None = None) -> Iterator[str]:
     last_put_at: dict[int, float] = {}
     for put in puts:
         last_put_at[put.step] = max(put.started_at, last_put_at.get(put.step, 0.0))
+    gone = sum(len(reading.missed) for reading in record.readings)
+    yield f"results that were no longer retained when a reader came for them: {gone}"
     for analysis, reading in sorted(live(record).items()):
         yield f"{analysis}: {dict(Counter(got.status for got in reading.results))}"
         if reading.missed:

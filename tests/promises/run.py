@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tailrace.worker.results import RETAINED_RECORDS
 from tests.checker import logs, report
 from tests.checker.field import Field
 from tests.checker.judge import judge
@@ -53,7 +54,8 @@ class Run(ExitStack):
     def steps_put(self) -> int:
         entries = (entry for path in self.out.glob("ranks-*") for entry in logs.entries(path))
         return max(
-            (entry.puts[0][1].step + 1 for entry in entries if isinstance(entry, logs.Puts)), default=0
+            (put.step + 1 for entry in entries if isinstance(entry, logs.Puts) for _, put in entry.puts[:1]),
+            default=0,
         )
 
     def flows(self) -> None:
@@ -101,5 +103,7 @@ class Run(ExitStack):
         assert self.analyst.wait() == 0, "the analyst raised"
         field, record = logs.load([self.out])
         assert_kept(record, models_of(field), **excuses)
-        assert not any(reading.missed for reading in report.live(record).values())
+        may_forget = excuses.get("lost") or self.steps_put() > RETAINED_RECORDS
+        for reading in report.live(record).values() if may_forget else record.readings:
+            assert not reading.missed, f"results of {reading.analysis} are gone: {reading.missed}"
         return record

@@ -35,6 +35,17 @@ def test_stores_are_killed_down_to_the_last(running):
     run.finish()
 
 
+def test_a_worker_dies_holding_accepted_steps_that_it_has_not_used(running):
+    cluster, run = running()
+    for left, worker in zip((2, 1), list(cluster.workers), strict=False):
+        first = run.steps_put()
+        with paused(worker.pids[1:]):
+            eventually(lambda first=first: run.steps_put() > first + 5, "a backlog")
+            worker.kill()
+        run.repaired(left)
+    run.finish()
+
+
 @pytest.mark.parametrize("fault", SIGNALS)
 def test_each_worker_in_turn_suffers(running, fault):
     cluster, run = running()

@@ -191,6 +191,13 @@ def test_state_may_restart_only_at_an_excused_loss():
     assert broken(unannounced, lost=True, failed=frozenset({"total"})) == {"saved"}
 
 
+def test_a_derivative_may_read_a_lost_step_but_a_sum_may_not_count_it():
+    for analysis, promises in (("rate", set()), ("total", {"saved"})):
+        record = record_of()
+        result(analysis, 7, status="lost", value=None)(record)
+        assert broken(record, lost=True) == promises
+
+
 def test_a_step_that_a_dead_rank_never_finished_may_be_lost():
     record = record_of(lost=STEPS - 1)
     record.ranks[2].puts.pop()
