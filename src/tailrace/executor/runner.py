@@ -7,7 +7,6 @@ piece is begun.
 """
 
 import linecache
-import pickle
 import sys
 import traceback
 from collections import Counter, defaultdict
@@ -15,10 +14,9 @@ from copy import deepcopy
 from dataclasses import dataclass, field
 from typing import Any, TypeAlias
 
-import cloudpickle
 import numpy as np
 
-from tailrace.executor import nested, pieces, program
+from tailrace.executor import nested, parcels, pieces, program
 from tailrace.executor.program import ABSENT, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP
 from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES
 from tailrace.protocol.machine import Payload
@@ -71,7 +69,7 @@ class _Step:
     window: list[int] | None = None
     ready: list[_Task] = field(default_factory=list)
     values: dict[int, Any] = field(default_factory=dict)
-    inbox: list[bytes] = field(default_factory=list)
+    inbox: list[Payload] = field(default_factory=list)
     received: set[int] = field(default_factory=set)
     outbox: dict[int, dict[int, Any]] = field(default_factory=dict)
     states: dict[int, dict[int, Any]] = field(default_factory=dict)
@@ -83,16 +81,17 @@ class Runner:
         self._reset(Load(-1, -1, [], -1))
 
     def receive(self, message: Input, payload: Payload = b"") -> None:
+        """The payload of a `Carry` or a `Value` is the runner's to keep, and to overwrite if it can."""
         match message:
             case Arrived(step, rank, parts):
                 self._arrive((PIECE, step, rank), (parts, payload))
             case Stamped(step, time):
                 self._arrive((STAMP, step, 0), np.float64(time))
             case Carry(step, home):
-                self._arrive((RECALL, step, home), bytes(payload))
+                self._arrive((RECALL, step, home), payload)
             case Value(epoch, step):
                 if epoch == self._load.epoch and (running := self._step(step)):
-                    running.inbox.append(bytes(payload))
+                    running.inbox.append(payload)
             case Begin(step, window):
                 if (running := self._step(step)) and running.window is None:
                     self._begin(running, window)
@@ -225,7 +224,7 @@ class Runner:
 
     def _advance(self, step: _Step) -> None:
         while step.inbox:
-            for number, value in pickle.loads(step.inbox.pop()).items():
+            for number, value in parcels.unpack(step.inbox.pop()).items():
                 if number not in step.received:
                     step.received.add(number)
                     self._provide(step, number, value)
@@ -237,7 +236,7 @@ class Runner:
             nbytes += task.nbytes
         if not step.ready:
             for worker in list(step.outbox):
-                values = _pickled(step.outbox.pop(worker), "a value that goes to another worker")
+                values = parcels.pack(step.outbox.pop(worker), "a value that goes to another worker")
                 self._emit(Value(self._load.epoch, step.number, worker), values)
 
     def _run(self, step: _Step, task: _Task) -> None:
@@ -281,7 +280,8 @@ class Runner:
         if task.kind == STAMP:
             return arrived
         if task.home not in step.states:
-            step.states[task.home] = pickle.loads(arrived) if arrived else {}
+            step.states[task.home] = parcels.unpack(arrived) if arrived else {}
+            self._arrivals[arrival] = b""  # The step now owns it, and its end frees it.
         state = step.states[task.home]
         if task.kind == RECALL:
             slot, depth, initial = task.details
@@ -293,14 +293,14 @@ class Runner:
             for (slot, depth), value in zip(task.details, inputs, strict=True)
             if history >= depth and value is not ABSENT
         }
-        carried = _pickled(state | updates, "the state of a scan")
+        carried = parcels.pack(state | updates, "the state of a scan")
         return self._emit(Carried(self._load.epoch, step.number, task.home), carried)
 
     def _publish(self, step: _Step, value: Any) -> None:
         if value is ABSENT:
             self._emit(Outcome(self._load.epoch, step.number, "warmup"))
             return
-        payload = _pickled(nested.apply(_plain, value), "the result")
+        payload = parcels.pickled(nested.apply(_plain, value), "the result")
         if len(payload) > MAX_RESULT_BYTES:
             raise ValueError(program.too_large(len(payload)))
         self._emit(Outcome(self._load.epoch, step.number, "ok"), payload)
@@ -321,13 +321,6 @@ def _plain(value: Any) -> Any:
     if not isinstance(value, np.ndarray):
         return value
     return value[()] if value.ndim == 0 else np.require(value, requirements="W")
-
-
-def _pickled(value: Any, what: str) -> bytes:
-    try:
-        return bytes(cloudpickle.dumps(value))
-    except (TypeError, pickle.PicklingError) as error:
-        raise TypeError(f"{what} cannot be pickled: {error}") from None
 
 
 def _explain(error: BaseException) -> str:

@@ -1,0 +1,67 @@
+"""Values on their way out of an executor and into one: state, and intermediate results.
+
+A parcel is a pickle with its large arrays behind it. Packing copies them once, and unpacking not at all.
+"""
+
+import pickle
+import struct
+from collections.abc import Callable
+from itertools import accumulate
+from typing import Any
+
+import cloudpickle
+import numpy as np
+
+from tailrace.protocol.machine import Payload
+
+APART_BYTES = 64 << 10
+"""Smaller arrays stay inside the pickle, where they do not keep a whole parcel alive."""
+ALIGNMENT = 64
+_NUMBER = struct.Struct("<Q")
+
+
+def pickled(value: Any, what: str, keep_inside: Callable[[pickle.PickleBuffer], bool] | None = None) -> bytes:
+    """`what` names the value in the error."""
+    try:
+        return bytes(cloudpickle.dumps(value, 5, keep_inside))
+    except (TypeError, pickle.PicklingError) as error:
+        raise TypeError(f"{what} cannot be pickled: {error}") from None
+
+
+def pack(value: Any, what: str) -> Payload:
+    """The number of arrays apart, the size of the pickle and of each of them, and then all of those."""
+    apart: list[memoryview] = []
+
+    def keep_inside(buffer: pickle.PickleBuffer) -> bool:
+        if not (small := buffer.raw().nbytes < APART_BYTES):
+            apart.append(buffer.raw())
+        return small
+
+    inside = pickled(value, what, keep_inside)
+    if not apart:
+        return _NUMBER.pack(0) + inside
+    sizes = [len(inside), *map(len, apart)]
+    head = b"".join(map(_NUMBER.pack, [len(apart), *sizes]))
+    places = _places(sizes)
+    parcel = np.zeros(places[-1].stop, np.uint8).data
+    for place, part in zip([slice(len(head)), *places], [head, inside, *apart], strict=True):
+        parcel[place] = part
+    return parcel
+
+
+def unpack(payload: Payload) -> Any:
+    """The arrays can be written to. They take over the payload's memory if that can, too."""
+    parcel = memoryview(payload)
+    (count,) = _NUMBER.unpack_from(parcel)
+    if not count:
+        return pickle.loads(parcel[_NUMBER.size :])
+    if parcel.readonly:
+        parcel = np.array(parcel).data
+    sizes = struct.unpack_from(f"<{count + 1}Q", parcel, _NUMBER.size)
+    inside, *apart = [parcel[place] for place in _places(list(sizes))]
+    return pickle.loads(inside, buffers=apart)
+
+
+def _places(sizes: list[int]) -> list[slice]:
+    rooms = [size + -size % ALIGNMENT for size in [_NUMBER.size * (1 + len(sizes)), *sizes[:-1]]]
+    return [slice(start, start + size) for start, size in zip(accumulate(rooms), sizes, strict=True)]
