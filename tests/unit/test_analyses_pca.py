@@ -5,6 +5,7 @@ import pytest
 from sklearn.decomposition import PCA
 
 from tailrace.analyses import derivative, incremental_pca
+from tailrace.analyses.sketch import PROBES
 from tests.unit.harness import Simulation
 
 EXACT, TRUNCATED = (2,), None
@@ -152,17 +153,19 @@ def test_a_long_pod_stays_close_to_the_batch():
     sim = Simulation({"phi": phi}, (3, 2))
     value = sim.values(incremental_pca(sim["phi"], 4), workers=3)[-1]
     assert_batch(value, phi, None, 1e-5)
-    assert 0 < value.error < 1e-5
+    assert 0 < value.error < value.dropped < 1e-5
 
 
 @pytest.mark.parametrize("spare", [0, 8])
-def test_the_reported_error_bounds_the_true_one(spare):
+def test_dropped_bounds_the_true_error_and_error_estimates_it(spare):
     phi = field(60, decay=0.95)
     sim = Simulation({"phi": phi})
     value = sim.values(incremental_pca(sim["phi"], 4, spare=spare))[-1]
     batch = PCA(4, svd_solver="full").fit(as_rows(phi, None))
     shortfall = batch.explained_variance_ratio_ - value.explained_variance_ratio
-    assert 0 < shortfall.min() < shortfall.sum() < value.error < 1
+    assert 0 < shortfall.min() < shortfall.sum() < value.dropped < 1
+    worst = (shortfall / batch.explained_variance_ratio_).max()
+    assert worst / 5 < value.error < worst * 5
 
 
 def test_the_basis_stays_with_the_ranks_and_does_not_grow():
@@ -174,7 +177,7 @@ def test_the_basis_stays_with_the_ranks_and_does_not_grow():
         assert max(size for _, size in sim.last_run.sent) < 2000
     assert sizes[0] == sizes[1]
     for rank, rows in enumerate([10, 10, 90, 90, 100, 100]):
-        assert sizes[0][rank] == pytest.approx(rows * 50 * (4 * 4 + 8), abs=1000)
+        assert sizes[0][rank] == pytest.approx(rows * 50 * (4 * (4 + PROBES) + 8), abs=1000)
 
 
 @pytest.mark.parametrize("splits", [(1, 2, 2), (2, 2, 1)])

@@ -56,7 +56,7 @@ def test_arrays_stack_along_step():
 
 
 def test_pca_fields_share_named_dimensions():
-    value = PCA(np.eye(2, 3), np.ones(2), np.ones(2) / 2, None, 5, (3,), 0.0, 0)
+    value = PCA(np.eye(2, 3), np.ones(2), np.ones(2) / 2, None, 5, (3,), 0.0, 0.0, 0)
     data = to_xarray(with_gaps(value, value))
     assert data.components.dims == ("step", "component", "feature")
     assert data.explained_variance.dims == ("step", "component")

@@ -32,7 +32,9 @@ def truncated_pca(x: VirtualArray, request: Request, directions: int) -> Virtual
     def initial(step: da.Array) -> State:
         chunks = tuple(step.chunks[axis] for axis in request.feature_axes)
         return (
-            da.zeros((directions, *request.feature_shape), dtype=stored, chunks=(-1, *chunks)),
+            da.zeros(
+                (directions + sketch.PROBES, *request.feature_shape), dtype=stored, chunks=(-1, *chunks)
+            ),
             da.zeros(request.feature_shape, dtype=precise(stored), chunks=chunks),
             delayed(sketch.empty_tally)(directions),
         )
@@ -105,4 +107,5 @@ def _describe(request: Request, tally: Tally, gathered: tuple[NDArray[Any], ...]
         samples=tally.samples,
         steps_left_out=tally.steps_left_out,
         dropped=tally.dropped,
+        missing=tally.missing,
     )

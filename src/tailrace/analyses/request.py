@@ -60,9 +60,11 @@ class Request:
         samples: int,
         steps_left_out: int,
         dropped: float = 0.0,
+        missing: NDArray[np.float64] | None = None,
     ) -> PCA:
         """`scatters` are the sums of squares along each direction, and `vectors` are thinned already."""
         scatters, total = scatters[: self.n_components], total or 1.0
+        errors = [0.0] if missing is None else missing[: len(scatters)] / np.where(scatters, scatters, 1)
         return PCA(
             components=None if vectors is None else vectors[0].reshape(self.n_components, -1),
             explained_variance=scatters / max(1, samples - 1),
@@ -70,6 +72,7 @@ class Request:
             mean=None if vectors is None else vectors[1].flatten(),
             n_samples=samples,
             feature_shape=self.published_shape,
-            error=dropped / total,
+            error=float(max(errors)),
+            dropped=dropped / total,
             steps_left_out=steps_left_out,
         )

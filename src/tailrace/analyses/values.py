@@ -33,6 +33,8 @@ class PCA:
     feature_shape: tuple[int, ...] = field(metadata={"dims": ("feature_axis",)})
     """The shape that `mean` and each component have on the grid, after thinning."""
     error: float
+    """An estimate of the largest relative error of an explained variance. 0 for the exact method."""
+    dropped: float
     """The share of the variance in directions that were dropped. No ratio is off by more."""
     steps_left_out: int
     """The steps that held NaN or infinity, and so are no part of this result."""
