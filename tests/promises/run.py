@@ -103,6 +103,8 @@ class Run(ExitStack):
         assert self.analyst.wait() == 0, "the analyst raised"
         field, record = logs.load([self.out])
         assert_kept(record, models_of(field), **excuses)
+        endings = [] if excuses.get("undelivered") else [log.closed for log in record.ranks if log.closed]
+        assert all(closed.took_s < closed.timeout_s for closed in endings), f"close timed out: {endings}"
         may_forget = excuses.get("lost") or self.steps_put() > RETAINED_RECORDS
         for reading in report.live(record).values() if may_forget else record.readings:
             assert not reading.missed, f"results of {reading.analysis} are gone: {reading.missed}"
