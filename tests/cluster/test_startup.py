@@ -1,0 +1,152 @@
+"""Batch jobs start in any order, and find files and peers that are not what they should be."""
+
+import resource
+import socket
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+
+import numpy as np
+import pytest
+
+import tailrace
+from tailrace.net import contact
+from tailrace.net.connection import GREETING, MAGIC
+from tests.cluster import commands
+from tests.cluster.commands import Command, eventually
+
+ARRAYS = {"x": tailrace.Block((4,), (0,), (4,), "float64")}
+MISADDRESSED_WORKER = """
+import sys
+from tailrace.worker import process
+
+Member = process.Member
+process.Member = lambda name, address, *rest: Member(name, sys.argv[2], *rest)
+process.serve(sys.argv[1])
+"""
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "tailrace.json"
+
+
+@pytest.fixture
+def dead_port():
+    """Held, so that nothing else can listen on it."""
+    with socket.socket() as held:
+        held.bind(("127.0.0.1", 0))
+        yield held.getsockname()[1]
+
+
+@contextmanager
+def peer_of_version(version):
+    def greet():
+        with suppress(OSError), ExitStack() as open_links:
+            while True:
+                link = open_links.enter_context(server.accept()[0])
+                link.sendall(GREETING.pack(MAGIC, version.encode(), bytes(16)))
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        (thread := threading.Thread(target=greet)).start()
+        try:
+            yield server.getsockname()[1]
+        finally:
+            server.shutdown(socket.SHUT_RDWR)
+            thread.join()
+
+
+def few_files():
+    resource.setrlimit(resource.RLIMIT_NOFILE, (100, 100))
+
+
+def submit(path):
+    with tailrace.Client(path) as client:
+        client.submit({"total": client.array("x", timeout=60).sum(axis=1)}, name="early")
+
+
+def assert_a_step_flows(path, bridge):
+    assert bridge.wait_for_analysis(60)
+    step = bridge.put({"x": np.arange(4.0)}).step
+    with tailrace.Client(path) as client:
+        assert next(client.job("early").results("total", start=step, timeout=60)).value == 6
+
+
+def test_the_scheduler_comes_last_and_its_file_is_first_missing_then_wrong(path, dead_port):
+    stale = f'{{"host":"127.0.0.1","port":{dead_port},"token":"of an earlier job"}}'
+    with ExitStack() as stack:
+        bridge = stack.enter_context(tailrace.Bridge(path, rank=0, size=1, arrays=ARRAYS))
+        submitted = stack.enter_context(ThreadPoolExecutor()).submit(submit, path)
+        worker = stack.enter_context(Command("worker", path))
+        worker.line("cannot be read")
+        for text, cause in [
+            (None, "cannot be read"),
+            ("", "unfinished"),
+            (stale, f"{dead_port} cannot be reached"),
+            (stale[:25], "unfinished"),
+        ]:
+            if text is not None:
+                path.write_text(text)
+            eventually(lambda cause=cause: cause in bridge.statistics().waiting_for)
+            assert bridge.put({"x": np.zeros(4)}).status == "skipped"
+        stack.enter_context(Command("scheduler", "--contact-file", path))
+        submitted.result(60)
+        assert_a_step_flows(path, bridge)
+        bridge.close()
+
+
+def test_the_worker_comes_last(path):
+    with ExitStack() as stack:
+        stack.enter_context(Command("scheduler", "--contact-file", path))
+        submitted = stack.enter_context(ThreadPoolExecutor()).submit(submit, path)
+        bridge = stack.enter_context(tailrace.Bridge(path, rank=0, size=1, arrays=ARRAYS))
+        eventually(lambda: "worker" in bridge.statistics().waiting_for)
+        stack.enter_context(Command("worker", path))
+        submitted.result(60)
+        assert_a_step_flows(path, bridge)
+        bridge.close()
+
+
+def test_a_client_gives_up_with_the_cause(path):
+    with pytest.raises(tailrace.ClusterError, match=r"no scheduler .* after 0\.2 s.*No such file"):
+        tailrace.Client(path, timeout=0.2)
+
+
+def test_every_role_names_both_versions(path):
+    both = f"the peer runs Tailrace '0.0.1rc7', and this process {tailrace.__version__!r}"
+    with peer_of_version("0.0.1rc7") as port:
+        contact.write(path, contact.Contact("127.0.0.1", port, "secret"))
+        with Command("worker", path) as worker:
+            with pytest.raises(tailrace.ClusterError, match=both):
+                tailrace.Client(path, timeout=0.2)
+            bridge = tailrace.Bridge(path, rank=0, size=1, arrays=ARRAYS)
+            eventually(lambda: both in bridge.statistics().waiting_for)
+            bridge.close(timeout=0)
+            assert worker.line(both)
+
+
+def test_a_worker_that_the_scheduler_cannot_reach_is_told_so(path, dead_port):
+    dead = f"tcp://127.0.0.1:{dead_port}"
+    with Command("scheduler", "--contact-file", path):
+        worker = subprocess.run(
+            [sys.executable, "-c", MISADDRESSED_WORKER, path, dead],
+            capture_output=True,
+            text=True,
+            timeout=60,
+        )
+    assert worker.returncode
+    assert f"the scheduler cannot reach this worker at {dead}" in worker.stderr
+    assert "--host" in worker.stderr
+
+
+def test_too_few_file_descriptors_are_named(path):
+    with Command("scheduler", "--contact-file", path, preexec_fn=few_files):
+        code, _, said = commands.run("worker", path, preexec_fn=few_files)
+        assert code
+        assert "`ulimit -n` is 100, and a worker needs 256" in said
+        bridge = tailrace.Bridge(path, rank=0, size=500, arrays=ARRAYS)
+        with pytest.raises(ValueError, match="`ulimit -n` is 100, and this run needs 564"):
+            bridge.wait_for_analysis(60)
+        bridge.close(timeout=0)
