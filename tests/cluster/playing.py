@@ -11,7 +11,7 @@ GHOST = 77
 
 
 class Ranks:
-    """`arrays` have time first, unless they are `static`. `splits` has each one's grid, or its {rank: box}."""
+    """`arrays` have time first, unless they are `static`. `splits` has a grid or a {rank: box} for each."""
 
     def __init__(self, address, arrays, splits, *, static=(), every=None):
         self.arrays, self.static, self.every = arrays, static, every or {}

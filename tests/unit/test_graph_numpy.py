@@ -55,6 +55,18 @@ CASES = {
     "cumsum": lambda x: x.cumsum(axis=1),
     "roll": lambda x: np.roll(x, 2, axis=2) - x,
     "take": lambda x: np.take(x, [5, 0, 5], axis=1),
+    "list": lambda x: x[:, [5, -7, 1, 2]][..., np.array([3, 0])] + np.take(x, -1, axis=1)[:, None, :, :2],
+    "list beside an integer": lambda x: x[:, None, 2, [1, 7]] + x[..., range(2), -1][:, None, :2, :1],
+    "mask of one axis": lambda x: x[..., WEIGHTS > 1.2],
+    "roll of two axes": lambda x: np.roll(x, -1, axis=(1, 2)) + np.roll(x, (3, 1), axis=(2, 3)),
+    "pad": lambda x: np.pad(np.pad(x, [(0, 0), (2, 1), (0, 0), (0, 3)], "wrap"), [(0, 0), *[(1, 0)] * 3]),
+    "repeat": lambda x: x.copy().repeat(2, axis=2),
+    "select": lambda x: np.select([x > 1, x > 0], [np.polyval([1, 2, 3], x), -x], 7),
+    "einsum": lambda x: np.einsum("trpz,zr,tqpz->tqr", x, DATA[0, :, 0].T, x[:, :2]),
+    "einsum without a sum": lambda x: np.einsum("z,trpz->tzrp", WEIGHTS, x),
+    "vecdot": lambda x: np.vecdot(x + 1j * x**2, x) + np.vecdot(WEIGHTS, x),
+    "small integers": lambda x: np.average((x * 30).astype("i1"), 3, np.array([3, 4, 5, 6], "i1")),
+    "product of booleans": lambda x: (x > 0) @ (WEIGHTS > 1.5),
     "diff": lambda x: np.diff(x, 2, axis=2),
     "trapezoid": lambda x: np.trapezoid(x, np.arange(9) ** 2, axis=2) + np.trapezoid(x, dx=0.5, axis=2),
     "gradient": lambda x: np.gradient(x, 0.5, axis=1, edge_order=2) + np.gradient(x, axis=(2, 3))[1],
@@ -150,11 +162,53 @@ DENSITY = (3e19 * (1 + 1e-3 * np.random.default_rng(1).normal(size=(2, 64, 64, 4
         lambda n: (n - n.mean(SPACE, keepdims=True)).max(SPACE),
         lambda n: np.linalg.norm(n, axis=(1, 2)),
         lambda n: np.nanvar(n, axis=SPACE),
+        lambda n: (n * n).max(SPACE) + np.nanmin(n**2, SPACE),
+        lambda n: np.nanmean(np.where(n > 3e19, n * n, np.nan), axis=SPACE),
+        lambda n: np.average(n * n, 3, np.arange(40.0)),
     ],
 )
 def test_float32_densities_neither_overflow_nor_lose_fluctuations(f):
     sim = Simulation({"n": DENSITY}, (2,))
     np.testing.assert_allclose(sim.values(f(sim["n"])), f(DENSITY.astype(float)), rtol=1e-7)
+
+
+def test_the_extreme_of_a_product_is_one_of_its_float32_elements():
+    sim = Simulation({"x": DATA.astype("f4")}, SPLITS)
+    square = sim["x"] * sim["x"]
+    assert sim.values((square == square.max(SPACE, keepdims=True)).sum(SPACE)) == [1, 1, 1]
+
+
+def test_a_list_reads_only_its_elements():
+    sim = Simulation({"x": DATA}, SPLITS)
+    expected = np.zeros(SHAPE)
+    expected[[6, 2, 3], 4] = 1
+    np.testing.assert_array_equal(sim.mask(sim["x"][:, [6, 2, 3], 4], "x"), expected)
+
+
+@pytest.mark.parametrize(
+    ("f", "way_out"),
+    [
+        (lambda x: x[:, [1, 2], :, 0], "two steps"),
+        (lambda x: x[:, [1, 2], [1, 2]], "one axis can also take a list"),
+        (lambda x: x[[1, 2]], "time axis"),
+        (lambda x: x[..., [True, False]], "2 elements, and its axis has 4"),
+        (lambda x: x[:, []], "one or more"),
+        (lambda x: np.pad(x, 1), "time axis"),
+        (lambda x: np.einsum("trpz->rpz", x), "time must be the first"),
+        (lambda x: np.einsum("trpz,t->tr", x, np.ones(3)), "time must be the first"),
+        (lambda x: np.percentile(x, [5, 95], axis=1), "np.stack"),
+        (lambda x: x.sum(axis=1, where=x > 0), "np.where"),
+    ],
+)
+def test_what_numpy_would_read_otherwise_is_refused(f, way_out):
+    with pytest.raises((IndexError, TypeError, ValueError), match=way_out):
+        f(Simulation({"x": DATA})["x"])
+
+
+def test_automatic_chunks_stay_near_the_size_of_a_piece():
+    sim = Simulation({"x": np.broadcast_to(np.float32(0), (1, 256, 256, 256))}, (8,))
+    lines = sim["x"].map(lambda step: step.rechunk({0: -1, 1: "auto"}).cumsum(0).max())
+    assert max(sim.compile(lines).scratch_bytes.values()) <= 2 * 4 * 256**3 // 8
 
 
 def test_a_comparison_under_a_sum_sees_float32_values():

@@ -5,7 +5,7 @@ tile of its inputs at a time, so that the intermediate values stay in the proces
 """
 
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import product
 from math import prod
 from typing import Any, NamedTuple, TypeAlias
@@ -29,7 +29,8 @@ class Arrangement(NamedTuple):
     order: tuple[int, ...]
 
     def __call__(self, chunk: Any) -> Array:
-        return np.asarray(chunk)[self.key].transpose(self.order)
+        kept: Array = np.asarray(chunk)[self.key]
+        return kept.transpose(self.order)
 
 
 class Operation(NamedTuple):
@@ -78,7 +79,8 @@ class Kernel:
         lengths = [length if axis in kept else 1 for axis, length in enumerate(shape)]
         result = np.empty((*partial.shape[: -len(shape)], *lengths), partial.dtype)
         for tile, partials in groups.values():
-            result[..., *_within(tile, lengths)] = reducer.merge(*partials)
+            place: tuple[Any, ...] = (..., *_within(tile, lengths))
+            result[place] = reducer.merge(*partials)
         return result
 
     def _prepare(self, chunks: Sequence[Any]) -> tuple[list[Any], tuple[int, ...], list[Index]]:
@@ -129,6 +131,15 @@ def _tiles(shape: tuple[int, ...], inputs: list[Array]) -> list[Index]:
         room //= width
         cuts[axis] = [slice(start, min(start + width, length)) for start in range(0, length, width)]
     return list(product(*cuts))
+
+
+def reduce_or_widen(narrow: Kernel, wide: Kernel, reducer: Reducer, *chunks: Any) -> Array:
+    """A partial result in the type of `wide`, which runs only if `narrow` overflows."""
+    try:
+        with np.errstate(over="raise"):
+            return narrow.reduce(reducer, *chunks).astype(wide.dtype)
+    except FloatingPointError:
+        return wide.reduce(replace(reducer, dtype=wide.dtype), *chunks)
 
 
 def join(shape: tuple[int, ...], places: Sequence[Index], *chunks: Any) -> Array:

@@ -44,7 +44,8 @@ def pack(value: Any, what: str) -> Payload:
     head = b"".join(map(_NUMBER.pack, [len(apart), *sizes]))
     places = _places(sizes)
     parcel = np.zeros(places[-1].stop, np.uint8).data
-    for place, part in zip([slice(len(head)), *places], [head, inside, *apart], strict=True):
+    parts: list[Payload] = [head, inside, *apart]
+    for place, part in zip([slice(len(head)), *places], parts, strict=True):
         parcel[place] = part
     return parcel
 

@@ -127,6 +127,10 @@ class VirtualArray(NDArrayOperatorsMixin):
             return self.derive(items[key])
         if self.opaque and isinstance(key, str):
             return self.map(itemgetter(key))
+        if listed := operations.take_out_list(key, self.shape):
+            basic, axis, indices = listed
+            taken: VirtualArray = FUNCTIONS[np.take](self[basic], indices, axis)
+            return taken
         spatial = operations.spell_out(key, self.ndim)
         timeline = self.timeline if self.static else self._slice_time(spatial.pop(0))
         if self.opaque and not spatial:
@@ -176,8 +180,20 @@ class VirtualArray(NDArrayOperatorsMixin):
         )
 
     def reduce(
-        self, name: str, axis: Axes = None, dtype: Any = None, *, keepdims: bool = False, ddof: float = 0
+        self,
+        name: str,
+        axis: Axes = None,
+        dtype: Any = None,
+        *,
+        keepdims: bool = False,
+        ddof: float = 0,
+        **others: Any,
     ) -> "VirtualArray":
+        if others:
+            raise TypeError(
+                f"{name} on a virtual array takes axis, dtype, keepdims and ddof, and not {', '.join(others)}: "
+                "leave elements out with np.where, or use x.map(f)"
+            )
         axes = self.spatial_axes(axis, name)
         return self.without(operations.reduce(self.expression, name, axes, dtype, ddof), axes, keepdims)
 

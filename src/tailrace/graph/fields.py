@@ -68,12 +68,16 @@ class Derived(Field):
 
 
 class Reduction(Derived):
-    """The reduced axes stay, with length 1."""
+    """The reduced axes stay, with length 1. `wide` is the argument in float64, for chunks that overflow."""
 
-    def __init__(self, argument: Expression, reducer: Reducer, dtype: np.dtype[Any]) -> None:
+    def __init__(
+        self, argument: Expression, reducer: Reducer, dtype: np.dtype[Any], wide: Expression | None = None
+    ) -> None:
         super().__init__([argument])
         self._argument, self._axes, self.dtype = argument, reducer.axes, dtype
-        self._start = (argument.kernel.reduce, reducer)
+        self._start: tuple[Any, ...] = (argument.kernel.reduce, reducer)
+        if wide is not None:
+            self._start = (kernels.reduce_or_widen, argument.kernel, wide.kernel, reducer)
         self._merge, self._finish = reducer.merge, reducer.finish
         self.edges = tuple((0, 1) if n in reducer.axes else edges for n, edges in enumerate(argument.edges))
 

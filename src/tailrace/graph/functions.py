@@ -16,7 +16,7 @@ from tailrace.graph.array import FUNCTIONS, Axes, VirtualArray, apply_elementwis
 from tailrace.graph.fields import Along
 
 
-def _implements(*functions: Any) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
+def implements(*functions: Any) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
     """Registers an implementation, whose first argument is the NumPy function that was called."""
 
     def register(implementation: Callable[..., Any]) -> Callable[..., Any]:
@@ -46,34 +46,56 @@ def _call(function: Any, skeleton: Any, *arrays: Any) -> Any:
     return function(*args, **options)
 
 
-@_implements(np.shape, np.ndim)
+@implements(np.shape, np.ndim)
 def _attribute(function: Any, x: VirtualArray) -> Any:
     return getattr(x, function.__name__)
 
 
-@_implements(np.result_type, np.iscomplexobj, np.isrealobj)
+@implements(np.result_type, np.iscomplexobj, np.isrealobj)
 def _of_types(function: Any, *args: Any) -> Any:
     return function(*(np.empty(0, x.dtype) if isinstance(x, VirtualArray) else x for x in args))
 
 
-@_implements(np.where, np.clip, np.real, np.imag, np.angle, np.round, np.around, np.nan_to_num, np.isclose)
-@_implements(np.sinc, np.i0, np.isposinf, np.isneginf, np.zeros_like, np.ones_like, np.full_like)
-def _elementwise(function: Any, *args: Any, **options: Any) -> VirtualArray:
-    if function is np.where and len(args) != 3:
+@implements(np.where)
+def _where(_: Any, *args: Any) -> VirtualArray:
+    if len(args) != 3:
         raise TypeError("np.where on a virtual array takes a condition and two values; use x.map(da.nonzero)")
+    return apply_elementwise(np.where, *args)
+
+
+@implements(np.select)
+def _select(_: Any, condlist: Sequence[Any], choicelist: Sequence[Any], default: Any = 0) -> Any:
+    for condition, choice in reversed(list(zip(condlist, choicelist, strict=True))):
+        default = np.where(condition, choice, default)
+    return default
+
+
+@implements(np.polyval)
+def _polyval(_: Any, p: Any, x: VirtualArray) -> VirtualArray:
+    return apply_elementwise(partial(np.polyval, np.asarray(p)), x)
+
+
+@implements(np.copy)
+def _copy(_: Any, x: VirtualArray) -> VirtualArray:
+    return x
+
+
+@implements(np.clip, np.real, np.imag, np.angle, np.round, np.around, np.nan_to_num, np.isclose)
+@implements(np.sinc, np.i0, np.isposinf, np.isneginf, np.zeros_like, np.ones_like, np.full_like)
+def _elementwise(function: Any, *args: Any, **options: Any) -> VirtualArray:
     arguments = [np.asarray(arg) if isinstance(arg, list | tuple) else arg for arg in args]
     skeleton, arrays = nested.split((arguments, options), (VirtualArray, np.ndarray))
     return apply_elementwise(partial(_call, function, skeleton), *arrays)
 
 
-@_implements(np.interp, np.digitize, np.isin)
+@implements(np.interp, np.digitize, np.isin)
 def _lookup(function: Any, *args: Any, **options: Any) -> VirtualArray:
     x, named = _named(function, args, options)
     return apply_elementwise(partial(function, **named), x)
 
 
-@_implements(np.sum, np.prod, np.mean, np.var, np.min, np.max, np.amin, np.amax, np.any, np.all)
-@_implements(np.nanmin, np.nanmax)
+@implements(np.sum, np.prod, np.mean, np.var, np.min, np.max, np.amin, np.amax, np.any, np.all)
+@implements(np.nanmin, np.nanmax)
 def _reduction(function: Any, *args: Any, **options: Any) -> VirtualArray:
     x, named = _named(function, args, options)
     result: VirtualArray = x.reduce(
@@ -82,23 +104,23 @@ def _reduction(function: Any, *args: Any, **options: Any) -> VirtualArray:
     return result
 
 
-@_implements(np.std)
+@implements(np.std)
 def _std(function: Any, *args: Any, **options: Any) -> Any:
     x, named = _named(function, args, options)
     return x.std(**named)
 
 
-@_implements(np.ptp)
+@implements(np.ptp)
 def _ptp(_: Any, x: VirtualArray, axis: Axes = None, *, keepdims: bool = False) -> Any:
     return x.max(axis, keepdims=keepdims) - x.min(axis, keepdims=keepdims)
 
 
-@_implements(np.count_nonzero)
+@implements(np.count_nonzero)
 def _count_nonzero(_: Any, x: VirtualArray, axis: Axes = None, *, keepdims: bool = False) -> Any:
     return x.astype(bool).sum(axis, keepdims=keepdims)
 
 
-@_implements(np.linalg.norm)
+@implements(np.linalg.norm)
 def _norm(_: Any, x: VirtualArray, ord: None = None, axis: Axes = None, keepdims: bool = False) -> Any:
     if ord is not None:
         raise TypeError(
@@ -108,7 +130,7 @@ def _norm(_: Any, x: VirtualArray, ord: None = None, axis: Axes = None, keepdims
     return np.sqrt((size * size).sum(axis, keepdims=keepdims))
 
 
-@_implements(np.average)
+@implements(np.average)
 def _average(
     _: Any, x: VirtualArray, axis: Axes = None, weights: Any = None, *, keepdims: bool = False
 ) -> Any:
@@ -120,35 +142,57 @@ def _average(
             np.transpose(weights, np.argsort(axes)),
             [n for n in range(len(x.expression.shape)) if n not in axes],
         )
+    x = x if x.dtype.kind in "fc" else x.astype(float)
     total = apply_elementwise(np.ones_like, x) * weights
     return (x * weights).sum(axis, keepdims=keepdims) / total.sum(axis, keepdims=keepdims)
 
 
-@_implements(np.nansum, np.nanprod, np.nanmean, np.nanvar, np.nanstd, np.cumsum, np.cumprod)
-@_implements(np.argmax, np.argmin, np.nanargmax, np.nanargmin, np.roll, np.take)
+@implements(np.nansum, np.nanprod, np.nanmean, np.nanvar, np.nanstd, np.cumsum, np.cumprod)
+@implements(np.argmax, np.argmin, np.nanargmax, np.nanargmin, np.repeat)
 def _through_dask(function: Any, *args: Any, **options: Any) -> Any:
     x, named = _named(function, args, options)
     name = function.__name__
     axes = x.spatial_axes(named.get("axis"), name)
     named["axis"] = axes[0] if len(axes) == 1 else None if named.get("axis") is None else axes
     if x.dtype.kind in "fc" and "dtype" in signature(function).parameters:
-        x = x.astype(operations.double(x.dtype))
+        x = x.derive(operations.widen_products(x.expression)).astype(operations.double(x.dtype))
     return x.map(partial(_dask_twin, name, named))
+
+
+@implements(np.roll)
+def _roll(_: Any, x: VirtualArray, shift: Any, axis: Axes = None) -> VirtualArray:
+    shifts, axes = np.broadcast_arrays(shift, x.spatial_axes(axis, "roll"))
+    if axis is None:
+        return x.map(da.roll, shift)
+    return x.map(da.roll, tuple(shifts.tolist()), tuple(axes.tolist()))
+
+
+@implements(np.pad)
+def _pad(_: Any, x: VirtualArray, pad_width: Any, mode: str = "constant", **options: Any) -> VirtualArray:
+    widths = np.broadcast_to(pad_width, (x.ndim, 2)).tolist()
+    x.spatial_axes([n for n in range(x.ndim) if any(widths[n])], "pad")
+    if any(map(np.ndim, options.values())):
+        raise TypeError("np.pad on a virtual array takes one number for each option; use x.map(da.pad)")
+    return x.map(partial(da.pad, pad_width=widths[not x.static :], mode=mode, **options))
 
 
 def _dask_twin(name: str, named: dict[str, Any], step: Any) -> Any:
     return getattr(da, name)(step, **named)
 
 
-@_implements(np.fft.fft, np.fft.ifft, np.fft.rfft, np.fft.irfft, np.fft.hfft, np.fft.ihfft)
-@_implements(np.fft.fft2, np.fft.ifft2, np.fft.rfft2, np.fft.irfft2, np.fft.fftshift, np.fft.ifftshift)
-@_implements(np.fft.fftn, np.fft.ifftn, np.fft.rfftn, np.fft.irfftn, np.sort, np.argsort, np.unwrap)
-@_implements(np.median, np.nanmedian, np.percentile, np.nanpercentile, np.quantile, np.nanquantile)
+@implements(np.fft.fft, np.fft.ifft, np.fft.rfft, np.fft.irfft, np.fft.hfft, np.fft.ihfft)
+@implements(np.fft.fft2, np.fft.ifft2, np.fft.rfft2, np.fft.irfft2, np.fft.fftshift, np.fft.ifftshift)
+@implements(np.fft.fftn, np.fft.ifftn, np.fft.rfftn, np.fft.irfftn, np.sort, np.argsort, np.unwrap)
+@implements(np.median, np.nanmedian, np.percentile, np.nanpercentile, np.quantile, np.nanquantile)
 def _on_whole_lines(function: Any, *args: Any, **options: Any) -> Any:
     x, named = _named(function, args, options)
     parameters = signature(function).parameters
     keyword = "axes" if "axes" in parameters else "axis"
     axes = x.spatial_axes(named.get(keyword, parameters[keyword].default), function.__name__)
+    if np.ndim(named.get("q", 0)):
+        raise ValueError(
+            f"several levels would put their axis before time: np.stack one {function.__name__} for each"
+        )
     named[keyword] = axes[0] if keyword == "axis" and len(axes) == 1 else axes
     keepdims = True
     if "keepdims" in parameters:
@@ -156,11 +200,26 @@ def _on_whole_lines(function: Any, *args: Any, **options: Any) -> Any:
     return x.without(Along(x.expression, partial(function, **named), axes).view(), axes, keepdims)
 
 
-def _along(x: VirtualArray, axis: int, key: slice) -> VirtualArray:
+def _along(x: VirtualArray, axis: int, key: slice | int) -> VirtualArray:
     return x[(*[slice(None)] * normalize_axis_index(axis, x.ndim), key)]
 
 
-@_implements(np.diff)
+@implements(np.take)
+def _take(_: Any, x: VirtualArray, indices: Any, axis: int | None = None) -> VirtualArray:
+    """Joins slices, so that only the chosen elements are read."""
+    chosen = np.asarray(indices)
+    if axis is None or chosen.ndim > 1 or chosen.dtype.kind not in "iu" or not chosen.size:
+        raise IndexError("take needs an axis, and an integer or a flat list of one or more; use x.map(f)")
+    (spatial,) = x.spatial_axes(axis, "a list of indices")
+    chosen = np.arange(x.shape[axis])[chosen]
+    if not chosen.ndim:
+        return _along(x, axis, int(chosen))
+    runs = np.split(chosen, np.flatnonzero(np.diff(chosen) != 1) + 1)
+    first, *others = (_along(x, axis, slice(int(run[0]), int(run[-1]) + 1)) for run in runs)
+    return first.map(lambda *steps: da.concatenate(steps, axis=spatial), *others) if others else first
+
+
+@implements(np.diff)
 def _diff(_: Any, x: VirtualArray, n: int = 1, axis: int = -1) -> VirtualArray:
     x.spatial_axes(axis, "diff")
     for _ in range(n):
@@ -169,7 +228,7 @@ def _diff(_: Any, x: VirtualArray, n: int = 1, axis: int = -1) -> VirtualArray:
     return x
 
 
-@_implements(np.trapezoid)
+@implements(np.trapezoid)
 def _trapezoid(_: Any, y: VirtualArray, x: Any = None, dx: float = 1.0, axis: int = -1) -> Any:
     (spatial,) = y.spatial_axes(axis, "trapezoid")
     widths = dx
@@ -179,7 +238,7 @@ def _trapezoid(_: Any, y: VirtualArray, x: Any = None, dx: float = 1.0, axis: in
     return ((_along(y, axis, slice(1, None)) + _along(y, axis, slice(-1))) * widths / 2).sum(axis)
 
 
-@_implements(np.gradient)
+@implements(np.gradient)
 def _gradient(_: Any, x: VirtualArray, *spacings: Any, axis: Axes = None, edge_order: int = 1) -> Any:
     axes = x.spatial_axes(axis, "gradient")
     spacings = spacings or (1.0,)
@@ -201,7 +260,7 @@ def _slope(step: Any, spacing: Any, axis: int, edge_order: int) -> Any:
     return da.gradient(step.rechunk({axis: widths}), spacing, axis=axis, edge_order=edge_order)
 
 
-@_implements(np.concatenate, np.stack)
+@implements(np.concatenate, np.stack)
 def _join(function: Any, arrays: Sequence[VirtualArray], axis: int = 0) -> VirtualArray:
     if not all(isinstance(x, VirtualArray) and x.static == arrays[0].static for x in arrays):
         raise TypeError(
@@ -212,21 +271,7 @@ def _join(function: Any, arrays: Sequence[VirtualArray], axis: int = 0) -> Virtu
     return arrays[0].map(lambda *steps: function(steps, axis=spatial), *arrays[1:])
 
 
-@_implements(np.matmul, np.dot)
-def _product(function: Any, x: Any, weights: Any) -> Any:
-    if not isinstance(x, VirtualArray) or np.ndim(weights) > 2 or not getattr(weights, "static", True):
-        raise TypeError(
-            f"{function.__name__} takes a virtual array and then a fixed vector or matrix; use x.map"
-        )
-    x.spatial_axes(-1, function.__name__)
-    if np.shape(weights)[:1] != x.shape[-1:]:
-        raise ValueError(
-            f"the shapes {x.shape} and {np.shape(weights)} do not line up for {function.__name__}"
-        )
-    return (x * weights).sum(-1) if np.ndim(weights) == 1 else (x[..., None] * weights).sum(-2)
-
-
-@_implements(np.reshape)
+@implements(np.reshape)
 def _reshape(_: Any, x: VirtualArray, *shape: Any) -> VirtualArray:
     lengths = tuple(shape[0]) if np.ndim(shape[0]) else shape
     if not x.static:
@@ -236,31 +281,31 @@ def _reshape(_: Any, x: VirtualArray, *shape: Any) -> VirtualArray:
     return x.map(lambda step: step.reshape(lengths))
 
 
-@_implements(np.transpose)
+@implements(np.transpose)
 def _transpose(_: Any, x: VirtualArray, axes: Axes = None) -> VirtualArray:
     return x.transpose(axes)
 
 
-@_implements(np.swapaxes, np.moveaxis)
+@implements(np.swapaxes, np.moveaxis)
 def _permute(function: Any, x: VirtualArray, *args: Any, **options: Any) -> VirtualArray:
     return x.transpose(function(np.empty(range(x.ndim)), *args, **options).shape)
 
 
-@_implements(np.flip)
+@implements(np.flip)
 def _flip(_: Any, x: VirtualArray, axis: Axes = None) -> VirtualArray:
     for spatial in x.spatial_axes(axis, "flip"):
         x = _along(x, spatial + (not x.static), slice(None, None, -1))
     return x
 
 
-@_implements(np.expand_dims)
+@implements(np.expand_dims)
 def _expand_dims(_: Any, x: VirtualArray, axis: int | Sequence[int]) -> VirtualArray:
     ndim = x.ndim + np.size(axis)
     added = normalize_axis_tuple(axis, ndim)
     return x[tuple(None if n in added else slice(None) for n in range(ndim))]
 
 
-@_implements(np.squeeze)
+@implements(np.squeeze)
 def _squeeze(_: Any, x: VirtualArray, axis: Axes = None) -> VirtualArray:
     axes = x.spatial_axes([n for n in range(x.ndim) if x.shape[n] == 1] if axis is None else axis, "squeeze")
     if any(x.expression.shape[n] != 1 for n in axes):

@@ -23,6 +23,7 @@ FOLDS: dict[str, np.ufunc] = {
     "any": np.logical_or,
     "all": np.logical_and,
 }
+_EXTREMES = ("min", "max", "nanmin", "nanmax")
 _PRODUCTS = (np.multiply, np.square, np.power)
 _ARITHMETIC = (*_PRODUCTS, np.add, np.subtract, np.divide, np.negative, np.absolute, np.sqrt, np.conjugate)
 _ITEM = methodcaller("item")
@@ -58,7 +59,7 @@ def spell_out(key: Any, ndim: int) -> list[Any]:
         if not basic or isinstance(item, bool):
             raise IndexError(
                 f"an index must be an integer, a slice, ... or None, not a {type(item).__name__}: "
-                "use np.where for a mask, np.take for a list, or index inside x.map(f)"
+                "one axis can also take a list; use np.where for a mask, or index inside x.map(f)"
             )
     named = sum(item is not None and item is not ... for item in items)
     if named > ndim:
@@ -67,6 +68,28 @@ def spell_out(key: Any, ndim: int) -> list[Any]:
         raise IndexError("an index can only have a single ellipsis")
     at = items.index(...) if ... in items else len(items)
     return [*items[:at], *[slice(None)] * (ndim - named), *items[at + 1 :]]
+
+
+def take_out_list(key: Any, shape: tuple[Any, ...]) -> tuple[tuple[Any, ...], int, Any] | None:
+    """For an index with one list or flat array: the index without it, its axis in the result, and it."""
+    items = list(key) if isinstance(key, tuple) else [key]
+    places = [n for n, item in enumerate(items) if isinstance(item, list | range | np.ndarray)]
+    if len(places) != 1 or (listed := np.asarray(items[places[0]])).ndim != 1:
+        return None
+    fancy = [n for n, item in enumerate(items) if n in places or isinstance(item, int | np.integer)]
+    if fancy[-1] - fancy[0] >= len(fancy):
+        raise IndexError(
+            "NumPy would move the list's axis before time, because a slice lies between it and an integer: "
+            "index in two steps, as in x[..., 3][:, [1, 5]]"
+        )
+    items[places[0]] = whole = slice(None)
+    spelt = spell_out(tuple(items), len(shape))
+    before = spelt[: next(n for n, item in enumerate(spelt) if item is whole)]
+    if listed.dtype == bool:
+        if len(listed) != (length := shape[sum(item is not None for item in before)]):
+            raise IndexError(f"the mask has {len(listed)} elements, and its axis has {length}")
+        listed = np.flatnonzero(listed)
+    return tuple(items), sum(item is None or isinstance(item, slice) for item in before), listed
 
 
 def take(x: Expression, items: Sequence[Any], first_axis: int) -> Expression:
@@ -132,11 +155,14 @@ def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, d
     """Keeps the reduced axes. Floats add up in float64, whatever `dtype` the result is then given."""
     if dtype is not None and np.dtype(dtype).kind != x.dtype.kind:
         x = cast(x, dtype)
-    if name in ("sum", "mean", "prod", "var") and _multiplies(x, set()):
-        x = _in_double(x, {})
+    wide = widen_products(x)
+    if name in ("sum", "mean", "prod", "var"):
+        x = wide
     if name == "var":
-        wide = double(x.dtype)
-        result = Reduction(x, Variance(axes, wide, ddof), np.finfo(wide).dtype)
+        result = Reduction(x, Variance(axes, double(x.dtype), ddof), np.finfo(double(x.dtype)).dtype)
+    elif name in _EXTREMES and wide is not x:
+        # While nothing overflows, the extreme must equal one of the elements that NumPy would compute.
+        result = Reduction(x, Fold(axes, FOLDS[name], x.dtype), wide.dtype, wide)
     else:
         if name == "mean" or (name in ("sum", "prod") and x.dtype.kind in "fc"):
             total = double(x.dtype)
@@ -147,15 +173,22 @@ def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, d
     return result.view() if dtype is None else cast(result.view(), dtype)
 
 
-def _is_narrow_arithmetic(x: Elementwise) -> bool:
-    return x.function in _ARITHMETIC and x.dtype.kind in "fc" and x.dtype != double(x.dtype)
+def widen_products(x: Expression) -> Expression:
+    """`x` itself, or the same arithmetic in float64 if it has a narrower product or power."""
+    wide: Expression = _in_double(x, {}) if _multiplies(x, set()) else x
+    return wide
+
+
+def _is_arithmetic(x: Elementwise) -> bool:
+    return x.function in (*_ARITHMETIC, np.where) and x.dtype.kind in "fc"
 
 
 def _multiplies(x: Any, seen: set[int]) -> bool:
-    if not isinstance(x, Elementwise) or id(x) in seen or not _is_narrow_arithmetic(x):
+    if not isinstance(x, Elementwise) or id(x) in seen or not _is_arithmetic(x):
         return False
     seen.add(id(x))
-    return x.function in _PRODUCTS or any(_multiplies(operand, seen) for operand in x.operands)
+    narrow = x.function in _PRODUCTS and x.dtype != double(x.dtype)
+    return narrow or any(_multiplies(operand, seen) for operand in x.operands)
 
 
 def _in_double(x: Any, done: dict[Expression, Expression]) -> Any:
@@ -166,7 +199,7 @@ def _in_double(x: Any, done: dict[Expression, Expression]) -> Any:
     if not isinstance(x, Expression) or (isinstance(x, Elementwise) and x.function is _ITEM):
         return x
     if x not in done:
-        if isinstance(x, Elementwise) and _is_narrow_arithmetic(x):
+        if isinstance(x, Elementwise) and _is_arithmetic(x):
             operands = [_in_double(operand, done) for operand in x.operands]
             done[x] = Elementwise(x.function, operands, double(x.dtype))
         else:

@@ -11,7 +11,7 @@ from tailrace.executor import nested
 from tailrace.executor.program import ABSENT, APPLY, CALL, INPUT, LITERAL, Formula
 from tailrace.graph.expressions import Expression, Region
 from tailrace.graph.tasks import Graph, Task
-from tailrace.graph.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, unoptimised
+from tailrace.graph.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
 
 MOST_TRACES = 4
 
@@ -73,7 +73,7 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     """Traces again while the state widens, as it does from `0` to an array of floats."""
     _, arguments = nested.split(value, Expression)
     depth = max(argument.depth for argument in arguments)
-    with unoptimised():
+    with tracing(arguments):
         step = stand_in(value)
         if callable(initial) and not isinstance(initial, Delayed):
             initial = initial(step)

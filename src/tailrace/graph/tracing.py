@@ -27,6 +27,7 @@ from tailrace.graph.fields import Derived
 from tailrace.graph.tasks import Graph, Task
 
 LAZY = (da.Array, Delayed)
+MIN_AUTO_CHUNK_BYTES = 4 << 20
 _CONFIG_LOCK = RLock()
 
 
@@ -68,9 +69,15 @@ def _collection(expression: Expression) -> Any:
 
 
 @contextmanager
-def unoptimised() -> Iterator[None]:
-    """Dask's fusion would bury the stand-ins in other tasks. Its settings are global, hence the lock."""
-    with _CONFIG_LOCK, dask.config.set(array_optimize=_as_it_is, delayed_optimize=_as_it_is):
+def tracing(arguments: Sequence[Expression] = ()) -> Iterator[None]:
+    """Dask's settings while it builds graphs here. They are global, hence the lock.
+
+    Its fusion would bury the stand-ins in other tasks. Its automatic chunks, of 128 MiB, would gather
+    many ranks' pieces on one worker.
+    """
+    pieces = [prod(max(map(len, cells(axis))) for axis in x.edges) * x.dtype.itemsize for x in arguments]
+    settings = {"array.chunk-size": max([MIN_AUTO_CHUNK_BYTES, *pieces])}
+    with _CONFIG_LOCK, dask.config.set(settings, array_optimize=_as_it_is, delayed_optimize=_as_it_is):
         yield
 
 
@@ -87,7 +94,7 @@ class Trace:
     """The Dask graph behind some collections."""
 
     def __init__(self, collections: Sequence[Any]) -> None:
-        with unoptimised():
+        with tracing():
             self.collections = [c if is_sized(c) else delayed(c) for c in collections]
         self._graphs = [collection.__dask_graph__() for collection in self.collections]
 
@@ -221,7 +228,7 @@ def lazy_leaves(result: Any, maker: str) -> tuple[Any, list[Any]]:
 def trace_map(f: Callable[..., Any], values: Sequence[Any]) -> Any:
     """What `f` returns, with an expression in the place of each Dask collection."""
     _, arguments = nested.split(values, Expression)
-    with unoptimised():
+    with tracing(arguments):
         skeleton, collections = lazy_leaves(f(*stand_in(values)), "map")
     trace = Trace(collections)
     return nested.fill(skeleton, *(Traced(arguments, trace, n).view() for n in range(len(collections))))
