@@ -153,7 +153,11 @@ class Simulation:
         if node.machine.closed_cleanly or self.world.now - began > CLOSE_TIMEOUT_S:
             outbox = node.machine.outbox
             self.closed[rank] = Closed(
-                outbox.totals["accepted"], outbox.totals["skipped"], outbox.undelivered()
+                outbox.totals["accepted"],
+                outbox.totals["skipped"],
+                outbox.undelivered(),
+                self.world.now - began,
+                CLOSE_TIMEOUT_S / 2,
             )
             self.world.kill(node)
         elif node.alive:

@@ -222,10 +222,10 @@ class World:
                 self.trace(self.now, end, item)
             if item is CLOSE:
                 del node.ends[end.link]
-                node.machine.closed(end.link)
+                node.machine.lose(end.link)
             else:
                 node.heard.add(end.link)
-                node.machine.receive(end.link, *item)
+                node.machine.deliver(end.link, *item)
             self.flush_soon(node)
         end.inbox.clear()
         end.waking = False

@@ -3,11 +3,11 @@
 import secrets
 import socket
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
-from math import isfinite
+from math import isfinite, prod
 from operator import index
-from time import perf_counter
+from time import perf_counter, sleep
 from typing import Any, Protocol, Self
 
 import numpy as np
@@ -16,15 +16,16 @@ from numpy.typing import ArrayLike
 from tailrace.bridge.cutting import Arrays
 from tailrace.bridge.machine import Rank
 from tailrace.bridge.receipt import Receipt
+from tailrace.bridge.shell import RankShell
 from tailrace.net import contact, loops
-from tailrace.net.pool import Buffer, Pool
-from tailrace.net.shell import Shell
 from tailrace.protocol.arrays import Block
+from tailrace.protocol.documents import COPY_BYTES_PER_S
 from tailrace.protocol.messages import Join
 
 WAKE_MARGIN = 0.9
 """The share of `put_timeout` that a put may use up: the rest is for the thread to be woken."""
-PROMPT_TO_WAIT_AGAIN = 2
+TURN_S = 0.005
+"""What the background thread is given on each step, if the solver holds the GIL between puts."""
 
 
 class Communicator(Protocol):
@@ -81,11 +82,18 @@ class Bridge:
         self.rank, self.size, self.put_timeout = index(rank), index(size), float(put_timeout)
         self._blocks = {str(name): block for name, block in arrays.items()}
         self._dtypes = {name: np.dtype(block.dtype) for name, block in self._blocks.items()}
+        static_bytes = sum(
+            prod(b.shape) * self._dtypes[name].itemsize for name, b in arrays.items() if b.static
+        )
+        if (needed_s := 2 * static_bytes / COPY_BYTES_PER_S) > put_timeout:
+            raise ValueError(
+                f"copying {static_bytes:,} bytes of static arrays needs a put_timeout of {needed_s:.3g} s"
+            )
         budget = None if buffer_bytes is None else int(buffer_bytes)
         join = Join(secrets.token_hex(8), "", self.rank, self.size, self._blocks, budget, self.put_timeout)
         self._machine = Rank(join, socket.gethostname())
         self._lock = threading.Lock()
-        self._shell = _RankShell(self._machine, contact.check(address), self._lock)
+        self._shell = RankShell(self._machine, contact.check(address), self._lock)
         self._summary: Summary | None = None
         self._worst_stall_s = 0.0
         self._loop = loops.background()
@@ -109,18 +117,23 @@ class Bridge:
         label = float(machine.position if time is None else time)
         if machine.position == 0:
             machine.static = {name: a.copy("K") for name, a in checked.items() if self._blocks[name].static}
+        deadline = began + WAKE_MARGIN * self.put_timeout
+        starved = shell.was_starved(began)
         with self._lock:
             receipt, cut = machine.begin()
-            piece = shell.buffers().take(cut.size_bytes) if cut and cut.nbytes else None
-        if cut:
-            parts = cut.copy(checked, piece) if piece else []
-            with self._lock:
-                machine.finish(receipt.step, label, parts, piece or b"")
-                hopeful = shell.expect(receipt, began + WAKE_MARGIN * self.put_timeout)
-            wait = wait and hopeful
+            try:
+                if cut:
+                    piece = shell.take(cut.size_bytes)
+                    machine.finish(receipt.step, label, cut.copy(checked, piece), piece)
+                    wait = shell.expect(receipt, deadline, starved) and wait
+            except BaseException:
+                machine.interrupt(receipt.step)
+                raise
         self._loop.call_soon_threadsafe(shell.flush)
         if wait:
-            receipt.wait(began + WAKE_MARGIN * self.put_timeout - perf_counter())
+            receipt.wait(deadline - perf_counter())
+        if starved:
+            sleep(max(0, min(TURN_S, deadline - perf_counter())))
         machine.stall_s = perf_counter() - began
         self._worst_stall_s = max(self._worst_stall_s, machine.stall_s)
         return receipt
@@ -166,7 +179,7 @@ class Bridge:
         for name, given in arrays.items():
             if name not in self._blocks:
                 raise ValueError(f"{name!r} was not declared; this rank declared {list(self._blocks)}")
-            if isinstance(given, np.ma.MaskedArray):
+            if type(given) is not np.ndarray and isinstance(given, np.ma.MaskedArray):
                 raise TypeError(
                     f"{name!r} is masked, and a mask does not travel: put `{name}.filled(np.nan)`"
                 )
@@ -181,62 +194,3 @@ class Bridge:
                 if name not in checked and (step == 0 if block.static else step % block.every == 0):
                     raise ValueError(f"{name!r} was declared, and is missing from step {step}")
         return checked
-
-
-class _RankShell(Shell[Rank]):
-    """Adds the rank's buffers, and what its thread waits on."""
-
-    def __init__(self, machine: Rank, scheduler: str, lock: threading.Lock) -> None:
-        super().__init__(machine, scheduler=scheduler, lock=lock)
-        self.pool = Pool(0, _touched)
-        self._changed = threading.Condition(lock)
-        self._expected: list[tuple[Receipt, float]] = []
-        self._prompt = PROMPT_TO_WAIT_AGAIN
-
-    def buffers(self) -> Pool:
-        if self.pool.size_bytes != self.machine.contract.largest.size_bytes:
-            self.pool = Pool(self.machine.contract.largest.size_bytes, _touched)
-        return self.pool
-
-    def wait(self, until: Callable[[], bool], timeout: float | None) -> None:
-        with self._changed:
-            self._changed.wait_for(until, timeout)
-
-    def expect(self, receipt: Receipt, deadline: float) -> bool:
-        """Times the delivery. Returns whether recent ones were prompt enough to wait for this one."""
-        self._review()
-        self._expected.append((receipt, deadline))
-        return self._prompt >= PROMPT_TO_WAIT_AGAIN and self.machine.connected
-
-    def flush(self) -> None:
-        super().flush()
-        with self._changed:
-            self._review()
-            pool = self.buffers()
-            short = self.machine.reserved() - len(pool) if pool.size_bytes else 0
-            if short <= 0:
-                self._changed.notify_all()
-        if short > 0:  # One at a time, so that no sender waits long for this thread.
-            pool.grow()
-            self.flush_soon()
-
-    def stop(self) -> None:
-        super().stop()
-        self.machine.votes.clear()
-        self.pool.idle.clear()
-
-    def _review(self) -> None:
-        while self._expected:
-            receipt, deadline = self._expected[0]
-            if perf_counter() > deadline:
-                self._prompt = 0
-            elif receipt.status != "pending":
-                self._prompt += 1
-            else:
-                break
-            del self._expected[0]
-
-
-def _touched(size_bytes: int) -> Buffer:
-    """Has its pages faulted in now, so that `put` does not pay for them."""
-    return np.full(size_bytes, 0, np.uint8)

@@ -6,6 +6,7 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.bridge import _copy
 from tailrace.protocol import boxes, documents
 from tailrace.protocol.arrays import Block
 from tailrace.protocol.jobs import Part, Read
@@ -21,27 +22,22 @@ class Cut:
 
     def __init__(self, reads: Iterable[Read], blocks: Mapping[str, Block]) -> None:
         self.nbytes = self.size_bytes = 0
-        self._moves: list[tuple[Read, Any, int, int]] = []
+        self._moves: list[tuple[Part, Part, Any, int]] = []
         for read in documents.union(reads):
             block = blocks[read.array]
             length = boxes.size(read.box) * np.dtype(block.dtype).itemsize
             offset = self.size_bytes + -self.size_bytes % ALIGN_BYTES
-            index = (*boxes.locate(read.box, block.box), ...)
-            self._moves.append((read, index, self.size_bytes, offset))
+            index = None if read.box == block.box else (*boxes.locate(read.box, block.box), ...)
+            in_c, in_f = (Part(read.array, read.box, offset, order) for order in ("C", "F"))
+            self._moves.append((in_c, in_f, index, self.size_bytes))
             self.nbytes += length
             self.size_bytes = offset + length
 
     def copy(self, arrays: Arrays, piece: memoryview) -> list[Part]:
         parts = []
-        for read, index, gap, offset in self._moves:
-            source = arrays[read.array][index]
-            # Keeping the array's own order makes this a straight copy, and never a transposition.
-            strides = [abs(stride) for stride, n in zip(source.strides, source.shape, strict=True) if n > 1]
-            part = Part(read.array, read.box, offset, "F" if strides[:1] < strides[-1:] else "C")
-            if gap < offset:
-                piece[gap:offset] = bytes(offset - gap)  # The buffer may have held anything before.
-            np.ndarray(source.shape, source.dtype, piece, offset, order=part.order)[...] = source
-            parts.append(part)
+        for in_c, in_f, index, gap in self._moves:
+            source = arrays[in_c.array] if index is None else arrays[in_c.array][index]
+            parts.append(in_f if _copy.gather(source, piece, gap, in_c.offset) else in_c)
         return parts
 
 

@@ -44,7 +44,7 @@ class Rank(Machine):
         self.notice = Notice()
         self.contract = Contract([], self.join.blocks)
         self.votes: set[int] = set()
-        self._epoch = self._silent = 0
+        self._epoch = self._routed_in = self._silent = 0
         self._routed = self._doubt = self._said_farewell = False
         self._told: m.Standing | None = None
 
@@ -92,6 +92,11 @@ class Rank(Machine):
         self.outbox.fill(step, copies)
         if not copies or step not in self.notice.live:
             self.outbox.judge(self.notice)
+
+    def interrupt(self, step: int) -> None:
+        """The copy did not finish. The primary hears that the piece will never come."""
+        self.outbox.abandon([step])
+        self._told = None
 
     def close(self) -> None:
         self._closing = True
@@ -160,10 +165,10 @@ class Rank(Machine):
             self.send(self._scheduler, replace(self.join, suspect=self._address if silent else ""))
         if not self._routed:
             return
-        if self.contract.static and not self._said_farewell:
+        if self.contract.static and (not self._leaving or self.outbox.steps()):
             self._cut_static()
         crowded = self._vote()
-        if self._leaving and not self._said_farewell and not self.outbox.pending():
+        if self._leaving and not self._said_farewell and not self.outbox.parcels:
             self._said_farewell = True
             self._add(m.Copy(m.Key(m.Kind.FAREWELL, self.position, self.join.rank)), b"")
         self._report()
@@ -196,7 +201,7 @@ class Rank(Machine):
         low = min([self.position, *(step for step in self.outbox.parcels if not self._heard(step))])
         holding = frozenset(self.outbox.parcels)
         self._told = m.Standing(
-            self._epoch, self.position, low, frozenset(self.votes), no, holding, self.stall_s
+            self._routed_in, self.position, low, frozenset(self.votes), no, holding, self.stall_s
         )
         self._tell_primary(self._told)
 
@@ -231,6 +236,7 @@ class Rank(Machine):
                 for step in before.static.keys() - self.contract.static.keys():
                     self.outbox.parcels.pop(step, None)
             self._routed, self._doubt, self._told, self._silent = True, False, None, 0
+            self._routed_in = route.epoch
             self.waiting = m.Wait("a job, and room for it on the workers")
             self.outbox.offer_again()
 

@@ -53,9 +53,9 @@ class Outbox:
     def judge(self, notice: Notice) -> None:
         """Applies the verdicts, and drops what is spent."""
         for step, parcel in list(self.parcels.items()):
+            parcel.admitted = parcel.admitted or step in notice.admitted
             if parcel.receipt is None or parcel.copies is None:
                 continue
-            parcel.admitted = parcel.admitted or step in notice.admitted
             if notice.is_spent(step) or (parcel.admitted and not parcel.copies):
                 self._settle(parcel, "accepted" if parcel.admitted else "skipped")
                 del self.parcels[step]
@@ -100,9 +100,13 @@ class Outbox:
                 del parcel.copies[key]
         self.parcels = {step: p for step, p in self.parcels.items() if p.copies or not p.sent}
 
-    def abandon(self) -> None:
-        self.abandoned += self.pending()
-        self.parcels.clear()
+    def abandon(self, steps: list[int] | None = None) -> None:
+        """Gives up on these steps, or on everything. Those that are pending stay so."""
+        for step in list(self.parcels) if steps is None else steps:
+            receipt = self.parcels.pop(step, Parcel()).receipt
+            if receipt and receipt.status == "pending":
+                self.abandoned.append(step)
+                receipt.settle("pending")
 
     def _holding(self, key: Key) -> Parcel | None:
         parcel = self.parcels.get(key.step)

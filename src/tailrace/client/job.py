@@ -16,7 +16,7 @@ from tailrace.net import loops
 from tailrace.protocol import messages as m
 from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import JobSpec, ResultStatus
-from tailrace.protocol.machine import TICK_S, Payload
+from tailrace.protocol.machine import BEAT_TICKS, TICK_S, Payload
 from tailrace.protocol.placement import JobEntry, Lane
 
 if TYPE_CHECKING:
@@ -24,6 +24,9 @@ if TYPE_CHECKING:
     import xarray as xr
 
     from tailrace.graph import Contract
+
+OVERDUE_S = 2 * BEAT_TICKS * TICK_S
+"""A keeper answers within a heartbeat, so after two it may have been replaced."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -121,39 +124,43 @@ class Results:
 
     async def _poll(self, deadline: float | None) -> tuple[m.Records, Payload]:
         """Follows the analysis' keeper from worker to worker, until there is news."""
-        directory = self._directory
         while True:
-            placement = directory.placement
-            lane = placement.lanes().get(self._lane.id)
-            if lane is None:
-                raise ClusterError(f"the cluster no longer retains the job of {self._lane.name!r}")
+            keeper, doubt = self._keeper(), True
+            asking = asyncio.create_task(
+                self._directory.caller.ask(keeper, m.Poll(self._lane.id, self._step), m.Records)
+            )
             try:
-                keeper = placement.members[lane.keepers[0]].address
-                answer, values = await directory.caller.ask(keeper, m.Poll(lane.id, self._step), m.Records)
-                self._last_contact = time.monotonic()
-                if (
-                    answer.records
-                    or answer.ended
-                    or answer.step != self._step
-                    or answer.oldest > answer.step >= 0
-                ):
-                    return answer, values
-                doubt = answer.doubt
-            except ClusterError:
-                doubt = True
-            if doubt:
-                await self._relocate(placement.epoch)
+                await asyncio.wait([asking], timeout=OVERDUE_S)
+                while not asking.done() and keeper == self._keeper():
+                    await self._relocate()
+                if asking.done() and not isinstance(asking.exception(), ClusterError):
+                    answer, values = asking.result()
+                    self._last_contact, doubt = time.monotonic(), answer.doubt
+                    if answer.is_news(self._step):
+                        return answer, values
+            finally:
+                asking.cancel()
+            if doubt and keeper == self._keeper():
+                await self._relocate()
             if deadline is not None and time.monotonic() >= deadline:
                 raise TimeoutError(f"{self._lane.name!r} had no result within {self._timeout_s:g} s")
 
-    async def _relocate(self, epoch: int) -> None:
+    def _keeper(self) -> str:
+        placement = self._directory.placement
+        if (lane := placement.lanes().get(self._lane.id)) is None:
+            raise ClusterError(f"the cluster no longer retains the job of {self._lane.name!r}")
+        return placement.members[lane.keepers[0]].address
+
+    async def _relocate(self) -> None:
+        directory = self._directory
+        epoch = directory.placement.epoch
         try:
-            await self._directory.describe_once()
+            await directory.describe_once()
             self._last_contact = time.monotonic()
         except ClusterError as error:
-            if time.monotonic() - self._last_contact > self._directory.timeout_s:
+            if time.monotonic() - self._last_contact > directory.timeout_s:
                 raise ClusterError(
-                    f"the cluster has been out of reach for {self._directory.timeout_s:g} s: {error}"
+                    f"the cluster has been silent for {directory.timeout_s:g} s: {error}"
                 ) from None
-        if self._directory.placement.epoch == epoch:
+        if directory.placement.epoch == epoch:
             await asyncio.sleep(TICK_S / 2)

@@ -20,6 +20,8 @@ from tailrace.net.progress import IDLE, LOADING, Progress
 from tailrace.protocol import tasks
 from tailrace.protocol.machine import Message, Payload
 
+UNTOUCHED_BYTES = 96 << 20
+"""The kernel's limit is on address space, of which BLAS reserves far more than it uses."""
 NICENESS = 5
 """Stores come first: they acknowledge pushes, and their silence is taken for a failure."""
 
@@ -30,7 +32,7 @@ def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int
     signal.signal(signal.SIGTERM, signal.SIG_IGN)  # A batch system signals all, and the store needs time.
     os.nice(NICENESS)
     arena = memoryview(mmap.mmap(arena_fd, 0, prot=mmap.PROT_READ))
-    allowed = psutil.Process().memory_info().data + limit_bytes
+    allowed = psutil.Process().memory_info().data + limit_bytes + UNTOUCHED_BYTES
     resource.setrlimit(resource.RLIMIT_DATA, (allowed, allowed))
     progress, runner = Progress(progress_fd), Runner()
     inbox = _Inbox(store, arena)

@@ -107,6 +107,11 @@ class Connection(asyncio.BufferedProtocol):
         else:
             self._transport.writelines(queue)
 
+    def hold(self, held: bool) -> None:
+        """Stops reading for the time being, or goes on."""
+        if self._transport and not self._transport.is_closing():
+            (self._transport.pause_reading if held else self._transport.resume_reading)()
+
     def close(self) -> None:
         """Drops whatever is unsent, and tells the listener nothing more."""
         self._listener = None

@@ -44,7 +44,8 @@ def _start(pid: int) -> asyncio.AbstractEventLoop:
         # Signals belong to the host program, and a broken socket must not send it SIGPIPE.
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         # A batch thread does not preempt the rank that wakes it, which is still inside `put`.
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        if os.sched_getscheduler(0) == os.SCHED_OTHER:
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         loop.run_forever()
 
     threading.Thread(target=run, name="tailrace", daemon=True).start()

@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import Coroutine
 from contextlib import AbstractContextManager, nullcontext
+from functools import partial
 from itertools import count
 from typing import Any, Generic, TypeVar
 
@@ -57,18 +58,20 @@ class Shell(Generic[M]):
         return self.connect(next(self._accepted), self.token, dialled=False)
 
     def connect(self, link: Link, token: str | None, *, dialled: bool) -> Connection:
-        made = Connection(_Listener(self, link), token, dialled=dialled, allocate=self.allocate)
+        made = Connection(
+            _Listener(self, link), token, dialled=dialled, allocate=partial(self.allocate, link)
+        )
         self.connections[link] = made
         return made
 
-    def allocate(self, message: Message, size_bytes: int) -> memoryview:
+    def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
         return connection.allocate(message, size_bytes)
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if link == self._scheduler_link:
             self.trouble = ""
         with self._lock:
-            self.machine.receive(link, message, payload)
+            self.machine.deliver(link, message, payload)
         self.flush_soon()
 
     def lost(self, link: Link, reason: str) -> None:
@@ -77,7 +80,7 @@ class Shell(Generic[M]):
             logger.info("waiting for the scheduler at %s: %s", self._scheduler, reason)
         self.connections.pop(link, None)
         with self._lock:
-            self.machine.closed(link)
+            self.machine.lose(link)
         self.flush_soon()
 
     def dial(self, link: Link, address: str) -> None:

@@ -97,7 +97,8 @@ def tiling(
     cell_at = [{edge: cell for cell, edge in enumerate(axis)} for axis in edges]
     owner = np.full([len(axis) - 1 for axis in edges], -1, np.int32)
     for rank, box in blocks.items():
-        cells = owner[(*(slice(at[a], at[b]) for at, (a, b, _) in zip(cell_at, box, strict=True)), ...)]
+        region: Any = (*(slice(at[a], at[b]) for at, (a, b, _) in zip(cell_at, box, strict=True)), ...)
+        cells = owner[region]
         if (other := int(cells.max())) >= 0:
             raise ValueError(f"the blocks of {name!r} on {name_ranks([other, rank])} overlap")
         cells[...] = rank

@@ -1,7 +1,7 @@
 """Large values that never change. They travel once, compressed, and every worker keeps them."""
 
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TypeVar
 
 import numpy as np
@@ -9,8 +9,11 @@ from msgspec import Struct, msgpack
 
 from tailrace.protocol import boxes
 from tailrace.protocol.arrays import Layout
-from tailrace.protocol.jobs import JobSpec, Read
+from tailrace.protocol.jobs import AnalysisSpec, JobSpec, Read
 from tailrace.protocol.machine import Payload
+
+COPY_BYTES_PER_S = 1e9
+"""A cautious rate for a rank's copy, which has to fit inside `put_timeout`."""
 
 
 class Run(Struct, frozen=True):
@@ -47,14 +50,13 @@ def union(reads: Iterable[Read]) -> list[Read]:
     return [Read(array, box) for array, found in by_array.items() for box in boxes.disjoint(found)]
 
 
-def bytes_by_rank(specs: Iterable[JobSpec], layouts: Mapping[str, Layout], size: int) -> list[int]:
-    """What each rank sends on a step that all of the analyses ask for."""
-    reads: list[list[Read]] = [[] for _ in range(size)]
-    for analysis in (analysis for spec in specs for analysis in spec.analyses):
-        for rank, its_reads in analysis.reads.items():
-            reads[rank] += its_reads
+def bytes_by_rank(
+    analyses: Sequence[AnalysisSpec], layouts: Mapping[str, Layout], ranks: Iterable[int]
+) -> list[int]:
+    """What each of the ranks sends on a step that all of the analyses ask for."""
     itemsize = {name: np.dtype(layout.dtype).itemsize for name, layout in layouts.items()}
-    return [sum(boxes.size(read.box) * itemsize[read.array] for read in union(each)) for each in reads]
+    unions = (union(read for analysis in analyses for read in analysis.reads.get(rank, ())) for rank in ranks)
+    return [sum(boxes.size(read.box) * itemsize[read.array] for read in reads) for reads in unions]
 
 
 def buffer_slots(piece_bytes: int, buffer_bytes: int | None) -> int:

@@ -12,6 +12,8 @@ from tailrace.protocol.machine import Message
 from tailrace.protocol.placement import Head, Lane
 
 LATE_OFFER = "late offer: a rank reached the step before it had reserved a buffer for it"
+UNKNOWN = "unknown"
+"""In place of a reason: all who knew the verdicts are gone."""
 
 Skip: TypeAlias = tuple[int, int, str]
 """The reason for whichever steps were skipped from a start to a stop."""
@@ -65,6 +67,10 @@ class Ledger(Message):
     end: int = FOREVER
     complete: bool = False
     """Every copy that still exists is in its place, so a missing one is lost."""
+    contested: bool = False
+    """Another simulation is ready to run, so a silent rank is no longer waited for."""
+    lingering: bool = False
+    """As in the tally: a rank that has not come to its primary may only be paused."""
 
     def why_skipped(self, step: int) -> tuple[str, int]:
         """The reason, and the step up to which it holds."""
@@ -91,6 +97,8 @@ class Tally(Message):
     no: frozenset[int] = frozenset()
     present: bool = True
     """Each rank has either taken up this epoch's contract or left."""
+    lingering: bool = False
+    """Some rank is still connected to a former primary, and has yet to read that it must move."""
     active: bool = False
     left: bool = False
     gone: frozenset[int] = frozenset()
@@ -116,6 +124,7 @@ class Tally(Message):
             yes=yes,
             no=self.no | other.no,
             present=self.present and other.present,
+            lingering=self.lingering or other.lingering,
             active=self.active or other.active,
             left=self.left or other.left,
             gone=frozenset(sorted(self.gone | other.gone)[:8]),

@@ -50,6 +50,7 @@ class Machine(ABC):
     def __init__(self) -> None:
         self.ticks = 0
         self._actions: list[Action] = []
+        self._hung_up: set[Link] = set()
         self._dialled = count(-1, -1)  # The shell numbers accepted links from 1 upwards.
 
     @abstractmethod
@@ -67,6 +68,15 @@ class Machine(ABC):
     def advance(self, now: float) -> None:
         """Runs once after a batch of events, so that their consequences share messages."""
 
+    def deliver(self, link: Link, message: Message, payload: Payload) -> None:
+        """Until the shell has carried out a hangup, the link may still bring things that are out of date."""
+        if link not in self._hung_up:
+            self.receive(link, message, payload)
+
+    def lose(self, link: Link) -> None:
+        if link not in self._hung_up:
+            self.closed(link)
+
     def tick(self, heard: Set[Link]) -> None:
         self.ticks += 1
         self.watch(heard)
@@ -74,6 +84,7 @@ class Machine(ABC):
     def flush(self, now: float) -> list[Action]:
         self.advance(now)
         actions, self._actions = self._actions, []
+        self._hung_up.clear()
         return actions
 
     def dial(self, address: str) -> Link:
@@ -85,4 +96,5 @@ class Machine(ABC):
         self._actions.append(Send(link, message, payload))
 
     def hangup(self, link: Link) -> None:
+        self._hung_up.add(link)
         self._actions.append(Hangup(link))

@@ -291,6 +291,9 @@ class Records(Message):
     ended: bool = False
     doubt: bool = False
 
+    def is_news(self, asked: int) -> bool:
+        return bool(self.records) or self.ended or self.step != asked or self.oldest > self.step >= 0
+
 
 class Probe(Message):
     pass

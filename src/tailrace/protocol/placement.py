@@ -6,17 +6,8 @@ from msgspec import Struct
 
 from tailrace.protocol.jobs import KEEPER, Steps
 
-DATA_SHARE = 0.6
-EXECUTOR_SHARE = 0.25
-RESULT_SHARE = 0.05
-"""Of a worker's memory limit: for pieces and state, for running tasks, and for retained results."""
-MIN_EXECUTOR_BYTES = 128 << 20
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 """A worker's environment. Workers are the unit of parallelism, so BLAS must not add its own."""
-
-
-def executor_bytes(memory_limit_bytes: int) -> int:
-    return max(MIN_EXECUTOR_BYTES, int(EXECUTOR_SHARE * memory_limit_bytes))
 
 
 class Member(Struct, frozen=True):
@@ -52,6 +43,8 @@ class Lane(Struct, frozen=True):
     resume: Head = Head()
     fences: list[tuple[int, int]] = []
     """Recent epochs and the steps they resumed at. Work past a fence, done before it, is void."""
+    at_once: int = 1
+    """How many steps may be under way, given the room for their intermediate values."""
     doubted: int = 0
     """Both keepers were lost, and may have published steps up to this one. State restarts only past it."""
     span: tuple[int, int] | None = None

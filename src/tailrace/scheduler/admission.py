@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.arrays import name_ranks
 from tailrace.protocol.jobs import FOREVER
-from tailrace.protocol.ledger import LATE_OFFER, Ledger, Tally, Track
+from tailrace.protocol.ledger import LATE_OFFER, UNKNOWN, Ledger, Tally, Track
 from tailrace.protocol.placement import Head, JobEntry, Lane, Placement
 from tailrace.scheduler.budget import Budget
 
@@ -61,6 +61,8 @@ class Admission:
         self._budget = Budget()
         self._pace = Pace()
         self._starved = False
+        self.outdated = False
+        """Other workers may have decided more steps under an earlier scheduler, and are gone."""
 
     @property
     def serial(self) -> int:
@@ -79,7 +81,7 @@ class Admission:
         """From where on a larger contract fits the steps that have been promised already."""
         notice = self.ledger.notice
         future = sorted(step for step in (*notice.offers, *notice.admitted) if step >= notice.reached)
-        return future[-budget.ahead - 1] + 1 if len(future) > budget.ahead else 0
+        return future[-budget.room - 1] + 1 if len(future) > budget.room else 0
 
     def absorb(self, tally: Tally, now: float) -> None:
         before, old = self.ledger, self.ledger.notice
@@ -98,6 +100,8 @@ class Admission:
             self._pace.passed(reached, now)
             if sum(old.reached <= step < reached for step in notice.admitted) < reached - old.reached:
                 skips = self._explain(range(old.reached, reached), tally)
+        if self.outdated:
+            skips, self.outdated = [(0, reached, UNKNOWN)], not tally.present
         self._pace.voted(admitted=len(won), late=bool(late) and self.tally is not None)
         self.tally = tally
         self.ledger = Ledger(
@@ -108,8 +112,14 @@ class Admission:
             before.skipped + len(passed) - accepted,
             before.end if tally.active else reached,
             before.complete,
+            before.contested,
+            tally.lingering,
         )
         self._retire(min(tally.low, passed.stop))
+
+    def contest(self, contested: bool) -> None:
+        if contested != self.ledger.contested:
+            self.ledger = replace(self.ledger, contested=contested)
 
     def declare_complete(self) -> None:
         self.ledger = replace(self.ledger, complete=True)
@@ -166,7 +176,7 @@ class Admission:
             return
         listed = {*notice.offers, *notice.admitted}
         rate = self._pace.steps_per_s(now)
-        ahead = budget.ahead if rate is None else min(budget.ahead, max(MIN_AHEAD, int(rate * AHEAD_S)))
+        ahead = min(budget.ahead, max(MIN_AHEAD, int((rate or 0) * AHEAD_S)))
         start = notice.reached + self._pace.lead(now)
         candidates = [step for step in range(start, start + ahead) if step not in listed]
         if not candidates or len(listed) > MAX_LISTED + sum(lane.depth for lane in self._lanes):
@@ -211,6 +221,8 @@ class Admission:
             reason = f"the run is ending: {self.ledger.notice.aborted or 'a rank has closed'}"
         elif self._budget.credits == 0:
             reason = f"overload: {self._budget.shortfall}"
+        elif self._starved and tally.low <= min(map(self._committed, self._lanes)):
+            reason = f"overload: the slowest rank is only at step {tally.low}"
         elif self._starved and behind:
             reason = "overload: analysis {2!r} of job {1!r} is behind".format(*max(behind))
         elif self.tally is None or not (self.tally.present and tally.present):

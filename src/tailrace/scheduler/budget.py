@@ -4,15 +4,15 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from tailrace.protocol.documents import Run, buffer_slots
+from tailrace.protocol import memory
+from tailrace.protocol.documents import COPY_BYTES_PER_S, Run, buffer_slots
 from tailrace.protocol.jobs import KEEPER, AnalysisSpec, Steps
-from tailrace.protocol.placement import DATA_SHARE, Placement, executor_bytes
+from tailrace.protocol.placement import Placement
 
 MAX_CREDITS = 64
 STATE_COPIES = 3
 """The committed state, the one being committed, and the one being made."""
-COPY_BYTES_PER_S = 1e9
-"""A cautious rate for a rank's copy, which has to fit inside `put_timeout`."""
+MAX_LAG = 512
 
 
 @dataclass(frozen=True)
@@ -21,6 +21,8 @@ class Budget:
     """Steps that may be offered or in progress at once. Lagged steps and state are reserved apart."""
     ahead: int = 1
     """Future steps that may be offered at once."""
+    room: int = 1
+    """Steps that both the ranks and the workers could hold."""
     shortfall: str = ""
     """Why these analyses should not be taken on, with the figures."""
 
@@ -28,17 +30,19 @@ class Budget:
 def plan(
     placement: Placement, run: Run, piece_bytes: Sequence[int], analyses: Sequence[AnalysisSpec]
 ) -> Budget:
-    limit_bytes = min(member.memory_limit_bytes or 0 for member in placement.members)
+    limit_bytes = _limit_bytes(placement)
+    shares = memory.divide(limit_bytes)
     step_bytes = _worst_load(placement, dict(enumerate(piece_bytes)), copies=2)
     state_bytes = STATE_COPIES * sum(_worst_load(placement, each.state_bytes, copies=2) for each in analyses)
     scratch_bytes = max(
         (_worst_load(placement, each.scratch_bytes, copies=1) for each in analyses), default=0
     )
+    task_bytes = scratch_bytes + len(analyses) * memory.EXECUTOR_BASE_BYTES
     depths: dict[Steps, int] = {}
     for analysis in analyses:
         depths[analysis.steps] = max(analysis.depth, depths.get(analysis.steps, 0))
     lagged = sum(depths.values())
-    room_bytes = int(DATA_SHARE * limit_bytes) - state_bytes
+    room_bytes = shares.data_bytes - state_bytes
     credits = max(0, min(MAX_CREDITS, room_bytes // max(1, step_bytes) - lagged))
     slots, tightest = min(
         (buffer_slots(size, run.buffer_bytes[rank]), rank) for rank, size in enumerate(piece_bytes)
@@ -46,17 +50,19 @@ def plan(
 
     shortfall = ""
     way_out = "Add workers, raise their --memory-limit, or read less."
-    if credits < 1:
-        needed_bytes = ((lagged + 1) * step_bytes + state_bytes) / DATA_SHARE
+    if max(depths.values(), default=0) > MAX_LAG:
+        shortfall = f"it lags by {max(depths.values())} steps, and the limit is {MAX_LAG}. Use a scan."
+    elif credits < 1:
+        needed_bytes = memory.BASE_BYTES + ((lagged + 1) * step_bytes + state_bytes) / memory.DATA_SHARE
         shortfall = (
             f"a worker would need a memory limit of {_mb(needed_bytes)} and has {_mb(limit_bytes)}: "
             f"{lagged + 1} steps of {_mb(step_bytes)} each (with second copies and cover for a lost worker) "
-            f"and {_mb(state_bytes)} of state must fit in {DATA_SHARE:.0%} of it. {way_out}"
+            f"and {_mb(state_bytes)} of state must fit in {_mb(shares.data_bytes)} of it. {way_out}"
         )
-    elif scratch_bytes > executor_bytes(limit_bytes):
+    elif task_bytes > shares.task_bytes:
         shortfall = (
-            f"a worker's tasks would hold {_mb(scratch_bytes)} of intermediate values, and its memory limit "
-            f"of {_mb(limit_bytes)} leaves them {_mb(executor_bytes(limit_bytes))}. {way_out}"
+            f"a worker's {len(analyses)} executors would need {_mb(task_bytes)}, and its memory limit "
+            f"of {_mb(limit_bytes)} leaves them {_mb(shares.task_bytes)}. {way_out}"
         )
     elif slots < 1:
         shortfall = (
@@ -68,7 +74,18 @@ def plan(
             f"a rank would copy {_mb(max(piece_bytes))} a step, which may not fit in its put_timeout of "
             f"{run.put_timeout_s:g} s. Make that {max(piece_bytes) / COPY_BYTES_PER_S:.3g} s, or read less."
         )
-    return Budget(credits, max(1, min(slots // 2, (credits + 1) // 2)), shortfall)
+    return Budget(credits, max(1, min(slots // 2, (credits + 1) // 2)), min(slots, credits), shortfall)
+
+
+def steps_at_once(placement: Placement, analysis: AnalysisSpec, analyses: int) -> int:
+    """A value that waits is held three times: by the store, in transit, and by the executor."""
+    room_bytes = memory.divide(_limit_bytes(placement)).task_bytes // analyses
+    scratch_bytes = _worst_load(placement, analysis.scratch_bytes, copies=1)
+    return max(1, min(MAX_CREDITS, room_bytes // (3 * scratch_bytes + 1)))
+
+
+def _limit_bytes(placement: Placement) -> int:
+    return min(member.memory_limit_bytes or 0 for member in placement.members)
 
 
 def _worst_load(placement: Placement, by_home: Mapping[int, int], copies: int) -> int:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol import documents
 from tailrace.protocol.documents import Run
-from tailrace.protocol.jobs import FOREVER, JobSpec
+from tailrace.protocol.jobs import FOREVER, AnalysisSpec, JobSpec
 from tailrace.protocol.ledger import Ledger
 from tailrace.protocol.messages import Report
 from tailrace.protocol.placement import FORFEIT, Head, JobEntry, Lane, Placement
@@ -28,6 +28,7 @@ class Catalogue:
     def __init__(self) -> None:
         self.run: Run | None = None
         self.jobs: dict[int, JobEntry] = {}
+        """A job moves to the end when it stops, so that the longest stopped is forgotten first."""
         self.documents: dict[str, bytes] = {}
         self.admission = Admission(Ledger())
         self._specs: dict[int, JobSpec] = {}
@@ -60,10 +61,6 @@ class Catalogue:
             return "its arrays belong to a run that has ended. Get them again with client.array()."
         if any(job.name == spec.name for job in self.running()):
             return "a job of that name is running. Cancel it, or choose another name."
-        if past := [each.name for each in spec.analyses if not each.steps.between(notice.reached)]:
-            return (
-                f"the simulation is at step {notice.reached}, past all the steps that {past[0]!r} asks for."
-            )
         specs = {**self._specs, job_id: spec}
         piece_bytes = self._bytes_by_rank(specs)
         primaries = placing.primaries(placement.primaries, piece_bytes, len(placement.members))
@@ -71,15 +68,18 @@ class Catalogue:
         if plan.shortfall:
             return ("together with the running jobs, " if self._specs else "") + plan.shortfall
         first = self.admission.first_step_within(plan)
+        earliest = max(first, notice.reached)
+        if past := [each.name for each in spec.analyses if not each.steps.between(earliest)]:
+            return (
+                f"it could start at step {earliest}, which is past all the steps that {past[0]!r} asks for."
+            )
         lanes = [
             Lane(
                 job_id + i, each.name, replace(each.steps, start=each.steps.between(first).start), each.depth
             )
             for i, each in enumerate(spec.analyses)
         ]
-        read = (
-            sum(documents.bytes_by_rank([spec], run.layouts, run.size)) if self._specs else sum(piece_bytes)
-        )
+        read = sum(documents.bytes_by_rank(spec.analyses, run.layouts, range(run.size)))
         whole = sum(prod(layout.shape) * np.dtype(layout.dtype).itemsize for layout in run.layouts.values())
         job = self.jobs[job_id] = JobEntry(job_id, spec.name, run.id, "running", read, read / whole, lanes)
         self.documents[job.document], self._specs = packed, specs
@@ -87,7 +87,7 @@ class Catalogue:
 
     def cancel(self, job_id: int) -> None:
         if self._specs.pop(job_id, None):
-            self.jobs[job_id] = replace(self.jobs[job_id], state="cancelled")
+            self.jobs[job_id] = replace(self.jobs.pop(job_id), state="cancelled")
 
     def discard(self, job_id: int) -> None:
         del self.jobs[job_id], self._specs[job_id]
@@ -98,7 +98,7 @@ class Catalogue:
         for job in self.running():
             tracks = [(lane, ledger.tracks.get(lane.id)) for lane in job.lanes]
             if all(track and track.head.step >= ledger.end_of(lane) for lane, track in tracks):
-                self.jobs[job.id], found = replace(job, state="finished"), True
+                self.jobs[job.id], found = replace(self.jobs.pop(job.id), state="finished"), True
                 del self._specs[job.id]
         return found
 
@@ -125,10 +125,15 @@ class Catalogue:
         lanes = [lane for job in self.jobs.values() for lane in job.lanes]
         keepers = iter(placing.keepers([[moved[k] for k in lane.keepers] for lane in lanes], len(members)))
         reports = {worker.member.id: worker.report for worker in (*serving, *benched) if worker.report}
+        running = len(_analyses(self._specs))
         for job in list(self.jobs.values()):
             placed = []
-            for lane in job.lanes:
+            for place, lane in enumerate(job.lanes):
                 lane = self._resumed(lane, before, reports)
+                if spec := self._specs.get(job.id):
+                    lane = replace(
+                        lane, at_once=budget.steps_at_once(placement, spec.analyses[place], running)
+                    )
                 fences = [*lane.fences, (epoch, lane.resume.step)][-RETAINED_FENCES:]
                 span = lane.span
                 if span is None and job.state != "running":
@@ -163,8 +168,7 @@ class Catalogue:
 
     def _plan(self, placement: Placement, specs: dict[int, JobSpec]) -> Budget:
         assert self.run
-        analyses = [analysis for spec in specs.values() for analysis in spec.analyses]
-        return budget.plan(placement, self.run, self._bytes_by_rank(specs), analyses)
+        return budget.plan(placement, self.run, self._bytes_by_rank(specs), _analyses(specs))
 
     def _bytes_by_rank(self, specs: dict[int, JobSpec]) -> list[int]:
         """Remembered, because a failover should not wait for thousands of unions."""
@@ -172,6 +176,10 @@ class Catalogue:
         if self._piece_bytes[0] != (key := (self.run.id, set(specs))):
             self._piece_bytes = (
                 key,
-                documents.bytes_by_rank(specs.values(), self.run.layouts, self.run.size),
+                documents.bytes_by_rank(_analyses(specs), self.run.layouts, range(self.run.size)),
             )
         return self._piece_bytes[1]
+
+
+def _analyses(specs: dict[int, JobSpec]) -> list[AnalysisSpec]:
+    return [analysis for spec in specs.values() for analysis in spec.analyses]

@@ -15,6 +15,8 @@ class Lobby:
     def __init__(self, machine: Machine) -> None:
         self.joins: dict[Link, Join] = {}
         self.state = Wait("a simulation")
+        self.has_run = False
+        """Whether a whole simulation is waiting."""
         self._machine = machine
         self._told: dict[Link, tuple[bool, int]] = {}
         self._judged: dict[str, tuple[list[Link], Run | Wait]] = {}
@@ -32,7 +34,7 @@ class Lobby:
         for link, join in self.joins.items():
             cohorts[join.cohort].append(link)
         judged, self._judged = self._judged, {}
-        self.state = Wait("a simulation")
+        self.state, self.has_run = Wait("a simulation"), False
         for cohort, links in sorted(cohorts.items(), reverse=True):
             known, verdict = judged.get(cohort, (None, self.state))
             if known != links or (isinstance(verdict, Run) and not obstacle):
@@ -40,6 +42,7 @@ class Lobby:
             self._judged[cohort] = (links, verdict)
             if isinstance(verdict, Run) and not obstacle:
                 return verdict
+            self.has_run = self.has_run or isinstance(verdict, Run)
             self.state = Wait(obstacle) if isinstance(verdict, Run) else verdict
             for link in links:
                 fatal, told_at = self._told.get(link, (None, 0))

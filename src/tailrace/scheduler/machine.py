@@ -25,6 +25,7 @@ START_TICKS = 8
 """The workers of an earlier scheduler get this long to come back, before a new cluster may form."""
 GATHER_TICKS = 2
 ADOPT_TICKS = 20
+COMPLAINTS = 2
 
 
 class Scheduler(Machine):
@@ -52,6 +53,8 @@ class Scheduler(Machine):
         self._fetching: dict[str, Link] = {}
         self._requests: dict[Link, tuple[m.Submit | m.Cancel, bytes]] = {}
         self._refusals: dict[int, str] = {}
+        self._complaints: dict[int, set[str]] = {}
+        """The primaries that each rank has accused since all ranks were last present."""
         self._tallies: list[Tally] = []
 
     @property
@@ -175,7 +178,11 @@ class Scheduler(Machine):
             return
         primary = placement.members[placement.primaries[join.rank]]
         settled = self.ticks - self._installed_at > REPORT_TICKS
-        if join.suspect == primary.address and settled and len(placement.members) > 1:
+        accused = self._complaints.get(join.rank, set())
+        # A rank that can reach none of its primaries is itself the one that is cut off.
+        credible = len(accused) < COMPLAINTS
+        if join.suspect == primary.address and settled and credible and len(placement.members) > 1:
+            self._complaints[join.rank] = accused | {primary.id}
             self.roster.accuse(RANKS, [primary.id])
             self._seal()
         else:
@@ -209,6 +216,9 @@ class Scheduler(Machine):
             self._absent or self.placement.benched or admission.ledger.complete
         ):
             admission.declare_complete()
+        admission.contest(self._lobby.has_run)
+        if admission.tally.present:
+            self._complaints.clear()
         for job in catalogue.running():
             errors = [
                 admission.tally.broken[lane.id] for lane in job.lanes if lane.id in admission.tally.broken
@@ -312,6 +322,8 @@ class Scheduler(Machine):
 
     def _install(self) -> None:
         assert self._sealed_at is not None
+        if self._inherited and self._lacks_keepers():
+            self.catalogue.admission.outdated = True
         serving, benched = self.roster.select(self.ticks)
         for worker in [worker for worker in self.roster.workers.values() if worker.report is None]:
             self._dismiss(worker)

@@ -1,7 +1,10 @@
 """The shared memory that pieces are received into, and that executors read without a copy."""
 
+import asyncio
+import ctypes
 import mmap
 import os
+from collections import Counter
 
 import numpy as np
 
@@ -18,7 +21,7 @@ class Arena:
         os.ftruncate(self.fd, SPAN_BYTES)
         self._map = mmap.mmap(self.fd, SPAN_BYTES)
         self._all = np.frombuffer(self._map, np.uint8)
-        self._origin = self._all.ctypes.data
+        self._origin: int = self._all.ctypes.data
         self._end = 0
         self._pools: dict[int, Pool] = {}
         self._holes: dict[int, list[Buffer]] = {}
@@ -36,9 +39,16 @@ class Arena:
         self._spare[pool.size_bytes] = min(self._spare.get(pool.size_bytes, 0), len(pool.idle))
         return taken
 
+    async def prepare(self, sizes: list[int], budget_bytes: int) -> None:
+        """Faults buffers in ahead of their pieces: a fresh page takes four times as long to fill."""
+        for pool, count in Counter(map(self._pool, sizes)).items():
+            while len(pool) < count and self.resident_bytes + pool.size_bytes <= budget_bytes:
+                buffer = self._make(pool.size_bytes)
+                await asyncio.to_thread(buffer.fill, 0)
+                pool.idle.appendleft(buffer)
+
     def offset(self, piece: memoryview) -> int:
-        assert isinstance(piece.obj, np.ndarray)
-        return int(piece.obj.ctypes.data - self._origin)
+        return ctypes.addressof(ctypes.c_char.from_buffer(piece)) - self._origin
 
     def tick(self, budget_bytes: int) -> None:
         """Gives idle buffers back to the system: those not needed lately, and all if over budget."""

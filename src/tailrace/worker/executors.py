@@ -13,12 +13,14 @@ import psutil
 
 from tailrace.net.progress import IDLE, LOADING, Progress
 from tailrace.protocol.machine import TICK_S
+from tailrace.protocol.memory import EXECUTOR_BASE_BYTES
 from tailrace.protocol.messages import Died
 
 STOPPED_CHECK_TICKS = 5
 LOAD_DEADLINE_S = 120.0
 KEEP_FREED_MEMORY = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(64 << 20)}
 """Otherwise glibc gives each task's temporaries back, and faulting them in again takes most of the time."""
+SIGNALS = {each.value: each.name for each in signal.Signals}
 MODULE = "tailrace.executor.process"
 """Named, and not imported, because the store itself never loads Dask."""
 
@@ -69,9 +71,14 @@ class Executor:
         if self._death:
             self.kill()
 
+    @property
+    def is_dead(self) -> bool:
+        """Its socket does not show this while a child of the analysis has it open."""
+        return self._gauge is not None and self._process.exitcode is not None
+
     def own_bytes(self) -> int:
         """Memory that it shares neither with the store nor with the process it was forked from."""
-        return max(0, self._anonymous_bytes() - self._inherited_bytes)
+        return EXECUTOR_BASE_BYTES + max(0, self._anonymous_bytes() - self._inherited_bytes)
 
     def cpu_s(self) -> float:
         with suppress(psutil.Error):
@@ -97,7 +104,8 @@ class Executor:
         self._death = self._death or Died(None if step in (IDLE, LOADING) else step, cause, final)
         if self._gauge:
             with suppress(psutil.Error):
-                self._gauge.kill()
+                for process in (*(self._gauge.children(recursive=True) if cause else ()), self._gauge):
+                    process.kill()
         return self._death
 
     def death(self) -> Died:
@@ -107,7 +115,7 @@ class Executor:
             self._process.join(0.1)
             code = self._process.exitcode
         if code and code < 0:
-            return self.kill(f"was killed by {signal.Signals(-code).name} ({signal.strsignal(-code)})")
+            return self.kill(f"was killed by {SIGNALS.get(-code, 'a signal')} ({signal.strsignal(-code)})")
         return self.kill("ended its process" if code is None else f"exited with status {code}")
 
     def _anonymous_bytes(self) -> int:

@@ -3,6 +3,7 @@
 The executor holds nothing that the store does not, so a new one can always take over.
 """
 
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
@@ -73,8 +74,9 @@ class Feeder:
             self._values = {step: values for step, values in self._values.items() if step >= start}
             self._finished = {step for step in self._finished if step >= start}
         decided = ledger.notice.decided
-        for place, step in enumerate(used):
-            if start <= step < decided and step not in self._windows:
+        done = bisect_left(used, start)
+        for place, step in enumerate(used[done : done + lane.at_once], done):
+            if step < decided and step not in self._windows:
                 self._windows[step] = used[max(0, place - lane.depth) : place][::-1]
                 if self.error:
                     self._end(step, "failed", self.error)
@@ -123,19 +125,25 @@ class Feeder:
                 self._finished.add(message.step)
                 self._values.pop(message.step, None)
                 self._crashes.pop(message.step, None)
+                self._crashes.pop(None, None)
 
     def died(self, death: m.Died) -> None:
         """A step gets a second try, in case the cause lay elsewhere."""
-        if death.step is None and self.loaded:
-            return
         self._crashes[death.step] += 1
-        if death.final or self._crashes[death.step] >= TRIES:
-            if death.step is None:
-                self.loaded = True
-                self._break(f"loading the analysis {death.cause}")
-            else:
-                del self._crashes[death.step]
-                self._end(death.step, "failed", f"the analysis {death.cause}")
+        between_tasks = death.step is None and self.loaded
+        if not death.final and self._crashes[death.step] < TRIES + between_tasks:
+            return
+        del self._crashes[death.step]
+        if not self.loaded:
+            self.loaded = True
+            self._break(f"loading the analysis {death.cause}")
+            return
+        # One that keeps dying between tasks is choking on its inputs, and the earliest are to blame.
+        reached = self._view.ledger.notice.reached
+        open_steps = [step for step in self._windows if step < reached and step not in self._finished]
+        for step in open_steps[:1] if death.step is None else [death.step]:
+            self._values.pop(step, None)
+            self._end(step, "failed", f"the analysis {death.cause}")
 
     def restart(self) -> None:
         self.link = self._machine.dial(EXECUTOR)

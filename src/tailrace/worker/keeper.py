@@ -6,6 +6,7 @@ the record is on two workers as well.
 
 from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import KEEPER, ResultStatus
+from tailrace.protocol.ledger import UNKNOWN
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.placement import Head
 from tailrace.worker.feeder import Surroundings
@@ -60,7 +61,7 @@ class Keeper:
         elif asked[0] < (known := min(notice.reached, notice.decided)):
             reason, until = ledger.why_skipped(asked[0])
             stop = min(known, until, end, *(step for step in notice.admitted if step in asked))
-            self._write(Head(stop, head.base), "skipped", reason)
+            self._write(Head(stop, head.base), None if reason == UNKNOWN else "skipped", reason)
         else:
             return False
         return True
@@ -87,7 +88,7 @@ class Keeper:
     def _write(
         self,
         head: Head,
-        status: ResultStatus,
+        status: ResultStatus | None,
         reason: str = "",
         time: float | None = None,
         value: Payload = b"",

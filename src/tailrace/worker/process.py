@@ -17,13 +17,14 @@ from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.connection import Connection
 from tailrace.net.shell import Shell
-from tailrace.protocol import tasks
+from tailrace.protocol import memory, tasks
 from tailrace.protocol.machine import EXECUTOR, TICK_S, Link, Message, Payload
 from tailrace.protocol.messages import Copy, Install, Kind, Vitals, Wait
-from tailrace.protocol.placement import DATA_SHARE, ONE_THREAD, Member, executor_bytes
+from tailrace.protocol.placement import ONE_THREAD, Member
 from tailrace.worker import executors
 from tailrace.worker.arena import Arena
 from tailrace.worker.executors import Executor
+from tailrace.worker.intake import Intake
 from tailrace.worker.machine import Store
 
 logger = logging.getLogger("tailrace")
@@ -109,6 +110,9 @@ class _StoreShell(Shell[Store]):
     def __init__(self, machine: Store, *, scheduler: str, token: str) -> None:
         super().__init__(machine, scheduler=scheduler, token=token)
         self._arena = Arena()
+        own = psutil.Process().memory_info()
+        self._started_bytes: int = own.rss - own.shared
+        self._intake = Intake()
         self._cpu_s: dict[Link, float] = {}
         self._executors: dict[Link, Executor] = {}
 
@@ -124,25 +128,34 @@ class _StoreShell(Shell[Store]):
                 while not self.machine.may_leave:
                     await asyncio.sleep(TICK_S / 2)
 
-    def allocate(self, message: Message, size_bytes: int) -> memoryview:
+    def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
         if isinstance(message, Copy) and message.key.kind is Kind.PIECE:
+            self._intake.begin(self.connections[link], size_bytes)
             return self._arena.take(size_bytes)
-        return super().allocate(message, size_bytes)
+        return super().allocate(link, message, size_bytes)
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if isinstance(message, Wait):
             signal.raise_signal(signal.SIGTERM)
+        if payload and isinstance(message, Copy):
+            self._intake.end(self.connections[link])
         serving = self.machine.view.serving
         super().received(link, message, payload)
         if isinstance(message, Install) and serving != self.machine.view.serving:
             logger.info("worker %s", "benched" if serving else "serving")
+        if isinstance(message, Install):
+            self.spawn(
+                self._arena.prepare(
+                    self.machine.view.expected_pieces(), memory.divide(self._limit_bytes).data_bytes
+                )
+            )
 
     def dial(self, link: Link, address: str) -> None:
         if address != EXECUTOR:
             super().dial(link, address)
         elif feeder := next((each for each in self.machine.feeders.values() if each.link == link), None):
             executor = self._executors[link] = Executor(
-                self._arena.fd, executor_bytes(self._limit_bytes), feeder.analysis.deadline_s
+                self._arena.fd, memory.divide(self._limit_bytes).task_bytes, feeder.analysis.deadline_s
             )
             self.spawn(self.connect(link, None, dialled=True).adopt(executor.socket))
             self.spawn(executor.start())
@@ -170,14 +183,18 @@ class _StoreShell(Shell[Store]):
         super().lost(link, reason)
 
     def tick(self) -> None:
+        self._intake.tick()
         super().tick()
-        self._arena.tick(int(DATA_SHARE * self._limit_bytes))
-        for executor in self._executors.values():
+        self._arena.tick(memory.divide(self._limit_bytes).data_bytes)
+        for link, executor in list(self._executors.items()):
             executor.watch()
+            if executor.is_dead:
+                self.connections[link].close()
+                self.lost(link, "")
         if self.machine.ticks % MEMORY_CHECK_TICKS == 0 and self._executors:
             sizes = {executor: executor.own_bytes() for executor in self._executors.values()}
             if (
-                sum(sizes.values()) > executor_bytes(self._limit_bytes)
+                sum(sizes.values()) > memory.divide(self._limit_bytes).task_bytes
                 and self._memory_bytes() > self._limit_bytes
             ):
                 largest = max(sizes, key=sizes.__getitem__)
@@ -190,9 +207,5 @@ class _StoreShell(Shell[Store]):
 
     def _memory_bytes(self) -> int:
         own = psutil.Process().memory_info()
-        return (
-            own.rss
-            - own.shared
-            + self._arena.resident_bytes
-            + sum(e.own_bytes() for e in self._executors.values())
-        )
+        store_bytes = max(0, own.rss - own.shared - self._started_bytes) + self._arena.resident_bytes
+        return memory.BASE_BYTES + store_bytes + sum(each.own_bytes() for each in self._executors.values())

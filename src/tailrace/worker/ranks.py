@@ -22,6 +22,8 @@ class Seat:
     standing: m.Standing | None = None
     """From this epoch."""
     closed_at: int | None = None
+    gone: bool = False
+    """The run may have been ended without it, so whatever it brings now comes too late."""
     beside: bool = False
     """On this machine while the standby is not, so its buffer does not count as a second copy."""
     to_confirm: set[m.Key] = field(default_factory=set)
@@ -61,18 +63,22 @@ class Ranks:
         if seat is None or seat.link != link:
             return
         match message:
+            case _ if seat.gone or self._outlives_run(message):
+                seat.gone = True
+                self._machine.send(link, m.Route(self._view.epoch, ""))
             case m.Standing() if message.epoch == self._view.epoch:
                 seat.standing = message
             case m.Copy():
                 self.received_bytes += len(payload)
                 self._replicas.add(message, payload, shared=False)
                 self._confirm(seat, [message.key])
+            case m.Have() if seat.beside:  # Its confirmation must wait for the standby, whoever supplies it.
+                self._machine.send(link, m.Want([k for k in message.keys if not self._replicas.get(k)]))
+                self._confirm(seat, message.keys)
             case m.Have() if not self._sealed:
                 self._confirm(seat, self._replicas.consider(link, message.keys))
             case m.Release():
                 seat.to_release.update(message.keys)
-                for key in message.keys:
-                    self._replicas.share(key)
                 self._answer(seat)
 
     def closed(self, link: Link) -> None:
@@ -106,6 +112,7 @@ class Ranks:
         if not doubt and not self._sealed:
             for seat in self._seats.values():
                 seat.silent_ticks = 0 if seat.link in heard else seat.silent_ticks + 1
+                seat.gone = seat.gone or (seat.closed_at is None and self._is_overdue(seat))
 
     def never_put(self, rank: int, step: int) -> bool:
         closed_at = self._seats[rank].closed_at
@@ -113,7 +120,7 @@ class Ranks:
 
     def cannot_supply(self, rank: int, step: int) -> bool:
         seat = self._seats[rank]
-        if seat.closed_at is not None or self._is_gone(seat):
+        if seat.closed_at is not None or seat.gone:
             return True
         return bool(
             seat.standing and 0 <= step < seat.standing.position and step not in seat.standing.holding
@@ -129,7 +136,7 @@ class Ranks:
                 reached, stall_s = max(reached, standing.position), max(stall_s, standing.stall_s)
             if seat.closed_at is not None:
                 reached, yes = max(reached, seat.closed_at), frozenset()
-            elif self._is_gone(seat):
+            elif seat.gone:
                 gone.add(rank)
                 yes = frozenset()
             elif standing:
@@ -146,18 +153,29 @@ class Ranks:
             yes=yes if self._seats else None,
             no=no & offers,
             present=present,
+            lingering=any(attach.rank not in self._seats for attach in self.attached.values()),
             active=active > 0,
             left=active < len(self._seats),
             gone=frozenset(gone),
             stall_s=stall_s,
         )
 
-    def _is_gone(self, seat: Seat) -> bool:
+    def _outlives_run(self, message: Message) -> bool:
+        """Whether a rank that was given up on has woken, and is putting steps that the run never had."""
+        return isinstance(message, m.Standing) and message.position > self._view.ledger.end
+
+    def _is_overdue(self, seat: Seat) -> bool:
         """A rank that is connected but silent is only paused, unless the run is being wound up anyway."""
         timeout = self._view.placement.rank_timeout_ticks
-        if self._view.ledger.notice.aborted:
+        if self._view.ledger.notice.aborted or self._view.ledger.contested:
             return seat.silent_ticks > timeout
-        return seat.link is None and seat.silent_ticks > timeout * (1 if seat.hung_up else UNSEEN_FACTOR)
+        if seat.hung_up:
+            return seat.silent_ticks > timeout
+        return (
+            seat.link is None
+            and not self._view.ledger.lingering
+            and seat.silent_ticks > UNSEEN_FACTOR * timeout
+        )
 
     def _route(self, link: Link) -> None:
         view, attach = self._view, self.attached[link]
@@ -188,15 +206,16 @@ class Ranks:
     def _confirm(self, seat: Seat, keys: list[m.Key]) -> None:
         if seat.beside:
             seat.to_confirm.update(keys)
-            for key in keys:
-                self._replicas.share(key)
-            self._answer(seat)
         elif keys and seat.link is not None:
             self._machine.send(seat.link, m.Got(keys))
+        self._answer(seat)
 
     def _answer(self, seat: Seat) -> None:
+        """Passes on to the standby what the rank is waiting for, as it comes, and says when it is there."""
         for keys, answer in ((seat.to_confirm, m.Got), (seat.to_release, m.Released)):
             if keys and seat.link is not None:
+                for key in sorted(keys):
+                    self._replicas.share(key)
                 done = sorted(k for k in keys if self._replicas.is_secure(k) or self._view.is_obsolete(k))
                 if done:
                     keys.difference_update(done)

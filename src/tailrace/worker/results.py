@@ -6,10 +6,11 @@ Readers pull, and each has at most one question open, so one that never reads co
 from bisect import bisect_left, bisect_right, insort
 from dataclasses import dataclass, field
 
+from tailrace.protocol import memory
 from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import KEEPER
 from tailrace.protocol.machine import BEAT_TICKS, Link, Machine, Payload
-from tailrace.protocol.placement import RESULT_SHARE, Head, Lane
+from tailrace.protocol.placement import Head, Lane
 from tailrace.worker.replicas import Item, Replicas
 from tailrace.worker.view import View
 
@@ -34,12 +35,24 @@ class Results:
 
     def install(self, view: View) -> None:
         self._view, self._logs = view, {}
-        kept = sum(view.me in lane.keepers for lane in view.lanes.values())
-        limit_bytes = view.workers[view.me].memory_limit_bytes or 0
-        self._budget_bytes = int(RESULT_SHARE * limit_bytes / max(1, kept))
+        # Running analyses share one half of the room, and those of stopped jobs the other.
+        half_bytes = memory.divide(view.workers[view.me].memory_limit_bytes).result_bytes // 2
+        self._budget_bytes = half_bytes // max(
+            1, sum(view.me in each.lane.keepers for each in view.analyses.values())
+        )
         for key in sorted(self._replicas.results):
             if item := self._replicas.get(key):
                 self.added(item)
+        stopped = [lane for lane in view.lanes if lane not in view.analyses and lane in self._logs]
+        excess_bytes = sum(self._logs[lane].size_bytes for lane in stopped) - half_bytes
+        latest = {
+            lane.id
+            for job in [j for j in view.placement.jobs if j.state != "running"][-1:]
+            for lane in job.lanes
+        }
+        for lane in stopped:
+            while excess_bytes > 0 and len(self._logs[lane].starts) > (lane in latest):
+                excess_bytes -= self._drop_oldest(lane)
 
     def heads(self) -> dict[int, Head]:
         latest: dict[int, Head] = {}
@@ -59,9 +72,7 @@ class Results:
         log.size_bytes += len(item.payload)
         log.oldest = max(log.oldest, record.oldest)
         while log.starts and log.starts[0] < log.oldest:
-            old = self._item(key.lane, log.starts.pop(0))
-            log.size_bytes -= len(old.payload)
-            self._replicas.drop(old.copy.key)
+            self._drop_oldest(key.lane)
 
     def oldest_to_keep(self, lane: Lane) -> int:
         """The keeper decides what is dropped, and its records tell the other holder."""
@@ -106,8 +117,7 @@ class Results:
                 answer, payload = self._read(lane, poll.step)
             else:
                 answer, payload = m.Records(poll.step), b""
-            urgent = answer.records or answer.ended or answer.doubt or answer.step != poll.step
-            if urgent or answer.oldest > answer.step >= 0 or self._machine.ticks - asked_at >= BEAT_TICKS:
+            if answer.is_news(poll.step) or answer.doubt or self._machine.ticks - asked_at >= BEAT_TICKS:
                 answer.doubt = answer.doubt or doubt or lane is None
                 del self._polls[link]
                 self._machine.send(link, answer, payload)
@@ -136,6 +146,15 @@ class Results:
             step = found[0].head.step
         answer.ended = step >= end
         return answer, b"".join(values)
+
+    def _drop_oldest(self, lane: int) -> int:
+        log = self._logs[lane]
+        old = self._item(lane, log.starts.pop(0))
+        assert old.copy.record
+        log.size_bytes -= len(old.payload)
+        log.oldest = max(log.oldest, old.copy.record.head.step)
+        self._replicas.drop(old.copy.key)
+        return len(old.payload)
 
     def _item(self, lane: int, start: int) -> Item:
         return self._replicas.results[m.Key(m.Kind.RESULT, start, KEEPER, lane)]

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from tailrace.protocol.documents import Run
+from tailrace.protocol.documents import Run, bytes_by_rank
 from tailrace.protocol.jobs import AnalysisSpec, JobSpec
 from tailrace.protocol.ledger import Ledger
 from tailrace.protocol.messages import Key, Kind
@@ -44,6 +44,12 @@ class View:
 
     def primary(self, home: int, lane: Lane) -> int:
         return self.placement.holders(home, lane)[0]
+
+    def expected_pieces(self) -> list[int]:
+        """The sizes of the pieces that are here at once while the analyses keep up."""
+        specs = [analysis.spec for analysis in self.analyses.values()]
+        sizes = bytes_by_rank(specs, self.run.layouts, self.ranks) if self.run else []
+        return [size for size in sizes if size] * (1 + max((spec.depth for spec in specs), default=0))
 
     def is_obsolete(self, key: Key) -> bool:
         """Once true it stays true, so a worker with an older ledger only errs towards keeping."""

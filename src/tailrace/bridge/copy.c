@@ -1,0 +1,82 @@
+/* The copy inside put, which is nearly all of the simulation's stall.
+ *
+ * Unlike NumPy's, it keeps the GIL: whoever took it meanwhile could hold it for 5 ms.
+ */
+#define Py_LIMITED_API 0x030B0000
+#include <Python.h>
+#include <stdlib.h>
+#include <string.h>
+
+typedef struct {
+    Py_ssize_t count, stride;
+} Axis;
+
+#define PICK(size) \
+    for (Py_ssize_t i = 0; i < axis.count; i++) memcpy(to + i * (size), from + i * axis.stride, size)
+
+/* Copies runs of `run` bytes along the axes, the slowest first. Returns the end of what it wrote. */
+static char *walk(char *to, const char *from, const Axis *axes, int depth, Py_ssize_t run) {
+    if (depth == 0) {
+        memcpy(to, from, run);
+        return to + run;
+    }
+    Axis axis = axes[0];
+    if (depth == 1 && (run == 4 || run == 8 || run == 16)) {
+        if (run == 4) PICK(4);
+        else if (run == 8) PICK(8);
+        else PICK(16);
+        return to + axis.count * run;
+    }
+    for (Py_ssize_t i = 0; i < axis.count; i++)
+        to = walk(to, from + i * axis.stride, axes + 1, depth - 1, run);
+    return to;
+}
+
+/* Returns whether it wrote in Fortran order. It keeps the array's own, so that it never transposes. */
+static int copy(char *to, const Py_buffer *source) {
+    Axis found[PyBUF_MAX_NDIM], axes[PyBUF_MAX_NDIM];
+    int count = 0, depth = 0;
+    for (int i = 0; i < source->ndim; i++)
+        if (source->shape[i] > 1) found[count++] = (Axis){source->shape[i], source->strides[i]};
+    int fortran = count > 1 && llabs(found[0].stride) < llabs(found[count - 1].stride);
+    for (int i = 0; i < count; i++) {
+        Axis axis = found[fortran ? count - 1 - i : i];
+        if (depth && axes[depth - 1].stride == axis.count * axis.stride) axis.count *= axes[--depth].count;
+        axes[depth++] = axis;
+    }
+    Py_ssize_t run = source->itemsize;
+    if (depth && axes[depth - 1].stride == run) run *= axes[--depth].count;
+    walk(to, source->buf, axes, depth, run);
+    return fortran;
+}
+
+static PyObject *gather(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *array, *result = NULL;
+    Py_buffer source, piece;
+    Py_ssize_t gap, offset;
+    if (!PyArg_ParseTuple(arguments, "Ow*nn", &array, &piece, &gap, &offset)) return NULL;
+    if (PyObject_GetBuffer(array, &source, PyBUF_STRIDES) == 0) {
+        if (gap < 0 || gap > offset || offset > piece.len - source.len) {
+            PyErr_SetString(PyExc_ValueError, "the array does not fit in the piece");
+        } else {
+            memset((char *)piece.buf + gap, 0, offset - gap); /* The buffer may have held anything before. */
+            result = PyBool_FromLong(source.len && copy((char *)piece.buf + offset, &source));
+        }
+        PyBuffer_Release(&source);
+    }
+    PyBuffer_Release(&piece);
+    return result;
+}
+
+static PyMethodDef methods[] = {
+    {"gather", gather, METH_VARARGS,
+     "gather(source, piece, gap, offset): packs the array at `offset`, and clears the bytes from `gap` up "
+     "to it. Returns whether the order is Fortran's."},
+    {NULL},
+};
+
+static PyModuleDef module = {PyModuleDef_HEAD_INIT, .m_name = "_copy", .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__copy(void) {
+    return PyModuleDef_Init(&module);
+}

@@ -1,0 +1,85 @@
+"""A rank's shell: its buffers, and what the simulation's thread waits on."""
+
+import threading
+from collections.abc import Callable
+from time import perf_counter
+
+import numpy as np
+
+from tailrace.bridge.machine import Rank
+from tailrace.bridge.receipt import Receipt
+from tailrace.net.pool import Buffer, Pool
+from tailrace.net.shell import Shell
+from tailrace.protocol.machine import TICK_S
+
+PROMPT_TO_WAIT_AGAIN = 2
+SMALLEST_SHARE = 8
+"""A piece under an eighth of the largest does not tie up one of the pool's buffers."""
+
+
+class RankShell(Shell[Rank]):
+    def __init__(self, machine: Rank, scheduler: str, lock: threading.Lock) -> None:
+        super().__init__(machine, scheduler=scheduler, lock=lock)
+        self.pool = Pool(0, _touched)
+        self._changed = threading.Condition(lock)
+        self._expected: list[tuple[Receipt, float]] = []
+        self._prompt = PROMPT_TO_WAIT_AGAIN
+        self._last_put = (perf_counter(), 0)
+
+    def take(self, size_bytes: int) -> memoryview:
+        if self.pool.size_bytes // SMALLEST_SHARE < size_bytes <= self.pool.size_bytes:
+            return self.pool.take(size_bytes)
+        return np.empty(size_bytes, np.uint8).data
+
+    def wait(self, until: Callable[[], bool], timeout: float | None) -> None:
+        with self._changed:
+            self._changed.wait_for(until, timeout)
+
+    def was_starved(self, now: float) -> bool:
+        """Whether the background thread has missed most of its ticks since the last put."""
+        (then, ticks), self._last_put = self._last_put, (now, self.machine.ticks)
+        return 2 * (self.machine.ticks - ticks) + 2 < (now - then) / TICK_S
+
+    def expect(self, receipt: Receipt, deadline: float, starved: bool) -> bool:
+        """Times the delivery. Returns whether recent ones were prompt enough to wait for this one.
+
+        Late deliveries say nothing about the cluster if this side had no chance to send.
+        """
+        self._expected.append((receipt, deadline))
+        return (starved or self._prompt >= PROMPT_TO_WAIT_AGAIN) and self.machine.connected
+
+    def flush(self) -> None:
+        super().flush()
+        machine = self.machine
+        with self._changed:
+            self._review()
+            if self.pool.size_bytes != machine.contract.largest.size_bytes:
+                self.pool = Pool(machine.contract.largest.size_bytes, _touched)
+            pool = self.pool
+            short = pool.size_bytes and len(pool) < min(machine.reserved(), machine.slots)
+            if not short:
+                self._changed.notify_all()
+        if short:  # One at a time, so that no sender waits long for this thread.
+            pool.grow()
+            self.flush_soon()
+
+    def stop(self) -> None:
+        super().stop()
+        self.machine.votes.clear()
+        self.pool.idle.clear()
+
+    def _review(self) -> None:
+        while self._expected:
+            receipt, deadline = self._expected[0]
+            if perf_counter() > deadline:
+                self._prompt = 0
+            elif receipt.status != "pending":
+                self._prompt += 1
+            else:
+                break
+            del self._expected[0]
+
+
+def _touched(size_bytes: int) -> Buffer:
+    """Has its pages faulted in now, so that `put` does not pay for them."""
+    return np.full(size_bytes, 0, np.uint8)

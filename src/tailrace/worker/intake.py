@@ -1,0 +1,38 @@
+"""Taking large pieces in a few at a time, so that tasks start on the first while the rest still come.
+
+Read all at once, they would all be complete at the last moment, with the executors idle until then.
+"""
+
+from tailrace.net.connection import Connection
+
+LARGE_BYTES = 4 << 20
+AT_ONCE = 3
+
+
+class Intake:
+    def __init__(self) -> None:
+        self._queue: list[Connection] = []
+        self._flowing = False
+
+    def begin(self, connection: Connection, size_bytes: int) -> None:
+        if size_bytes >= LARGE_BYTES:
+            self._flowing = self._flowing or not self._queue
+            self._queue.append(connection)
+            connection.hold(len(self._queue) > AT_ONCE)
+
+    def end(self, connection: Connection) -> None:
+        if connection in self._queue:
+            self._queue.remove(connection)
+            self._flowing = True
+            for waiting in self._queue[:AT_ONCE]:
+                waiting.hold(False)
+
+    def tick(self) -> None:
+        """If nothing was completed, the senders are the limit, or gone, and all may send at once."""
+        for connection in self._queue:
+            connection.heard = connection.heard or self._flowing  # Its silence is this worker's doing.
+            if not self._flowing:
+                connection.hold(False)
+        if not self._flowing:
+            self._queue.clear()
+        self._flowing = False

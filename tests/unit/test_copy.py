@@ -1,0 +1,33 @@
+"""The native copy in put, against NumPy."""
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from hypothesis.extra import numpy as arrays
+
+from tailrace.bridge import _copy
+
+
+@given(st.data(), st.sampled_from(["bool", "int16", "float32", "float64", "complex128", "longdouble"]))
+def test_any_view_is_packed_in_its_own_order(data, dtype):
+    shape = data.draw(arrays.array_shapes(min_dims=0, max_dims=5, max_side=5))
+    whole = np.arange(np.prod(shape, dtype=int)).reshape(shape).astype(dtype)
+    whole = whole.transpose(data.draw(st.permutations(range(len(shape)))))
+    source = whole[(*(data.draw(st.slices(length)) for length in whole.shape), ...)]
+    piece = memoryview(bytearray(b"\xff" * (64 + source.nbytes + 3)))
+    fortran = _copy.gather(source, piece, 5, 64)
+    packed = np.ndarray(source.shape, dtype, piece, 64, order="F" if fortran else "C")
+    np.testing.assert_array_equal(packed, source)
+    assert bytes(piece[:64]) == b"\xff" * 5 + bytes(59)
+    assert bytes(piece[-3:]) == b"\xff" * 3
+
+
+def test_a_fortran_section_is_not_transposed():
+    section = np.zeros((8, 9, 10), order="F")[1:-1, 2:, :]
+    assert _copy.gather(section, memoryview(bytearray(section.nbytes)), 0, 0)
+
+
+def test_a_piece_that_is_too_small_is_refused():
+    with pytest.raises(ValueError, match="does not fit"):
+        _copy.gather(np.zeros(4), memoryview(bytearray(39)), 0, 8)
