@@ -130,3 +130,8 @@ def test_a_blow_up_fires_whatever_the_level(phi, levels, bad):
 def test_refusals_name_the_way_out(phi, write, way_out):
     with pytest.raises((TypeError, ValueError), match=way_out):
         write(Simulation({"phi": phi})["phi"])
+
+
+def test_a_field_of_an_alert_can_be_taken_by_name():
+    sim = Simulation({"x": np.arange(8.0).reshape(2, 4)})
+    assert sim.values(alert(sim["x"], above=2)["count"]) == [1, 4]

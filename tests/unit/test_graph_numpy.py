@@ -1,5 +1,6 @@
 """The same code on a virtual array and on a NumPy array gives the same answer."""
 
+import dask.array as da
 import numpy as np
 import pytest
 from hypothesis import assume, given, settings
@@ -215,3 +216,16 @@ def test_a_comparison_under_a_sum_sees_float32_values():
     sim = Simulation({"x": np.full((1, 6), 0.1, "float32")})
     x = sim["x"]
     assert sim.values((x * (x * 3 == np.float32(0.1) * 3) * (x <= 0.1)).sum(1)) == [pytest.approx(0.6)]
+
+
+@pytest.mark.parametrize(
+    ("f", "way_out"),
+    [
+        (lambda x: x.map_blocks(lambda block: block[:1]) + x, "`chunks`"),
+        (lambda x: x.map_blocks(np.sum, dtype=float), "`drop_axis`"),
+        (lambda x: x.map(lambda step: da.ma.masked_less(step, 0)).max(1), "da.ma.filled"),
+    ],
+)
+def test_blocks_that_would_be_misread_fail_the_step(f, way_out):
+    sim = Simulation({"x": DATA}, SPLITS)
+    assert all(way_out in result.reason for result in sim.run(f(sim["x"])))

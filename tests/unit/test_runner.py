@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 from tailrace import scan
-from tailrace.executor import pieces, runner
+from tailrace.executor import parcels, pieces, runner
 from tailrace.executor.runner import Runner
 from tailrace.protocol.jobs import KEEPER
 from tailrace.protocol.tasks import (
@@ -225,3 +225,14 @@ def test_a_missing_module_is_reported_by_the_workers_that_need_it(monkeypatch):
         errors += [message.error for message, _ in loading.take()]
     assert errors[0].startswith("module 'my_tools' is missing on the workers")
     assert errors[1] == ""
+
+
+@pytest.mark.parametrize("received", [bytes, bytearray])
+def test_a_parcel_gives_back_writable_arrays_and_copies_only_a_read_only_payload(received):
+    large = np.random.default_rng(0).random((301, 203))
+    value = {"c": large, "f": large.astype("f4", "F"), "strided": large[::2], "small": DATA, "text": "é"}
+    payload = received(parcels.pack(value, "it"))
+    opened = parcels.unpack(payload)
+    np.testing.assert_equal(opened, value)
+    assert opened["f"].flags.f_contiguous and opened["f"].flags.aligned and opened["c"].flags.writeable
+    assert np.shares_memory(opened["c"], np.frombuffer(payload, "u1")) == (received is bytearray)

@@ -149,6 +149,18 @@ def join(shape: tuple[int, ...], places: Sequence[Index], *chunks: Any) -> Array
     return whole
 
 
+def as_promised(shape: tuple[int, ...], chunk: Any) -> Any:
+    """Checks a chunk from Dask code, which kernels would broadcast, or read without its mask."""
+    if np.shape(chunk) != shape:
+        raise ValueError(
+            f"a function returned a block of the shape {np.shape(chunk)} where {shape} was expected: "
+            "give map_blocks the new shape with `chunks`, `drop_axis` or `new_axis`"
+        )
+    if np.ma.is_masked(chunk):
+        raise ValueError("a mask cannot leave map or scan: return da.ma.filled(result, np.nan)")
+    return chunk
+
+
 def pick(index: Index, chunk: Array) -> Array:
     return chunk[index]
 

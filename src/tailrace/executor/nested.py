@@ -25,6 +25,10 @@ def children(value: Any) -> dict[Any, Any] | None:
     return None
 
 
+def item(name: str, value: Any) -> Any:
+    return getattr(value, name) if is_dataclass(value) or hasattr(value, "_make") else value[name]
+
+
 def rebuild(like: Any, items: dict[Any, Any]) -> Any:
     if type(like) is dict:
         return items

@@ -40,14 +40,11 @@ def pack(value: Any, what: str) -> Payload:
     inside = pickled(value, what, keep_inside)
     if not apart:
         return _NUMBER.pack(0) + inside
-    sizes = [len(inside), *map(len, apart)]
-    head = b"".join(map(_NUMBER.pack, [len(apart), *sizes]))
-    places = _places(sizes)
-    parcel = np.zeros(places[-1].stop, np.uint8).data
+    head = b"".join(map(_NUMBER.pack, map(len, [apart, inside, *apart])))
     parts: list[Payload] = [head, inside, *apart]
-    for place, part in zip([slice(len(head)), *places], parts, strict=True):
-        parcel[place] = part
-    return parcel
+    padded = [each for part in parts for each in (part, bytes(-len(part) % ALIGNMENT))]
+    # NumPy asks for huge pages, which `bytes.join` does not.
+    return np.concatenate([np.frombuffer(part, np.uint8) for part in padded]).data
 
 
 def unpack(payload: Payload) -> Any:
@@ -59,10 +56,6 @@ def unpack(payload: Payload) -> Any:
     if parcel.readonly:
         parcel = np.array(parcel).data
     sizes = struct.unpack_from(f"<{count + 1}Q", parcel, _NUMBER.size)
-    inside, *apart = [parcel[place] for place in _places(list(sizes))]
+    starts = accumulate(size + -size % ALIGNMENT for size in (_NUMBER.size * (count + 2), *sizes))
+    inside, *apart = [parcel[start : start + size] for start, size in zip(starts, sizes, strict=False)]
     return pickle.loads(inside, buffers=apart)
-
-
-def _places(sizes: list[int]) -> list[slice]:
-    rooms = [size + -size % ALIGNMENT for size in [_NUMBER.size * (1 + len(sizes)), *sizes[:-1]]]
-    return [slice(start, start + size) for start, size in zip(accumulate(rooms), sizes, strict=True)]

@@ -5,11 +5,12 @@ from dataclasses import replace
 from functools import partial, partialmethod
 from html import escape
 from math import inf, prod
-from operator import index, itemgetter
+from operator import index
 from typing import Any, NoReturn, TypeAlias
 
 import dask.array as da
 import numpy as np
+from dask.delayed import delayed
 from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.lib.mixins import NDArrayOperatorsMixin
 
@@ -126,7 +127,7 @@ class VirtualArray(NDArrayOperatorsMixin):
                 raise KeyError(f"{key!r} is not among the items {list(items)}")
             return self.derive(items[key])
         if self.opaque and isinstance(key, str):
-            return self.map(itemgetter(key))
+            return self.map(delayed(partial(nested.item, key)))
         if listed := operations.take_out_list(key, self.shape):
             basic, axis, indices = listed
             taken: VirtualArray = FUNCTIONS[np.take](self[basic], indices, axis)
@@ -191,7 +192,7 @@ class VirtualArray(NDArrayOperatorsMixin):
     ) -> "VirtualArray":
         if others:
             raise TypeError(
-                f"{name} on a virtual array takes axis, dtype, keepdims and ddof, and not {', '.join(others)}: "
+                f"{name} on a virtual array has no {', '.join(others)} argument: "
                 "leave elements out with np.where, or use x.map(f)"
             )
         axes = self.spatial_axes(axis, name)

@@ -20,7 +20,7 @@ from dask._task_spec import Task as DaskTask
 from dask.delayed import Delayed, delayed
 from dask.highlevelgraph import HighLevelGraph
 
-from tailrace.executor import nested
+from tailrace.executor import kernels, nested
 from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula, evaluate
 from tailrace.graph.expressions import Expression, Field, Region, cells
 from tailrace.graph.fields import Derived
@@ -212,7 +212,10 @@ class Traced(Shaped, Derived):
         position = self.locate(region)
         if region != (whole := self.cell(position)):
             return self.part_of(graph, whole, region, lag)
-        return self._trace.task(graph, self._number, position, lag)
+        task = self._trace.task(graph, self._number, position, lag)
+        if self.opaque:
+            return task
+        return graph.add(CALL, (kernels.as_promised, tuple(map(len, region))), [task], self.nbytes(region))
 
 
 def lazy_leaves(result: Any, maker: str) -> tuple[Any, list[Any]]:
