@@ -9,8 +9,10 @@ import select
 import signal
 import socket
 from collections.abc import Iterable
+from itertools import groupby
 from typing import cast
 
+import numpy as np
 import psutil
 
 import tailrace.analyses  # noqa: F401  # Loaded before the fork, so that all executors share it.
@@ -24,6 +26,8 @@ UNTOUCHED_BYTES = 96 << 20
 """The kernel's limit is on address space, of which BLAS reserves far more than it uses."""
 NICENESS = 5
 """Stores come first: they acknowledge pushes, and their silence is taken for a failure."""
+JOIN_BYTES = 64 << 10
+"""Payloads up to this size are copied into one write with their neighbours."""
 
 
 def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int) -> None:
@@ -56,37 +60,46 @@ class _Inbox:
         self._poll = select.poll()
         self._poll.register(store, select.POLLIN)
         self._chunk = memoryview(bytearray(1 << 18))
-        self._buffer = bytearray()
+        self._unread = self._chunk[:0]
 
     def wait(self) -> None:
         self._poll.poll()
 
     def take(self) -> list[tuple[Message, Payload]]:
-        """The whole frames that have arrived."""
-        while self._poll.poll(0):
-            if (count := self._store.recv_into(self._chunk)) == 0:
-                raise SystemExit
-            self._buffer += self._chunk[:count]
+        """The frames that have begun to arrive. The store never leaves one unfinished for long."""
         taken: list[tuple[Message, Payload]] = []
-        used = 0
-        with memoryview(self._buffer) as view:
-            while len(view) - used >= frames.PREFIX.size:
-                message_bytes, payload_bytes, offset = frames.PREFIX.unpack_from(view, used)
-                middle = used + frames.PREFIX.size + message_bytes
-                end = middle + (payload_bytes if offset == frames.INLINE else 0)
-                if end > len(view):
-                    break
-                shared = offset != frames.INLINE
-                payload = self._arena[offset : offset + payload_bytes] if shared else bytes(view[middle:end])
-                taken.append((frames.decode(view[middle - message_bytes : middle]), payload))
-                used = end
-        del self._buffer[:used]
+        while self._unread or self._poll.poll(0):
+            message_bytes, payload_bytes, offset = frames.PREFIX.unpack(self._read(frames.PREFIX.size))
+            message = frames.decode(self._read(message_bytes))
+            shared = offset != frames.INLINE
+            payload = self._arena[offset : offset + payload_bytes] if shared else self._read(payload_bytes)
+            taken.append((message, payload))
         return taken
+
+    def _read(self, size_bytes: int) -> Payload:
+        """Whatever did not come with the last chunk is received straight into its final place."""
+        if size_bytes and not self._unread:
+            self._unread = self._chunk[: self._receive(self._chunk)]
+        ready, self._unread = self._unread[:size_bytes], self._unread[size_bytes:]
+        if len(ready) == size_bytes:
+            return bytes(ready)
+        whole = np.empty(size_bytes, np.uint8).data
+        whole[: (filled := len(ready))] = ready
+        while filled < size_bytes:
+            filled += self._receive(whole[filled:])
+        return whole
+
+    def _receive(self, into: memoryview) -> int:
+        if (count := self._store.recv_into(into)) == 0:
+            raise SystemExit
+        return count
 
 
 def _send(store: socket.socket, outputs: Iterable[tuple[Message, Payload]]) -> None:
-    if data := b"".join(part for each, load in outputs for part in (frames.head(each, len(load)), load)):
-        store.sendall(data)
+    parts = (part for each, load in outputs for part in (frames.head(each, len(load)), load))
+    for large, run in groupby(parts, key=lambda part: len(part) > JOIN_BYTES):
+        for data in run if large else [b"".join(run)]:
+            store.sendall(data)
 
 
 def _die_with_store() -> None:

@@ -63,7 +63,9 @@ def read(address: Address) -> Contact:
     except OSError as error:
         raise ClusterError(f"the contact file {text} cannot be read: {error.strerror}") from None
     except msgspec.DecodeError as error:
-        raise ClusterError(f"the contact file {text} is empty or unfinished: {error}") from None
+        raise ClusterError(
+            f"the contact file {text} is empty, unfinished or not the scheduler's own: {error}"
+        ) from None
 
 
 def write(path: Path, contact: Contact) -> None:

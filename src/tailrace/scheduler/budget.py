@@ -50,9 +50,7 @@ def plan(
 
     shortfall = ""
     way_out = "Add workers, raise their --memory-limit, or read less."
-    if max(depths.values(), default=0) > MAX_LAG:
-        shortfall = f"it lags by {max(depths.values())} steps, and the limit is {MAX_LAG}. Use a scan."
-    elif credits < 1:
+    if credits < 1:
         needed_bytes = memory.BASE_BYTES + ((lagged + 1) * step_bytes + state_bytes) / memory.DATA_SHARE
         shortfall = (
             f"a worker would need a memory limit of {_mb(needed_bytes)} and has {_mb(limit_bytes)}: "
@@ -64,6 +62,8 @@ def plan(
             f"a worker's {len(analyses)} executors would need {_mb(task_bytes)}, and its memory limit "
             f"of {_mb(limit_bytes)} leaves them {_mb(shares.task_bytes)}. {way_out}"
         )
+    elif max(depths.values(), default=0) > MAX_LAG:
+        shortfall = f"it lags by {max(depths.values())} steps, and the limit is {MAX_LAG}. Use a scan."
     elif slots < 1:
         shortfall = (
             f"rank {tightest} would send {_mb(piece_bytes[tightest])} a step, and its buffer_bytes is "
