@@ -75,6 +75,8 @@ CASES = {
     "rfft": lambda x: np.fft.irfft(np.fft.rfft(x, axis=2)[:, :, :3], 9, axis=2),
     "fft2": lambda x: np.fft.fftshift(np.fft.fft2(x), axes=2)[:, ::-3],
     "fftn": lambda x: np.fft.fftn(x, axes=SPACE),
+    "rfftn": lambda x: np.fft.rfftn(x, s=(3, 8), axes=(3, 1), norm="ortho"),
+    "irfft2": lambda x: np.fft.irfft2(np.fft.ifft2(x, axes=(1, 2))),
     "stack": lambda x: np.stack([x, np.concatenate([x[:, 3:], -x[:, :3]], axis=1)], axis=-1),
     "matmul": lambda x: x @ WEIGHTS + (x @ np.outer(WEIGHTS, [1, 2]))[..., 1] + x.dot(WEIGHTS),
 }
@@ -204,6 +206,12 @@ def test_a_list_reads_only_its_elements():
 def test_what_numpy_would_read_otherwise_is_refused(f, way_out):
     with pytest.raises((IndexError, TypeError, ValueError), match=way_out):
         f(Simulation({"x": DATA})["x"])
+
+
+def test_a_transform_of_every_axis_is_not_gathered_on_one_worker():
+    sim = Simulation({"x": np.broadcast_to(np.float32(0), (1, 512, 512, 512))}, (4, 4, 2))
+    peak = abs(np.fft.fftn(sim["x"], axes=SPACE)).max(SPACE)
+    assert max(sim.compile(peak).scratch_bytes.values()) < 8 * 512**3 / 4
 
 
 def test_automatic_chunks_stay_near_the_size_of_a_piece():

@@ -16,6 +16,8 @@ from tailrace.protocol import boxes
 from tailrace.protocol.arrays import Layout, tiling
 
 JOIN_BYTES = 32 << 20
+JOIN_CHUNKS = 64
+"""Sharing out a join takes a task for each pair of its chunks."""
 
 
 class Source(Field):
@@ -92,9 +94,18 @@ class Reduction(Derived):
 
 
 class Along(Derived):
-    """A NumPy function that needs some axes whole, and treats each index of the others apart."""
+    """A NumPy function that needs some axes whole, and treats each index of the others apart.
 
-    def __init__(self, argument: Expression, function: Callable[[Array], Array], axes: Sequence[int]) -> None:
+    The `later` axes are about to be joined in their turn, so they are cut only if no others are left.
+    """
+
+    def __init__(
+        self,
+        argument: Expression,
+        function: Callable[[Array], Array],
+        axes: Sequence[int],
+        later: Sequence[int] = (),
+    ) -> None:
         super().__init__([argument])
         self._argument, self._function, self._axes = argument, function, axes
         lengths = [length if n in axes else 1 for n, length in enumerate(argument.shape)]
@@ -106,7 +117,8 @@ class Along(Derived):
             raise ValueError("these arguments change axes other than the named ones; use x.map(f) instead")
         self.dtype = sample.dtype
         self.edges = tuple(
-            (0, sample.shape[n]) if n in axes else edges for n, edges in enumerate(_spread(argument, axes))
+            (0, sample.shape[n]) if n in axes else edges
+            for n, edges in enumerate(_spread(argument, axes, later))
         )
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
@@ -118,14 +130,21 @@ class Along(Derived):
         return graph.add(CALL, (self._function,), [joined], self.nbytes(region))
 
 
-def _spread(argument: Expression, axes: Sequence[int]) -> list[tuple[int, ...]]:
+def joins_at_once(argument: Expression, axes: Sequence[int]) -> bool:
+    """Whether making all these axes whole in one exchange is cheaper than one exchange for each."""
+    chunks = prod(len(argument.edges[n]) - 1 for n in axes)
+    smallest_bytes = prod(argument.shape[n] for n in axes) * argument.dtype.itemsize
+    return chunks == 1 or (chunks <= JOIN_CHUNKS and smallest_bytes <= JOIN_BYTES)
+
+
+def _spread(argument: Expression, axes: Sequence[int], later: Sequence[int]) -> list[tuple[int, ...]]:
     """Cuts the grid across the lines, so that the ranks along them share the work of joining them."""
     edges = list(argument.edges)
     widths = {n: max(map(len, cells(axis))) for n, axis in enumerate(edges) if n not in axes}
     nbytes = prod(widths.values()) * prod(argument.shape[n] for n in axes) * argument.dtype.itemsize
     parts = min(prod(len(edges[n]) - 1 for n in axes), ceil(nbytes / JOIN_BYTES))
     if widths:
-        widest = max(widths, key=widths.__getitem__)
+        widest = max(widths, key=lambda n: (n not in later and widths[n] >= parts, widths[n]))
         cuts = {
             cell.start + len(cell) * n // parts for cell in cells(edges[widest]) for n in range(parts + 1)
         }

@@ -13,7 +13,7 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from tailrace.executor import nested
 from tailrace.graph import operations
 from tailrace.graph.array import FUNCTIONS, Axes, VirtualArray, apply_elementwise
-from tailrace.graph.fields import Along
+from tailrace.graph.fields import Along, joins_at_once
 
 
 def implements(*functions: Any) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
@@ -194,10 +194,24 @@ def _on_whole_lines(function: Any, *args: Any, **options: Any) -> Any:
             f"several levels would put their axis before time: np.stack one {function.__name__} for each"
         )
     named[keyword] = axes[0] if keyword == "axis" and len(axes) == 1 else axes
+    if "s" in parameters and not joins_at_once(x.expression, axes):
+        return _in_pencils(function.__name__[:-1], x, **named)
     keepdims = True
     if "keepdims" in parameters:
         keepdims, named["keepdims"] = named.get("keepdims", False), True
     return x.without(Along(x.expression, partial(function, **named), axes).view(), axes, keepdims)
+
+
+def _in_pencils(name: str, x: VirtualArray, axes: Sequence[int], s: Any = None, norm: Any = None) -> Any:
+    """A transform of several axes as one for each, in NumPy's order. `name` is that of the last axis'."""
+    names = [*[name.replace("r", "")] * (len(axes) - 1), name]
+    stages = list(zip(names, axes, [None] * len(axes) if s is None else s, strict=True))
+    step = x.expression
+    while stages:
+        stage, axis, length = stages.pop(0 if name == "irfft" else -1)
+        function = partial(getattr(np.fft, stage), n=length, axis=axis, norm=norm)
+        step = Along(step, function, [axis], [later for _, later, _ in stages]).view()
+    return x.derive(step)
 
 
 def _along(x: VirtualArray, axis: int, key: slice | int) -> VirtualArray:
