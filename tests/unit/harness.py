@@ -183,8 +183,8 @@ class _Run:
                 match message:
                     case tasks.Value():
                         self.sent.append((message, len(payload)))
-                        self.post(message.worker, message, payload)
+                        self.post(message.worker, message, bytes(payload))
                     case tasks.Carried():
-                        self.carried[message.step, message.home] = payload
+                        self.carried[message.step, message.home] = bytes(payload)
                     case tasks.Outcome():
                         self.outcomes.setdefault(message.step, (message, payload))

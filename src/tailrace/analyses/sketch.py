@@ -102,9 +102,10 @@ def plan_turn(tally: Tally, gram: NDArray[Any]) -> Turn:
 
 
 def next_basis(basis: NDArray[Any], mean: NDArray[Any], samples: NDArray[Any], turn: Turn) -> NDArray[Any]:
+    """Overwrites the basis: it is this step's own copy, and its only other reader has led to `turn`."""
     if turn.mix is None:
         return basis
-    turned = np.empty((len(basis), mean.size), basis.dtype)
+    turned: NDArray[Any] = np.require(basis, requirements="CW").reshape(len(basis), -1)
     for tile, stack in _stacks(basis, mean, samples):
         turned[:, tile] = turn.mix @ stack
     return turned.reshape(basis.shape)
