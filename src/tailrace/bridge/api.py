@@ -24,6 +24,8 @@ from tailrace.protocol.messages import Join
 
 WAKE_MARGIN = 0.9
 """The share of `put_timeout` that a put may use up: the rest is for the thread to be woken."""
+MIN_QUIET_S = 0.001
+MAX_QUIET_S = 0.05
 TURN_S = 0.005
 """What the background thread is given on each step, if the solver holds the GIL between puts."""
 
@@ -129,7 +131,10 @@ class Bridge:
             except BaseException:
                 machine.interrupt(receipt.step)
                 raise
-        self._loop.call_soon_threadsafe(shell.flush)
+        # Sending competes for cores and memory with the ranks that are still copying, so it holds back
+        # for about as long as they need, unless this rank is waiting for it.
+        copied = perf_counter()
+        shell.hand_on(copied, 0 if wait or starved else min(MAX_QUIET_S, max(MIN_QUIET_S, copied - began)))
         if wait:
             receipt.wait(deadline - perf_counter())
         if starved:

@@ -6,6 +6,7 @@
 #include <Python.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/timerfd.h>
 
 typedef struct {
     Py_ssize_t count, stride;
@@ -68,10 +69,27 @@ static PyObject *gather(PyObject *Py_UNUSED(module), PyObject *arguments) {
     return result;
 }
 
+static PyObject *timer(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    int fd = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK);
+    return fd < 0 ? PyErr_SetFromErrno(PyExc_OSError) : PyLong_FromLong(fd);
+}
+
+static PyObject *arm(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    int fd;
+    double delay_s;
+    if (!PyArg_ParseTuple(arguments, "id", &fd, &delay_s)) return NULL;
+    long long delay_ns = 1 + (long long)(delay_s * 1e9);
+    struct itimerspec when = {.it_value = {delay_ns / 1000000000, delay_ns % 1000000000}};
+    if (timerfd_settime(fd, 0, &when, NULL) < 0) return PyErr_SetFromErrno(PyExc_OSError);
+    Py_RETURN_NONE;
+}
+
 static PyMethodDef methods[] = {
     {"gather", gather, METH_VARARGS,
      "gather(source, piece, gap, offset): packs the array at `offset`, and clears the bytes from `gap` up "
      "to it. Returns whether the order is Fortran's."},
+    {"timer", timer, METH_NOARGS, "A descriptor that becomes readable when its time has come."},
+    {"arm", arm, METH_VARARGS, "arm(timer, delay_s): sets it, without waking anybody now."},
     {NULL},
 };
 

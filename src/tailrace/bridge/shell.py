@@ -1,11 +1,14 @@
 """A rank's shell: its buffers, and what the simulation's thread waits on."""
 
+import os
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from time import perf_counter
 
 import numpy as np
 
+from tailrace.bridge import _copy
 from tailrace.bridge.machine import Rank
 from tailrace.bridge.receipt import Receipt
 from tailrace.net.pool import Buffer, Pool
@@ -25,6 +28,18 @@ class RankShell(Shell[Rank]):
         self._expected: list[tuple[Receipt, float]] = []
         self._prompt = PROMPT_TO_WAIT_AGAIN
         self._last_put = (perf_counter(), 0)
+        self._alarm = _copy.timer()
+        self._quiet_until = 0.0
+
+    def start(self) -> None:
+        super().start()
+        self._loop.add_reader(self._alarm, self._ring)
+
+    def hand_on(self, now: float, delay_s: float) -> None:
+        """Has the background thread send a step, once the delay or that of an earlier step is over."""
+        if not (self._quiet_until and delay_s):
+            self._quiet_until = now + delay_s
+            _copy.arm(self._alarm, delay_s)
 
     def take(self, size_bytes: int) -> memoryview:
         if self.pool.size_bytes // SMALLEST_SHARE < size_bytes <= self.pool.size_bytes:
@@ -49,6 +64,8 @@ class RankShell(Shell[Rank]):
         return (starved or self._prompt >= PROMPT_TO_WAIT_AGAIN) and self.machine.connected
 
     def flush(self) -> None:
+        if perf_counter() < self._quiet_until:
+            return
         super().flush()
         machine = self.machine
         with self._changed:
@@ -65,8 +82,16 @@ class RankShell(Shell[Rank]):
 
     def stop(self) -> None:
         super().stop()
+        self._loop.remove_reader(self._alarm)
+        os.close(self._alarm)
         self.machine.votes.clear()
         self.pool.idle.clear()
+
+    def _ring(self) -> None:
+        with suppress(BlockingIOError):  # It has been set again meanwhile.
+            os.read(self._alarm, 8)
+            self._quiet_until = 0.0
+            self.flush()
 
     def _review(self) -> None:
         while self._expected:

@@ -8,6 +8,7 @@ import resource
 import select
 import signal
 import socket
+import time
 from collections.abc import Iterable
 from itertools import groupby
 from typing import cast
@@ -24,7 +25,7 @@ from tailrace.protocol.machine import Message, Payload
 
 UNTOUCHED_BYTES = 96 << 20
 """The kernel's limit is on address space, of which BLAS reserves far more than it uses."""
-NICENESS = 5
+NICENESS = 2
 """Stores come first: they acknowledge pushes, and their silence is taken for a failure."""
 JOIN_BYTES = 64 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
@@ -40,6 +41,7 @@ def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int
     resource.setrlimit(resource.RLIMIT_DATA, (allowed, allowed))
     progress, runner = Progress(progress_fd), Runner()
     inbox = _Inbox(store, arena)
+    cpu_ns = 0
     while True:
         if runner.next_step() is None:
             progress.mark(IDLE)
@@ -51,7 +53,10 @@ def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int
         _send(store, runner.take())
         if (step := runner.next_step()) is not None:
             progress.mark(step)
-            _send(store, runner.work())
+            _send(store, outputs := runner.work())
+            if outputs and isinstance(outputs[-1][0], tasks.Finished):
+                before, cpu_ns = cpu_ns, time.process_time_ns()
+                progress.charge(cpu_ns - before)
 
 
 class _Inbox:

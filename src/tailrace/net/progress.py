@@ -1,11 +1,14 @@
-"""Two shared words in which an executor shows what it is working on, at no cost in messages."""
+"""Shared words in which an executor shows what it is working on and what that costs, at no cost in messages."""
 
 import mmap
 import os
 import weakref
+from collections import deque
+from statistics import median_low
 
 IDLE = -1
 LOADING = -2
+SETTLED_STEPS = 3
 
 
 class Progress:
@@ -13,8 +16,9 @@ class Progress:
         """Without `fd`, makes the words."""
         self.fd = os.memfd_create("tailrace-progress") if fd is None else fd
         weakref.finalize(self, os.close, self.fd)
-        os.ftruncate(self.fd, 16)
-        self._words = memoryview(mmap.mmap(self.fd, 16)).cast("q")
+        os.ftruncate(self.fd, 24)
+        self._words = memoryview(mmap.mmap(self.fd, 24)).cast("q")
+        self._recent: deque[int] = deque(maxlen=2 * SETTLED_STEPS)
         if fd is None:
             self.mark(LOADING)
 
@@ -22,6 +26,15 @@ class Progress:
         if step != self._words[1]:
             self._words[0] += 1
             self._words[1] = step
+
+    def charge(self, cpu_ns: int) -> None:
+        """Takes note of a finished step's CPU time."""
+        self._recent.append(cpu_ns)
+        if len(self._recent) >= SETTLED_STEPS:
+            self._words[2] = median_low(self._recent)
+
+    def cost_s(self) -> float:
+        return self._words[2] / 1e9
 
     def read(self) -> tuple[int, int]:
         """How often the step has changed, and the step."""

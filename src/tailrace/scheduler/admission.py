@@ -177,16 +177,18 @@ class Admission:
         listed = {*notice.offers, *notice.admitted}
         rate = self._pace.steps_per_s(now)
         ahead = min(budget.ahead, max(MIN_AHEAD, int((rate or 0) * AHEAD_S)))
-        start = notice.reached + self._pace.lead(now)
+        # An unbroken row of offers is simply extended. Only a new row has to lead the ranks.
+        unbroken = notice.reached in listed and notice.reached + 1 in listed
+        start = notice.reached + (0 if unbroken else self._pace.lead(now))
         candidates = [step for step in range(start, start + ahead) if step not in listed]
         if not candidates or len(listed) > MAX_LISTED + sum(lane.depth for lane in self._lanes):
             return
-        future = sum(step >= notice.reached for step in listed)
+        future = sum(notice.reached <= step < start + ahead for step in listed)
         free = budget.credits - sum(bool(self._asking(step)) for step in listed)
         strides = {lane.steps.stride for lane in self._lanes}
         offers, self._starved = list(notice.offers), False
         for step in candidates:
-            if future >= ahead and step > start:  # The nearest goes out even if far ones are parked.
+            if future >= ahead:
                 break
             if asking := self._asking(step):
                 # Analyses of fewer steps each have a credit kept for them, or skips could hit all of theirs.

@@ -5,6 +5,7 @@ import multiprocessing
 import os
 import signal
 import socket
+from collections.abc import Collection
 from contextlib import suppress
 from importlib import import_module
 from multiprocessing.connection import Connection
@@ -21,6 +22,8 @@ LOAD_DEADLINE_S = 120.0
 KEEP_FREED_MEMORY = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(64 << 20)}
 """Otherwise glibc gives each task's temporaries back, and faulting them in again takes most of the time."""
 SIGNALS = {each.value: each.name for each in signal.Signals}
+COSTLY_FACTOR = 1.5
+COSTLY_NICENESS = 12
 MODULE = "tailrace.executor.process"
 """Named, and not imported, because the store itself never loads Dask."""
 
@@ -34,6 +37,14 @@ def prepare() -> None:
     first = _context.Process(target=int)
     first.start()
     first.join()
+
+
+def prefer_cheapest(executors: Collection["Executor"]) -> None:
+    """Lets the cheapest analyses run first, so that an alert does not share its core with a PCA."""
+    costs = {executor: cost for executor in executors if (cost := executor.cost_s())}
+    for executor, cost in costs.items():
+        if cost > COSTLY_FACTOR * min(costs.values()):
+            executor.yield_to_others()
 
 
 def _wake_helpers() -> None:
@@ -80,10 +91,19 @@ class Executor:
         """Memory that it shares neither with the store nor with the process it was forked from."""
         return EXECUTOR_BASE_BYTES + max(0, self._anonymous_bytes() - self._inherited_bytes)
 
+    def cost_s(self) -> float:
+        """Its CPU time for a step, or 0 until it has finished a few."""
+        return self._progress.cost_s()
+
     def cpu_s(self) -> float:
         with suppress(psutil.Error):
             return sum(self._gauge.cpu_times()[:2]) if self._gauge else 0.0
         return 0.0
+
+    def yield_to_others(self) -> None:
+        with suppress(psutil.Error):
+            if self._gauge and self._gauge.nice() < COSTLY_NICENESS:
+                self._gauge.nice(COSTLY_NICENESS)
 
     def watch(self) -> None:
         mark = self._progress.read()

@@ -192,6 +192,7 @@ class _StoreShell(Shell[Store]):
                 self.connections[link].close()
                 self.lost(link, "")
         if self.machine.ticks % MEMORY_CHECK_TICKS == 0 and self._executors:
+            executors.prefer_cheapest(self._executors.values())
             sizes = {executor: executor.own_bytes() for executor in self._executors.values()}
             if (
                 sum(sizes.values()) > memory.divide(self._limit_bytes).task_bytes
