@@ -124,13 +124,14 @@ class Results:
 
     async def _poll(self, deadline: float | None) -> tuple[m.Records, Payload]:
         """Follows the analysis' keeper from worker to worker, until there is news."""
+        doubt = False
         while True:
-            keeper, doubt = self._keeper(), True
+            keeper, patience_s, doubt = self._keeper(), TICK_S if doubt else OVERDUE_S, True
             asking = asyncio.create_task(
                 self._directory.caller.ask(keeper, m.Poll(self._lane.id, self._step), m.Records)
             )
             try:
-                await asyncio.wait([asking], timeout=OVERDUE_S)
+                await asyncio.wait([asking], timeout=patience_s)
                 while not asking.done() and keeper == self._keeper():
                     await self._relocate()
                 if asking.done() and not isinstance(asking.exception(), ClusterError):

@@ -19,6 +19,9 @@ MAX_SKIP_REASONS = 64
 AHEAD_S = 2.0
 MIN_AHEAD = 8
 """A slow simulation gets fewer offers than there is room for, so that a large new job starts soon."""
+BACKLOG_S = 30.0
+MIN_BACKLOG = 8
+"""A slow analysis falls no further behind than this, though memory may allow it: results should be live."""
 RECOVERY = "recovery: the cluster was changing its placement"
 
 
@@ -184,7 +187,10 @@ class Admission:
         if not candidates or len(listed) > MAX_LISTED + sum(lane.depth for lane in self._lanes):
             return
         future = sum(notice.reached <= step < start + ahead for step in listed)
-        free = budget.credits - sum(bool(self._asking(step)) for step in listed)
+        credits = (
+            min(budget.credits, ahead + max(MIN_BACKLOG, int(rate * BACKLOG_S))) if rate else budget.credits
+        )
+        free = credits - sum(bool(self._asking(step)) for step in listed)
         strides = {lane.steps.stride for lane in self._lanes}
         offers, self._starved = list(notice.offers), False
         for step in candidates:
@@ -193,7 +199,7 @@ class Admission:
             if asking := self._asking(step):
                 # Analyses of fewer steps each have a credit kept for them, or skips could hit all of theirs.
                 rarest = max(lane.steps.stride for lane in asking)
-                if free <= min(budget.credits - 1, sum(stride > rarest for stride in strides)) or free <= 0:
+                if free <= min(credits - 1, sum(stride > rarest for stride in strides)) or free <= 0:
                     self._starved = True
                     continue
                 free -= 1
