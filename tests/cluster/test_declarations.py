@@ -21,18 +21,6 @@ PINWHEEL = {
 """No straight cut runs through these blocks, and rank 4 has none."""
 
 
-@pytest.fixture(scope="module")
-def cluster():
-    with tailrace.LocalCluster(workers=2) as cluster:
-        yield cluster
-
-
-@pytest.fixture
-def client(cluster):
-    with tailrace.Client(cluster.address) as client:
-        yield client
-
-
 def test_every_shape_and_type_arrives_as_it_was(cluster, client):
     rng = np.random.default_rng(1)
     arrays = {

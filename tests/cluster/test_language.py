@@ -21,18 +21,6 @@ UNEVEN = {"phi": ([2, 7], [3], 2)}
 SPACE = (1, 2, 3)
 
 
-@pytest.fixture(scope="module")
-def cluster():
-    with tailrace.LocalCluster(workers=2) as cluster:
-        yield cluster
-
-
-@pytest.fixture
-def client(cluster):
-    with tailrace.Client(cluster.address) as client:
-        yield client
-
-
 def test_numpy_code_gives_numpys_answers(cluster, client):
     def formulas(x):
         return {
