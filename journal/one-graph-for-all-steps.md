@@ -68,3 +68,19 @@ each slot of state also knows how many earlier steps its scan needs.
 
 An analysis has one set of steps. `x[1:] - x[:-1]` is refused rather than translated into a lag: after a skipped step,
 the two would differ. Thinning a scan's output is refused too, because it would silently thin the input.
+
+## Gathering less
+
+Timing each feature on real workers, and compiling it for 4,096 ranks, showed two ways for a step to pile up.
+
+| Case | Before | After |
+|---|---|---|
+| `rechunk` to `"auto"` and an FFT, on 81 MB in 12 blocks. Dask aims at 128 MiB, so one worker did it all. It now aims at the largest piece. | Delay 395 ms | 186 to 244 ms |
+| `fft2` over 16 x 32 of 4,096 ranks. One exchange takes a task for each pair of the 512 chunks. Large transforms now go axis by axis. | Not compiled after 45 s | 16 s |
+
+Axis by axis, `rfftn` of all three axes holds at most 144 MB a rank for pieces of 48 MB, and compiles in 27 s.
+
+## The largest of a product
+
+`(n * n).max(...)` overflowed near 1e19. Computing in float64, as sums do, would make `y == y.max(...)` false everywhere
+for a float32 product `y`. So a piece is computed in float32, and again in float64 only if the processor flags an overflow.

@@ -18,7 +18,7 @@ known in theory, so that rounding in the stored basis is measured rather than as
 ## How many spare directions
 
 scikit-learn's `IncrementalPCA` keeps none. The table has the worst relative error of 8 variances, and the worst angle
-to the batch components, on the fields described in `docs/analyses.md`, which has the row for 16.
+to the batch components, on one of each of the fields described in `docs/analyses.md`, which has the figures for 16.
 
 | Spare | Amplitudes 0.7^i | 1/i | 1/√i |
 |---|---|---|---|
@@ -27,12 +27,38 @@ to the batch components, on the fields described in `docs/analyses.md`, which ha
 | 32 | 2e-8, 0.00002° | 0.0002, 0.08° | 0.0065, 2.3° |
 
 With none, the last components are simply wrong. The default is 16: it keeps a 1/i spectrum within half a degree, and
-every further direction costs one more copy of the field. At 24 directions the kernels took about 35 ms for a 1 MiB
-piece under a profiler, and pickling and loading the state about 25 ms more.
+every further direction costs one more copy of the field.
 
-The reported `error` is the variance dropped so far. The true scatter matrix is the kept one plus a positive matrix of
-that trace, so it is a strict bound. It is also loose, by about a thousand times on the two slow spectra, because what
-is dropped on different steps points in different directions.
+## An error that means something
+
+The first `error` was the variance dropped so far. The true scatter matrix is the kept one plus a positive matrix D of
+that trace, so it is a strict bound. It was also a thousand times too large on the two slow spectra, because what is
+dropped on different steps points in different directions. It stays, as `dropped`.
+
+A component u lacks uᵀDu of its variance. A sum z of the dropped directions with random signs has (z·u)² as an unbiased
+estimate of that, for any u, and rides along as one more row of the basis. With two such rows, over 56 runs in which
+truncation outweighed rounding (1/i, 1/√i and a change of modes halfway with 0 and 16 spare, and 0.7^i with none; 8
+fields each), the estimate lay between 0.06 and 5.1 times the true error, with the basis turned in float32. The rows cost 8% more state.
+
+## What a step costs
+
+The workers' CPU for one step of `python -m benchmarks.features pod`. The machine was shared: the small field's figures
+are medians of three alternating runs, and the large field's are single runs.
+
+| Version | 8 MB field | 81 MB field |
+|---|---|---|
+| State pickled in band (916dfdb) | 0.88 s | 17.6 s |
+| Arrays out of band, and received into their final place (f724e1d) | 0.78 s | 10.6 s |
+| The basis turned in place (a572839) | 0.74 s | 8.7 s and 10.3 s |
+
+I expected the kernels to dominate. They take about 115 ns a feature, a third of the small field's step; the largest
+entry in a profile is the kernel zeroing fresh pages, and then its copies through sockets. The state crosses three a
+step: out to the store, on to the standby, and back to the executor. The last of those could be saved.
+
+| Tried | Gain | Why not |
+|---|---|---|
+| Turning the basis in float32 | 52 to 26 ns a feature | The error of a variance on the 0.7^i field rose from 3e-8 to 6e-7. |
+| Assuming the basis' own block of the Gram matrix (the kernel alone) | 60 to 13 ns a feature | Rounding in the stored basis would go unmeasured, and show as weak directions that are not there. |
 
 ## Ranks that divide a feature axis
 

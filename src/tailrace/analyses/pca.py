@@ -34,7 +34,7 @@ def incremental_pca(
     every spatial axis is a feature axis, which makes this a proper orthogonal decomposition.
 
     With few features the result is exact. With many, `n_components + spare` directions are kept, spread
-    over the workers as `x` is, and the result's `error` says how much fell outside them.
+    over the workers as `x` is, and the result's `error` estimates what that costs the variances.
 
     `thin` publishes every Nth point of `components` and `mean` along each feature axis, and
     `components=False` leaves both out. A step that holds NaN or infinity is counted, and not used.

@@ -105,7 +105,7 @@ def next_basis(basis: NDArray[Any], mean: NDArray[Any], samples: NDArray[Any], t
     """Overwrites the basis: it is this step's own copy, and its only other reader has led to `turn`."""
     if turn.mix is None:
         return basis
-    turned: NDArray[Any] = np.require(basis, requirements="CW").reshape(len(basis), -1)
+    turned: NDArray[Any] = np.require(basis, requirements=["C", "W"]).reshape(len(basis), -1)
     for tile, stack in _stacks(basis, mean, samples):
         turned[:, tile] = turn.mix @ stack
     return turned.reshape(basis.shape)
