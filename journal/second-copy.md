@@ -1,0 +1,95 @@
+# The rank keeps the second copy
+
+`accepted` means that two processes hold the piece. At first these are the rank and its primary worker. The question is
+when, and by which road, the rank's copy moves to the standby worker.
+
+| Option | Commit | How it works |
+|---|---|---|
+| **Kept** | `afe9730` | The rank holds the buffer until the step is spent. The primary forwards the piece only when the rank needs that buffer, or leaves. |
+| Forwarded | `e80f60a` | The primary forwards every piece as soon as it has confirmed it. |
+| Pushed | `3fda674` | After the primary's confirmation, the rank sends the piece again, on a second link to the standby. |
+
+The case for keeping came before any measurement. A yes vote has to reserve a buffer in every design, so keeping adds
+only the buffers of the lagged and the running steps. It halves the traffic. And the rare handover uses the same
+exchange as state, results and failover, whereas pushing needs a second way in to the store.
+
+## Method
+
+`python -m benchmarks.trade_offs`, from those commits, takes one cluster through waiting puts, puts that do not wait,
+overload, and a SIGKILL of one worker. The job is a derivative, a PCA and an alert, and every answer is checked against
+NumPy. A cell is the range of three runs, taken in turn with the other options; stalls and delays are each run's
+median. CPU is for one step, summed over all processes of a kind, and a rank's is that of its background thread.
+Memory is summed PSS, for the ranks over what they held before they had bridges.
+
+Everything shared 16 cores of a 32-core Xeon, over loopback. Other work kept the load average between 6 and 57.
+Bytes and memory repeat within 5%, CPU within about 25%, and a delay can differ twofold between runs. Loopback charges
+nothing for bandwidth, which favours the two options that move twice the bytes.
+
+Each option also passed 300 seeds of the simulator.
+
+## S: 64 ranks of 1 MiB, 4 workers, 0.25 s steps
+
+| `--flood 100` | Kept | Forwarded | Pushed |
+|---|---|---|---|
+| Stall until accepted, ms | 13-17 | 14-18 | 20-29 |
+| Stall with `wait=False`, ms | 1.3-2.7 | 2.7-3.9 | 2.0-3.2 |
+| Last put to alert, waiting, ms | 2.2-2.6 | 8.3-11 | 3.7-6.2 |
+| The same with `wait=False`, ms | 11 | 20-24 | 19-26 |
+| Worst alert of all, ms | 17 | 33 | 45 |
+| Ranks' CPU, ms | 75-92 | 89-106 | 125-151 |
+| Stores' CPU, ms | 47-50 | 87-102 | 77-93 |
+| Bytes moved a step, MB | 67 | 135 | 135 |
+| Memory of ranks, and of workers, GB | 1.31, 0.56 | 1.24, 0.70 | 1.24, 0.70 |
+| Steps a second under overload | 68-81 | 26-54 | 47-53 |
+| Longest gap between results after the kill, s | 0.28-0.30 | 0.29-0.31 | 0.30-0.31 |
+
+## L: 32 ranks of 48 MB, 2 workers, 1.5 s steps
+
+`--ranks 32 --workers 2 --chunk 500 375 64 --period 1.5 --warm 6 --steps 4 --kill-at 1`
+
+| | Kept | Forwarded | Pushed |
+|---|---|---|---|
+| Waiting puts that returned `pending`, of 128 | 52-120 | 68-128 | 105-126 |
+| Stall with `wait=False`, ms | 31-40 | 32-46 | 33-50 |
+| Last put to alert with `wait=False`, ms | 199-205 | 230-258 | 300-326 |
+| Worst of those alerts, ms | 221 | 436 | 343 |
+| Ranks' CPU, ms | 552-571 | 570-699 | 1,005-1,139 |
+| Stores' CPU, ms | 374-381 | 1,121-1,295 | 699-756 |
+| Bytes moved a step, GB | 1.54 | 3.0-3.1 | 3.07 |
+| Memory of ranks, and of workers, GB | 6.2, 3.3 | 4.8-5.0, 6.1-6.4 | 4.7, 6.4 |
+| Longest gap between results after the kill, s | **2.6-3.5** | 1.7 | 1.7-1.8 |
+| Latest result after the kill, from its put, s | **1.2-2.1** | 0.7-0.8 | 0.7 |
+
+On these cores no option gets all of L accepted inside `put_timeout`, so the waiting stall was measured on half of the
+ranks and twice the workers (`--ranks 16 --workers 4 --chunk 500 375 64 --period 1 --warm 6 --steps 6`):
+
+| | Kept | Forwarded | Pushed |
+|---|---|---|---|
+| Stall until accepted, ms | 60-72 | 77-108 | 100-117 |
+| Worst stall, ms | 81 | 132 | 140 |
+| Last put to alert, waiting, ms | 10-13 | 14-18 | 6-16 |
+| Longest gap between results after the kill, s | 1.1-1.2 | 1.1-1.3 | 1.3-1.4 |
+
+One run of `benchmarks.live` on S with a kill had a gap of 6.2 s with forwarding, and the ranks' own steps stood still
+for most of it. Three repeats gave 0.35 to 0.37 s. The cause is unknown.
+
+## Choice
+
+Keeping stays. On every step it moves half of the bytes, and on L it needs a third to a half of the stores' CPU and half
+of the workers' memory. It costs a rank one more buffer, four instead of three.
+
+Its other price is recovery, since ranks have to send the dead worker's pieces again. With one survivor and 16 pieces of
+48 MB a step to take over, the gap is 0.8 to 1.8 s longer. With three survivors and four pieces it does not show.
+
+Pushing only after the primary's confirmation was meant to leave the stall alone. It does not: the stall is that of the
+slowest rank, and the faster ranks' second copies overlap with its first.
+
+Forwarding changed the simulator's timing enough to expose a fault common to all three. A rank took its former primary's
+redirect for an empty contract, and accepted a step without sending it. `6951348` shows the cure.
+
+## Meanings of `accepted` that were never built
+
+| Meaning | Why not |
+|---|---|
+| Two workers hold the piece | With 16 ranks of 48 MB each, a worker would have to take in 7.7 GB/s to answer within 0.2 s. Spread over a 5 s step, the same bytes need 0.3 GB/s. |
+| The rank has made its local copy | Nothing is quicker, but confirmed data would die with the rank. This is what `wait=False` does, and it answers `pending`. |
