@@ -110,7 +110,7 @@ class Rank(Machine):
                 self.outbox.supply(message.keys)
             case m.Released():
                 self.outbox.released(message.keys)
-            case m.Route():
+            case m.Route() if link == self._primary:
                 self._follow(message)
             case m.Wait():
                 self.waiting, self._asked_at = message, self.ticks
