@@ -162,7 +162,7 @@ class Rank(Machine):
             return
         if self.contract.static and not self._said_farewell:
             self._cut_static()
-        self._vote()
+        crowded = self._vote()
         if self._leaving and not self._said_farewell and not self.outbox.pending():
             self._said_farewell = True
             self._add(m.Copy(m.Key(m.Kind.FAREWELL, self.position, self.join.rank)), b"")
@@ -170,20 +170,21 @@ class Rank(Machine):
         self.outbox.push()
         if self._leaving:
             self.outbox.release(list(self.outbox.parcels))
-        else:
-            self.outbox.release(self.outbox.steps())
+        elif crowded > 0:
+            self.outbox.release(self.outbox.steps()[:crowded])
 
     def reserved(self) -> int:
         """How many buffers are in use or promised."""
         return len(self.outbox.steps()) + sum(step >= self.position for step in self.votes)
 
-    def _vote(self) -> None:
-        """Votes yes on the nearest offers."""
+    def _vote(self) -> int:
+        """Votes yes on the nearest offers. Returns how many more buffers it would take to do so on all."""
         unvoted = [s for s in self.notice.offers if s >= self.position and s not in self.votes]
         if not unvoted or self._leaving:
-            return
+            return 0
         free = self.slots - self.reserved()
         self.votes.update(unvoted[: max(0, free)])
+        return len(unvoted) - free
 
     def _report(self) -> None:
         no = frozenset(s for s in self.notice.offers if s < self.position and s not in self.votes)

@@ -1,7 +1,7 @@
 """The steps that a rank has put and still answers for.
 
-The rank's buffer is a piece's second copy. As soon as the primary has confirmed the piece, it is asked to
-forward it to the standby, which frees the buffer.
+The rank's buffer is a piece's second copy. It is kept until the step is spent, and handed over to the
+standby only when an offer needs its place, or when the rank leaves.
 """
 
 from collections.abc import Callable
