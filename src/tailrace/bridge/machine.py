@@ -5,7 +5,6 @@ voted yes is the no vote. Neither is ever taken back while the run lasts.
 """
 
 from collections.abc import Set
-from functools import partial
 
 from msgspec.structs import replace
 
@@ -37,8 +36,6 @@ class Rank(Machine):
         self._closing = False
         self._scheduler: Link | None = None
         self._primary: Link | None = None
-        self._standby: Link | None = None
-        self._standby_address = ""
         self._asked_at = self._ask_at = self._retry_ticks = 0
         self._forget_run()
 
@@ -101,8 +98,6 @@ class Rank(Machine):
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         match message:
-            case m.Got() if link == self._standby:
-                self.outbox.confirm_spares(message.keys)
             case m.Got():
                 self.outbox.confirm(message.keys)
             case Notice() if message.version > self.notice.version:
@@ -136,8 +131,6 @@ class Rank(Machine):
             self._scheduler = None
             self._retry_ticks = min(MAX_RETRY_TICKS, self._retry_ticks + 1)
             self._ask_at = self.ticks + self._retry_ticks
-        elif link == self._standby:
-            self._standby, self._standby_address = None, ""
         elif link == self._primary:
             self._primary, self._routed, self._doubt = None, False, True
 
@@ -177,11 +170,8 @@ class Rank(Machine):
         self.outbox.push()
         if self._leaving:
             self.outbox.release(list(self.outbox.parcels))
-        elif self._standby is None:
-            self.outbox.release(self.outbox.steps())
-        else:
-            spared = self.outbox.push_spares(partial(self.send, self._standby))
-            self.outbox.release(spared + self.outbox.steps()[: max(0, crowded)])
+        elif crowded > 0:
+            self.outbox.release(self.outbox.steps()[:crowded])
 
     def reserved(self) -> int:
         """How many buffers are in use or promised."""
@@ -243,17 +233,6 @@ class Rank(Machine):
             self._routed, self._doubt, self._told, self._silent = True, False, None, 0
             self.waiting = m.Wait("a job, and room for it on the workers")
             self.outbox.offer_again()
-            self._link_standby(route.standby)
-
-    def _link_standby(self, address: str) -> None:
-        if address != self._standby_address:
-            if self._standby is not None:
-                self.hangup(self._standby)
-            self._standby, self._standby_address = self.dial(address) if address else None, address
-            if self._standby is not None:
-                self.send(self._standby, m.Spare(self.run))
-            for parcel in self.outbox.parcels.values():
-                parcel.spared = None
 
     def _move(self, address: str) -> None:
         if address != self._address:
@@ -279,7 +258,6 @@ class Rank(Machine):
         if self._primary is not None:
             self.hangup(self._primary)
         self._primary, self._routed = None, False
-        self._link_standby("")
 
     def _stop_asking(self) -> None:
         if self._scheduler is not None:

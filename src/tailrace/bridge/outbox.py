@@ -1,7 +1,7 @@
 """The steps that a rank has put and still answers for.
 
-The rank's buffer is a piece's second copy. Once the primary has confirmed the piece, the rank pushes it to
-the standby too. The primary then frees the buffer, after forwarding whatever the standby still lacks.
+The rank's buffer is a piece's second copy. It is kept until the step is spent, and handed over to the
+standby only when an offer needs its place, or when the rank leaves.
 """
 
 from collections.abc import Callable
@@ -24,8 +24,6 @@ class Parcel:
     admitted: bool = False
     sent: bool = False
     releasing: bool = False
-    spared: set[Key] | None = None
-    """What the standby has yet to confirm, once it has been pushed there."""
 
 
 class Outbox:
@@ -67,22 +65,6 @@ class Outbox:
             if parcel.admitted and parcel.copies and not parcel.sent:
                 parcel.sent = True
                 self.supply(list(parcel.copies))
-
-    def push_spares(self, send: Callable[[Message, Payload], None]) -> list[int]:
-        """Returns the steps that the standby has confirmed."""
-        for step in self.steps():
-            parcel = self.parcels[step]
-            if parcel.copies and parcel.sent and not parcel.unconfirmed and parcel.spared is None:
-                parcel.spared = set(parcel.copies)
-                for copy, payload in parcel.copies.values():
-                    self.sent_bytes += len(payload)
-                    send(copy, payload)
-        return [step for step in self.steps() if self.parcels[step].spared == set()]
-
-    def confirm_spares(self, keys: list[Key]) -> None:
-        for key in keys:
-            if (parcel := self._holding(key)) and parcel.spared:
-                parcel.spared.discard(key)
 
     def supply(self, keys: list[Key]) -> None:
         for key in keys:

@@ -112,12 +112,6 @@ class Attach(Message):
     machine: str
 
 
-class Spare(Message):
-    """Opens a rank's link to its standby, on which it pushes second copies."""
-
-    run: str
-
-
 class Term(Struct, frozen=True, array_like=True):
     """What one analysis reads from one rank."""
 
@@ -132,7 +126,6 @@ class Route(Message):
     epoch: int
     address: str
     terms: list[Term] = []
-    standby: str = ""
 
 
 class Standing(Message):
@@ -324,7 +317,7 @@ class Died(Message):
 Wire: TypeAlias = (
     Copy | Have | Want | Got | Beat
     | Join | Directions | Wait
-    | Attach | Spare | Route | Standing | Notice | Release | Released
+    | Attach | Route | Standing | Notice | Release | Released
     | Hello | Routed | Saved | Ended | Turn | Ledger | Tally
     | Enlist | Seal | Report | Install | Accuse | Fetch | Fetched
     | Describe | Overview | Submit | Cancel | Answer

@@ -51,7 +51,6 @@ class Store(Machine):
         self._relay: Relay | None = None
         self._keepers: dict[int, Keeper] = {}
         self._executors: dict[Link, Feeder] = {}
-        self._spares: dict[Link, str] = {}
         self._stirred = False
 
     @property
@@ -78,11 +77,6 @@ class Store(Machine):
         self._stirred = self._stirred or not isinstance(message, m.Beat | m.Copy)
         if link in self._ranks.attached:
             self._ranks.receive(link, message, payload)
-        elif link in self._spares and isinstance(message, m.Copy):
-            view = self.view
-            if self._spares[link] == view.placement.run and view.me in view.holders(message.key)[1:]:
-                self._replicas.add(message, payload, shared=True)
-            self.send(link, m.Got([message.key]))
         elif link in self._executors:
             self._from_executor(self._executors[link], message, payload)
         elif link in self._peers.workers:
@@ -104,7 +98,6 @@ class Store(Machine):
             else:
                 self.feeders = {lane: each for lane, each in self.feeders.items() if each.link != link}
             self._executors = {feeder.link: feeder for feeder in self.feeders.values()}
-        self._spares.pop(link, None)
         self._peers.closed(link)
         self._replicas.closed(link)
         self._results.closed(link)
@@ -197,8 +190,6 @@ class Store(Machine):
                 self._peers.greet(link, message, self._sealed)
             case m.Attach():
                 self._ranks.attach(link, message)
-            case m.Spare():
-                self._spares[link] = message.run
             case m.Poll():
                 self._results.poll(link, message)
             case m.Probe():

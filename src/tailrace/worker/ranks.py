@@ -177,13 +177,12 @@ class Ranks:
             del self.attached[older]
         seat.link, seat.hung_up, seat.silent_ticks = link, False, 0
         seat.beside = attach.machine == holders[0].machine != holders[-1].machine
-        standby = holders[1].address if len(holders) > 1 else ""
         terms = [
             m.Term(analysis.static_step, analysis.lane.steps, analysis.spec.reads[attach.rank])
             for analysis in view.analyses.values()
             if attach.rank in analysis.spec.reads
         ]
-        self._machine.send(link, m.Route(view.epoch, holders[0].address, terms, standby))
+        self._machine.send(link, m.Route(view.epoch, holders[0].address, terms))
         self._machine.send(link, view.ledger.notice)
 
     def _confirm(self, seat: Seat, keys: list[m.Key]) -> None:
