@@ -29,32 +29,15 @@ class Member(Struct, frozen=True):
     """None takes an equal share of the machine."""
 
 
-STATE_EVERY = 4
-"""Carried state goes to the standby once in this many steps."""
 FORFEIT = -1
 """The base of an analysis whose state must not be built on. No worker holds it."""
 
 
 class Head(Struct, frozen=True, array_like=True):
-    """Where an analysis stands: the steps before `step` are settled, and it carries `state`."""
+    """Where an analysis stands: the steps before `step` are settled, and it carries `base`'s state."""
 
     step: int = 0
     base: int | None = None
-    """The latest state that is on two workers."""
-    trail: tuple[int, ...] = ()
-    """The steps that have changed the state since. A new epoch replays them."""
-
-    @property
-    def state(self) -> int | None:
-        return self.trail[-1] if self.trail else self.base
-
-    @property
-    def copies_next(self) -> bool:
-        return len(self.trail) + 1 >= STATE_EVERY
-
-    @property
-    def needs_from(self) -> int:
-        return self.trail[0] if self.trail else self.step
 
 
 class Lane(Struct, frozen=True):

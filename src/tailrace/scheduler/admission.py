@@ -150,7 +150,7 @@ class Admission:
         for lane in self._lanes:
             if (track := ledger.tracks.get(lane.id)) and track.head.step < ledger.end_of(lane):
                 used = [step for step in notice.admitted if step >= track.first and step in lane.steps]
-                done = sum(step < track.head.needs_from for step in used)
+                done = sum(step < track.head.step for step in used)
                 live.update(used[max(0, done - lane.depth) :])
         # A rank that vanished may yet return, and must not take an admitted step for a skipped one.
         admitted = [step for step in notice.admitted if step in live or step >= heard or notice.aborted]

@@ -6,11 +6,11 @@ from dataclasses import dataclass
 
 from tailrace.protocol.documents import Run, buffer_slots
 from tailrace.protocol.jobs import KEEPER, AnalysisSpec, Steps
-from tailrace.protocol.placement import DATA_SHARE, STATE_EVERY, Placement, executor_bytes
+from tailrace.protocol.placement import DATA_SHARE, Placement, executor_bytes
 
 MAX_CREDITS = 64
-STATE_COPIES = 4
-"""The last copied state, the committed state, the one being committed, and the one being made."""
+STATE_COPIES = 3
+"""The committed state, the one being committed, and the one being made."""
 COPY_BYTES_PER_S = 1e9
 """A cautious rate for a rank's copy, which has to fit inside `put_timeout`."""
 
@@ -36,8 +36,7 @@ def plan(
     )
     depths: dict[Steps, int] = {}
     for analysis in analyses:
-        depth = analysis.depth + (STATE_EVERY - 1 if analysis.state_bytes else 0)
-        depths[analysis.steps] = max(depth, depths.get(analysis.steps, 0))
+        depths[analysis.steps] = max(analysis.depth, depths.get(analysis.steps, 0))
     lagged = sum(depths.values())
     room_bytes = int(DATA_SHARE * limit_bytes) - state_bytes
     credits = max(0, min(MAX_CREDITS, room_bytes // max(1, step_bytes) - lagged))

@@ -11,7 +11,6 @@ from tailrace.protocol import messages as m
 from tailrace.protocol import tasks
 from tailrace.protocol.jobs import ResultStatus
 from tailrace.protocol.machine import EXECUTOR, Link, Machine, Message, Payload
-from tailrace.protocol.placement import Head
 from tailrace.worker.ranks import Ranks
 from tailrace.worker.replicas import Item, Replicas
 from tailrace.worker.view import Analysis, View
@@ -49,7 +48,7 @@ class Feeder:
         self._lane = lane
         self._reads = {rank: analysis.spec.reads[rank] for rank in view.ranks if rank in analysis.spec.reads}
         self._state_homes = [h for h in analysis.spec.state_bytes if view.primary(h, lane) == view.me]
-        self._turn = Head(lane.resume.needs_from, lane.resume.base)
+        self._turn = lane.resume
         self._finished: set[int] = set()
         self._values: dict[int, list[Payload]] = {}
         self._load()
@@ -64,8 +63,7 @@ class Feeder:
                 self.stamped(step, time)
             for item in self._replicas.items.values():
                 self.added(item)
-        resume = lane.resume
-        start = track.head.step if track.head.step > resume.step else resume.needs_from
+        start = max(track.head.step, lane.resume.step)
         used = [step for step in ledger.notice.live if step >= track.first and step in lane.steps]
         retain = tasks.Retain(start, [step for step in used if step < start][::-1][: lane.depth])
         if retain != self._retained:
@@ -76,8 +74,7 @@ class Feeder:
             self._finished = {step for step in self._finished if step >= start}
         decided = ledger.notice.decided
         for place, step in enumerate(used):
-            wanted = step >= resume.step or step in resume.trail
-            if wanted and start <= step < decided and step not in self._windows:
+            if start <= step < decided and step not in self._windows:
                 self._windows[step] = used[max(0, place - lane.depth) : place][::-1]
                 if self.error:
                     self._end(step, "failed", self.error)
@@ -119,7 +116,7 @@ class Feeder:
                 self._tell(message.worker, m.Routed(self._lane.id, message.step), payload)
             case tasks.Carried():
                 key = m.Key(m.Kind.STATE, message.step, message.home, self._lane.id)
-                self._replicas.add(m.Copy(key), payload, shared=self._turn.copies_next, fresh=True)
+                self._replicas.add(m.Copy(key), payload, shared=True, fresh=True)
             case tasks.Outcome():
                 self._end(message.step, message.status, message.reason, payload)
             case tasks.Finished():
@@ -203,12 +200,12 @@ class Feeder:
     def _due(self) -> int | None:
         """The one step whose starting state is known. The ledger and the keeper's turns race to say."""
         track = self._view.ledger.tracks.get(self._lane.id)
-        if track and track.head.step > max(self._turn.step, self._lane.resume.step):
+        if track and track.head.step > self._turn.step:
             self._turn = track.head
         return min((step for step in self._windows if step >= self._turn.step), default=None)
 
     def _states(self) -> list[m.Key]:
-        base = self._turn.state
+        base = self._turn.base
         return (
             [] if base is None else [m.Key(m.Kind.STATE, base, h, self._lane.id) for h in self._state_homes]
         )

@@ -1,14 +1,13 @@
 """The worker that settles an analysis' steps, one after the other, and writes their records.
 
-Every few steps a record waits until its carried state is on two workers. The steps in between are listed
-in the record's head, and replayed unpublished in each new epoch. A record is committed, and visible, once
-it is on two workers.
+A step's record is written once its carried state is on two workers. It is committed, and visible, once
+the record is on two workers as well.
 """
 
 from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import KEEPER, ResultStatus
 from tailrace.protocol.machine import Payload
-from tailrace.protocol.placement import FORFEIT, Head
+from tailrace.protocol.placement import Head
 from tailrace.worker.feeder import Surroundings
 from tailrace.worker.results import Results
 from tailrace.worker.view import Analysis, View
@@ -22,13 +21,12 @@ class Keeper:
         self._state_homes = set(analysis.spec.state_bytes)
         self._state_workers = sorted({view.primary(home, self._lane) for home in self._state_homes})
         self._written = self._lane.resume
-        self._replay = list(self._written.trail)
         self._outcomes: dict[int, tuple[m.Ended, Payload]] = {}
         self._losses: dict[int, m.Ended] = {}
         self._saved: dict[int, set[int]] = {}
 
     def receive(self, message: m.Ended | m.Saved, payload: Payload) -> None:
-        if message.step < self._written.step and message.step not in self._replay:
+        if message.step < self._written.step:
             return
         if isinstance(message, m.Saved):
             self._saved.setdefault(message.step, set()).add(message.home)
@@ -53,58 +51,37 @@ class Keeper:
 
     def _write_next(self) -> bool:
         ledger, head = self._view.ledger, self._written
-        if self._replay:
-            return self._replay_next()
         notice, end = ledger.notice, ledger.end_of(self._lane)
         asked = self._lane.steps.between(head.step, end)
         if not asked:
-            self._write(Head(end, head.base, head.trail), "skipped")
+            self._write(Head(end, head.base), "skipped")
         elif asked[0] in notice.admitted:
             return self._settle(asked[0])
         elif asked[0] < (known := min(notice.reached, notice.decided)):
             reason, until = ledger.why_skipped(asked[0])
             stop = min(known, until, end, *(step for step in notice.admitted if step in asked))
-            self._write(Head(stop, head.base, head.trail), "skipped", reason)
+            self._write(Head(stop, head.base), "skipped", reason)
         else:
             return False
         return True
-
-    def _replay_next(self) -> bool:
-        step, head = self._replay[0], self._written
-        ended, _ = self._outcomes.pop(step, (None, b""))
-        if ended and ended.status != "failed":
-            del self._replay[0]
-            self._turn(Head(step + 1, head.base, head.trail[: head.trail.index(step) + 1]))
-        elif ended or step in self._losses:
-            self._replay, self._written = [], Head(head.step, FORFEIT)
-            self._turn(self._written)
-        else:
-            return False
-        return True
-
-    def _turn(self, head: Head) -> None:
-        for worker in self._state_workers:
-            self._around.tell(worker, m.Turn(self._lane.id, head), b"")
 
     def _settle(self, step: int) -> bool:
-        base, trail, time = self._written.base, self._written.trail, self._around.stamps.get(step)
+        base, time = self._written.base, self._around.stamps.get(step)
         ended, payload = self._outcomes.get(step, (None, b""))
         if ended and time is not None and ended.status == "failed":
             pass
-        elif ended and time is not None and self._state_homes and not self._written.copies_next:
-            trail = (*trail, step)
         elif ended and time is not None and self._saved.get(step, set()) >= self._state_homes:
-            base, trail = step if self._state_homes else None, ()
+            base = step if self._state_homes else None
         elif step in self._losses:
             ended, payload = self._losses[step], b""
-            if ended.restart and step >= self._lane.doubted:
-                base, trail = None, ()
+            base = None if ended.restart and step >= self._lane.doubted else base
         else:
             return False
         for waiting in (self._outcomes, self._losses, self._saved):
             waiting.pop(step, None)
-        self._write(Head(step + 1, base, trail), ended.status, ended.reason, time, payload)
-        self._turn(self._written)
+        self._write(Head(step + 1, base), ended.status, ended.reason, time, payload)
+        for worker in self._state_workers:
+            self._around.tell(worker, m.Turn(self._lane.id, self._written), b"")
         return True
 
     def _write(

@@ -81,8 +81,7 @@ class Ranks:
         if (seat := self._seats.get(rank)) and seat.link == link:
             seat.link, seat.hung_up, seat.silent_ticks = None, True, 0
             for key in [key for key in self._replicas.items if key.home == rank]:
-                if key.kind is not m.Kind.STATE:
-                    self._replicas.share(key)
+                self._replicas.share(key)
 
     def note(self, key: m.Key) -> None:
         if key.kind is m.Kind.FAREWELL and key.home in self._seats:

@@ -67,8 +67,7 @@ class Replicas:
         self._view, self._sealed = view, False
         self._moving.clear()
         for key in [*self.items, *self.results]:
-            replayed = key.kind is Kind.STATE and not self.items[key].shared
-            if replayed or is_void(key) or view.is_obsolete(key):
+            if is_void(key) or view.is_obsolete(key):
                 self.drop(key)
         everything = [*self.items.values(), *self.results.values()]
         for item in everything:

@@ -85,8 +85,7 @@ class Results:
             return (record, item.payload) if self._replicas.is_secure(item.copy.key) else None
         if step < lane.resume.step and self._view.ledger.complete:
             start = record.head.step if record else log.oldest
-            stop = min([lane.resume.step, *log.starts[place : place + 1]])
-            head = Head(stop, lane.resume.base, lane.resume.trail)
+            head = Head(min([lane.resume.step, *log.starts[place : place + 1]]), lane.resume.base)
             blank = m.Record(start, head, None)
             copy = m.Copy(m.Key(m.Kind.RESULT, start, KEEPER, lane.id), record=blank)
             self._replicas.add(copy, b"", shared=True, fresh=True)

@@ -54,11 +54,7 @@ class View:
                 return key.step not in self._static_steps
             case Kind.STATE if key.lane in self.analyses:
                 track = self.ledger.tracks.get(key.lane)
-                if track is None:
-                    return False
-                head, resume = track.head, self.lanes[key.lane].resume
-                replayed = resume.trail if head.step <= resume.step else ()
-                return key.step < head.step and key.step not in (head.base, head.state, *replayed)
+                return track is not None and key.step < track.head.step and key.step != track.head.base
             case Kind.STATE:
                 return True
             case Kind.RESULT:
