@@ -1,8 +1,9 @@
 """Runs the tasks of one analysis on one worker, for several steps at once, with no I/O.
 
-`Load` installs the tasks of the homes that this worker is the primary of. Those that need only
-this worker's pieces and the stamps form one batch, which runs in a fixed order once all of these have
-come. Each other task has a countdown: of its inputs, and of the carry that it may need.
+`Load` installs the tasks of the homes that this worker is the primary of. Each step then has a
+countdown for each task: of its inputs, and of the one arrival (a piece, a stamp or a carry) that it may
+need. Ready tasks run last in, first out, so one piece's intermediate values are gone before the next
+piece is begun.
 """
 
 import linecache
@@ -68,8 +69,6 @@ class _Step:
     uses: dict[int, int]
     unfinished: int
     window: list[int] | None = None
-    awaited: int | None = None
-    """How many arrivals the batch lacks. None before the step has begun, and after the batch has run."""
     ready: list[_Task] = field(default_factory=list)
     values: dict[int, Any] = field(default_factory=dict)
     inbox: list[bytes] = field(default_factory=list)
@@ -111,8 +110,7 @@ class Runner:
         runnable = (
             step.number
             for step in self._steps.values()
-            if step.window is not None
-            and (step.awaited == 0 or step.ready or step.inbox or not step.unfinished)
+            if step.window is not None and (step.ready or step.inbox or not step.unfinished)
         )
         return min(runnable, default=None)
 
@@ -141,15 +139,14 @@ class Runner:
         self._load = load
         self._usable = False
         self._external: list[_Task] = []
-        self._batch: list[tuple[_Task, list[int]]] = []
-        self._leaves: list[_Task] = []
+        self._sources: list[_Task] = []
         self._users: dict[int, list[_Task]] = defaultdict(list)
         self._missing: dict[int, int] = {}
         self._uses: dict[int, int] = {}
         self._steps: dict[int, _Step] = {}
         self._finished: set[int] = set()
         self._arrivals: dict[_Arrival, Any] = {}
-        self._waiting: dict[_Arrival, list[tuple[int, _Task | None]]] = {}
+        self._waiting: dict[_Arrival, list[tuple[int, _Task]]] = {}
         self._retained = Retain(0, [])
 
     def _install(self, load: Load, payload: Payload) -> None:
@@ -165,11 +162,6 @@ class Runner:
         except (Exception, SystemExit) as error:
             self._emit(Loaded(load.epoch, _explain(error)))
             return
-        self._batch = _plan_batch(tasks)
-        for task, _ in self._batch:
-            del tasks[task.number]
-            if task.kind != CALL:
-                self._leaves.append(task)
         for task in tasks.values():
             for number in task.inputs:
                 self._users[number].append(task)
@@ -177,6 +169,8 @@ class Runner:
             self._missing[task.number] = len(task.inputs) + external
             if external:
                 self._external.append(task)
+            elif not task.inputs:
+                self._sources.append(task)
         self._uses = dict(Counter(number for task in tasks.values() for number in task.inputs))
         self._usable = True
         self._emit(Loaded(load.epoch))
@@ -185,9 +179,7 @@ class Runner:
         if not self._usable or number < self._retained.first or number in self._finished:
             return None
         if number not in self._steps:
-            self._steps[number] = _Step(
-                number, self._missing.copy(), self._uses.copy(), len(self._missing) + 1
-            )
+            self._steps[number] = _Step(number, self._missing.copy(), self._uses.copy(), len(self._missing))
         return self._steps[number]
 
     def _retain(self, first: int, lagged: list[int]) -> None:
@@ -207,18 +199,12 @@ class Runner:
         if arrival not in self._arrivals and self._is_kept(arrival):
             self._arrivals[arrival] = value
             for number, task in self._waiting.pop(arrival, ()):
-                if (step := self._steps.get(number)) and task:
-                    _count_down(step, task)
-                elif step and step.awaited:
-                    step.awaited -= 1
+                if number in self._steps:
+                    _count_down(self._steps[number], task)
 
     def _begin(self, step: _Step, window: list[int]) -> None:
         step.window = window
-        needed = (self._needs(step, task) for task in self._leaves)
-        awaited = dict.fromkeys(each for each in needed if each and each not in self._arrivals)
-        step.awaited = len(awaited)
-        for each in awaited:
-            self._waiting.setdefault(each, []).append((step.number, None))
+        step.ready += self._sources
         for task in reversed(self._external):
             arrival = self._needs(step, task)
             if arrival is None or arrival in self._arrivals:
@@ -243,8 +229,6 @@ class Runner:
                 if number not in step.received:
                     step.received.add(number)
                     self._provide(step, number, value)
-        if step.awaited == 0:
-            self._run_batch(step)
         tasks = nbytes = 0
         while step.ready and tasks < BATCH_TASKS and nbytes < BATCH_BYTES:
             task = step.ready.pop()
@@ -256,33 +240,17 @@ class Runner:
                 values = _pickled(step.outbox.pop(worker), "a value that goes to another worker")
                 self._emit(Value(self._load.epoch, step.number, worker), values)
 
-    def _run_batch(self, step: _Step) -> None:
-        step.awaited = None
-        values: dict[int, Any] = {}
-        for task, spent in self._batch:
-            inputs = [values[number] for number in task.inputs]
-            for number in spent:
-                del values[number]
-            values[task.number] = self._compute(step, task, inputs)
-        step.unfinished -= 1
-
     def _run(self, step: _Step, task: _Task) -> None:
         inputs = []
+        absent = False
         for number in task.inputs:
-            inputs.append(step.values[number])
+            inputs.append(value := step.values[number])
+            absent |= value is ABSENT
             step.uses[number] -= 1
             if not step.uses[number]:
                 del step.values[number]
-        self._compute(step, task, inputs)
-        step.unfinished -= 1
-
-    def _compute(self, step: _Step, task: _Task, inputs: list[Any]) -> Any:
         if task.kind == CALL:
-            for value in inputs:
-                if value is ABSENT:
-                    break
-            else:
-                value = task.details[0](*task.details[1:], *inputs)
+            value = ABSENT if absent else task.details[0](*task.details[1:], *inputs)
         else:
             value = self._exchange(step, task, inputs)
         if task.leaves_home:
@@ -290,7 +258,7 @@ class Runner:
             for worker in task.workers:
                 step.outbox.setdefault(worker, {})[task.number] = value
         self._provide(step, task.number, value)
-        return value
+        step.unfinished -= 1
 
     def _provide(self, step: _Step, number: int, value: Any) -> None:
         if number in self._users:
@@ -336,27 +304,6 @@ class Runner:
         if len(payload) > MAX_RESULT_BYTES:
             raise ValueError(program.too_large(len(payload)))
         self._emit(Outcome(self._load.epoch, step.number, "ok"), payload)
-
-
-def _plan_batch(tasks: dict[int, _Task]) -> list[tuple[_Task, list[int]]]:
-    """The local tasks depth first, each with the values that the batch needs no more after it."""
-    local = [task for task in tasks.values() if task.kind in (CALL, PIECE, STAMP)]
-    missing = {task.number: len(task.inputs) for task in local}
-    users = defaultdict(list)
-    for task in local:
-        for number in task.inputs:
-            users[number].append(task)
-    ready, order = [task for task in reversed(local) if not task.inputs], []
-    while ready:
-        order.append(task := ready.pop())
-        for user in users[task.number]:
-            missing[user.number] -= 1
-            if not missing[user.number]:
-                ready.append(user)
-    spent = defaultdict(list)
-    for number, last in {number: task.number for task in order for number in task.inputs}.items():
-        spent[last].append(number)
-    return [(task, spent[task.number]) for task in order]
 
 
 def _count_down(step: _Step, task: _Task) -> None:

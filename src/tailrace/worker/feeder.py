@@ -34,8 +34,6 @@ class Feeder:
     """The steps that have begun, each with its lagged steps."""
     _retained: tasks.Retain
     _carried: int | None
-    _gathered: dict[int, list[Item]]
-    """By step: pieces that wait for the rest, so that the executor is woken once."""
 
     def __init__(self, around: Surroundings, view: View, analysis: Analysis) -> None:
         self._machine, self._replicas, self._ranks, self._stamps, self._tell = around
@@ -50,11 +48,6 @@ class Feeder:
         self._lane = lane
         self._reads = {rank: analysis.spec.reads[rank] for rank in view.ranks if rank in analysis.spec.reads}
         self._state_homes = [h for h in analysis.spec.state_bytes if view.primary(h, lane) == view.me]
-        self._stepping = {
-            rank
-            for rank, reads in self._reads.items()
-            if view.run and not all(view.run.layouts[read.array].static for read in reads)
-        }
         self._turn = lane.resume
         self._finished: set[int] = set()
         self._values: dict[int, list[Payload]] = {}
@@ -79,7 +72,6 @@ class Feeder:
             self._windows = {step: window for step, window in self._windows.items() if step >= start}
             self._values = {step: values for step, values in self._values.items() if step >= start}
             self._finished = {step for step in self._finished if step >= start}
-            self._gathered = {step: items for step, items in self._gathered.items() if step in used}
         decided = ledger.notice.decided
         for place, step in enumerate(used):
             if start <= step < decided and step not in self._windows:
@@ -93,13 +85,10 @@ class Feeder:
     def added(self, item: Item) -> None:
         key = item.copy.key
         if key.kind is m.Kind.PIECE and key.home in self._reads:
-            if key.step == self.analysis.static_step:
-                self._hand_over(item)
-            elif self._uses(key.step) and key.home in self._stepping:
-                self._gathered.setdefault(key.step, []).append(item)
-                if len(self._gathered[key.step]) == len(self._stepping):
-                    for each in self._gathered.pop(key.step):
-                        self._hand_over(each)
+            if key.step == self.analysis.static_step or self._uses(key.step):
+                self._machine.send(
+                    self.link, tasks.Arrived(key.step, key.home, item.copy.parts), item.payload
+                )
         elif key.kind is m.Kind.STATE and key.lane == self._lane.id:
             self._carry()
 
@@ -172,10 +161,6 @@ class Feeder:
             reason = "no copy is left of the carried state, which starts again after this step"
             self._tell(self._lane.keepers[0], m.Ended(self._lane.id, due, "lost", reason, restart=True), b"")
 
-    def _hand_over(self, item: Item) -> None:
-        key = item.copy.key
-        self._machine.send(self.link, tasks.Arrived(key.step, key.home, item.copy.parts), item.payload)
-
     def _inputs(self, step: int) -> Iterator[m.Key]:
         assert self._view.run
         layouts, steps = self._view.run.layouts, (step, *self._windows[step])
@@ -190,7 +175,7 @@ class Feeder:
 
     def _load(self) -> None:
         view, analysis = self._view, self.analysis
-        self._first, self._windows, self._gathered = None, {}, {}
+        self._first, self._windows = None, {}
         self._retained = tasks.Retain(0, [])
         self._carried = None
         if not self.error:
