@@ -1,4 +1,4 @@
-"""Shared words in which an executor shows what it is working on and what that costs, at no cost in messages."""
+"""Shared words in which an executor shows, without messages, what it is working on and what that costs."""
 
 import mmap
 import os

@@ -212,9 +212,8 @@ class Scheduler(Machine):
         self._absent = {
             name: at for name, at in self._absent.items() if self.ticks - at < self._lost_timeout_ticks
         }
-        if admission.tally.settled and not (
-            self._absent or self.placement.benched or admission.ledger.complete
-        ):
+        donors = self.placement.benched and self.ticks - self._installed_at < self._lost_timeout_ticks
+        if admission.tally.settled and not (self._absent or donors or admission.ledger.complete):
             admission.declare_complete()
         admission.contest(self._lobby.has_run)
         if admission.tally.present:
