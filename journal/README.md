@@ -1,0 +1,26 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, what failed, and why we chose. Figures here
+are those that a decision rested on, often from a busy machine. Today's are in [docs/performance.md](../docs/performance.md).
+
+| Entry | Question |
+|---|---|
+| [baseline.md](baseline.md) | Which commit are later versions measured against? |
+| [own-scheduler.md](own-scheduler.md) | Why not Dask's scheduler, and how does ours stay quiet? |
+| [one-graph-for-all-steps.md](one-graph-for-all-steps.md) | How does one traced step serve a whole run? |
+| [admission.md](admission.md) | How do ranks agree on a skip without waiting for each other? |
+| [second-copy.md](second-copy.md) | Where is a piece's second copy? |
+| [state-copies.md](state-copies.md) | How often is carried state copied? |
+| [recovery.md](recovery.md) | Where does an analysis resume after a fault? |
+| [suspicion.md](suspicion.md) | Who is evicted when two processes cannot hear each other? |
+| [executors.md](executors.md) | What runs an analysis, and how is it kept from harming others? |
+| [stall.md](stall.md) | What does `put` cost beyond its copy? |
+| [transport.md](transport.md) | How do 48 MB get from a rank to a worker? |
+| [task-batching.md](task-batching.md) | A task for each piece, or one batch for each worker? |
+| [kernels.md](kernels.md) | Tiled NumPy or native kernels? |
+| [tiled-kernels.md](tiled-kernels.md) | How are elementwise chains run without large temporaries? |
+| [pca.md](pca.md) | How is the PCA kept exact, and how does POD stay spread out? |
+| [embedding.md](embedding.md) | How do C and Fortran reach the Python bridge? |
+| [fortran-arrays.md](fortran-arrays.md) | How do Fortran's axes appear to the analyst? |
+| [live-view.md](live-view.md) | How does the dashboard get its data? |
+| [demo-solver.md](demo-solver.md) | What stands in for the simulation? |

@@ -1,0 +1,53 @@
+# One recovery path
+
+## Problem
+
+Pieces, time labels, static arrays, carried state, results and the fact that a rank has closed must all survive a worker.
+Failover, joining, leaving, a new job and a restarted scheduler all move some of them. A mechanism for each pair would be
+thirty mechanisms.
+
+## Choice
+
+Everything is an item with a key, and the placement says which two workers should hold it. Every change is a new epoch,
+after which each holder offers what it has, and is asked for what is lacking. Links between workers last one epoch, so no
+message needs an epoch check or a retry.
+
+The price is that submitting a job restarts the other analyses' current step. A kill costs 0.1 s of results with 4
+workers, so this has not been worth a second path.
+
+An executor's crash is the one exception. Through an epoch, an analysis that segfaults on every step would restart all the
+others twice a step. So the store keeps an executor's inputs, and replays them to a new one.
+
+## Where to resume
+
+| Rule | Outcome |
+|---|---|
+| After the last result that **any** surviving keeper holds | Wrong. Simulator seed 3497, one in 4,000, lost a result to a single fault: a keeper reported a record that only it had, and died before handing it over. |
+| The same, ignoring benched keepers | The same hole. |
+| After the last result that **every** surviving keeper holds | Chosen. A result is visible only once both keepers have it, so nothing that was seen is redone, and nothing rests on one copy. |
+
+"Any survivor" was the starting design's rule, and looks like the cautious one.
+
+A returning worker may hold work that a later epoch did again, differently if the analysis draws random numbers. Each lane
+lists the steps at which recent epochs resumed, and the worker drops whatever lies past the first one that it missed.
+
+## Beyond the promises
+
+- With both keepers gone we first resumed from the scheduler's last commit. A reader who had seen two more results then
+  got a running sum without them (seed 3063). State is now forfeited, and starts again visibly after the last step that
+  could have been published.
+- Results of which no copy was left were first reported `lost`. The checker objected that `ok` had changed to `lost`. They
+  now raise `ResultsMissed`.
+- A restarted scheduler once built on a stale worker's placement while the only current worker was cut off (seed 1435). It
+  now waits if the missing workers could have gone on by themselves.
+
+## What the simulator missed
+
+After 4,000 seeds passed, a review of the code found 22 more defects. Most lay in what the simulator leaves out: the thread
+race in `put`, child processes that keep a socket open, memory, and ranks that are paused or cut off. Two others were in
+the state machines:
+
+- A rank read a redirect from a link that it had already hung up on, took it for an empty contract, and said `accepted`
+  for nothing. It showed only when another variant changed the timing. Now no machine hears from a link after hanging up.
+- A rank asked its new primary to release a piece before that had arrived, and `close` sat out its timeout. The simulator
+  did hit this, but did not yet judge how long `close` took.

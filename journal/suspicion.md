@@ -1,0 +1,29 @@
+# Whom to evict
+
+## Problem
+
+Results must resume within 3 s of a pause or a cut, including a cut that only one peer or only the ranks can see. A busy
+machine must not evict anybody.
+
+## Choice
+
+Whoever has a link watches it, and accuses after 15 silent ticks of 0.1 s. Ticks, not seconds: a process that was starved
+itself has counted few of them. A worker answers a rank's heartbeat only while it hears that rank, so one test covers both
+directions. With 4,096 ranks and 256 workers on 32 cores there was no false eviction.
+
+An accusation only starts a seal. A worker that does not answer is left out. Among those that do, the one at odds with the
+most others is benched. It keeps its copies and hands them over, so a wrong guess costs time only. One is benched at a
+time.
+
+## What failed
+
+| Rule | What happened | Now |
+|---|---|---|
+| Do not wait for the accused's report | A deaf worker accused all its peers, and they were evicted two at a time. | An accuser has to answer the seal itself, and the accused get 0.3 s. |
+| Believe every rank | One rank cut off from all workers caused 39 evictions in 60 s. | A rank is believed about two primaries, until all ranks are present again. |
+| A rank that does not come to its new primary is dead | A simulation stopped in a debugger was aborted because a worker joined. | Its former primary vouches for it. |
+| Back off for up to 120 s | After four short cuts the cluster was not whole for over a minute. | 45 s. |
+
+When the seal's grace of 0.3 s came in, recovery from a pause went from 1.5 s to 3.0 s, and we looked for a second epoch.
+There was none. The reader timed out on its paused keeper, asked the scheduler a moment too early, and sat out a second
+timeout on the same keeper. It now keeps asking while a poll is overdue.
