@@ -158,7 +158,7 @@ class Catalogue:
             for keeper in keepers
             if (report := reports.get(keeper))
         ]
-        if held:
+        if held and not self.admission.outdated:
             return replace(lane, resume=max(committed, min(held, key=_step), key=_step))
         if track is None:
             return lane

@@ -75,7 +75,8 @@ class Keeper:
             base = step if self._state_homes else None
         elif step in self._losses:
             ended, payload = self._losses[step], b""
-            base = None if ended.restart and step >= self._lane.doubted else base
+            doubted = step < self._lane.doubted or self._view.ledger.why_skipped(step)[0] == UNKNOWN
+            base = None if ended.restart and not doubted else base
         else:
             return False
         for waiting in (self._outcomes, self._losses, self._saved):
