@@ -122,6 +122,7 @@ class Store(Machine):
             self.send(self._scheduler, m.Enlist(self.member, self._sealed, self.leaving))
         if not self._stirred:
             return
+        self._replicas.announce_more()
         for keeper in self._keepers.values():
             keeper.advance()
         self._stirred = False
@@ -317,7 +318,7 @@ def _voider(before: View, view: View) -> Callable[[m.Key], bool]:
             limits[lane.id] = max(before.lanes[lane.id].resume.step, track.head.step if track else 0)
 
     def is_void(key: m.Key) -> bool:
-        if key.kind in (m.Kind.STATE, m.Kind.RESULT):
+        if key.lane:
             return key.step >= limits.get(key.lane, 0)
         return view.placement.run != before.placement.run
 

@@ -13,6 +13,8 @@ from tailrace.protocol.messages import Copy, Got, Have, Key, Kind, Want
 from tailrace.worker.peers import Peers
 from tailrace.worker.view import View
 
+BATCH_KEYS = 128
+
 
 @dataclass(slots=True)
 class Item:
@@ -42,10 +44,11 @@ class Replicas:
         self._sealed = True
         self._sources: dict[Key, list[Link]] = {}
         self._moving: set[Key] = set()
+        self._backlog: list[Key] = []
 
     @property
     def settled(self) -> bool:
-        return not self._moving
+        return not (self._moving or self._backlog)
 
     def get(self, key: Key) -> Item | None:
         return self._shelf(key).get(key)
@@ -66,13 +69,23 @@ class Replicas:
     def install(self, view: View, is_void: Callable[[Key], bool]) -> None:
         self._view, self._sealed = view, False
         self._moving.clear()
-        for key in [*self.items, *self.results]:
-            if is_void(key) or view.is_obsolete(key):
-                self.drop(key)
-        everything = [*self.items.values(), *self.results.values()]
-        for item in everything:
+        for key in [
+            *filter(is_void, self.results),
+            *(k for k in self.items if is_void(k) or view.is_obsolete(k)),
+        ]:
+            self.drop(key)
+        for item in self.items.values():
             item.shared = item.shared or view.holders(item.copy.key)[0] != view.me
-        self._announce([item for item in everything if item.shared])
+        unconfirmed = [item for item in self.results.values() if item.waiting]
+        self._backlog = [key for key, item in self.results.items() if not item.waiting]
+        self._announce([item for item in self.items.values() if item.shared] + unconfirmed)
+
+    def announce_more(self) -> None:
+        """Results that were confirmed before go a batch at a time, so that new ones pass between them."""
+        while self._backlog and len(self._moving) < BATCH_KEYS and not self._sealed:
+            batch = map(self.results.get, self._backlog[-BATCH_KEYS:])
+            self._announce([item for item in batch if item])
+            del self._backlog[-BATCH_KEYS:]
 
     def add(self, copy: Copy, payload: Payload, *, shared: bool, fresh: bool = False) -> None:
         """A `fresh` item was made here, so the other holder cannot have it yet. The first copy counts."""

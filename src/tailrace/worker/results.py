@@ -34,13 +34,16 @@ class Results:
         self._polls: dict[Link, tuple[m.Poll, int]] = {}
 
     def install(self, view: View) -> None:
-        self._view, self._logs = view, {}
+        self._view = view
+        kept = {lane.id for lane in view.lanes.values() if view.me in lane.keepers}
+        self._logs = {lane: log for lane, log in self._logs.items() if lane in kept and self._is_whole(lane)}
         # Running analyses share one half of the room, and those of stopped jobs the other.
         half_bytes = memory.divide(view.workers[view.me].memory_limit_bytes).result_bytes // 2
         self._budget_bytes = half_bytes // max(
             1, sum(view.me in each.lane.keepers for each in view.analyses.values())
         )
-        for key in sorted(self._replicas.results):
+        unlisted = kept - self._logs.keys()
+        for key in sorted(key for key in self._replicas.results if key.lane in unlisted):
             if item := self._replicas.get(key):
                 self.added(item)
         stopped = [lane for lane in view.lanes if lane not in view.analyses and lane in self._logs]
@@ -55,12 +58,8 @@ class Results:
                 excess_bytes -= self._drop_oldest(lane)
 
     def heads(self) -> dict[int, Head]:
-        latest: dict[int, Head] = {}
-        for key, item in self._replicas.results.items():
-            assert item.copy.record
-            if item.copy.record.head.step > latest.get(key.lane, Head()).step:
-                latest[key.lane] = item.copy.record.head
-        return latest
+        latest = {lane: self._item(lane, log.starts[-1]) for lane, log in self._logs.items() if log.starts}
+        return {lane: item.copy.record.head for lane, item in latest.items() if item.copy.record}
 
     def added(self, item: Item) -> None:
         key, record = item.copy.key, item.copy.record
@@ -146,6 +145,11 @@ class Results:
             step = found[0].head.step
         answer.ended = step >= end
         return answer, b"".join(values)
+
+    def _is_whole(self, lane: int) -> bool:
+        """False if the new epoch has voided the log's last records."""
+        last = self._logs[lane].starts[-1:]
+        return all(m.Key(m.Kind.RESULT, start, KEEPER, lane) in self._replicas.results for start in last)
 
     def _drop_oldest(self, lane: int) -> int:
         log = self._logs[lane]
