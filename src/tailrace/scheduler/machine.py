@@ -102,6 +102,7 @@ class Scheduler(Machine):
             obstacle = "the end of the run before it"
         if run := self._lobby.muster(f"{self._epoch:x}", obstacle):
             catalogue.open(run)
+            self._complaints.clear()
             self._seal()
 
     def advance(self, now: float) -> None:
@@ -216,7 +217,7 @@ class Scheduler(Machine):
         if admission.tally.settled and not (self._absent or donors or admission.ledger.complete):
             admission.declare_complete()
         admission.contest(self._lobby.has_run)
-        if admission.tally.present:
+        if admission.tally.present and not admission.ledger.notice.aborted:
             self._complaints.clear()
         for job in catalogue.running():
             errors = [

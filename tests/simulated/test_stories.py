@@ -1,0 +1,212 @@
+"""What the seeds never draw: ranks that pause, lag, vanish or are cut off, and jobs that outlive many."""
+
+import random
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from tailrace.protocol import tasks
+from tailrace.protocol.machine import TICK_S
+from tailrace.protocol.messages import Died, Got, Kind
+from tailrace.scheduler.catalogue import RETAINED_JOBS
+from tests.checker.judge import USED, judge
+from tests.checker.records import Record
+from tests.simulated import users
+from tests.simulated.scenario import RANK_TIMEOUT_TICKS, Cluster
+from tests.simulated.users import Canceller, Simulation
+from tests.simulated.world import CLOSE, Executor, World
+
+SIZE = 4
+RANK_TIMEOUT_S = RANK_TIMEOUT_TICKS * TICK_S
+
+
+class Haltable(Simulation):
+    """A halted rank puts nothing. When it goes on, it puts before it has read what came meanwhile."""
+
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        self.halted, self._overdue = set(), []
+
+    def pause(self):
+        self.halted = set(range(self.size))
+        for node in self.nodes:
+            node.paused = True
+
+    def go_on(self):
+        self.halted, overdue, self._overdue = set(), self._overdue, []
+        for rank in overdue:
+            self.nodes[rank].paused = False
+            self._begin(rank, self.world.now)
+            self.world.after(0.01, self.world.heal, ())
+
+    def _begin(self, rank, due):
+        if rank in self.halted:
+            self._overdue.append(rank)
+        else:
+            super()._begin(rank, due)
+
+
+class Story:
+    """A run whose first results have come."""
+
+    def __init__(self, workers=2, analysis="total"):
+        self.world = World(random.Random(0))
+        self.cluster = Cluster(self.world, workers)
+        self.simulation = Haltable(self.world, SIZE, 0.2)
+        self.scheduler = self.cluster.scheduler.machine
+        self.reader = self.submit(100, analysis)
+        self.simulation.start()
+        assert self.world.run(10, lambda: len(self.results) >= 3)
+
+    @property
+    def results(self):
+        return self.reader.reading.results
+
+    @property
+    def aborted(self):
+        return self.scheduler.catalogue.admission.ledger.notice.aborted
+
+    def submit(self, job, analysis):
+        submitter = self.cluster.submit(job, SIZE, (analysis,))
+        assert self.world.run(20, lambda: submitter.done)
+        assert not submitter.refusal
+        return self.cluster.read(job, (analysis,))[0]
+
+    def cut_off(self, rank):
+        """It still reaches the scheduler."""
+        self.world.cuts |= {(rank, worker)[::way] for worker in self.cluster.workers for way in (1, -1)}
+
+    def finish(self):
+        """Closes the ranks after a few more steps. Returns what the checker objects to."""
+        simulation = self.simulation
+        simulation.last_step = simulation.position + 3
+        assert self.world.run(60, lambda: self.reader.done and all(simulation.closed))
+        used = [got.step for got in self.results if got.status in USED]
+        return judge(Record(simulation.logs(), [self.reader.reading]), users.models(SIZE, used))
+
+
+@pytest.mark.parametrize("change", ["job", "worker"])
+def test_a_paused_simulation_keeps_its_run_though_its_ranks_are_moved(change):
+    story = Story(analysis="corner")
+    story.simulation.pause()
+    before = story.scheduler.placement.primaries
+    story.submit(200, "total") if change == "job" else story.cluster.add_worker()
+    story.world.run(12 * RANK_TIMEOUT_S)
+    assert story.scheduler.placement.primaries != before
+    assert not story.aborted
+    story.simulation.go_on()
+    assert story.finish() == []
+    assert story.results[-1].status == "ok"
+
+
+@pytest.mark.parametrize("late_s", [-0.3, -0.2, -0.1, 0, 0.1, 0.2, 0.3, 5])
+def test_ranks_that_wake_as_their_run_ends_get_no_step_accepted_that_has_no_result(late_s):
+    story = Story()
+    simulation = story.simulation
+    simulation.pause()
+    story.world.run(1)
+    story.world.kill(simulation.nodes[-1])
+    story.world.run(RANK_TIMEOUT_S + 0.2 + late_s)
+    simulation.go_on()
+    story.world.run(10)
+    assert story.aborted
+    assert story.reader.done
+    accepted = {put.step for log in simulation.logs() for put in log.puts if put.final == "accepted"}
+    assert accepted <= {got.step for got in story.results if got.status != "skipped"}
+
+
+def test_a_rank_that_reaches_no_worker_ends_its_run_and_the_workers_are_left_in_peace():
+    story = Story(workers=4)
+    story.cut_off(rank := story.simulation.nodes[3])
+    for end in list(rank.ends.values()):
+        del end.other.node.ends[end.other.link]
+        end.other.node.machine.lose(end.other.link)
+    story.world.run(20 * RANK_TIMEOUT_S)
+    assert story.aborted == "rank 3 vanished"
+    assert story.reader.done
+    assert story.scheduler.roster.evictions <= 2
+    assert len(story.scheduler.placement.members) == 4
+
+
+def test_a_rank_whose_links_only_stall_counts_as_paused():
+    story = Story(workers=4)
+    story.cut_off(story.simulation.nodes[3])
+    story.world.run(12 * RANK_TIMEOUT_S)
+    assert story.scheduler.roster.evictions <= 2
+    story.world.heal(set(story.world.cuts))
+    story.world.run(10)
+    assert story.finish() == []
+    assert story.results[-1].status == "ok"
+
+
+def test_a_restarted_simulation_replaces_one_whose_machines_lost_power():
+    story = Story()
+    for node in story.simulation.nodes:
+        story.world.kill(node, silently=True)
+    restarted = Simulation(story.world, SIZE, 0.2)
+    for node in restarted.nodes:
+        node.machine.join = replace(node.machine.join, instance=f"{node.name} again")
+    restarted.start()
+    assert story.world.run(2 * RANK_TIMEOUT_S, lambda: all(node.machine.run for node in restarted.nodes))
+    assert story.reader.done
+    reader = story.submit(200, "corner")
+    assert story.world.run(5, lambda: any(got.status == "ok" for got in reader.reading.results))
+
+
+def test_close_returns_promptly_when_the_run_ends_before_the_ranks_have_heard():
+    story = Story()
+    world, before = story.world, story.scheduler.placement.primaries
+
+    def stall_after_the_farewell(now, end, item):
+        if item and isinstance(item[0], Got) and end.node in story.simulation.nodes:
+            cut = {(end.node, end.other.node) for key in item[0].keys if key.kind is Kind.FAREWELL}
+            world.cuts |= cut
+            world.after(0.5, world.heal, cut)
+
+    world.trace = stall_after_the_farewell
+    assert story.finish() == []
+    assert story.scheduler.placement.primaries != before
+    assert max(closed.took_s for closed in story.simulation.closed) < 2
+
+
+def test_steps_skipped_for_a_lagging_rank_blame_no_analysis():
+    story = Story()
+    story.simulation.halted = {2}
+    story.world.run(30)
+    story.simulation.go_on()
+    assert story.finish() == []
+    reasons = {got.reason for got in story.results if got.status == "skipped"}
+    assert any("slowest rank" in reason for reason in reasons)
+    assert not any("analysis" in reason for reason in reasons)
+
+
+def test_a_long_job_is_readable_after_many_short_ones():
+    story = Story(workers=1)
+    for job in range(200, 201 + RETAINED_JOBS):
+        story.submit(job, "corner")
+        canceller = story.world.start(f"canceller{job}", Canceller(story.world, job, None)).machine
+        assert story.world.run(5, lambda canceller=canceller: canceller.done)
+    assert story.finish() == []
+    (late,) = story.cluster.read(100, ("total",), "late")
+    assert story.world.run(5, lambda: late.done)
+    assert [got.value for got in late.reading.results] == [got.value for got in story.results]
+
+
+def test_a_step_whose_values_kill_the_executor_fails_and_later_steps_flow():
+    story, receive = Story(), Executor.receive
+    fatal = story.simulation.position + 2
+
+    def choke(executor, link, message, payload):
+        if isinstance(message, tasks.Value) and message.step == fatal:
+            executor.node.alive = False
+            for item in ((Died(None, "ran out of memory", False), b""), CLOSE):
+                story.world._post(executor.node.ends[link].other, item)
+        else:
+            receive(executor, link, message, payload)
+
+    with mock.patch.object(Executor, "receive", choke):
+        story.world.run(5)
+    failed = {got.step: got.reason for got in story.results if got.status != "ok"}
+    assert failed == {fatal: "the analysis ran out of memory"}
+    assert story.results[-1].step > fatal + 10
