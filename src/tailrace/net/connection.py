@@ -6,6 +6,7 @@ The token itself never crosses the wire. A large payload is received straight in
 
 import asyncio
 import hmac
+import os
 import secrets
 import socket
 import struct
@@ -33,6 +34,8 @@ JOIN_BYTES = 16 << 10
 
 _Parser: TypeAlias = Generator[int | memoryview, Payload, None]
 """Yields a number of bytes to be given, or a buffer to be filled."""
+
+_sockets: dict[asyncio.BaseTransport, int] = {}
 
 
 class Listener(Protocol):
@@ -119,6 +122,7 @@ class Connection(asyncio.BufferedProtocol):
         if self._timer:
             self._timer.cancel()
         if self._transport:
+            _sockets.pop(self._transport, None)
             self._transport.abort()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -126,6 +130,7 @@ class Connection(asyncio.BufferedProtocol):
         if self._listener is None:
             self._transport.abort()
             return
+        _sockets[transport] = transport.get_extra_info("socket").fileno()
         self._timer = asyncio.get_running_loop().call_later(
             HANDSHAKE_TIMEOUT_S, self._fail, "the peer did not finish the handshake"
         )
@@ -236,3 +241,15 @@ def _tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_PEER_S // 2)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, DEAD_PEER_S // 6)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 3)
+
+
+def _disown_sockets() -> None:
+    """A forked child that kept them open would hide its parent's death from the peers."""
+    with open(os.devnull, "rb") as nothing:
+        while _sockets:
+            transport, fd = _sockets.popitem()
+            if not transport.is_closing():
+                os.dup2(nothing.fileno(), fd, inheritable=False)
+
+
+os.register_at_fork(after_in_child=_disown_sockets)

@@ -8,6 +8,7 @@ import signal
 import socket
 import threading
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from functools import cache
 from typing import Any, TypeVar
 
@@ -44,7 +45,7 @@ def _start(pid: int) -> asyncio.AbstractEventLoop:
         # Signals belong to the host program, and a broken socket must not send it SIGPIPE.
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         # A batch thread does not preempt the rank that wakes it, which is still inside `put`.
-        if os.sched_getscheduler(0) == os.SCHED_OTHER:
+        with suppress(OSError):  # Some sandboxes refuse it.
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         loop.run_forever()
 
