@@ -1,0 +1,80 @@
+"""Analyses that strain a worker: by their memory, by their results, or by starting processes."""
+
+import os
+import signal
+import time
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+import tailrace
+from tests.cluster.playing import published, run, values
+
+LIMIT_BYTES = 400_000_000
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with tailrace.LocalCluster(workers=4, memory_limit=LIMIT_BYTES) as cluster:
+        yield cluster
+
+
+def ones(length):
+    return {"x": np.broadcast_to(np.float32(1), (100, length))}
+
+
+def test_a_slow_analysis_that_gathers_works_off_its_backlog_within_the_memory_limit(cluster, client):
+    def slowly(block):
+        time.sleep(0.1 * (block.size > 1))
+        return block
+
+    with run(cluster, ones(2_000_000), {"x": (4,)}) as ranks:
+        x = client.array("x")
+        job = client.submit({"sum": x.map(lambda a: a.rechunk(-1).map_blocks(slowly, dtype=a.dtype).sum())})
+        ranks.put(45)
+        assert max(worker.memory_bytes for worker in client.status().workers) < LIMIT_BYTES
+    assert values(published(job)["sum"]) == [2_000_000] * 45
+
+
+def test_the_results_of_stopped_jobs_give_way_oldest_first(cluster, client):
+    jobs = []
+    with run(cluster, ones(1_000_000), {"x": (1,)}) as ranks:
+        for _ in range(10):
+            jobs.append(client.submit({"field": client.array("x") * 2}))
+            ranks.put(6)
+            next(jobs[-1].results("field", start=ranks.step - 1, timeout=30))
+            jobs[-1].cancel()
+
+    def is_readable(job):
+        with suppress(tailrace.ResultsMissed):
+            return next(job.results("field", start=-1, timeout=30), None) is not None
+        return False
+
+    readable = [is_readable(job) for job in jobs]
+    assert readable[-1]
+    assert not readable[0]
+
+
+@pytest.mark.parametrize(
+    ("misdeed", "cause"),
+    [
+        (lambda: os.system("sleep 120"), "overran its deadline"),
+        (lambda: os._exit(os.system("sleep 120 &") + 3), "exited with status 3"),
+        (lambda: os.kill(os.getpid(), signal.SIGRTMIN + 3), "Real-time signal 3"),
+    ],
+    ids=["waits for a child", "leaves a child behind", "dies of a nameless signal"],
+)
+def test_however_an_executor_ends_only_its_step_fails(cluster, client, misdeed, cause):
+    def bad_on_sevens(block):
+        if (block == 7).any():
+            misdeed()
+        return block
+
+    with run(cluster, {"x": np.array([[5.0], [7.0], [9.0]])}, {"x": (1,)}) as ranks:
+        doomed = client.array("x").map_blocks(bad_on_sevens, dtype="float64").sum(axis=1)
+        job = client.submit({"sum": doomed}, deadline=2)
+        ranks.put(3)
+    results = published(job)["sum"]
+    assert [(result.status, result.value) for result in results] == [("ok", 5), ("failed", None), ("ok", 9)]
+    assert cause in results[1].reason

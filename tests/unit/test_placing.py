@@ -1,0 +1,93 @@
+"""Where ranks, second copies and results go."""
+
+import random
+from collections import Counter
+
+import pytest
+
+from tailrace.protocol.placement import Member
+from tailrace.scheduler import placing
+
+RANKS = 512
+
+
+def uneven(seed):
+    """Most ranks send about the same, some send nothing, and a few send eight times as much."""
+    rng = random.Random(seed)
+    return [int(rng.choice([0, 1, 1, 1, 1, 8]) * rng.uniform(0.5e6, 1.5e6)) for _ in range(RANKS)]
+
+
+def afresh(sizes, workers):
+    return placing.primaries([None] * len(sizes), sizes, workers)
+
+
+def heaviest(owners, sizes):
+    """As a share of all the bytes."""
+    loads = Counter()
+    for owner, size in zip(owners, sizes, strict=True):
+        loads[owner] += size
+    return max(loads.values()) / sum(sizes)
+
+
+@pytest.mark.parametrize("workers", [2, 5, 16])
+def test_uneven_bytes_are_spread_evenly_and_then_stay(workers):
+    sizes = uneven(workers)
+    owners = afresh(sizes, workers)
+    assert heaviest(owners, sizes) < 1.1 / workers
+    assert placing.primaries(owners, sizes, workers) == owners
+
+
+def test_a_job_on_one_workers_ranks_is_spread_over_all():
+    before = afresh([0] * 64, 4)
+    sizes = [1_000_000 * (owner == 0) for owner in before]
+    assert heaviest(placing.primaries(before, sizes, 4), sizes) == 1 / 4
+
+
+def test_neighbouring_ranks_share_a_worker():
+    assert afresh([1000] * 12, 3) == [0] * 4 + [1] * 4 + [2] * 4
+
+
+@pytest.mark.parametrize("sizes", [[1_000_000] * RANKS, uneven(0)], ids=["even", "uneven"])
+@pytest.mark.parametrize("workers", [4, 8, 16])
+def test_all_survivors_share_a_lost_workers_ranks_and_no_other_rank_moves(workers, sizes):
+    before = afresh(sizes, workers)
+    kept = [None if owner == workers - 1 else owner for owner in before]
+    after = placing.primaries(kept, sizes, workers - 1)
+    assert [rank for rank, owner in enumerate(kept) if owner not in (None, after[rank])] == []
+    assert heaviest(after, sizes) / heaviest(before, sizes) == pytest.approx(1 + 1 / (workers - 1), abs=0.05)
+
+
+@pytest.mark.parametrize("workers", [1, 4, 15])
+def test_a_new_worker_takes_its_share_and_little_else_moves(workers):
+    sizes = uneven(workers)
+    before = afresh(sizes, workers)
+    after = placing.primaries(before, sizes, workers + 1)
+    moved = sum(size for size, old, new in zip(sizes, before, after, strict=True) if old != new)
+    taken = sum(size for size, owner in zip(sizes, after, strict=True) if owner == workers)
+    assert taken == pytest.approx(sum(sizes) / (workers + 1), rel=0.15)
+    assert moved < 1.25 * taken
+
+
+@pytest.mark.parametrize("machines", ["ab", "aabb", "abab", "aaab", "aabbcc", "abcde"])
+def test_standbys_are_on_other_machines(machines):
+    chosen = placing.standbys([None] * len(machines), machines)
+    assert all(machines[standby] != machine for standby, machine in zip(chosen, machines, strict=True))
+    assert placing.standbys(chosen, machines) == chosen
+
+
+def test_on_one_machine_each_worker_stands_by_for_one_other():
+    assert placing.standbys([None] * 3, "aaa") == [1, 2, 0]
+    assert placing.standbys([None], "a") == [0]
+
+
+def test_second_copies_move_to_a_second_machine_when_one_comes():
+    assert placing.standbys([1, 0, None], "aab")[:2] == [2, 2]
+
+
+def test_results_stay_with_a_worker_that_has_them_and_new_ones_go_elsewhere():
+    assert placing.keepers([[2, 0], [None, 1], []], 3) == [2, 1, 0]
+
+
+def test_workers_without_a_limit_split_what_is_left_of_their_machine():
+    members = [Member("", "", *each) for each in [("a", 1000, 200), ("a", 1000), ("a", 1000), ("b", 1000)]]
+    assert [member.memory_limit_bytes for member in placing.with_limits(members)] == [200, 300, 300, 800]

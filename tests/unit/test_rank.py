@@ -1,0 +1,94 @@
+"""A rank's state machine, on orders of events that real processes meet only now and then."""
+
+import numpy as np
+import pytest
+
+from tailrace.bridge.machine import Rank
+from tailrace.protocol import messages as m
+from tailrace.protocol.arrays import Block
+from tailrace.protocol.jobs import Read, Steps
+from tailrace.protocol.ledger import Notice
+from tailrace.protocol.machine import Dial, Send
+
+TERMS = [m.Term(-1, Steps(), [Read("x", ((4, 8, 1),))])]
+VALUES = np.arange(4, dtype="float32")
+PIECE = m.Key(m.Kind.PIECE, 0, 1)
+OFFERED = Notice(epoch=1, serial=1, offers=[0])
+ADMITTED = Notice(epoch=1, serial=2, admitted=[0], live=[0])
+
+
+class Driven:
+    """Rank 1 of 2, attached to the worker "old", with a yes vote on step 0."""
+
+    def __init__(self):
+        self.rank = Rank(m.Join("one", "", 1, 2, {"x": Block((8,), (4,), (4,), "float32")}, None, 0.2), "sim")
+        self.links = {}
+        self.flush()
+        self.hear("scheduler", m.Directions("run", 1, "old"))
+        self.flush()
+        self.hear("old", m.Route(1, "old", TERMS), OFFERED)
+        self.flush()
+
+    def hear(self, address, *messages):
+        for message in messages:
+            self.rank.deliver(self.links[address], message, b"")
+
+    def flush(self, kind=m.Copy):
+        actions = self.rank.flush(0.0)
+        self.links |= {action.address: action.link for action in actions if isinstance(action, Dial)}
+        return [action for action in actions if isinstance(action, Send) and isinstance(action.message, kind)]
+
+    def put(self, meanwhile=lambda: None):
+        receipt, cut = self.rank.begin()
+        meanwhile()
+        piece = memoryview(bytearray(cut.size_bytes))
+        self.rank.finish(receipt.step, 0.0, cut.copy({"x": VALUES}, piece), piece)
+        return receipt
+
+    def ask_the_scheduler(self):
+        self.hear("old", m.Beat(doubt=True))
+        for _ in range(2):
+            self.rank.tick(set())
+        assert self.flush(m.Join)
+
+
+@pytest.fixture
+def driven():
+    return Driven()
+
+
+def test_a_step_admitted_during_its_copy_is_sent_at_once(driven):
+    driven.put(meanwhile=lambda: (driven.hear("old", ADMITTED), driven.flush()))
+    assert [(sent.message.key, bytes(sent.payload)) for sent in driven.flush()] == [(PIECE, VALUES.tobytes())]
+
+
+def test_a_step_put_during_a_move_is_accepted_only_once_the_new_primary_has_it(driven):
+    driven.hear("old", ADMITTED)
+    driven.ask_the_scheduler()
+    driven.hear("scheduler", m.Directions("run", 2, "new"))
+    driven.hear("old", m.Route(2, "new"))
+    receipt = driven.put()
+    assert (receipt.status, receipt.nbytes) == ("pending", VALUES.nbytes)
+    driven.flush()
+    driven.hear("new", m.Route(2, "new", TERMS))
+    (sent,) = driven.flush()
+    assert (sent.link, bytes(sent.payload)) == (driven.links["new"], VALUES.tobytes())
+    assert receipt.status == "pending"
+    driven.hear("new", m.Got([PIECE]))
+    assert receipt.status == "accepted"
+
+
+def test_a_rank_vouches_for_an_epoch_only_once_it_has_its_contract(driven):
+    driven.ask_the_scheduler()
+    driven.hear("scheduler", m.Directions("run", 2, "old"))
+    driven.put()
+    assert [sent.message.epoch for sent in driven.flush(m.Standing)] == [1]
+    driven.hear("old", m.Route(2, "old", TERMS))
+    assert [sent.message.epoch for sent in driven.flush(m.Standing)] == [2]
+
+
+def test_nobody_waits_for_a_step_whose_run_is_over(driven):
+    receipt = driven.put()
+    driven.hear("old", m.Route(2, ""))
+    assert receipt.wait() == "pending"
+    assert driven.rank.outbox.undelivered() == [0]
