@@ -46,7 +46,7 @@ class Scheduler(Machine):
         self._reported_at = self._installed_at = 0
         self._change_at: int | None = None
         self._root: Link | None = None
-        self._root_silent = self._root_deaf = 0
+        self._root_silent = self._root_deaf = self._fetch_silent = 0
         self._absent: dict[str, int] = {}
         """Former members that may still hold a last copy, and since when."""
         self._probes: dict[Link, tuple[Link, m.Enlist]] = {}
@@ -95,6 +95,8 @@ class Scheduler(Machine):
             due_back = any(self.roster.is_due_back(member, self.ticks) for member in self.placement.benched)
             if due_back or (self._change_at is not None and self.ticks >= self._change_at):
                 self._seal()
+        elif self._fetching:
+            self._watch_fetches(heard)
         catalogue, obstacle = self.catalogue, ""
         if self._sealed_at is not None:
             obstacle = self.waiting_for
@@ -199,6 +201,15 @@ class Scheduler(Machine):
         if max(self._root_silent, self._root_deaf) > SUSPECT_TICKS:
             self.roster.accuse("", [self.placement.members[self.placement.root].id])
             self._seal()
+
+    def _watch_fetches(self, heard: Set[Link]) -> None:
+        """Another worker has the documents too, or this one will come back and be asked again."""
+        missing = self._fetching.keys() - self.catalogue.documents.keys()
+        asked = {self._fetching[name] for name in missing} & self.roster.workers.keys()
+        self._fetch_silent = self._fetch_silent + 1 if asked and asked.isdisjoint(heard) else 0
+        if self._fetch_silent > SUSPECT_TICKS:
+            self._dismiss(self.roster.workers[min(asked)])
+            self._fetch_silent = 0
 
     def _run(self, now: float) -> None:
         catalogue, admission = self.catalogue, self.catalogue.admission
