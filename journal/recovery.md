@@ -50,4 +50,4 @@ the state machines:
 - A rank read a redirect from a link that it had already hung up on, took it for an empty contract, and said `accepted`
   for nothing. It showed only when another variant changed the timing. Now no machine hears from a link after hanging up.
 - A rank asked its new primary to release a piece before that had arrived, and `close` sat out its timeout. The simulator
-  did hit this, but did not yet judge how long `close` took.
+  found the cause once it judged how long `close` took.

@@ -35,7 +35,7 @@ once. The delay is a kernel timer, so `put` wakes no thread.
 ## Why the copy is native all the same
 
 NumPy releases the GIL while it copies, and the background thread may then keep it for 5 ms. With 32 ranks in one process a
-4 KiB put stalled for 6 ms. The native copy keeps the GIL. It also keeps the array's own order, so a Fortran array is never
+4 KiB put stalled for 6 ms, which we put down to this. The native copy keeps the GIL. It also keeps the array's own order, so a Fortran array is never
 transposed.
 
 A solver that holds the GIL for a whole step had 21 of 40 steps skipped on an idle cluster. `put` now sees that the thread
