@@ -109,6 +109,21 @@ def test_the_worker_comes_last(path):
         bridge.close()
 
 
+def test_rank_0_and_an_analyst_say_once_what_they_wait_for(path):
+    program = (
+        "import sys, tailrace\n"
+        "bridges = [tailrace.Bridge(sys.argv[1], rank=rank, size=8, arrays={}) for rank in range(8)]\n"
+        "try: tailrace.Client(sys.argv[1], timeout=5)\n"
+        "except tailrace.ClusterError: pass"
+    )
+    said = subprocess.run([sys.executable, "-c", program, path], capture_output=True, text=True).stderr
+    assert sorted(line.partition(" is waiting for the scheduler")[0] for line in said.splitlines()) == [
+        "Tailrace",
+        "Tailrace's bridge",
+    ]
+    assert said.count("No such file") == 2
+
+
 def test_a_client_gives_up_with_the_cause(path):
     with pytest.raises(tailrace.ClusterError, match=r"no scheduler .* after 0\.2 s.*No such file"):
         tailrace.Client(path, timeout=0.2)

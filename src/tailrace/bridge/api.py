@@ -144,9 +144,8 @@ class Bridge:
         return receipt
 
     def statistics(self) -> Statistics:
-        machine, outbox = self._machine, self._machine.outbox
+        outbox = self._machine.outbox
         with self._lock:
-            trouble = f"the scheduler: {self._shell.trouble}" if self._shell.trouble else ""
             return Statistics(
                 accepted=outbox.totals["accepted"],
                 skipped=outbox.totals["skipped"],
@@ -154,7 +153,7 @@ class Bridge:
                 sent_bytes=outbox.sent_bytes,
                 buffer_bytes=len(self._shell.pool) * self._shell.pool.size_bytes,
                 worst_stall_s=self._worst_stall_s,
-                waiting_for="" if machine.admitted else trouble or machine.waiting.reason,
+                waiting_for=self._shell.waiting_for,
             )
 
     def close(self, timeout: float | None = 30) -> Summary:

@@ -13,6 +13,7 @@ from tailrace.bridge.machine import Rank
 from tailrace.bridge.receipt import Receipt
 from tailrace.net.pool import Buffer, Pool
 from tailrace.net.shell import Shell
+from tailrace.net.waiting import Waiting
 from tailrace.protocol.machine import TICK_S
 
 PROMPT_TO_WAIT_AGAIN = 2
@@ -30,6 +31,17 @@ class RankShell(Shell[Rank]):
         self._last_put = (perf_counter(), 0)
         self._alarm = _copy.timer()
         self._quiet_until = 0.0
+        self._waiting = Waiting("Tailrace's bridge")
+
+    @property
+    def waiting_for(self) -> str:
+        """What keeps the next step from being admitted. Empty if it is."""
+        if self.machine.admitted:
+            return ""
+        if self.trouble:
+            return f"the scheduler: {self.trouble}"
+        waiting = self.machine.waiting
+        return f"a run that it can join: {waiting.reason}" if waiting.fatal else waiting.reason
 
     def start(self) -> None:
         super().start()
@@ -79,6 +91,11 @@ class RankShell(Shell[Rank]):
         if short:  # One at a time, so that no sender waits long for this thread.
             pool.grow()
             self.flush_soon()
+
+    def tick(self) -> None:
+        super().tick()
+        if self.machine.join.rank == 0:  # One line speaks for thousands of ranks.
+            self._waiting.note(self.waiting_for)
 
     def stop(self) -> None:
         super().stop()

@@ -1,6 +1,5 @@
 """The analyst's connection to a cluster."""
 
-import logging
 import secrets
 import time
 from collections.abc import Mapping
@@ -11,6 +10,7 @@ from tailrace.client.job import Job
 from tailrace.client.survey import Survey
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import contact, loops
+from tailrace.net.waiting import Waiting
 from tailrace.protocol import documents
 from tailrace.protocol import messages as m
 from tailrace.protocol.documents import Run
@@ -20,8 +20,6 @@ from tailrace.protocol.status import SchedulerStatistics, Status
 
 if TYPE_CHECKING:
     from tailrace.graph import VirtualArray
-
-logger = logging.getLogger("tailrace")
 
 
 class Client:
@@ -44,7 +42,7 @@ class Client:
     def arrays(self, timeout: float | None = None) -> dict[str, "VirtualArray"]:
         from tailrace.graph import source  # Watching a cluster needs no Dask.
 
-        began, said = time.monotonic(), ""
+        began, waiting = time.monotonic(), Waiting()
         while not (overview := loops.call(self._directory.describe())).open_run:
             if overview.rejected:
                 raise ValueError(overview.rejected)
@@ -52,9 +50,7 @@ class Client:
                 raise TimeoutError(
                     f"no run after {timeout:g} s: the cluster is waiting for {overview.waiting_for}"
                 )
-            if said != overview.waiting_for:
-                said = overview.waiting_for
-                logger.info("waiting for %s", said or "the next run")
+            waiting.note(overview.waiting_for or "the next run")
             time.sleep(TICK_S)
         run = self._run
         if run is None or run.id != overview.open_run:
@@ -105,9 +101,10 @@ class Client:
 
     def _placement(self) -> Placement:
         """A scheduler that has just started knows of no job until its workers have reported."""
-        deadline = time.monotonic() + self._directory.timeout_s
+        deadline, waiting = time.monotonic() + self._directory.timeout_s, Waiting()
         while not (overview := loops.call(self._directory.describe())).placement.epoch:
             if time.monotonic() >= deadline:
                 raise ClusterError(f"the cluster is still waiting for {overview.waiting_for}")
+            waiting.note(overview.waiting_for)
             time.sleep(TICK_S)
         return overview.placement

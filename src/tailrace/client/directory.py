@@ -1,19 +1,18 @@
 """What a client knows of the cluster. It asks the scheduler only when that has gone out of date."""
 
 import asyncio
-import logging
 import time
 from typing import TypeVar
 
 from tailrace.client.calls import PATIENCE_S, Caller
 from tailrace.errors import ClusterError
+from tailrace.net.waiting import Waiting
 from tailrace.protocol import documents
 from tailrace.protocol import messages as m
 from tailrace.protocol.documents import Document
 from tailrace.protocol.machine import SCHEDULER, TICK_S, Message, Payload
 from tailrace.protocol.placement import Placement
 
-logger = logging.getLogger("tailrace")
 M = TypeVar("M", bound=Message)
 
 
@@ -28,7 +27,7 @@ class Directory:
         self, question: Message, kind: type[M], payload: Payload = b"", patience_s: float = PATIENCE_S
     ) -> tuple[M, Payload]:
         """Asks the scheduler, again and again until the client's timeout."""
-        deadline, said = time.monotonic() + self.timeout_s, ""
+        deadline, waiting = time.monotonic() + self.timeout_s, Waiting()
         while True:
             try:
                 return await self.caller.ask(SCHEDULER, question, kind, payload, patience_s)
@@ -37,8 +36,7 @@ class Directory:
                     raise ClusterError(
                         f"no scheduler at {self._scheduler} after {self.timeout_s:g} s: {error}"
                     ) from None
-                if said != (said := str(error)):
-                    logger.info("waiting for the scheduler at %s: %s", self._scheduler, said)
+                waiting.note(f"the scheduler at {self._scheduler}: {error}")
             await asyncio.sleep(TICK_S)
 
     async def describe(self) -> m.Overview:

@@ -13,6 +13,7 @@ from tailrace.client import tables
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.net import loops
+from tailrace.net.waiting import Waiting
 from tailrace.protocol import messages as m
 from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import JobSpec, ResultStatus
@@ -79,6 +80,7 @@ class Results:
         self._directory, self._lane, self._step, self._timeout_s = directory, lane, int(step), timeout_s
         self._ready: deque[tuple[Iterator[int], m.Record, Payload]] = deque()
         self._ended = False
+        self._waiting = Waiting()
         self._last_contact = time.monotonic()
 
     def __iter__(self) -> Self:
@@ -137,6 +139,8 @@ class Results:
                 if asking.done() and not isinstance(asking.exception(), ClusterError):
                     answer, values = asking.result()
                     self._last_contact, doubt = time.monotonic(), answer.doubt
+                    if not doubt:
+                        self._waiting.note("")
                     if answer.is_news(self._step):
                         return answer, values
             finally:
@@ -156,12 +160,13 @@ class Results:
         directory = self._directory
         epoch = directory.placement.epoch
         try:
-            await directory.describe_once()
+            self._waiting.note((await directory.describe_once()).waiting_for)
             self._last_contact = time.monotonic()
         except ClusterError as error:
             if time.monotonic() - self._last_contact > directory.timeout_s:
                 raise ClusterError(
                     f"the cluster has been silent for {directory.timeout_s:g} s: {error}"
                 ) from None
+            self._waiting.note(f"the scheduler: {error}")
         if directory.placement.epoch == epoch:
             await asyncio.sleep(TICK_S / 2)

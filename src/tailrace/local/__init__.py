@@ -38,7 +38,7 @@ class Process:
 
     @property
     def pids(self) -> list[int]:
-        """Its own first. A worker's helpers follow, and its executors come last."""
+        """Its own first. A worker's other processes follow, and its executors come last."""
         if self._popen.poll() is None:
             with suppress(psutil.Error):
                 return [
@@ -130,6 +130,9 @@ class LocalCluster:
 
     def _await(self, workers: list[Process]) -> None:
         deadline = time.monotonic() + START_TIMEOUT_S
+        while not (self.scheduler.address and Path(self.address).exists()) and time.monotonic() < deadline:
+            self.scheduler.check()
+            time.sleep(TICK_S / 5)
         with Client(self.address) as client:
             while workers:
                 for process in (self.scheduler, *workers):
