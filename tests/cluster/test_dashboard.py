@@ -14,6 +14,7 @@ import tailrace
 from tailrace.analyses.values import Alert
 from tailrace.dashboard import board, plots
 from tests.cluster.commands import Command, eventually, one_rank, run
+from tests.system import need
 
 MARKUP = '<img src=x onerror="document.title=1">"\\'
 QUIET = ["--disable-background-networking", "--disable-component-update", "--disable-sync", "--no-first-run"]
@@ -34,8 +35,7 @@ def live():
 
 @pytest.fixture
 def page():
-    if not shutil.which("chromium"):
-        pytest.skip("needs chromium")
+    need("chromium")
     expect.set_options(timeout=60_000)
     with sync_playwright() as playwright:
         page = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=QUIET).new_page()

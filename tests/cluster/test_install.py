@@ -6,7 +6,8 @@ import sys
 
 import pytest
 
-from tests.cluster.native import BARE, EXAMPLES, ROOT, SYSTEM_PATH, check_drift, run
+from tests.cluster.native import BARE, EXAMPLES, ROOT, check_drift, need_to_link, run
+from tests.system import SYSTEM_PATH, lacking, need
 
 
 def wheel(folder):
@@ -21,11 +22,15 @@ def wheel(folder):
 
 
 def git_url(folder):
+    need("git")
+    if not (ROOT / ".git").exists():
+        lacking("a git clone")
     return f"git+{ROOT.as_uri()}"
 
 
 @pytest.mark.parametrize("package", [wheel, git_url])
 def test_the_demo_and_the_c_example_work_once_installed(package, tmp_path):
+    need("uv")
     environment = tmp_path / "environment"
     run("uv", "venv", "--python", sys.executable, environment, cwd=tmp_path)
     run("uv", "pip", "install", "--python", environment, package(tmp_path), cwd=tmp_path)
@@ -34,6 +39,7 @@ def test_the_demo_and_the_c_example_work_once_installed(package, tmp_path):
     output = run("tailrace", "demo", "--steps", "5", "--ranks", "2", cwd=tmp_path, env=activated)
     assert "Done:" in output and "Done: 0 steps" not in output
 
+    need_to_link("mpicc", "mpiexec")
     shutil.copy(EXAMPLES / "drift.c", tmp_path)
     run("sh", "-c", "mpicc drift.c $(tailrace config --cflags --libs) -o drift", cwd=tmp_path, env=activated)
     shutil.rmtree(tmp_path / ".cache")  # A program needs the cache only while it links.

@@ -4,11 +4,13 @@ import sys
 
 import pytest
 
-from tests.cluster.native import BARE, BIN, EXAMPLES, check_drift, config, run
+from tests.cluster.native import BARE, EXAMPLES, check_drift, config, run
+from tests.system import BIN, need
 
 
 @pytest.fixture(scope="module")
 def built(tmp_path_factory):
+    need("cmake", "make", "c++", "gfortran", "mpicc", "mpicxx", "mpifort", "mpiexec")
     folder = tmp_path_factory.mktemp("cmake")
     run("cmake", "-S", EXAMPLES, "-B", folder, f"-DTailrace_DIR={config('--cmake-dir')[0]}", env=BARE)
     run("cmake", "--build", folder, "--parallel", "2", env=BARE)

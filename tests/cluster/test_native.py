@@ -10,7 +10,19 @@ import pytest
 import tailrace
 from tailrace import native
 from tailrace.native import build as builder
-from tests.cluster.native import BARE, BIN, HERE, PATIENCE_S, build, config, facts, run, running, watch
+from tests.cluster.native import (
+    BARE,
+    HERE,
+    PATIENCE_S,
+    build,
+    config,
+    facts,
+    need_to_link,
+    run,
+    running,
+    watch,
+)
+from tests.system import BIN
 
 STRICT = ("-Wall", "-Wextra", "-Werror")
 
@@ -113,12 +125,13 @@ def test_mistakes_are_named_and_use_up_no_step(tmp_path):
     ("change", "causes"),
     [
         ((builder, "__version__", "0.0.9"), ("0.0.9", tailrace.__version__)),
-        ((builder, "_libpython", lambda: "/removed/libpython.so"), ("/removed/libpython.so", "link again")),
+        ((builder, "libpython", lambda: "/removed/libpython.so"), ("/removed/libpython.so", "link again")),
         ((sys, "executable", "/removed/bin/python"), ("/removed/bin/python", "link again")),
     ],
     ids=["upgraded", "no libpython", "no environment"],
 )
 def test_a_host_outlives_a_changed_environment(change, causes, tmp_path, monkeypatch):
+    need_to_link()
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     monkeypatch.setattr(*change)
     program = tmp_path / "mistakes"
@@ -142,6 +155,7 @@ def test_a_host_that_already_runs_python_shares_it(tmp_path):
 
 
 def test_a_missing_compiler_is_named(tmp_path):
+    need_to_link()
     environment = os.environ | {"CC": "no-such-cc", "XDG_CACHE_HOME": str(tmp_path)}
     done = subprocess.run(
         [BIN / "tailrace", "config", "--libs"], env=environment, capture_output=True, text=True

@@ -1,4 +1,4 @@
-import os
+import subprocess
 from contextlib import ExitStack
 
 import pytest
@@ -6,6 +6,7 @@ import pytest
 import tailrace
 from tests.promises.network import Network
 from tests.promises.run import Run
+from tests.system import lacking, need
 
 
 @pytest.fixture
@@ -29,6 +30,8 @@ def running(stack, tmp_path):
 
 @pytest.fixture
 def network(stack):
-    if os.geteuid():
-        pytest.skip("cutting links takes network namespaces, which only root can make")
+    need("unshare")
+    if subprocess.run(["unshare", "--net", "--mount", "true"], capture_output=True).returncode:
+        lacking("root, to make network namespaces")
+    need("ip", "nft")
     return stack.enter_context(Network())

@@ -8,6 +8,7 @@ import numpy as np
 
 import tailrace
 from tests.promises.processes import PATIENCE_S, Python
+from tests.system import need
 
 SHAPE = (23, 10, 6)
 EDGES = (0, 4, 13, 14, 23)
@@ -51,6 +52,7 @@ def simulate(address: str) -> None:
 
 
 def test_uncontracted_and_ghost_cells_stay_on_the_ranks(stack, tmp_path):
+    need("strace")
     trace = tmp_path / "writes"
     strace = [
         "strace",

@@ -11,6 +11,7 @@ import numpy as np
 import tailrace
 from tests.checker.field import Field
 from tests.promises.processes import PATIENCE_S, Python
+from tests.system import need
 
 FIELD = Field(size=1, chunk_bytes=1 << 20)
 WRITES = "write,writev,pwrite64,pwritev,pwritev2,sendfile,splice,copy_file_range"
@@ -56,6 +57,7 @@ def bytes_by_file(traces: Path) -> Counter:
 
 
 def test_no_process_writes_simulation_data(tmp_path):
+    need("strace", "prlimit")
     traces, home = tmp_path / "traces", tmp_path / "home"
     traces.mkdir()
     home.mkdir()

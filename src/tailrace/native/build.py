@@ -59,11 +59,11 @@ def _environment_header() -> str:
         "from tailrace.native.embedded import install\n"
         f"install({__version__!r}, calls, report)"
     )
-    values = {"PYTHON": sys.executable, "LIBPYTHON": str(_libpython()), "BOOTSTRAP": ascii(bootstrap)}
+    values = {"PYTHON": sys.executable, "LIBPYTHON": str(libpython()), "BOOTSTRAP": ascii(bootstrap)}
     return "".join(f"#define TAILRACE_{name} {_c_string(value)}\n" for name, value in values.items())
 
 
-def _libpython() -> Path:
+def libpython() -> Path:
     # Not INSTSONAME: conda ships the shared library, but its configuration names the static one.
     folder, version = sysconfig.get_config_vars("LIBDIR", "LDVERSION")
     library = Path(folder, f"libpython{version}.so.1.0")

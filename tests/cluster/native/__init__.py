@@ -2,21 +2,20 @@
 
 import shlex
 import subprocess
-import sys
 from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
 
 import tailrace
+from tailrace.native.build import libpython
+from tests.system import BIN, SYSTEM_PATH, lacking, need
 
 HERE = Path(__file__).parent
 ROOT = HERE.parents[2]
 EXAMPLES = ROOT / "examples" / "simulations"
-BIN = Path(sys.executable).parent
-SYSTEM_PATH = "/usr/local/bin:/usr/bin:/bin"
 BARE = {"PATH": SYSTEM_PATH}
-"""An environment with no trace of Python. Its MPI is the system's: the MPICH wheel has no Fortran."""
+"""An environment with no trace of the one that runs the tests."""
 PATIENCE_S = 60
 
 
@@ -26,13 +25,23 @@ def run(*command, **options):
     return done.stdout
 
 
+def need_to_link(*programs):
+    need("cc", "ar", *programs)
+    try:
+        libpython()
+    except OSError:
+        lacking("a Python with its headers and a shared libpython")
+
+
 def config(*flags):
+    need_to_link()
     return shlex.split(run(BIN / "tailrace", "config", *flags))
 
 
 def build(source, folder, *options):
     program = folder / source.stem
     if source.suffix == ".f90":
+        need("gfortran")
         command = ["gfortran", *options, *config("--fortran-module"), source, *config("--libs")]
     else:
         command = ["cc", *options, *config("--cflags", "--libs"), source]
