@@ -8,6 +8,7 @@
 #ifndef TAILRACE_H
 #define TAILRACE_H
 
+#include <stddef.h>
 #include <stdint.h>
 
 #ifdef __cplusplus
