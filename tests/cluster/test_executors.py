@@ -24,17 +24,25 @@ def ones(length):
     return {"x": np.broadcast_to(np.float32(1), (100, length))}
 
 
-def test_a_slow_analysis_that_gathers_works_off_its_backlog_within_the_memory_limit(cluster, client):
-    def slowly(block):
-        time.sleep(0.1 * (block.size > 1))
-        return block
+def test_an_analysis_that_gathers_works_off_a_backlog_within_the_memory_limit(cluster, client, tmp_path):
+    gate = tmp_path / "gate"
 
-    with run(cluster, ones(2_000_000), {"x": (4,)}) as ranks:
-        x = client.array("x")
-        job = client.submit({"sum": x.map(lambda a: a.rechunk(-1).map_blocks(slowly, dtype=a.dtype).sum())})
-        ranks.put(45)
+    def held_up(whole):
+        while whole.size > 1 and not gate.exists():
+            time.sleep(0.05)
+        return whole
+
+    def gather(a):
+        large = a.map_blocks(np.repeat, 750_000, chunks=(750_000,), dtype=a.dtype)
+        return large.rechunk(-1).map_blocks(held_up, dtype=a.dtype).sum()
+
+    with run(cluster, ones(4), {"x": (4,)}) as ranks:
+        job = client.submit({"sum": client.array("x").map(gather)}, deadline=60)
+        ranks.put(40)
+        time.sleep(1)  # Time for the other workers to run ahead, if they may.
         assert max(worker.memory_bytes for worker in client.status().workers) < LIMIT_BYTES
-    assert values(published(job)["sum"]) == [2_000_000] * 45
+        gate.touch()
+    assert values(published(job)["sum"]) == [3_000_000] * 40
 
 
 def test_the_results_of_stopped_jobs_give_way_oldest_first(cluster, client):

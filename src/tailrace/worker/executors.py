@@ -124,8 +124,10 @@ class Executor:
         self._death = self._death or Died(None if step in (IDLE, LOADING) else step, cause, final)
         if self._gauge:
             with suppress(psutil.Error):
-                for process in (*(self._gauge.children(recursive=True) if cause else ()), self._gauge):
-                    process.kill()
+                # Itself first: it would take a child's death for the child's answer, and finish the step.
+                for process in (self._gauge, *(self._gauge.children(recursive=True) if cause else ())):
+                    with suppress(psutil.NoSuchProcess):
+                        process.kill()
         return self._death
 
     def death(self) -> Died:
