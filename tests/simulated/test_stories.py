@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from tailrace.protocol import tasks
 from tailrace.protocol.machine import TICK_S
-from tailrace.protocol.messages import Died, Got, Kind
+from tailrace.protocol.messages import Died, Got, Hello, Key, Kind
+from tailrace.scheduler.admission import RECOVERY
 from tailrace.scheduler.catalogue import RETAINED_JOBS
 from tests.checker.judge import USED, judge
 from tests.checker.records import Record
@@ -158,13 +159,18 @@ def test_close_returns_promptly_when_the_run_ends_before_the_ranks_have_heard():
     story = Story()
     world, before = story.world, story.scheduler.placement.primaries
 
-    def stall_after_the_farewell(now, end, item):
-        if item and isinstance(item[0], Got) and end.node in story.simulation.nodes:
-            cut = {(end.node, end.other.node) for key in item[0].keys if key.kind is Kind.FAREWELL}
-            world.cuts |= cut
-            world.after(0.5, world.heal, cut)
+    def stall(cuts):
+        world.cuts |= cuts
+        world.after(0.5, world.heal, cuts)
 
-    world.trace = stall_after_the_farewell
+    def move_ranks_faster_than_their_farewells(now, end, item):
+        match item:
+            case (Got(keys=[Key(kind=Kind.FAREWELL)]), _) if end.node in story.simulation.nodes:
+                stall({(end.node, end.other.node)})
+            case (Hello(), _):
+                stall({(end.other.node, end.node)})
+
+    world.trace = move_ranks_faster_than_their_farewells
     assert story.finish() == []
     assert story.scheduler.placement.primaries != before
     assert max(closed.took_s for closed in story.simulation.closed) < 2
@@ -179,6 +185,20 @@ def test_steps_skipped_for_a_lagging_rank_blame_no_analysis():
     reasons = {got.reason for got in story.results if got.status == "skipped"}
     assert any("slowest rank" in reason for reason in reasons)
     assert not any("analysis" in reason for reason in reasons)
+
+
+def test_a_rank_that_has_yet_to_move_is_not_said_to_be_at_step_0():
+    story = Story()
+    story.simulation.halted = {2}
+    story.world.run(30)
+    story.simulation.nodes[2].paused = True
+    story.cluster.add_worker()
+    story.world.run(5)
+    story.simulation.go_on()
+    assert story.finish() == []
+    reasons = {got.reason for got in story.results if got.status == "skipped"}
+    assert RECOVERY in reasons
+    assert not any("step 0" in reason for reason in reasons)
 
 
 def test_a_long_job_is_readable_after_many_short_ones():

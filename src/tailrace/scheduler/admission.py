@@ -229,12 +229,12 @@ class Admission:
             reason = f"the run is ending: {self.ledger.notice.aborted or 'a rank has closed'}"
         elif self._budget.credits == 0:
             reason = f"overload: {self._budget.shortfall}"
+        elif self.tally is None or not (self.tally.present and tally.present):
+            reason = RECOVERY
         elif self._starved and tally.low <= min(map(self._committed, self._lanes)):
             reason = f"overload: the slowest rank is only at step {tally.low}"
         elif self._starved and behind:
             reason = "overload: analysis {2!r} of job {1!r} is behind".format(*max(behind))
-        elif self.tally is None or not (self.tally.present and tally.present):
-            reason = RECOVERY
         else:
             reason = LATE_OFFER
         *earlier, last = self.ledger.skips or [(0, 0, "")]
