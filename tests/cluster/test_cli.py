@@ -60,6 +60,14 @@ def test_sizes_are_read_as_people_write_them():
     assert {text: parse_size(text) for text in sizes} == sizes
 
 
+def test_a_local_cluster_takes_a_size_in_words():
+    with (
+        tailrace.LocalCluster(1, memory_limit="1.5GB") as cluster,
+        tailrace.Client(cluster.address) as client,
+    ):
+        assert client.status().workers[0].memory_limit_bytes == 1.5e9
+
+
 def test_version_and_build_flags():
     assert run("--version") == (0, f"tailrace {tailrace.__version__}\n", "")
     assert (

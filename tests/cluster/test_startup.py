@@ -124,6 +124,14 @@ def test_rank_0_and_an_analyst_say_once_what_they_wait_for(path):
     assert said.count("No such file") == 2
 
 
+def test_a_second_scheduler_leaves_the_file_of_a_live_one(path):
+    with Command("scheduler", "--contact-file", path) as first:
+        first.line("listening")
+        before = path.read_text()
+        code, _, said = commands.run("scheduler", "--contact-file", path)
+    assert (code, path.read_text()) == (1, before) and "still running" in said
+
+
 def test_a_client_gives_up_with_the_cause(path):
     with pytest.raises(tailrace.ClusterError, match=r"no scheduler .* after 0\.2 s.*No such file"):
         tailrace.Client(path, timeout=0.2)

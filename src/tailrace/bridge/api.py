@@ -74,10 +74,12 @@ class Bridge:
             rank, size = comm.Get_rank(), comm.Get_size()
         elif comm is not None or rank is None or size is None:
             raise TypeError("pass either `comm`, or both `rank` and `size`")
-        if not 0 <= rank < size:
+        if not 0 <= index(rank) < index(size):
             raise ValueError(f"rank {rank} is not one of {size} ranks")
         if not (isfinite(put_timeout) and put_timeout > 0):
             raise ValueError(f"put_timeout must be a positive number of seconds, not {put_timeout}")
+        if not isinstance(arrays, Mapping):
+            raise TypeError("`arrays` maps names to blocks, as in {'phi': tailrace.Block(...)}")
         for name, block in arrays.items():
             if not isinstance(name, str) or not isinstance(block, Block):
                 raise TypeError(f"`arrays` maps names to tailrace.Block, but it has {name!r}: {block!r}")
@@ -179,6 +181,8 @@ class Bridge:
         self.close()
 
     def _check(self, arrays: Mapping[str, ArrayLike], step: int) -> Arrays:
+        if not isinstance(arrays, Mapping):
+            raise TypeError(f"put takes a dict of arrays by name; this rank declared {list(self._blocks)}")
         checked: dict[str, Any] = {}
         for name, given in arrays.items():
             if name not in self._blocks:

@@ -38,10 +38,7 @@ class RankShell(Shell[Rank]):
         """What keeps the next step from being admitted. Empty if it is."""
         if self.machine.admitted:
             return ""
-        if self.trouble:
-            return f"the scheduler: {self.trouble}"
-        waiting = self.machine.waiting
-        return f"a run that it can join: {waiting.reason}" if waiting.fatal else waiting.reason
+        return f"the scheduler: {self.trouble}" if self.trouble else self.machine.waiting.awaited
 
     def start(self) -> None:
         super().start()

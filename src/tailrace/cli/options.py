@@ -7,21 +7,14 @@ from typing import Annotated
 
 from typer import Argument, BadParameter, Option
 
-LEAST_MEMORY_BYTES = 10**6
-_SIZE = re.compile(r"(\d+\.?\d*(?:e\d{1,2})?|\.\d+) *(?:([kmgt])(b|ib|i|)|b|)")
+from tailrace.protocol import memory
 
 
 def parse_size(text: str) -> int:
-    """4GB is decimal and 4GiB binary. A bare 4G is binary too, as it is for Slurm."""
-    match = _SIZE.fullmatch(text.strip().lower())
-    if match is None:
-        raise BadParameter(f"{text!r} is not a size; write one like 4GB or 512MiB")
-    number, prefix, suffix = match.groups()
-    power = "kmgt".index(prefix) + 1 if prefix else 0
-    size_bytes = int(float(number) * (1000 if suffix == "b" else 1024) ** power)
-    if size_bytes < LEAST_MEMORY_BYTES:
-        raise BadParameter(f"{text!r} is only {size_bytes} bytes; write a size like 4GB or 512MiB")
-    return size_bytes
+    try:
+        return memory.parse_limit(text)
+    except ValueError as error:
+        raise BadParameter(str(error)) from None
 
 
 def parse_seconds(text: str) -> float:

@@ -4,8 +4,8 @@ import asyncio
 import time
 from typing import TypeVar
 
-from tailrace.client.calls import PATIENCE_S, Caller
 from tailrace.errors import ClusterError
+from tailrace.net.calls import PATIENCE_S, Caller
 from tailrace.net.waiting import Waiting
 from tailrace.protocol import documents
 from tailrace.protocol import messages as m

@@ -17,6 +17,7 @@ from tailrace.client import Client
 from tailrace.errors import ClusterError
 from tailrace.net import contact
 from tailrace.protocol.machine import TICK_S
+from tailrace.protocol.memory import parse_limit
 from tailrace.protocol.placement import ONE_THREAD
 
 START_TIMEOUT_S = 180.0
@@ -75,14 +76,14 @@ class LocalCluster:
     def __init__(
         self,
         workers: int = 4,
-        memory_limit: int | None = None,
+        memory_limit: float | str | None = None,
         lost_timeout: float = 30.0,
         rank_timeout: float = 5.0,
     ) -> None:
-        """Returns once all workers serve. `memory_limit` is in bytes, for each worker."""
+        """Returns once all workers serve. `memory_limit` is each one's, in bytes or like "4GB"."""
         if workers < 0:
             raise ValueError(f"a cluster cannot have {workers} workers")
-        self._memory_limit = None if memory_limit is None else int(memory_limit)
+        self._memory_limit = None if memory_limit is None else parse_limit(str(memory_limit))
         self._folder = tempfile.TemporaryDirectory(prefix="tailrace-")
         self.address = str(Path(self._folder.name, "contact.json"))
         self._options: dict[str, object] = {"lost_timeout_s": lost_timeout, "rank_timeout_s": rank_timeout}

@@ -1,5 +1,6 @@
 """How a worker's memory limit is divided. The scheduler plans by it, and the worker enforces it."""
 
+import re
 from typing import NamedTuple
 
 BASE_BYTES = 100 << 20
@@ -9,6 +10,8 @@ EXECUTOR_BASE_BYTES = 6 << 20
 DATA_SHARE = 0.65
 TASK_SHARE = 0.3
 RESULT_SHARE = 0.05
+LEAST_MEMORY_BYTES = 10**6
+_SIZE = re.compile(r"(\d+\.?\d*(?:e\d{1,2})?|\.\d+) *(?:([kmgt])(b|ib|i|)|b|)")
 
 
 class Shares(NamedTuple):
@@ -17,6 +20,19 @@ class Shares(NamedTuple):
     task_bytes: int
     """All executors together."""
     result_bytes: int
+
+
+def parse_limit(text: str) -> int:
+    """4GB is decimal and 4GiB binary. A bare 4G is binary too, as it is for Slurm."""
+    match = _SIZE.fullmatch(text.strip().lower())
+    if match is None:
+        raise ValueError(f"{text!r} is not a size; write one like 4GB or 512MiB")
+    number, prefix, suffix = match.groups()
+    power = "kmgt".index(prefix) + 1 if prefix else 0
+    size_bytes = int(float(number) * (1000 if suffix == "b" else 1024) ** power)
+    if size_bytes < LEAST_MEMORY_BYTES:
+        raise ValueError(f"{text!r} is only {size_bytes} bytes; write a size like 4GB or 512MiB")
+    return size_bytes
 
 
 def divide(limit_bytes: int | None) -> Shares:

@@ -101,6 +101,11 @@ class Wait(Message):
     fatal: bool = False
     """The declarations are wrong, so waiting will not help."""
 
+    @property
+    def awaited(self) -> str:
+        """The words that follow "waiting for"."""
+        return f"a mistake to be mended: {self.reason}" if self.fatal else self.reason
+
 
 # A rank and its primary.
 

@@ -65,7 +65,7 @@ class Scheduler(Machine):
             stuck = self.ticks - self._reported_at > REPORT_TICKS and self._lacks_keepers()
             return "a worker that holds the latest results" if stuck else "the next placement"
         if self.catalogue.run is None or self.catalogue.ended:
-            return self._lobby.state.reason
+            return self._lobby.state.awaited
         return "" if self.catalogue.running() else "a job"
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:

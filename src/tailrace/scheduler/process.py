@@ -6,18 +6,19 @@ import os
 import secrets
 import socket
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
+from tailrace.net.calls import Caller
 from tailrace.net.connection import Connection, Traffic
 from tailrace.net.contact import TOKEN_VARIABLE, Contact
 from tailrace.net.shell import Shell
-from tailrace.protocol.machine import TICK_S, Link, Message, Payload
-from tailrace.protocol.messages import Join, Overview, Wait
+from tailrace.protocol.machine import SCHEDULER, TICK_S, Link, Message, Payload
+from tailrace.protocol.messages import Describe, Join, Overview, Wait
 from tailrace.scheduler.machine import Scheduler
 
 logger = logging.getLogger("tailrace")
@@ -42,6 +43,10 @@ def serve(
     file_limit = loops.raise_file_limit()
 
     async def main(stop: asyncio.Event) -> None:
+        if contact_file and await _answers(contact_file):
+            raise ClusterError(
+                f"the scheduler of {contact_file} is still running: stop it, or choose another contact file"
+            )
         listener = loops.listen(host, port)
         reachable = socket.gethostname() if host in ("0.0.0.0", "::") else host
         own = Contact(reachable, listener.getsockname()[1], token)
@@ -55,12 +60,20 @@ def serve(
         )
         if contact_file:
             contact.write(contact_file, own)
-        logger.info("scheduler listening at %s", own.address)
+        logger.info("listening at %s", own.address)
         await stop.wait()
         server.close()
         shell.stop()
 
     loops.serve(main)
+
+
+async def _answers(contact_file: Path) -> bool:
+    """Taking the file of a live scheduler would split its users between two clusters."""
+    with suppress(ClusterError, ValueError), closing(Caller(str(contact_file.absolute()))) as caller:
+        await caller.ask(SCHEDULER, Describe(), Overview)
+        return True
+    return False
 
 
 def _earlier_token(contact_file: Path | None) -> str:

@@ -66,7 +66,7 @@ def serve(
         server = await asyncio.get_running_loop().create_server(
             shell.accept, sock=listener, backlog=loops.BACKLOG
         )
-        logger.info("worker listening at %s", own)
+        logger.info("listening at %s", own)
         await stop.wait()
         await shell.hand_over()
         server.close()
@@ -142,7 +142,7 @@ class _StoreShell(Shell[Store]):
         serving = self.machine.view.serving
         super().received(link, message, payload)
         if isinstance(message, Install) and serving != self.machine.view.serving:
-            logger.info("worker %s", "benched" if serving else "serving")
+            logger.info("benched" if serving else "serving")
         if isinstance(message, Install):
             self.spawn(
                 self._arena.prepare(

@@ -30,7 +30,7 @@ class _Line:
 
 
 class Caller:
-    """Used on the background loop only."""
+    """Lives on one event loop."""
 
     def __init__(self, scheduler: str) -> None:
         self._scheduler = scheduler
