@@ -8,6 +8,8 @@ import threading
 from importlib import import_module
 from pathlib import Path
 
+from tailrace.errors import ClusterError
+
 
 def _end_with_parent() -> None:
     while os.read(0, 1):
@@ -22,4 +24,7 @@ logging.basicConfig(
     level=os.environ.get("TAILRACE_LOG", "ERROR"), format=f"%(asctime)s {role} %(process)d: %(message)s"
 )
 threading.Thread(target=_end_with_parent, daemon=True).start()
-import_module(f"tailrace.{role}").serve(**options)
+try:
+    import_module(f"tailrace.{role}").serve(**options)
+except ClusterError as error:
+    sys.exit(f"tailrace: {error}")

@@ -8,6 +8,7 @@ from collections import Counter
 
 import numpy as np
 
+from tailrace.errors import ClusterError
 from tailrace.net.pool import Buffer, Pool
 
 SPAN_BYTES = 1 << 40
@@ -18,8 +19,14 @@ IDLE_TICKS = 300
 class Arena:
     def __init__(self) -> None:
         self.fd = os.memfd_create("tailrace-pieces")
-        os.ftruncate(self.fd, SPAN_BYTES)
-        self._map = mmap.mmap(self.fd, SPAN_BYTES)
+        try:
+            os.ftruncate(self.fd, SPAN_BYTES)
+            self._map = mmap.mmap(self.fd, SPAN_BYTES)
+        except OSError as error:
+            raise ClusterError(
+                f"a worker reserves 1 TiB of address space, though no memory, and cannot: {error.strerror}. "
+                "Set `ulimit -v` and `ulimit -f` to unlimited"
+            ) from None
         self._all = np.frombuffer(self._map, np.uint8)
         self._origin: int = self._all.ctypes.data
         self._end = 0

@@ -12,6 +12,7 @@ from multiprocessing.connection import Connection
 
 import psutil
 
+from tailrace.errors import ClusterError
 from tailrace.net.progress import IDLE, LOADING, Progress
 from tailrace.protocol.machine import TICK_S
 from tailrace.protocol.memory import EXECUTOR_BASE_BYTES
@@ -35,7 +36,12 @@ def prepare() -> None:
     os.environ.update(KEEP_FREED_MEMORY)
     _context.set_forkserver_preload([MODULE, __name__])
     first = _context.Process(target=int)
-    first.start()
+    try:
+        first.start()
+    except OSError as error:  # The fork server listens on a socket there, whose path has 107 bytes at most.
+        raise ClusterError(
+            f"executors cannot start: {error}. If TMPDIR is long, set it to a short path such as /tmp"
+        ) from None
     first.join()
 
 
