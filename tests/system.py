@@ -1,18 +1,32 @@
-"""What some tests need of the machine. Without it they are skipped, or under CI=true they fail."""
+"""The machine that the tests run on: its paths, its tools, and how long to wait for it."""
 
 import os
 import shutil
 import sys
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
+ROOT = Path(__file__).parents[1]
+PATIENCE_S = 60
+"""How long anything may take before it counts as never happening."""
 BIN = Path(sys.executable).parent
 SYSTEM_PATH = os.pathsep.join(folder for folder in os.get_exec_path() if Path(folder) != BIN)
 """Without this Python environment, whose MPICH wheel has no Fortran."""
 
 
-def lacking(what: str):
+def eventually(condition: Callable[[], object], what: str = "a condition"):
+    give_up_at = time.monotonic() + PATIENCE_S
+    while not (outcome := condition()):
+        assert time.monotonic() < give_up_at, f"waited {PATIENCE_S} s for {what}"
+        time.sleep(0.05)
+    return outcome
+
+
+def lacking(what: str) -> None:
+    """Skips the test. CI must not pass by skipping, so there it fails."""
     (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)(f"needs {what}")
 
 

@@ -4,7 +4,6 @@ import os
 import subprocess
 import sys
 import threading
-import time
 import uuid
 from contextlib import contextmanager, suppress
 
@@ -12,16 +11,9 @@ import numpy as np
 import psutil
 
 import tailrace
+from tests.system import eventually
 
 MARK = "TAILRACE_TEST_MARK"
-
-
-def eventually(condition, timeout_s=60):
-    deadline = time.monotonic() + timeout_s
-    while not (outcome := condition()):
-        assert time.monotonic() < deadline, "the condition never came true"
-        time.sleep(0.05)
-    return outcome
 
 
 class Command:

@@ -3,7 +3,6 @@
 import json
 import subprocess
 import sys
-from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -11,8 +10,8 @@ import pytest
 from sklearn.decomposition import PCA
 
 from benchmarks.workload import COMPONENTS, THRESHOLD, VARIANTS, Checker, Field, Reference, time_of
+from tests.system import ROOT
 
-ROOT = Path(__file__).parents[2]
 TINY = "--ranks 4 --workers 2 --processes 2 --chunk 4 4 16 --warm 1"
 
 

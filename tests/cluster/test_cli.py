@@ -12,7 +12,8 @@ import tailrace
 from tailrace import native
 from tailrace.cli.json_lines import jsonable
 from tailrace.cli.options import parse_size
-from tests.cluster.commands import Command, eventually, one_rank, run
+from tests.cluster.commands import Command, one_rank, run
+from tests.system import eventually
 
 ODD_NAME = "[bold]é\x1b[2J\n[/red]"
 

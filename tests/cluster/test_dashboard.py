@@ -13,8 +13,8 @@ from prometheus_client.parser import text_string_to_metric_families
 import tailrace
 from tailrace.analyses.values import Alert
 from tailrace.dashboard import board, plots
-from tests.cluster.commands import Command, eventually, one_rank, run
-from tests.system import need
+from tests.cluster.commands import Command, one_rank, run
+from tests.system import eventually, need
 
 MARKUP = '<img src=x onerror="document.title=1">"\\'
 QUIET = ["--disable-background-networking", "--disable-component-update", "--disable-sync", "--no-first-run"]

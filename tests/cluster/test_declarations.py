@@ -8,8 +8,8 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 import tailrace
 from tailrace import Block
-from tests.cluster.commands import eventually
 from tests.cluster.playing import published, run, values
+from tests.system import eventually
 
 PINWHEEL = {
     0: ((0, 2, 1), (0, 5, 1)),

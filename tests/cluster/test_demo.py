@@ -10,7 +10,8 @@ import pytest
 
 import tailrace
 from tailrace.demo import analyses, solver
-from tests.cluster.commands import Command, eventually
+from tests.cluster.commands import Command
+from tests.system import eventually
 from tests.unit.test_solver import run as solve
 
 

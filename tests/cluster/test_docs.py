@@ -14,7 +14,8 @@ import tailrace
 from tailrace.client.tables import to_pandas
 from tests.cluster import commands, playing
 from tests.cluster.commands import Command
-from tests.cluster.native import PATIENCE_S, ROOT, build, running, watch
+from tests.cluster.native import build, running, watch
+from tests.system import PATIENCE_S, ROOT
 
 HOSTS = {
     "python": (

@@ -6,8 +6,8 @@ import sys
 
 import pytest
 
-from tests.cluster.native import BARE, EXAMPLES, ROOT, check_drift, need_to_link, run
-from tests.system import SYSTEM_PATH, lacking, need
+from tests.cluster.native import BARE, EXAMPLES, check_drift, need_to_link, run
+from tests.system import ROOT, SYSTEM_PATH, lacking, need
 
 
 def wheel(folder):

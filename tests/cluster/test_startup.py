@@ -15,7 +15,8 @@ import tailrace
 from tailrace.net import contact
 from tailrace.net.connection import GREETING, MAGIC
 from tests.cluster import commands
-from tests.cluster.commands import Command, eventually
+from tests.cluster.commands import Command
+from tests.system import eventually
 
 ARRAYS = {"x": tailrace.Block((4,), (0,), (4,), "float64")}
 MISADDRESSED_WORKER = """
@@ -173,3 +174,17 @@ def test_too_few_file_descriptors_are_named(path):
         with pytest.raises(ValueError, match="`ulimit -n` is 100, and this run needs 564"):
             bridge.wait_for_analysis(60)
         bridge.close(timeout=0)
+
+
+@pytest.mark.parametrize(("limit", "cause"), [(resource.RLIMIT_AS, "-v"), (resource.RLIMIT_FSIZE, "-f")])
+def test_a_limit_that_leaves_no_room_for_the_arena_is_named(limit, cause):
+    code, _, said = commands.run(
+        "cluster", "--workers", 1, preexec_fn=lambda: resource.setrlimit(limit, (1 << 36, 1 << 36))
+    )
+    assert code == 1 and f"`ulimit {cause}`" in said and "Traceback" not in said
+
+
+def test_a_temporary_folder_too_long_for_a_socket_is_named(tmp_path):
+    (folder := tmp_path / ("long" * 30)).mkdir()
+    code, _, said = commands.run("worker", tmp_path / "absent", env={"TMPDIR": str(folder)})
+    assert code == 1 and "TMPDIR" in said

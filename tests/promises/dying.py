@@ -7,8 +7,8 @@ import time
 from pathlib import Path
 
 from tests.checker.ranks import Ranks
-from tests.promises.processes import PATIENCE_S
 from tests.promises.run import FIELD, PERIOD_S
+from tests.system import PATIENCE_S
 
 FULL_STEPS = 5
 

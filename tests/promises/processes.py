@@ -4,24 +4,13 @@ import os
 import signal
 import subprocess
 import sys
-import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psutil
 
-ROOT = Path(__file__).parents[2]
-PATIENCE_S = 60
-"""How long anything may take before it counts as never happening."""
-
-
-def eventually(condition: Callable[[], object], what: str):
-    give_up_at = time.monotonic() + PATIENCE_S
-    while not (outcome := condition()):
-        assert time.monotonic() < give_up_at, f"waited {PATIENCE_S} s for {what}"
-        time.sleep(0.1)
-    return outcome
+from tests.system import PATIENCE_S, ROOT
 
 
 def send(number: int, pids: Iterable[int]) -> None:

@@ -14,7 +14,8 @@ from tests.checker.field import Field
 from tests.checker.judge import judge
 from tests.checker.models import models_of
 from tests.checker.records import Excuses, Record
-from tests.promises.processes import Python, eventually, send
+from tests.promises.processes import Python, send
+from tests.system import eventually
 
 FIELD = Field(size=12, chunk_bytes=32 << 10)
 PERIOD_S = 0.05

@@ -5,7 +5,8 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from tests.promises.network import Network
-from tests.promises.processes import Python, eventually
+from tests.promises.processes import Python
+from tests.system import eventually
 
 PRELUDE = (
     "import logging, pathlib, sys;"

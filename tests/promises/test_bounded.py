@@ -9,8 +9,9 @@ import pytest
 
 import tailrace
 from tests.checker import logs
-from tests.promises.processes import eventually, send
+from tests.promises.processes import send
 from tests.promises.run import PERIOD_S, Run, assert_kept
+from tests.system import eventually
 
 
 def assert_full_speed(record, steps: slice):

@@ -7,8 +7,8 @@ import time
 import numpy as np
 
 import tailrace
-from tests.promises.processes import PATIENCE_S, Python
-from tests.system import need
+from tests.promises.processes import Python
+from tests.system import PATIENCE_S, need
 
 SHAPE = (23, 10, 6)
 EDGES = (0, 4, 13, 14, 23)

@@ -1,6 +1,7 @@
 """`--interface` on machines that share a network, and have no default route."""
 
-from tests.promises.processes import PATIENCE_S, Python
+from tests.promises.processes import Python
+from tests.system import PATIENCE_S
 
 USER = f"""
 import sys, numpy as np, tailrace

@@ -10,8 +10,8 @@ import numpy as np
 
 import tailrace
 from tests.checker.field import Field
-from tests.promises.processes import PATIENCE_S, Python
-from tests.system import need
+from tests.promises.processes import Python
+from tests.system import PATIENCE_S, need
 
 FIELD = Field(size=1, chunk_bytes=1 << 20)
 WRITES = "write,writev,pwrite64,pwritev,pwritev2,sendfile,splice,copy_file_range"

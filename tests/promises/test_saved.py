@@ -8,9 +8,10 @@ import pytest
 
 from tests.checker.field import Field
 from tests.promises.faults import CUTS, SIGNALS
-from tests.promises.processes import eventually, paused, send
+from tests.promises.processes import paused, send
 from tests.promises.run import Run
 from tests.promises.site import Site
+from tests.system import eventually
 
 
 def test_every_worker_is_killed_and_replaced_in_turn(running):

@@ -14,8 +14,9 @@ from tests.checker.analyst import plain
 from tests.checker.field import Field
 from tests.checker.judge import RunningSum
 from tests.checker.records import Reading
-from tests.promises.processes import PATIENCE_S, Python, send
+from tests.promises.processes import Python, send
 from tests.promises.run import FIELD, Run, assert_kept
+from tests.system import PATIENCE_S
 
 MEMORY_LIMIT_BYTES = 2 << 30
 

@@ -9,14 +9,12 @@ import numpy as np
 
 import tailrace
 from tailrace.native.build import libpython
-from tests.system import BIN, SYSTEM_PATH, lacking, need
+from tests.system import BIN, PATIENCE_S, ROOT, SYSTEM_PATH, lacking, need
 
 HERE = Path(__file__).parent
-ROOT = HERE.parents[2]
 EXAMPLES = ROOT / "examples" / "simulations"
 BARE = {"PATH": SYSTEM_PATH}
 """An environment with no trace of the one that runs the tests."""
-PATIENCE_S = 60
 
 
 def run(*command, **options):
