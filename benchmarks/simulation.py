@@ -21,9 +21,12 @@ PATIENCE_S = 120.0
 BARE_COPY_AT = 0.75
 """The share of a step after which the bare copies are made, when its analysis is normally over."""
 
-TIMINGS = np.dtype([(name, float) for name in ("began", "put", "stall", "bare", "work", "busy", "left")])
+TIMINGS = np.dtype(
+    [(name, float) for name in ("began", "put", "stall", "bare", "work", "busy", "aside", "left")]
+)
 """Of one step in one process. `began`, `put` (the last put's return) and `left` (the barrier) are read
-from the machine's monotonic clock. `work` is the work's wall time, and `busy` its CPU time."""
+from the machine's monotonic clock. `work` is the work's wall time, `busy` its CPU time, and `aside`
+the CPU time of the process's other threads meanwhile."""
 
 
 @dataclass(frozen=True)
@@ -107,9 +110,10 @@ class _Ranks:
                 pending += receipt.status == "pending"
                 receipts.append(receipt)
             if pace.work:
-                began, used = time.monotonic(), time.thread_time()
+                began, used, by_all = time.monotonic(), time.thread_time(), time.process_time()
                 compute(pace.work)
                 row["busy"], row["work"] = time.thread_time() - used, time.monotonic() - began
+                row["aside"] = time.process_time() - by_all - row["busy"]
             self._barrier()
             row["left"] = time.monotonic()
             if pace.bare_copies:

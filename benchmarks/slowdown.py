@@ -8,6 +8,7 @@ stretches with no bridge and no cluster, and stretches with the main job, in the
   taken       the time that a rank's thread spent in put or off its core, over the step's length, for
               the worst rank of the median step. It misses the harm to caches, but also the noise
               in the processor's speed. "extra" is the bridged stretches' less the plain ones'.
+  thread      the CPU time of a bridge's background thread during one step's work
 """
 
 import argparse
@@ -68,6 +69,7 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
         },
         "taken_percent": {"plain": round(taken[0], 2), "extra": round(taken[1] - taken[0], 2)},
         "stall_ms": milliseconds(np.concatenate([played.slowest("stall") for played in bridged])),
+        "thread_cpu_ms": milliseconds(np.ravel([played.timings["aside"] for played in bridged])),
         "skipped": sum(int(np.count_nonzero(played.skipped)) for played in bridged),
         "answers": rig.total(answers),
     }
