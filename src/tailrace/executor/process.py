@@ -18,7 +18,7 @@ import psutil
 
 import tailrace.analyses  # noqa: F401  # Loaded before the fork, so that all executors share it.
 from tailrace.executor.runner import Runner
-from tailrace.net import frames
+from tailrace.net import frames, shared
 from tailrace.net.progress import IDLE, LOADING, Progress
 from tailrace.protocol import tasks
 from tailrace.protocol.machine import Message, Payload
@@ -36,7 +36,7 @@ def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)  # A batch system signals all, and the store needs time.
     os.nice(NICENESS)
-    arena = memoryview(mmap.mmap(arena_fd, 0, prot=mmap.PROT_READ))
+    arena = shared.attach(arena_fd, mmap.ACCESS_READ)
     allowed = psutil.Process().memory_info().data + limit_bytes + UNTOUCHED_BYTES
     resource.setrlimit(resource.RLIMIT_DATA, (allowed, allowed))
     progress, runner = Progress(progress_fd), Runner()
@@ -76,8 +76,8 @@ class _Inbox:
         while self._unread or self._poll.poll(0):
             message_bytes, payload_bytes, offset = frames.PREFIX.unpack(self._read(frames.PREFIX.size))
             message = frames.decode(self._read(message_bytes))
-            shared = offset != frames.INLINE
-            payload = self._arena[offset : offset + payload_bytes] if shared else self._read(payload_bytes)
+            in_arena = offset != frames.INLINE
+            payload = self._arena[offset : offset + payload_bytes] if in_arena else self._read(payload_bytes)
             taken.append((message, payload))
         return taken
 
