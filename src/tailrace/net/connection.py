@@ -7,6 +7,7 @@ The token itself never crosses the wire. A large payload is received straight in
 import asyncio
 import hmac
 import os
+import os
 import secrets
 import socket
 import struct
@@ -28,6 +29,7 @@ PROOF_BYTES = 32
 CONNECT_TIMEOUT_S = 3.0
 HANDSHAKE_TIMEOUT_S = 20.0
 DEAD_PEER_S = 30
+CLOSED_CHECK_S = 0.1
 READ_BYTES = 16 << 10
 JOIN_BYTES = 16 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
@@ -110,10 +112,34 @@ class Connection(asyncio.BufferedProtocol):
         else:
             self._transport.writelines(queue)
 
-    def hold(self, held: bool) -> None:
-        """Stops reading for the time being, or goes on."""
-        if self._transport and not self._transport.is_closing():
-            (self._transport.pause_reading if held else self._transport.resume_reading)()
+    def hold(self) -> None:
+        """Stops reading, with a payload's buffer waiting for `fill`."""
+        assert self._transport
+        self._transport.pause_reading()
+
+    async def fill(self) -> None:
+        """Receives the rest of the payload in a thread, and then reads on as usual."""
+        if self._listener and self._transport and isinstance(self._need, memoryview):
+            with socket.socket(fileno=os.dup(self._transport.get_extra_info("socket").fileno())) as own:
+                count = await asyncio.to_thread(self._receive_into, own, self._need)
+            if self._listener:
+                self._transport.resume_reading()
+                self.buffer_updated(count)
+
+    def _receive_into(self, own: socket.socket, buffer: memoryview) -> int:
+        """Stops short if the link ends, which the transport then finds out for itself."""
+        own.settimeout(CLOSED_CHECK_S)
+        count = 0
+        while count < len(buffer) and self._listener:
+            try:
+                if (taken := own.recv_into(buffer[count:])) == 0:
+                    break
+            except TimeoutError:
+                continue
+            except OSError:
+                break
+            count, self.heard = count + taken, True
+        return count
 
     def close(self) -> None:
         """Drops whatever is unsent, and tells the listener nothing more."""

@@ -1,38 +1,47 @@
-"""Taking large pieces in a few at a time, so that tasks start on the first while the rest still come.
+"""Taking large pieces in: in threads, because one core cannot keep up with 16 ranks, and a few at a time.
 
 Read all at once, they would all be complete at the last moment, with the executors idle until then.
 """
 
+from collections import deque
+from collections.abc import Callable, Coroutine
+from typing import Any
+
 from tailrace.net.connection import Connection
 
 LARGE_BYTES = 4 << 20
-AT_ONCE = 3
+AT_ONCE = 2
 
 
 class Intake:
-    def __init__(self) -> None:
-        self._queue: list[Connection] = []
+    def __init__(self, spawn: Callable[[Coroutine[Any, Any, None]], None]) -> None:
+        self._spawn = spawn
+        self._waiting: deque[Connection] = deque()
+        self._active = 0
         self._flowing = False
 
     def begin(self, connection: Connection, size_bytes: int) -> None:
         if size_bytes >= LARGE_BYTES:
-            self._flowing = self._flowing or not self._queue
-            self._queue.append(connection)
-            connection.hold(len(self._queue) > AT_ONCE)
-
-    def end(self, connection: Connection) -> None:
-        if connection in self._queue:
-            self._queue.remove(connection)
-            self._flowing = True
-            for waiting in self._queue[:AT_ONCE]:
-                waiting.hold(False)
+            self._flowing = self._flowing or not self._active
+            connection.hold()
+            self._waiting.append(connection)
+            self._admit(AT_ONCE - self._active)
 
     def tick(self) -> None:
         """If nothing was completed, the senders are the limit, or gone, and all may send at once."""
-        for connection in self._queue:
-            connection.heard = connection.heard or self._flowing  # Its silence is this worker's doing.
-            if not self._flowing:
-                connection.hold(False)
+        for connection in self._waiting:
+            connection.heard = True  # Its silence is this worker's doing.
         if not self._flowing:
-            self._queue.clear()
+            self._admit(len(self._waiting))
         self._flowing = False
+
+    def _admit(self, count: int) -> None:
+        for _ in range(min(count, len(self._waiting))):
+            self._active += 1
+            self._spawn(self._fill(self._waiting.popleft()))
+
+    async def _fill(self, connection: Connection) -> None:
+        await connection.fill()
+        self._active -= 1
+        self._flowing = True
+        self._admit(AT_ONCE - self._active)

@@ -112,7 +112,7 @@ class _StoreShell(Shell[Store]):
         self._arena = Arena()
         own = psutil.Process().memory_info()
         self._started_bytes: int = own.rss - own.shared
-        self._intake = Intake()
+        self._intake = Intake(self.spawn)
         self._cpu_s: dict[Link, float] = {}
         self._executors: dict[Link, Executor] = {}
 
@@ -137,8 +137,6 @@ class _StoreShell(Shell[Store]):
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if isinstance(message, Wait):
             signal.raise_signal(signal.SIGTERM)
-        if payload and isinstance(message, Copy):
-            self._intake.end(self.connections[link])
         serving = self.machine.view.serving
         super().received(link, message, payload)
         if isinstance(message, Install) and serving != self.machine.view.serving:
