@@ -31,11 +31,12 @@ buffers when it learns of a job.
 |---|---|
 | Read all 16 ranks at once | All pieces are complete at the last moment. On L, waiting: alert after 153 ms, all results after 336. |
 | Three at a time | 111 and 270 ms. No change without waiting. Chosen. |
-| Huge pages for the shared memory | Reading takes 0.065 ms a MiB against 0.092, and writing 0.105 against 0.135. Not adopted: it needs Linux 6.1, aligned mappings by hand, and 2.3 ms a MiB to set up. |
+| Huge pages for the shared memory | In a probe, reading takes 0.065 ms a MiB against 0.092, and writing 0.105 against 0.135. In the product (commit 727b2c1) the kernel granted only part of them, and a step of L took 1,224 and 1,396 ms of CPU against 1,240 and 1,262. Dropped. |
+| Receive large pieces in two or three threads (commit f4ced54) | On L, waiting, 103 to 115 of 160 puts stayed `pending`, against 125 and 131. Too little for a second way of reading a socket. Dropped. |
 | Hand small pieces to executors in groups of 4, 8 or 16 | 121 to 138 ms of CPU a step on S, against 129 to 134. No gain, so it was dropped. |
 
 ## The miss
 
-Waiting puts on L are still mostly `pending`. One store thread has to take 768 MB in the 130 ms that the copy leaves, and it
-manages about half that while sharing two cores with the analyses. A second receiving thread and huge pages are what we
-would try next.
+Waiting puts on L are still mostly `pending`. A worker has to take 768 MB in the 130 ms that the copy leaves, and it manages
+about half that. We blamed its single receiving thread, but more threads changed little: its two cores are shared with the
+analyses. Holding those back until a step has arrived is what we would try next, at the price of a later alert.
