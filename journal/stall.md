@@ -40,3 +40,16 @@ transposed.
 
 A solver that holds the GIL for a whole step had 21 of 40 steps skipped on an idle cluster. `put` now sees that the thread
 has missed its ticks, and gives it 5 ms. All 40 were then accepted.
+
+## When waiting is hopeless
+
+A waiting `put` should not wait if the acknowledgement cannot come in time. At first each rank judged that by its own
+recent deliveries. Once workers took pieces three at a time, the ranks at the front of the queue were on time, and went on
+waiting, though the step as a whole was never accepted inside the bound. The default stall on L rose from 64 ms at the
+baseline to 177 ms, and we noticed only in the comparison with the baseline, because we had been tuning `wait=False`.
+
+A worker's heartbeat now carries its slowest recent intake, and all of its ranks stop waiting together. On a busy Xeon that
+took the stall from 142 and 171 ms to 36 and 34 ms. With 4 ranks a worker, which it can take in time, every put still
+returns `accepted`.
+
+The least hold-back is 2 ms. On S, in one run each, 1 ms gave 0.76 ms (bare copies 0.65) and 2 ms gave 0.65 (0.54).

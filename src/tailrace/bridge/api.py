@@ -24,7 +24,7 @@ from tailrace.protocol.messages import Join
 
 WAKE_MARGIN = 0.9
 """The share of `put_timeout` that a put may use up: the rest is for the thread to be woken."""
-MIN_QUIET_S = 0.001
+MIN_QUIET_S = 0.002
 MAX_QUIET_S = 0.05
 TURN_S = 0.005
 """What the background thread is given on each step, if the solver holds the GIL between puts."""

@@ -30,7 +30,7 @@ class Rank(Machine):
         """The next step to be put."""
         self.outbox = Outbox(self._tell_primary)
         self.static: Arrays | None = None
-        self.stall_s = 0.0
+        self.stall_s = self.intake_s = 0.0
         self.waiting = m.Wait("the scheduler")
         self._machine = machine
         self._closing = False
@@ -110,7 +110,7 @@ class Rank(Machine):
                 self.outbox.judge(message)
                 self.votes &= {*message.offers, *message.admitted}
             case m.Beat():
-                self._silent, self._doubt = 0, message.doubt
+                self._silent, self._doubt, self.intake_s = 0, message.doubt, message.intake_s
             case m.Want():
                 self.outbox.supply(message.keys)
             case m.Released():

@@ -67,10 +67,12 @@ class RankShell(Shell[Rank]):
     def expect(self, receipt: Receipt, deadline: float, starved: bool) -> bool:
         """Times the delivery. Returns whether recent ones were prompt enough to wait for this one.
 
-        Late deliveries say nothing about the cluster if this side had no chance to send.
+        Those of the primary's other ranks count too: if they cannot all be taken in time, the lucky ones
+        would only hold the step up. Late deliveries say nothing if this side had no chance to send.
         """
         self._expected.append((receipt, deadline))
-        return (starved or self._prompt >= PROMPT_TO_WAIT_AGAIN) and self.machine.connected
+        prompt = self._prompt >= PROMPT_TO_WAIT_AGAIN and perf_counter() + self.machine.intake_s < deadline
+        return (starved or prompt) and self.machine.connected
 
     def flush(self) -> None:
         if perf_counter() < self._quiet_until:

@@ -72,6 +72,8 @@ class Got(Message):
 class Beat(Message):
     doubt: bool = False
     """From a worker that may have been replaced without knowing: ask the scheduler."""
+    intake_s: float = 0.0
+    """To a rank: the longest that this worker has lately taken to receive a large piece."""
 
 
 # A rank and the scheduler.

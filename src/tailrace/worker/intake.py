@@ -3,6 +3,9 @@
 Read all at once, they would all be complete at the last moment, with the executors idle until then.
 """
 
+from collections import deque
+from time import monotonic
+
 from tailrace.net.connection import Connection
 
 LARGE_BYTES = 4 << 20
@@ -12,15 +15,29 @@ AT_ONCE = 3
 class Intake:
     def __init__(self) -> None:
         self._queue: list[Connection] = []
+        self._began: dict[Connection, float] = {}
+        self._took_s: deque[float] = deque(maxlen=1)
         self._flowing = False
+
+    @property
+    def slowest_s(self) -> float:
+        return max(self._took_s, default=0.0)
+
+    def expect(self, ranks: int) -> None:
+        """A new placement brings other pieces. Times are kept for two steps' worth of them."""
+        self._took_s = deque(maxlen=2 * ranks)
+        self._began.clear()
 
     def begin(self, connection: Connection, size_bytes: int) -> None:
         if size_bytes >= LARGE_BYTES:
             self._flowing = self._flowing or not self._queue
             self._queue.append(connection)
+            self._began[connection] = monotonic()
             connection.hold(len(self._queue) > AT_ONCE)
 
     def end(self, connection: Connection) -> None:
+        if connection in self._began:
+            self._took_s.append(monotonic() - self._began.pop(connection))
         if connection in self._queue:
             self._queue.remove(connection)
             self._flowing = True

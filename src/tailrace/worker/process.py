@@ -19,7 +19,7 @@ from tailrace.net.connection import Connection
 from tailrace.net.shell import Shell
 from tailrace.protocol import memory, tasks
 from tailrace.protocol.machine import EXECUTOR, TICK_S, Link, Message, Payload
-from tailrace.protocol.messages import Copy, Install, Kind, Vitals, Wait
+from tailrace.protocol.messages import Beat, Copy, Install, Kind, Vitals, Wait
 from tailrace.protocol.placement import ONE_THREAD, Member
 from tailrace.worker import executors
 from tailrace.worker.arena import Arena
@@ -144,6 +144,7 @@ class _StoreShell(Shell[Store]):
         if isinstance(message, Install) and serving != self.machine.view.serving:
             logger.info("benched" if serving else "serving")
         if isinstance(message, Install):
+            self._intake.expect(len(self.machine.view.ranks))
             self.spawn(
                 self._arena.prepare(
                     self.machine.view.expected_pieces(), memory.divide(self._limit_bytes).data_bytes
@@ -163,6 +164,8 @@ class _StoreShell(Shell[Store]):
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         if isinstance(message, tasks.Arrived) and isinstance(payload, memoryview):
             to.send(message, payload, self._arena.offset(payload))
+        elif isinstance(message, Beat):
+            to.send(replace(message, intake_s=self._intake.slowest_s))
         elif isinstance(message, Vitals):
             self._cpu_s.update((link, executor.cpu_s()) for link, executor in self._executors.items())
             cpu_s = time.process_time() + sum(self._cpu_s.values())
