@@ -27,3 +27,10 @@ time.
 When the seal's grace of 0.3 s came in, recovery from a pause went from 1.5 s to 3.0 s, and we looked for a second epoch.
 There was none. The reader timed out on its paused keeper, asked the scheduler a moment too early, and sat out a second
 timeout on the same keeper. It now keeps asking while a poll is overdue.
+
+## Still open
+
+Saturated links do set off evictions. With 4,096 ranks offering 384 MB/s a machine, over links that carry less, there were 19
+in 105 s, on 15 machines that had CPU to spare. Nothing was lost, but each sent pieces again. We could not tell who had
+accused whom, and the scheduler now logs that. If it is the ranks, the next thing to try is to believe them only when most
+of a worker's ranks agree.

@@ -115,6 +115,8 @@ class _SchedulerShell(Shell[Scheduler]):
 
     def tick(self) -> None:
         super().tick()
+        while self.machine.roster.news:
+            logger.warning("%s", self.machine.roster.news.pop(0))
         if self.machine.ticks % 10 == 1:
             waiting_for, workers = self.machine.waiting_for, len(self.machine.placement.members)
             self._say(f"waiting for {waiting_for}" if waiting_for else f"running on {workers} workers")

@@ -33,6 +33,8 @@ class Roster:
         self.departed: set[str] = set()
         """Their links closed, so there is no point in waiting for them."""
         self.evictions = 0
+        self.news: list[str] = []
+        """Evictions in words, for the shell to log and clear."""
         self._charges: set[tuple[str, str]] = set()
         self._history: dict[tuple[str, str], int] = {}
         self._bench: dict[str, tuple[int, int]] = {}
@@ -71,10 +73,13 @@ class Roster:
         self._history |= dict.fromkeys(disputes, ticks)
         if disputes and len(here) > 1:
             self._bench = {name: (min(until, ticks), term) for name, (until, term) in self._bench.items()}
-            self._evict(self._culprit(disputes), ticks)
+            culprit = self._culprit(disputes)
+            others = {party for pair in disputes if culprit in pair for party in pair} - {culprit}
+            named = sorted(here[other].member.address if other in here else "its ranks" for other in others)
+            self._evict(culprit, ticks, f"it lost touch with {', '.join(named)}")
         for name in self._serving:
             if name not in here and name not in self.departed:
-                self._evict(name, ticks)
+                self._evict(name, ticks, "it did not answer the scheduler")
         staying = [worker for worker in here.values() if not worker.leaving] or list(here.values())
         serving = [worker for worker in staying if not self._is_benched(worker.member.id, ticks)] or staying
         names = [worker.member.id for worker in serving]
@@ -93,10 +98,14 @@ class Roster:
         parties = sorted({party for pair in disputes for party in pair} - {RANKS})
         return max(parties, key=lambda name: (len(opponents[name]), name in self._newcomers, name in accused))
 
-    def _evict(self, name: str, ticks: int) -> None:
+    def _evict(self, name: str, ticks: int, reason: str) -> None:
         term = min(MAX_BENCH_TICKS, 3 * self._bench[name][1]) if name in self._bench else FIRST_BENCH_TICKS
         self._bench[name] = (ticks + term, term)
         self.evictions += 1
+        worker = self.find(name)
+        self.news.append(
+            f"evicted the worker at {worker.member.address if worker else 'a lost link'}: {reason}"
+        )
 
     def _is_benched(self, name: str, ticks: int) -> bool:
         return name in self._bench and ticks < self._bench[name][0]
