@@ -88,7 +88,7 @@ class Client:
         return loops.call(self._survey.status())
 
     def scheduler_statistics(self) -> SchedulerStatistics:
-        return loops.call(self._directory.describe()).statistics
+        return loops.call(self._directory.ask(m.Count(), m.Counted))[0].statistics
 
     def close(self) -> None:
         loops.background().call_soon_threadsafe(self._directory.caller.close)

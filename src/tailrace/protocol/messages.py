@@ -259,6 +259,13 @@ class Overview(Message):
     waiting_for: str
     rejected: str
     """What is wrong with the declarations of the ranks that want to form a run."""
+
+
+class Count(Message):
+    """Apart from `Describe`, whose answer grows with the cluster and would swamp what is counted."""
+
+
+class Counted(Message):
     statistics: SchedulerStatistics
 
 
@@ -330,7 +337,7 @@ Wire: TypeAlias = (
     | Attach | Route | Standing | Notice | Release | Released
     | Hello | Routed | Saved | Ended | Turn | Ledger | Tally
     | Enlist | Seal | Report | Install | Accuse | Fetch | Fetched
-    | Describe | Overview | Submit | Cancel | Answer
+    | Describe | Overview | Count | Counted | Submit | Cancel | Answer
     | Poll | Records | Probe | Vitals
     | tasks.Input | tasks.Output
 )  # fmt: skip

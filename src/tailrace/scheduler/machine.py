@@ -145,6 +145,10 @@ class Scheduler(Machine):
                 self._direct(link, message)
             case m.Describe():
                 self.send(link, self._overview())
+            case m.Count():
+                self.send(
+                    link, m.Counted(SchedulerStatistics(0, 0, 0, 0, self.epochs, self.roster.evictions))
+                )
             case m.Fetch():
                 self.send(link, m.Fetched(message.name), self.catalogue.documents.get(message.name, b""))
             case m.Submit() | m.Cancel():
@@ -366,7 +370,4 @@ class Scheduler(Machine):
         )
         is_open = catalogue.run and catalogue.run.id == self.placement.run and not (over or superseded)
         rejected = self._lobby.state.reason if self._lobby.state.fatal else ""
-        statistics = SchedulerStatistics(0, 0, 0, 0, self.epochs, self.roster.evictions)
-        return m.Overview(
-            self.placement, self.placement.run if is_open else "", self.waiting_for, rejected, statistics
-        )
+        return m.Overview(self.placement, self.placement.run if is_open else "", self.waiting_for, rejected)

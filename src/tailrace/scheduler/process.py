@@ -18,7 +18,7 @@ from tailrace.net.connection import Connection, Traffic
 from tailrace.net.contact import TOKEN_VARIABLE, Contact
 from tailrace.net.shell import Shell
 from tailrace.protocol.machine import SCHEDULER, TICK_S, Link, Message, Payload
-from tailrace.protocol.messages import Describe, Join, Overview, Wait
+from tailrace.protocol.messages import Counted, Describe, Join, Wait
 from tailrace.scheduler.machine import Scheduler
 
 logger = logging.getLogger("tailrace")
@@ -71,7 +71,7 @@ def serve(
 async def _answers(contact_file: Path) -> bool:
     """Taking the file of a live scheduler would split its users between two clusters."""
     with suppress(ClusterError, ValueError), closing(Caller(str(contact_file.absolute()))) as caller:
-        await caller.ask(SCHEDULER, Describe(), Overview)
+        await caller.ask(SCHEDULER, Describe(), Counted)
         return True
     return False
 
@@ -109,7 +109,7 @@ class _SchedulerShell(Shell[Scheduler]):
         super().received(link, message, payload)
 
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
-        if isinstance(message, Overview):
+        if isinstance(message, Counted):
             message = replace(message, statistics=replace(message.statistics, **vars(self._traffic)))
         to.send(message, payload)
 
