@@ -35,6 +35,11 @@ simulation is offered only 8 steps ahead, so that this wait stays short.
 We took the low ceiling for a lack of CPU, and profiled the workers first. They were half idle. The skips were gaps that
 the lead itself left in a healthy row, and offers parked far ahead that counted against the near ones.
 
+The last check before release found the lead's other weakness. After a scheduler pause the tallies came in a burst, the rate
+read 750 steps a second for a true 9, and offers 750 steps ahead pinned the ranks' buffers: no step was accepted for up to
+30 s. The lead's rate is now capped at twice that of the last few seconds, and the margin fades with time. Under random faults
+late offers fell from 20% of the steps to 4%.
+
 ## How far behind
 
 Credits were first limited by memory alone, up to 64. An analysis at 30% of the simulation's speed then ran 20 s late at

@@ -12,8 +12,7 @@ itself has counted few of them. A worker answers a rank's heartbeat only while i
 directions. With 4,096 ranks and 256 workers on 32 cores there was no false eviction.
 
 An accusation only starts a seal. A worker that does not answer is left out. Among those that do, the one at odds with the
-most others is benched. It keeps its copies and hands them over, so a wrong guess costs time only. One is benched at a
-time.
+most others is benched. It keeps its copies and hands them over, so a wrong guess costs time only.
 
 ## What failed
 
@@ -22,6 +21,7 @@ time.
 | Do not wait for the accused's report | A deaf worker accused all its peers, and they were evicted two at a time. | An accuser has to answer the seal itself, and the accused get 0.3 s. |
 | Believe every rank | One rank cut off from all workers caused 39 evictions in 60 s. | A rank is believed about two primaries, until all ranks are present again. |
 | A rank that does not come to its new primary is dead | A simulation stopped in a debugger was aborted because a worker joined. | Its former primary vouches for it. |
+| Bench one worker at a time | Two workers of one machine that was cut off from the ranks swapped places every 1.5 s, and a 25 s cut stopped results for 26 s. | A machine's workers may be benched together: 3.8 s. |
 | Back off for up to 120 s | After four short cuts the cluster was not whole for over a minute. | 45 s. |
 
 When the seal's grace of 0.3 s came in, recovery from a pause went from 1.5 s to 3.0 s, and we looked for a second epoch.

@@ -1,6 +1,7 @@
 """What the seeds never draw: ranks that pause, lag, vanish or are cut off, and jobs that outlive many."""
 
 import random
+from itertools import product
 from unittest import mock
 
 import pytest
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from tailrace.protocol import tasks
 from tailrace.protocol.machine import TICK_S
 from tailrace.protocol.messages import Died, Got, Hello, Key, Kind
-from tailrace.scheduler.admission import RECOVERY
+from tailrace.scheduler.admission import RECOVERY, Pace
 from tailrace.scheduler.catalogue import RETAINED_JOBS
 from tests.checker.judge import USED, judge
 from tests.checker.records import Record
@@ -51,9 +52,9 @@ class Haltable(Simulation):
 class Story:
     """A run whose first results have come."""
 
-    def __init__(self, workers=2, analysis="total"):
+    def __init__(self, workers=2, analysis="total", machines=None):
         self.world = World(random.Random(0))
-        self.cluster = Cluster(self.world, workers)
+        self.cluster = Cluster(self.world, workers, machines)
         self.simulation = Haltable(self.world, SIZE, 0.2)
         self.scheduler = self.cluster.scheduler.machine
         self.reader = self.submit(100, analysis)
@@ -230,3 +231,24 @@ def test_a_step_whose_values_kill_the_executor_fails_and_later_steps_flow():
     failed = {got.step: got.reason for got in story.results if got.status != "ok"}
     assert failed == {fatal: "the analysis ran out of memory"}
     assert story.results[-1].step > fatal + 10
+
+
+def test_results_go_on_while_a_machine_with_two_workers_stays_cut_off_from_the_ranks():
+    story = Story(workers=4, machines=2)
+    world, results = story.world, story.reader.reading.results
+    cut_off = [node for node in story.cluster.workers if node.machine.member.machine == "machine0"]
+    world.cuts |= {pair[::way] for pair in product(cut_off, story.simulation.nodes) for way in (1, -1)}
+    before = story.simulation.position
+    world.run(40)
+    used = [got for got in results if got.status == "ok" and got.step >= before]
+    assert len(used) > 0.7 * (story.simulation.position - before)
+
+
+def test_news_that_comes_in_a_burst_after_a_stall_does_not_send_offers_far_ahead():
+    pace = Pace()
+    for step in range(50):
+        pace.passed(step, now=step / 10)
+    for step in range(50, 90):  # Four seconds' steps, heard of at once, and each offer late.
+        pace.passed(step, now=9 + step / 1e4)
+        pace.voted(admitted=0, late=True)
+    assert pace.lead(now=9.01) <= 20

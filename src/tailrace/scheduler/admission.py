@@ -30,9 +30,15 @@ class Pace:
 
     def __init__(self) -> None:
         self._samples: deque[tuple[float, int]] = deque(maxlen=16)
+        self._marks: deque[tuple[float, int]] = deque(maxlen=3)
+        """A second or more apart, so that news which comes in a burst does not look like speed."""
         self._margin_s = 0.0
 
     def passed(self, reached: int, now: float) -> None:
+        if self._samples:
+            self._margin_s *= 0.25 ** (now - self._samples[-1][0])
+        if not self._marks or now - self._marks[-1][0] >= 1:
+            self._marks.append((now, reached))
         self._samples.append((now, reached))
         while len(self._samples) > 3 and now - self._samples[1][0] > 0.25:
             self._samples.popleft()
@@ -49,7 +55,10 @@ class Pace:
             self._margin_s = min(1.0, max(0.002, 1.5 * self._margin_s))
 
     def lead(self, now: float) -> int:
-        return int((self.steps_per_s(now) or 0) * self._margin_s)
+        if not (rate := self.steps_per_s(now)):
+            return 0
+        (began, first), (_, last) = self._marks[0], self._samples[-1]
+        return int(min(rate, 2 * (last - first) / max(now - began, 0.02)) * self._margin_s)
 
 
 class Admission:

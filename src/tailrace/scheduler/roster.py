@@ -1,7 +1,8 @@
 """Which workers there are, and which of them are fit to serve.
 
 One that does not answer a seal is left out. Of those that answer but cannot reach each other, or their
-ranks, one at a time is benched, for longer on each occasion.
+ranks, those of one machine at a time are benched (one worker, if there is no other machine), for longer
+on each occasion.
 """
 
 from collections import defaultdict
@@ -72,8 +73,13 @@ class Roster:
         disputes = sorted(pair for pair in self._charges if pair[0] in {RANKS, *here} and pair[1] in here)
         self._history |= dict.fromkeys(disputes, ticks)
         if disputes and len(here) > 1:
-            self._bench = {name: (min(until, ticks), term) for name, (until, term) in self._bench.items()}
             culprit = self._culprit(disputes)
+            # Workers on one machine share its links, so the culprit's neighbours are not cleared by it.
+            machine = here[culprit].member.machine
+            neighbours = {name for name, worker in here.items() if worker.member.machine == machine}
+            for name, (until, term) in self._bench.items():
+                if name not in neighbours or len(neighbours) == len(here):
+                    self._bench[name] = (min(until, ticks), term)
             others = {party for pair in disputes if culprit in pair for party in pair} - {culprit}
             named = sorted(here[other].member.address if other in here else "its ranks" for other in others)
             self._evict(culprit, ticks, f"it lost touch with {', '.join(named)}")
