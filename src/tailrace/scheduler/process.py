@@ -18,7 +18,7 @@ from tailrace.net.connection import Connection, Traffic
 from tailrace.net.contact import TOKEN_VARIABLE, Contact
 from tailrace.net.shell import Shell
 from tailrace.protocol.machine import SCHEDULER, TICK_S, Link, Message, Payload
-from tailrace.protocol.messages import Counted, Describe, Join, Wait
+from tailrace.protocol.messages import Count, Counted, Join, Wait
 from tailrace.scheduler.machine import Scheduler
 
 logger = logging.getLogger("tailrace")
@@ -71,7 +71,7 @@ def serve(
 async def _answers(contact_file: Path) -> bool:
     """Taking the file of a live scheduler would split its users between two clusters."""
     with suppress(ClusterError, ValueError), closing(Caller(str(contact_file.absolute()))) as caller:
-        await caller.ask(SCHEDULER, Describe(), Counted)
+        await caller.ask(SCHEDULER, Count(), Counted)
         return True
     return False
 
