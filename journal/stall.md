@@ -53,3 +53,9 @@ took the stall from 142 and 171 ms to 36 and 34 ms. With 4 ranks a worker, which
 returns `accepted`.
 
 The least hold-back is 2 ms. On S, in one run each, 1 ms gave 0.76 ms (bare copies 0.65) and 2 ms gave 0.65 (0.54).
+
+## Still open
+
+In the last fault run, four puts of the rank with the largest piece took 0.23 to 0.52 s, all just after a job was submitted. A new
+contract replaces the rank's buffers and cuts its static arrays under the lock, so `put` is exposed to slow first touches of
+memory. We have not confirmed this. The cure would be to take a contract up only once its buffers exist.
