@@ -89,10 +89,11 @@ class Roster:
         staying = [worker for worker in here.values() if not worker.leaving] or list(here.values())
         serving = [worker for worker in staying if not self._is_benched(worker.member.id, ticks)] or staying
         names = [worker.member.id for worker in serving]
-        self._newcomers, self._serving = set(names) - set(self._serving), names
+        chosen = set(names)
+        self._newcomers, self._serving = chosen - set(self._serving), names
         self._charges.clear()
         self.departed.clear()
-        return serving, [worker for name, worker in here.items() if name not in set(names)]
+        return serving, [worker for name, worker in here.items() if name not in chosen]
 
     def _culprit(self, disputes: list[tuple[str, str]]) -> str:
         """The one at odds with the most others. In a tie a newcomer, who holds least, or the accused."""
