@@ -1,80 +1,191 @@
-"""A POD whose basis is larger than a worker's memory limit: `python -m benchmarks.pod`.
+"""A POD that no worker could hold, checked against the exact batch PCA: `python -m benchmarks.pod`.
 
-The field is a density near 1e19 with orthogonal modes, so the batch PCA follows from their amplitudes.
+By default everything runs on this machine. With a cluster of your own, run `ranks ADDRESS` on each of the
+simulation's machines and `analyst ADDRESS` on one more, all with the same --seed. Clocks must agree.
+
+The field is a float32 density near 1e19 made of orthogonal modes, so each rank makes its own piece, and the
+batch PCA follows from the modes' amplitudes. Every twentieth step holds a NaN.
 """
 
-import argparse
+import math
+import multiprocessing
+import sys
+import threading
 import time
+from collections import Counter
 from contextlib import ExitStack
+from itertools import pairwise, product
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
 import tailrace
-from tailrace.analyses.pca import SPARE_DIRECTIONS
+from benchmarks import rig
 
-COMPONENTS, MODES, RANKS, THIN = 8, 60, 64, 8
-SCALE = 1e16
+COMPONENTS, MODES, PUBLISHED_SIDE = 8, 60, 256
+BACKGROUND, FLUCTUATION = 1e19, 1e16
+PATIENCE_S = 600
+LIMITS = {"variance": 0.02, "component": 0.1, "mean": 1e-3}
+"""Relative errors. Truncation alone stays well within them, and a step that is lost or doubled does not."""
 
 
-def waves(length):
-    """Orthonormal rows."""
-    return np.sqrt(2 / length) * np.sin(
-        np.outer(np.arange(1, MODES + 1), np.arange(length)) * 2 * np.pi / length
-    )
+class Field:
+    def __init__(self, side, seed):
+        self.side, self.seed = side, seed
+        profiles = np.linalg.qr(np.random.default_rng(seed).normal(size=(2, side, MODES))).Q
+        self.down, self.across = (profiles * math.sqrt(side)).astype(np.float32)
+
+    def amplitudes(self, step):
+        return np.random.default_rng([self.seed, 1, step]).normal(size=MODES) / np.arange(1, MODES + 1)
+
+    def broken(self, step):
+        return step % 20 == 7
+
+    def places(self, ranks):
+        """A grid whose every line is up to a tenth of a block away from its even place."""
+        rng = np.random.default_rng([self.seed, 2])
+        rows = max(n for n in range(1, math.isqrt(ranks) + 1) if ranks % n == 0)
+        inner = [(np.arange(1, n) + rng.uniform(-0.1, 0.1, n - 1)) / n for n in (rows, ranks // rows)]
+        edges = [[0, *(round(self.side * share) for share in shares), self.side] for shares in inner]
+        return list(product(*([slice(*pair) for pair in pairwise(axis)] for axis in edges)))
+
+    def piece(self, step, down, across):
+        piece = self.down[down] * np.float32(FLUCTUATION * self.amplitudes(step)) @ self.across[across].T
+        piece += BACKGROUND
+        if self.broken(step) and down.stop == across.stop == self.side:
+            piece[-1, -1] = np.nan
+        return piece
+
+    def errors(self, pca, steps, thin):
+        """Of the worst variance, the worst component and the mean's fluctuation."""
+        amplitudes = FLUCTUATION * np.array([self.amplitudes(step) for step in steps])
+        _, singular, mixes = np.linalg.svd(amplitudes - amplitudes.mean(axis=0), full_matrices=False)
+        variances = (self.side * singular[:COMPONENTS]) ** 2 / (len(steps) - 1)
+        weights = np.vstack([mixes[:COMPONENTS] / self.side, amplitudes.mean(axis=0)])
+        batch = (self.down[::thin] * weights[:, None] @ self.across[::thin].T).reshape(len(weights), -1)
+        found = np.vstack([pca.components, pca.mean - np.float32(BACKGROUND)])
+        found[:-1] *= np.sign(np.vecdot(found, batch))[:-1, None]
+        distances = np.linalg.norm(found - batch, axis=1) / np.linalg.norm(batch, axis=1)
+        worst = abs(pca.explained_variance / variances - 1).max(), distances[:-1].max(), distances[-1]
+        return dict(zip(LIMITS, worst, strict=True))
+
+
+def play(options, ranks):
+    with ExitStack() as stack:
+        stack.enter_context(threadpool_limits(1))
+        field = Field(options.side, options.seed)
+        places, bridges = field.places(options.ranks), {}
+        for rank in ranks:
+            start, shape = zip(*((axis.start, axis.stop - axis.start) for axis in places[rank]), strict=True)
+            arrays = {"n": tailrace.Block((field.side,) * 2, start, shape, "float32")}
+            bridge = tailrace.Bridge(options.address, rank=rank, size=options.ranks, arrays=arrays)
+            bridges[rank] = stack.enter_context(bridge)
+        if not all(bridge.wait_for_analysis(PATIENCE_S) for bridge in bridges.values()):
+            sys.exit(f"no step was admitted: {bridge.statistics().waiting_for}")
+        began = time.monotonic()
+        for step in range(options.steps):
+            pieces = {rank: field.piece(step, *places[rank]) for rank in ranks}
+            time.sleep(max(0.0, began + step * options.period - time.monotonic()))
+            for rank, piece in pieces.items():
+                bridges[rank].put({"n": piece}, time=time.time(), wait=False)
+
+
+def start_ranks(options):
+    share = np.array_split(np.arange(options.ranks), options.machines)[options.machine]
+    processes = [
+        multiprocessing.get_context("spawn").Process(target=play, args=(options, ranks.tolist()), daemon=True)
+        for ranks in np.array_split(share, min(options.processes, len(share)))
+    ]
+    for process in processes:
+        process.start()
+    return processes
+
+
+def watch_memory(client, largest_bytes, ended):
+    while not ended.wait(0.1):
+        largest_bytes.append(max(worker.memory_bytes for worker in client.status().workers))
+
+
+def analyse(options, after_step=lambda step: None):
+    with tailrace.Client(options.address) as client:
+        density = client.array("n", timeout=PATIENCE_S)
+        field, before = Field(density.shape[1], options.seed), client.status()
+        thin, began = math.ceil(field.side / PUBLISHED_SIDE), time.monotonic()
+        job = client.submit({"pod": tailrace.incremental_pca(density, COMPONENTS, thin=thin)})
+        submit_s, statuses, used, delays_s = time.monotonic() - began, Counter(), [], []
+        memory_bytes, ended = [], threading.Event()
+        watcher = threading.Thread(target=watch_memory, args=(client, memory_bytes, ended), daemon=True)
+        watcher.start()
+        for result in job.results("pod", timeout=PATIENCE_S):
+            statuses[result.status] += 1
+            if result.status == "ok":
+                delays_s.append(time.time() - result.time)
+                used.append(result.step)
+                pca = result.value
+            note = f"{delays_s[-1]:.2f} s" if result.status == "ok" else result.reason
+            print(f"step {result.step}: {result.status}, {note}", file=sys.stderr)
+            after_step(result.step)
+        ended.set()
+        watcher.join()
+        after = client.status()
+
+    finite = [step for step in used if not field.broken(step)]
+    if len(finite) <= COMPONENTS:
+        sys.exit(f"too few steps were used to check the PCA: {dict(statuses)}")
+    errors = field.errors(pca, finite, thin)
+    wrong = [name for name, error in errors.items() if not error < LIMITS[name]]
+    wrong += ["counts"] * ((pca.n_samples, pca.steps_left_out) != (len(finite), len(used) - len(finite)))
+    wrong += statuses.keys() - {"ok", "skipped"}
+    serving = [sum(worker.state == "serving" for worker in status.workers) for status in (before, after)]
+    return {
+        "setup": {"seed": options.seed, "ranks": before.run.ranks, "thin": thin},
+        "workers": {"at_first": serving[0], "at_last": serving[1]},
+        "size_mb": {
+            "field": round(4 * field.side**2 / 1e6),
+            "memory_limit": round(max(worker.memory_limit_bytes for worker in before.workers) / 1e6),
+            "largest_worker_by_fifth": [round(max(part) / 1e6) for part in np.array_split(memory_bytes, 5)],
+        },
+        "steps": {**statuses, "left_out": pca.steps_left_out},
+        "submit_s": round(submit_s, 2),
+        "delay_ms": rig.milliseconds(np.array(delays_s)),
+        "errors": {name: float(f"{value:.2g}") for name, value in (errors | {"reported": pca.error}).items()},
+        "answers": {"wrong": wrong},
+    }
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--side", type=int, default=2048, help=f"of the square field; a multiple of {RANKS}")
-    parser.add_argument("--steps", type=int, default=150)
-    parser.add_argument("--workers", type=int, default=24)
-    parser.add_argument("--memory-limit-mb", type=int, default=400)
+    parser = rig.parser(__doc__)
+    parser.add_argument("role", nargs="?", choices=["ranks", "analyst"])
+    parser.add_argument("address", nargs="?")
+    simulation = parser.add_argument_group("the simulation")
+    simulation.add_argument("--side", type=int, default=2048, help="of the square field")
+    simulation.add_argument("--ranks", type=int, default=96)
+    simulation.add_argument("--steps", type=int, default=150)
+    simulation.add_argument("--period", type=float, default=0.5, help="seconds between steps")
+    simulation.add_argument("--machines", type=int, default=1, help="that share the ranks")
+    simulation.add_argument("--machine", type=int, default=0, help="this one's number, from 0")
+    simulation.add_argument("--processes", type=int, default=2, help="that play this machine's ranks")
+    local = parser.add_argument_group("the local cluster")
+    local.add_argument("--workers", type=int, default=24)
+    local.add_argument("--memory-limit", default="400MB")
+    local.add_argument("--kill-worker-at", type=int, metavar="STEP")
     options = parser.parse_args()
-    side, rows = options.side, options.side // RANKS
-    shapes = waves(side)
-    amplitudes = np.random.default_rng(0).normal(size=(options.steps, MODES)) / np.arange(1, MODES + 1)
-    basis_mb = 4 * (COMPONENTS + SPARE_DIRECTIONS) * side**2 / 1e6
-    print(f"field {4 * side**2 / 1e6:.0f} MB, basis {basis_mb:.0f} MB, limit {options.memory_limit_mb} MB")
+    if options.role and not (options.address and any(word.startswith("--seed") for word in sys.argv)):
+        parser.error(f"{options.role} needs the cluster's address, and the --seed that all machines share")
 
-    with ExitStack() as stack:
-        cluster = stack.enter_context(tailrace.LocalCluster(options.workers, options.memory_limit_mb * 10**6))
-        client = stack.enter_context(tailrace.Client(cluster.address))
-        bridges = []
-        for rank in range(RANKS):
-            arrays = {"n": tailrace.Block((side, side), (rank * rows, 0), (rows, side), "float32")}
-            bridges.append(tailrace.Bridge(cluster.address, rank=rank, size=RANKS, arrays=arrays))
-            stack.enter_context(bridges[-1])
-        job = client.submit({"pod": tailrace.incremental_pca(client.array("n"), COMPONENTS, thin=THIN)})
-        results, delays_s, memory_mb = job.results("pod", timeout=120), [], []
-        for weights in amplitudes:
-            field = (1e19 + SCALE * side * (shapes.T * weights) @ shapes).astype("f4")
-            assert all(bridge.wait_for_analysis(60) for bridge in bridges)
-            began = time.perf_counter()
-            for bridge, piece in zip(bridges, np.split(field, RANKS), strict=True):
-                bridge.put({"n": piece}, wait=False)
-            result = next(results)
-            delays_s.append(time.perf_counter() - began)
-            assert result.status == "ok", result.reason
-            memory_mb.append(max(worker.memory_bytes for worker in client.status().workers) / 1e6)
-
-    modes = result.value
-    _, singular, mixes = np.linalg.svd(amplitudes - amplitudes.mean(axis=0), full_matrices=False)
-    variances = (SCALE * side * singular[:COMPONENTS]) ** 2 / (options.steps - 1)
-    batch = np.einsum("cm,mx,my->cxy", mixes[:COMPONENTS], *[shapes[:, ::THIN]] * 2).reshape(COMPONENTS, -1)
-    cosines = abs(np.vecdot(batch, modes.components)) / np.linalg.norm(
-        [batch, modes.components], axis=2
-    ).prod(0)
-    error = abs(modes.explained_variance / variances - 1).max()
-    print(f"median delay {np.median(delays_s):.2f} s")
-    print(
-        "largest worker in each fifth of the run, MB:",
-        *(f"{max(x):.0f}" for x in np.array_split(memory_mb, 5)),
-    )
-    print(f"worst variance off by {error:.2g}, reported {modes.error:.2g}")
-    print(f"worst angle to the batch component {np.degrees(np.arccos(cosines.min())):.2g}°")
+    if options.role == "ranks":
+        processes = start_ranks(options)
+        for process in processes:
+            process.join()
+        sys.exit(any(process.exitcode for process in processes))
+    if options.role == "analyst":
+        return rig.report(analyse(options), options.json)
+    with tailrace.LocalCluster(options.workers, options.memory_limit) as cluster:
+        options.address = cluster.address
+        start_ranks(options)
+        figures = analyse(options, lambda step: step == options.kill_worker_at and cluster.workers[0].kill())
+    return rig.report(figures, options.json)
 
 
 if __name__ == "__main__":
-    with threadpool_limits(1):
-        main()
+    main()
