@@ -1,17 +1,22 @@
 """Bounded: put returns in time, and under overload everybody sees the same steps skipped."""
 
+import ctypes
+import resource
 import signal
 import socket
 import statistics
 import time
 
+import numpy as np
 import pytest
 
 import tailrace
 from tests.checker import logs
 from tests.promises.processes import send
 from tests.promises.run import PERIOD_S, Run, assert_kept
-from tests.system import eventually
+from tests.system import PATIENCE_S, eventually
+
+PR_SET_THP_DISABLE = 41
 
 
 def assert_full_speed(record, steps: slice):
@@ -32,6 +37,32 @@ def test_overload_skips_whole_steps_for_everybody(running):
     run.flows()
     record = run.finish()
     assert {put.final for put in record.ranks[0].puts[first + 50 :]} == {"accepted", "skipped"}
+
+
+def test_put_never_waits_for_fresh_memory(stack):
+    """Counts page faults, since a page is slow to come only on a machine that is short of them."""
+    prctl = ctypes.CDLL(None).prctl
+    assert prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0) == 0
+    stack.callback(prctl, PR_SET_THP_DISABLE, 0, 0, 0, 0)
+    values = np.ones((40, 1 << 18), "float32")
+    blocks = {
+        name: tailrace.Block(values.shape, (0, 0), values.shape, "f4", static=name == "m") for name in "xm"
+    }
+    cluster = stack.enter_context(tailrace.LocalCluster(workers=2))
+    bridge = stack.enter_context(tailrace.Bridge(cluster.address, rank=0, size=1, arrays=blocks))
+    client = stack.enter_context(tailrace.Client(cluster.address))
+    x, mesh = client.array("x"), client.array("m")
+    client.submit({"top": x[:, :1].max(axis=(1, 2))})
+    faults = []
+    for rows in (1, 3, 17, 40):
+        job = client.submit({"sum": (x[::2, :rows] * mesh[:rows]).sum(axis=(1, 2), dtype="f8")})
+        for _ in range(10):
+            assert bridge.wait_for_analysis(PATIENCE_S)
+            before = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
+            bridge.put({"x": values, "m": values}, wait=False)
+            faults.append(resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - before)
+        assert next(job.results("sum", timeout=PATIENCE_S)).value == values[:rows].size
+    assert max(faults) < values[0].nbytes // resource.getpagesize() // 2, faults
 
 
 @pytest.mark.parametrize("absence", ["no contact file", "refuses", "says nothing"])

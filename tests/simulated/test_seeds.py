@@ -1,5 +1,6 @@
 """The production state machines under seeded faults. Replay a seed with `python -m tests.simulated SEED`."""
 
+from contextlib import suppress
 from unittest import mock
 
 import pytest
@@ -46,5 +47,9 @@ PLANTED = {
 
 @pytest.mark.parametrize("bug", PLANTED)
 def test_a_planted_bug_is_caught(bug):
+    def violations(seed):
+        with suppress(AssertionError):  # A broken invariant stops the run before the checker has its say.
+            return scenario.run(seed)
+
     with PLANTED[bug]:
-        assert any(scenario.run(seed) for seed in range(400))
+        assert any(map(violations, range(400)))

@@ -132,15 +132,14 @@ class Simulation:
             node.machine.close()
             self._await_close(rank, self.world.now)
             return
-        node.machine.static = {"mesh": np.full(length(rank), 3)}
-        receipt, cut = node.machine.begin()
+        node.machine.statics.keep({"mesh": np.full(length(rank), 3)})
+        receipt, cut, piece = node.machine.begin()
         self.receipts[rank].append((receipt, receipt.status))
-        self.world.after(self.world.rng.uniform(0, 0.002), self._finish, rank, due, receipt.step, cut)
+        self.world.after(self.world.rng.uniform(0, 0.002), self._finish, rank, due, receipt.step, cut, piece)
 
-    def _finish(self, rank, due, step, cut):
+    def _finish(self, rank, due, step, cut, piece):
         node = self.nodes[rank]
         if cut and node.alive:
-            piece = memoryview(bytearray(cut.size_bytes))
             node.machine.finish(
                 step, step / 2, cut.copy({"x": np.full(length(rank), cell(rank, step))}, piece), piece
             )

@@ -11,7 +11,7 @@ from itertools import count
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
 from tailrace.net.connection import CONNECT_TIMEOUT_S
-from tailrace.protocol.machine import EXECUTOR, SCHEDULER, TICK_S, Dial, Machine, Send
+from tailrace.protocol.machine import EXECUTOR, SCHEDULER, TICK_S, Chore, Dial, Machine, Send
 from tailrace.protocol.messages import Died
 
 CLOSE = None
@@ -146,6 +146,8 @@ class World:
         for action in node.machine.flush(self.now):
             if type(action) is Dial:
                 self._dial(node, *action)
+            elif type(action) is Chore:
+                self.after(self._delay(), self._do, node, action.work)
             elif (end := node.ends.get(action.link)) is None:
                 continue
             elif type(action) is Send:
@@ -153,6 +155,10 @@ class World:
                 self._post(end.other, (message, bytes(action.payload)))
             else:
                 self._close(end)
+
+    def _do(self, node, work):
+        work()
+        self.flush(node)
 
     def _recode(self, node, end, message):
         head = frames.head(message, 0)

@@ -16,7 +16,7 @@ def test_any_view_is_packed_in_its_own_order(data, dtype):
     whole = whole.transpose(data.draw(st.permutations(range(len(shape)))))
     source = whole[(*(data.draw(st.slices(length)) for length in whole.shape), ...)]
     piece = memoryview(bytearray(b"\xff" * (64 + source.nbytes + 3)))
-    fortran = _copy.gather(source, piece, 5, 64)
+    fortran = _copy.gather(source, piece, 5, 64, data.draw(st.booleans()))
     packed = np.ndarray(source.shape, dtype, piece, 64, order="F" if fortran else "C")
     np.testing.assert_array_equal(packed, source)
     assert bytes(piece[:64]) == b"\xff" * 5 + bytes(59)
@@ -25,9 +25,9 @@ def test_any_view_is_packed_in_its_own_order(data, dtype):
 
 def test_a_fortran_section_is_not_transposed():
     section = np.zeros((8, 9, 10), order="F")[1:-1, 2:, :]
-    assert _copy.gather(section, memoryview(bytearray(section.nbytes)), 0, 0)
+    assert _copy.gather(section, memoryview(bytearray(section.nbytes)), 0, 0, True)
 
 
 def test_a_piece_that_is_too_small_is_refused():
     with pytest.raises(ValueError, match="does not fit"):
-        _copy.gather(np.zeros(4), memoryview(bytearray(39)), 0, 8)
+        _copy.gather(np.zeros(4), memoryview(bytearray(39)), 0, 8, True)

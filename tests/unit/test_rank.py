@@ -8,8 +8,9 @@ from tailrace.protocol import messages as m
 from tailrace.protocol.arrays import Block
 from tailrace.protocol.jobs import Read, Steps
 from tailrace.protocol.ledger import Notice
-from tailrace.protocol.machine import Dial, Send
+from tailrace.protocol.machine import Chore, Dial, Send
 
+BLOCKS = {"x": Block((8,), (4,), (4,), "float32"), "mesh": Block((8,), (4,), (4,), "float32", static=True)}
 TERMS = [m.Term(-1, Steps(), [Read("x", ((4, 8, 1),))])]
 VALUES = np.arange(4, dtype="float32")
 PIECE = m.Key(m.Kind.PIECE, 0, 1)
@@ -20,28 +21,31 @@ ADMITTED = Notice(epoch=1, serial=2, admitted=[0], live=[0])
 class Driven:
     """Rank 1 of 2, attached to the worker "old", with a yes vote on step 0."""
 
-    def __init__(self):
-        self.rank = Rank(m.Join("one", "", 1, 2, {"x": Block((8,), (4,), (4,), "float32")}, None, 0.2), "sim")
+    def __init__(self, terms=TERMS):
+        self.rank = Rank(m.Join("one", "", 1, 2, BLOCKS, None, 0.2), "sim")
         self.links = {}
         self.flush()
         self.hear("scheduler", m.Directions("run", 1, "old"))
         self.flush()
-        self.hear("old", m.Route(1, "old", TERMS), OFFERED)
+        self.hear("old", m.Route(1, "old", terms), OFFERED)
         self.flush()
 
     def hear(self, address, *messages):
         for message in messages:
             self.rank.deliver(self.links[address], message, b"")
 
-    def flush(self, kind=m.Copy):
-        actions = self.rank.flush(0.0)
+    def flush(self, kind=m.Copy, chores=True):
+        actions = latest = self.rank.flush(0.0)
+        while chores and (due := [action for action in latest if isinstance(action, Chore)]):
+            for chore in due:
+                chore.work()
+            actions = actions + (latest := self.rank.flush(0.0))
         self.links |= {action.address: action.link for action in actions if isinstance(action, Dial)}
         return [action for action in actions if isinstance(action, Send) and isinstance(action.message, kind)]
 
     def put(self, meanwhile=lambda: None):
-        receipt, cut = self.rank.begin()
+        receipt, cut, piece = self.rank.begin()
         meanwhile()
-        piece = memoryview(bytearray(cut.size_bytes))
         self.rank.finish(receipt.step, 0.0, cut.copy({"x": VALUES}, piece), piece)
         return receipt
 
@@ -85,6 +89,32 @@ def test_a_rank_vouches_for_an_epoch_only_once_it_has_its_contract(driven):
     assert [sent.message.epoch for sent in driven.flush(m.Standing)] == [1]
     driven.hear("old", m.Route(2, "old", TERMS))
     assert [sent.message.epoch for sent in driven.flush(m.Standing)] == [2]
+
+
+def test_a_rank_votes_only_with_a_buffer_in_hand(driven):
+    driven.hear("old", Notice(epoch=1, serial=2, offers=[0, 1]))
+    assert all(1 not in sent.message.yes for sent in driven.flush(m.Standing, chores=False))
+    assert driven.flush(m.Standing)[-1].message.yes == {0, 1}
+
+
+def test_a_larger_contract_counts_once_the_promised_steps_have_room_for_it():
+    driven = Driven([m.Term(-2, Steps(), [Read("x", ((4, 5, 1),))])])
+    driven.hear("old", m.Route(2, "old", [*driven.rank.buffers.terms, *TERMS]))
+    driven.hear("old", Notice(epoch=2, offers=[0, 1]))
+    assert [sent.message.ready for sent in driven.flush(m.Standing, chores=False)] == [False]
+    assert driven.put().nbytes == VALUES.itemsize
+    assert driven.flush(m.Standing)[-1].message.ready
+    assert driven.put().nbytes == VALUES.nbytes
+
+
+def test_a_rank_that_closes_at_once_still_sends_its_static_array():
+    driven = Driven([m.Term(-1, Steps(), [Read("mesh", ((4, 8, 1),))])])
+    driven.hear("old", ADMITTED)
+    driven.rank.statics.keep({"mesh": VALUES})
+    assert driven.put().status == "accepted"
+    driven.rank.close()
+    (sent,) = driven.flush()
+    assert (sent.message.key, bytes(sent.payload)) == (m.Key(m.Kind.PIECE, -1, 1), VALUES.tobytes())
 
 
 def test_nobody_waits_for_a_step_whose_run_is_over(driven):

@@ -120,19 +120,19 @@ class Bridge:
         checked = self._check(arrays, machine.position)
         label = float(machine.position if time is None else time)
         if machine.position == 0:
-            machine.static = {name: a.copy("K") for name, a in checked.items() if self._blocks[name].static}
+            machine.statics.keep(checked)
         deadline = began + WAKE_MARGIN * self.put_timeout
         starved = shell.was_starved(began)
         with self._lock:
-            receipt, cut = machine.begin()
+            receipt, cut, piece = machine.begin()
             try:
                 if cut:
-                    piece = shell.take(cut.size_bytes)
                     machine.finish(receipt.step, label, cut.copy(checked, piece), piece)
                     wait = shell.expect(receipt, deadline, starved) and wait
             except BaseException:
                 machine.interrupt(receipt.step)
                 raise
+        del piece  # Its buffer may be wanted for another step while this thread waits.
         # Sending competes for cores and memory with the ranks that are still copying, so it holds back
         # for about as long as they need, unless this rank is waiting for it.
         copied = perf_counter()
@@ -146,14 +146,14 @@ class Bridge:
         return receipt
 
     def statistics(self) -> Statistics:
-        outbox = self._machine.outbox
+        outbox, pool = self._machine.outbox, self._machine.buffers.pool
         with self._lock:
             return Statistics(
                 accepted=outbox.totals["accepted"],
                 skipped=outbox.totals["skipped"],
                 pending=len(outbox.pending()) + len(outbox.abandoned),
                 sent_bytes=outbox.sent_bytes,
-                buffer_bytes=len(self._shell.pool) * self._shell.pool.size_bytes,
+                buffer_bytes=len(pool) * pool.size_bytes,
                 worst_stall_s=self._worst_stall_s,
                 waiting_for=self._shell.waiting_for,
             )

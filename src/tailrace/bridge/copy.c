@@ -1,6 +1,6 @@
 /* The copy inside put, which is nearly all of the simulation's stall.
  *
- * Unlike NumPy's, it keeps the GIL: whoever took it meanwhile could hold it for 5 ms.
+ * Unlike NumPy's, it can keep the GIL: whoever took it meanwhile could hold it for 5 ms.
  */
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
@@ -55,13 +55,17 @@ static PyObject *gather(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyObject *array, *result = NULL;
     Py_buffer source, piece;
     Py_ssize_t gap, offset;
-    if (!PyArg_ParseTuple(arguments, "Ow*nn", &array, &piece, &gap, &offset)) return NULL;
+    int hold_gil;
+    if (!PyArg_ParseTuple(arguments, "Ow*nnp", &array, &piece, &gap, &offset, &hold_gil)) return NULL;
     if (PyObject_GetBuffer(array, &source, PyBUF_STRIDES) == 0) {
         if (gap < 0 || gap > offset || offset > piece.len - source.len) {
             PyErr_SetString(PyExc_ValueError, "the array does not fit in the piece");
         } else {
+            PyThreadState *thread = hold_gil ? NULL : PyEval_SaveThread();
             memset((char *)piece.buf + gap, 0, offset - gap); /* The buffer may have held anything before. */
-            result = PyBool_FromLong(source.len && copy((char *)piece.buf + offset, &source));
+            int fortran = source.len && copy((char *)piece.buf + offset, &source);
+            if (thread) PyEval_RestoreThread(thread);
+            result = PyBool_FromLong(fortran);
         }
         PyBuffer_Release(&source);
     }
@@ -86,8 +90,8 @@ static PyObject *arm(PyObject *Py_UNUSED(module), PyObject *arguments) {
 
 static PyMethodDef methods[] = {
     {"gather", gather, METH_VARARGS,
-     "gather(source, piece, gap, offset): packs the array at `offset`, and clears the bytes from `gap` up "
-     "to it. Returns whether the order is Fortran's."},
+     "gather(source, piece, gap, offset, hold_gil): packs the array at `offset`, and clears the bytes from "
+     "`gap` up to it. Returns whether the order is Fortran's."},
     {"timer", timer, METH_NOARGS, "A descriptor that becomes readable when its time has come."},
     {"arm", arm, METH_VARARGS, "arm(timer, delay_s): sets it, without waking anybody now."},
     {NULL},

@@ -1,16 +1,19 @@
 """A rank as a state machine: it joins, votes on offers, and pushes its pieces to one primary.
 
-A yes vote is a promise to copy the step, so it needs a free buffer. Reaching a step without having
+A yes vote is a promise to copy the step, so it needs a buffer in hand. Reaching a step without having
 voted yes is the no vote. Neither is ever taken back while the run lasts.
 """
 
 from collections.abc import Set
+from functools import partial
 
 from msgspec.structs import replace
 
-from tailrace.bridge.cutting import Arrays, Contract, Cut
+from tailrace.bridge.buffers import Buffers
+from tailrace.bridge.cutting import Cut
 from tailrace.bridge.outbox import Outbox, Parcel
 from tailrace.bridge.receipt import Receipt
+from tailrace.bridge.statics import Statics
 from tailrace.protocol import messages as m
 from tailrace.protocol.documents import buffer_slots
 from tailrace.protocol.jobs import Part
@@ -29,7 +32,7 @@ class Rank(Machine):
         self.position = 0
         """The next step to be put."""
         self.outbox = Outbox(self._tell_primary)
-        self.static: Arrays | None = None
+        self.statics = Statics(join.blocks)
         self.stall_s = self.intake_s = 0.0
         self.waiting = m.Wait("the scheduler")
         self._machine = machine
@@ -42,15 +45,13 @@ class Rank(Machine):
     def _forget_run(self) -> None:
         self.run = self._address = ""
         self.notice = Notice()
-        self.contract = Contract([], self.join.blocks)
+        self.buffers = Buffers(self.join.blocks)
         self.votes: set[int] = set()
+        self._static_settled: set[int] = set()
+        """The static steps of the jobs that have been given their piece, or have ended."""
         self._epoch = self._routed_in = self._silent = 0
         self._routed = self._doubt = self._said_farewell = False
         self._told: m.Standing | None = None
-
-    @property
-    def slots(self) -> int:
-        return max(1, buffer_slots(self.contract.largest.nbytes, self.join.buffer_bytes))
 
     @property
     def connected(self) -> bool:
@@ -71,17 +72,17 @@ class Rank(Machine):
     def _leaving(self) -> bool:
         return self._closing or bool(self.notice.aborted)
 
-    def begin(self) -> tuple[Receipt, Cut | None]:
-        """Starts a put. Unless the step is skipped, the caller makes the cut and calls `finish`."""
+    def begin(self) -> tuple[Receipt, Cut | None, memoryview]:
+        """Starts a put. Unless the step is skipped, the caller cuts it into the piece and calls `finish`."""
         step = self.position
         self.position += 1
-        if step not in self.votes or self._said_farewell:
+        if (reservation := self.buffers.reserved.pop(step, None)) is None or self._said_farewell:
             self.outbox.totals["skipped"] += 1
-            return Receipt(step, "skipped"), None
-        cut = self.contract.at(step)
+            return Receipt(step, "skipped"), None, memoryview(b"")
+        _, cut, piece = reservation
         receipt = Receipt(step, "pending", cut.nbytes)
         self.outbox.parcels[step] = Parcel(receipt, admitted=step in self.notice.admitted)
-        return receipt, cut
+        return receipt, cut, piece[: cut.size_bytes]
 
     def finish(self, step: int, time: float, parts: list[Part], piece: Payload) -> None:
         copies: list[tuple[m.Copy, Payload]] = []
@@ -108,7 +109,9 @@ class Rank(Machine):
             case Notice() if message.version > self.notice.version:
                 self.notice = message
                 self.outbox.judge(message)
-                self.votes &= {*message.offers, *message.admitted}
+                for step in self.votes.difference(message.offers, message.admitted):
+                    self.votes.remove(step)
+                    self.buffers.reserved.pop(step, None)
             case m.Beat():
                 self._silent, self._doubt, self.intake_s = 0, message.doubt, message.intake_s
             case m.Want():
@@ -165,58 +168,66 @@ class Rank(Machine):
             self.send(self._scheduler, replace(self.join, suspect=self._address if silent else ""))
         if not self._routed:
             return
-        if self.contract.static and (not self._leaving or self.outbox.steps()):
-            self._cut_static()
         crowded = self._vote()
-        if self._leaving and not self._said_farewell and not self.outbox.parcels:
+        ready = self.buffers.renew()
+        static_sent = self._add_static()
+        if chore := self.buffers.chore:
+            self.buffers.chore = None
+            self.delegate(chore)
+        if self._leaving and static_sent and not (self._said_farewell or self.outbox.parcels):
             self._said_farewell = True
             self._add(m.Copy(m.Key(m.Kind.FAREWELL, self.position, self.join.rank)), b"")
-        self._report()
-        self.outbox.push()
+        self._report(ready)
+        if static_sent:  # They go first, so that no step is accepted without them.
+            self.outbox.push()
         if self._leaving:
             self.outbox.release(list(self.outbox.parcels))
         elif crowded > 0:
             self.outbox.release(self.outbox.steps()[:crowded])
-
-    def reserved(self) -> int:
-        """How many buffers are in use or promised."""
-        return len(self.outbox.steps()) + sum(step >= self.position for step in self.votes)
 
     def _vote(self) -> int:
         """Votes yes on the nearest offers. Returns how many more buffers it would take to do so on all."""
         unvoted = [s for s in self.notice.offers if s >= self.position and s not in self.votes]
         if not unvoted or self._leaving:
             return 0
-        free = self.slots - self.reserved()
-        self.votes.update(unvoted[: max(0, free)])
+        slots = max(1, buffer_slots(self.buffers.contract.largest.nbytes, self.join.buffer_bytes))
+        free = slots - len(self.outbox.steps()) - len(self.buffers.reserved)
+        self.votes.update(filter(self.buffers.reserve, unvoted[: max(0, free)]))
         return len(unvoted) - free
 
-    def _report(self) -> None:
+    def _report(self, ready: bool) -> None:
         no = frozenset(s for s in self.notice.offers if s < self.position and s not in self.votes)
         told = self._told
-        if told and told.position == self.position and self.votes <= told.yes and no <= told.no:
+        unmoved = told and (told.position, told.ready) == (self.position, ready)
+        if told and unmoved and self.votes <= told.yes and no <= told.no:
             low = told.low
             if low == self.position or not self._heard(low):
                 return
         low = min([self.position, *(step for step in self.outbox.parcels if not self._heard(step))])
         holding = frozenset(self.outbox.parcels)
         self._told = m.Standing(
-            self._routed_in, self.position, low, frozenset(self.votes), no, holding, self.stall_s
+            self._routed_in, self.position, low, frozenset(self.votes), no, holding, self.stall_s, ready
         )
         self._tell_primary(self._told)
 
     def _heard(self, step: int) -> bool:
         return step not in self.outbox.parcels or self.outbox.parcels[step].admitted
 
-    def _cut_static(self) -> None:
-        if self.static is None:
-            return
-        for step, cut in self.contract.static.items():
-            if step not in self.outbox.parcels:
-                piece = memoryview(bytearray(cut.size_bytes))
-                self._add(
-                    m.Copy(m.Key(m.Kind.PIECE, step, self.join.rank), cut.copy(self.static, piece)), piece
-                )
+    def _add_static(self) -> bool:
+        """Returns whether each job's static arrays have entered the outbox, as far as they can."""
+        cut_out, self.statics.pieces = self.statics.pieces, {}
+        if self.statics.arrays is None or self._said_farewell:
+            return True
+        for step, cut in self.buffers.contract.static.items():
+            if step in self._static_settled:
+                continue
+            if step not in cut_out:
+                self.delegate(partial(self.statics.cut, step, cut))
+                continue
+            parts, piece = cut_out[step]
+            self._add(m.Copy(m.Key(m.Kind.PIECE, step, self.join.rank), parts), piece)
+            self._static_settled.add(step)
+        return self.buffers.contract.static.keys() <= self._static_settled
 
     def _add(self, copy: m.Copy, payload: Payload) -> None:
         self.outbox.parcels[copy.key.step] = Parcel(admitted=True)
@@ -231,10 +242,11 @@ class Rank(Machine):
         elif route.address != self._address:
             self._move(route.address)
         else:
-            if route.terms != self.contract.terms:
-                before, self.contract = self.contract, Contract(route.terms, self.join.blocks)
-                for step in before.static.keys() - self.contract.static.keys():
+            if route.terms != (before := self.buffers.terms):
+                self.buffers.terms = route.terms
+                for step in {term.static_step for term in before} - {t.static_step for t in route.terms}:
                     self.outbox.parcels.pop(step, None)
+                    self._static_settled.add(step)
             self._routed, self._doubt, self._told, self._silent = True, False, None, 0
             self._routed_in = route.epoch
             self.waiting = m.Wait("a job, and room for it on the workers")

@@ -1,4 +1,4 @@
-"""A rank's shell: its buffers, and what the simulation's thread waits on."""
+"""A rank's shell: when it sends, and what the simulation's thread waits on."""
 
 import os
 import threading
@@ -6,25 +6,19 @@ from collections.abc import Callable
 from contextlib import suppress
 from time import perf_counter
 
-import numpy as np
-
 from tailrace.bridge import _copy
 from tailrace.bridge.machine import Rank
 from tailrace.bridge.receipt import Receipt
-from tailrace.net.pool import Buffer, Pool
 from tailrace.net.shell import Shell
 from tailrace.net.waiting import Waiting
 from tailrace.protocol.machine import TICK_S
 
 PROMPT_TO_WAIT_AGAIN = 2
-SMALLEST_SHARE = 8
-"""A piece under an eighth of the largest does not tie up one of the pool's buffers."""
 
 
 class RankShell(Shell[Rank]):
     def __init__(self, machine: Rank, scheduler: str, lock: threading.Lock) -> None:
         super().__init__(machine, scheduler=scheduler, lock=lock)
-        self.pool = Pool(0, _touched)
         self._changed = threading.Condition(lock)
         self._expected: list[tuple[Receipt, float]] = []
         self._prompt = PROMPT_TO_WAIT_AGAIN
@@ -50,11 +44,6 @@ class RankShell(Shell[Rank]):
             self._quiet_until = now + delay_s
             _copy.arm(self._alarm, delay_s)
 
-    def take(self, size_bytes: int) -> memoryview:
-        if self.pool.size_bytes // SMALLEST_SHARE < size_bytes <= self.pool.size_bytes:
-            return self.pool.take(size_bytes)
-        return np.empty(size_bytes, np.uint8).data
-
     def wait(self, until: Callable[[], bool], timeout: float | None) -> None:
         with self._changed:
             self._changed.wait_for(until, timeout)
@@ -78,18 +67,9 @@ class RankShell(Shell[Rank]):
         if perf_counter() < self._quiet_until:
             return
         super().flush()
-        machine = self.machine
         with self._changed:
             self._review()
-            if self.pool.size_bytes != machine.contract.largest.size_bytes:
-                self.pool = Pool(machine.contract.largest.size_bytes, _touched)
-            pool = self.pool
-            short = pool.size_bytes and len(pool) < min(machine.reserved(), machine.slots)
-            if not short:
-                self._changed.notify_all()
-        if short:  # One at a time, so that no sender waits long for this thread.
-            pool.grow()
-            self.flush_soon()
+            self._changed.notify_all()
 
     def tick(self) -> None:
         super().tick()
@@ -100,8 +80,8 @@ class RankShell(Shell[Rank]):
         super().stop()
         self._loop.remove_reader(self._alarm)
         os.close(self._alarm)
-        self.machine.votes.clear()
-        self.pool.idle.clear()
+        self.machine.buffers.reserved.clear()
+        self.machine.buffers.pool.idle.clear()
 
     def _ring(self) -> None:
         with suppress(BlockingIOError):  # It has been set again meanwhile.
@@ -119,8 +99,3 @@ class RankShell(Shell[Rank]):
             else:
                 break
             del self._expected[0]
-
-
-def _touched(size_bytes: int) -> Buffer:
-    """Has its pages faulted in now, so that `put` does not pay for them."""
-    return np.full(size_bytes, 0, np.uint8)

@@ -12,7 +12,18 @@ from typing import Any, Generic, TypeVar
 from tailrace.errors import ClusterError
 from tailrace.net import connection, contact
 from tailrace.net.connection import Connection
-from tailrace.protocol.machine import SCHEDULER, TICK_S, Dial, Link, Machine, Message, Payload, Send
+from tailrace.protocol.machine import (
+    SCHEDULER,
+    TICK_S,
+    Chore,
+    Dial,
+    Hangup,
+    Link,
+    Machine,
+    Message,
+    Payload,
+    Send,
+)
 
 logger = logging.getLogger("tailrace")
 M = TypeVar("M", bound=Machine)
@@ -125,10 +136,14 @@ class Shell(Generic[M]):
                     written[to] = None
             elif type(action) is Dial:
                 self.dial(*action)
-            else:
+            elif type(action) is Hangup:
                 self.hangup(action.link)
         for to in written:
             to.drain()
+        for action in actions:
+            if type(action) is Chore:
+                action.work()
+                self.flush_soon()
 
     def tick(self) -> None:
         heard = {link for link, each in self.connections.items() if each.heard}

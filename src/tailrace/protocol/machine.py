@@ -6,7 +6,7 @@ itself paused or starved does not blame its peers for the silence.
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Set
+from collections.abc import Callable, Set
 from itertools import count
 from typing import NamedTuple, TypeAlias
 
@@ -43,7 +43,13 @@ class Hangup(NamedTuple):
     link: Link
 
 
-Action: TypeAlias = Dial | Send | Hangup
+class Chore(NamedTuple):
+    """Slow work, to be done once the other actions are, and without any lock. A flush follows it."""
+
+    work: Callable[[], object]
+
+
+Action: TypeAlias = Dial | Send | Hangup | Chore
 
 
 class Machine(ABC):
@@ -94,6 +100,9 @@ class Machine(ABC):
 
     def send(self, link: Link, message: Message, payload: Payload = b"") -> None:
         self._actions.append(Send(link, message, payload))
+
+    def delegate(self, work: Callable[[], object]) -> None:
+        self._actions.append(Chore(work))
 
     def hangup(self, link: Link) -> None:
         self._hung_up.add(link)

@@ -145,6 +145,8 @@ class Standing(Message):
     no: frozenset[int]
     holding: frozenset[int]
     stall_s: float
+    ready: bool
+    """Every step from `position` on will be cut by the epoch's contract."""
 
 
 class Release(Message):

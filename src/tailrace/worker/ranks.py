@@ -142,7 +142,7 @@ class Ranks:
             elif standing:
                 active, low = active + 1, min(low, standing.low)
                 yes, no = yes & standing.yes, no | standing.no
-                present = present and seat.link is not None
+                present = present and standing.ready and seat.link is not None
             else:
                 active, low, yes, present = active + 1, 0, frozenset(), False
         return Tally(

@@ -1,0 +1,40 @@
+"""A rank's static arrays: its own copy from step 0, and the piece that each job gets of it."""
+
+from collections.abc import Mapping
+from math import prod
+
+import numpy as np
+
+from tailrace.bridge import _copy
+from tailrace.bridge.buffers import touched
+from tailrace.bridge.cutting import Arrays, Cut
+from tailrace.protocol.arrays import Block
+from tailrace.protocol.jobs import Part
+
+
+class Statics:
+    def __init__(self, blocks: Mapping[str, Block]) -> None:
+        self.arrays: Arrays | None = None
+        """None until step 0."""
+        self.pieces: dict[int, tuple[list[Part], memoryview]] = {}
+        """Cut, and waiting to be sent."""
+        self._room = {
+            name: touched(prod(block.shape) * np.dtype(block.dtype).itemsize)
+            for name, block in blocks.items()
+            if block.static
+        }
+
+    def keep(self, given: Arrays) -> None:
+        kept = {}
+        for name, room in self._room.items():
+            fortran = _copy.gather(given[name], room.data, 0, 0, True)
+            kept[name] = room.view(given[name].dtype).reshape(
+                given[name].shape, order="F" if fortran else "C"
+            )
+        self.arrays = kept
+
+    def cut(self, step: int, cut: Cut) -> None:
+        """A chore. It lets go of the GIL, which a `put` may need meanwhile."""
+        assert self.arrays is not None
+        piece = np.empty(cut.size_bytes, np.uint8).data
+        self.pieces[step] = cut.copy(self.arrays, piece, hold_gil=False), piece
