@@ -1,6 +1,5 @@
 """The production state machines under seeded faults. Replay a seed with `python -m tests.simulated SEED`."""
 
-from contextlib import suppress
 from unittest import mock
 
 import pytest
@@ -8,7 +7,6 @@ import pytest
 from tailrace.bridge.outbox import Outbox
 from tailrace.protocol.placement import Placement
 from tailrace.scheduler import catalogue
-from tailrace.worker import machine
 from tests.simulated import scenario
 
 BATCH = 25
@@ -36,9 +34,6 @@ def _forget_once_confirmed(outbox, keys, confirm=Outbox.confirm):
 PLANTED = {
     "the rank keeps no second copy": mock.patch.object(Outbox, "confirm", _forget_once_confirmed),
     "state and results have no second copy": mock.patch.object(Placement, "pair", lambda _, worker: [worker]),
-    "work from an older epoch is not voided": mock.patch.object(
-        machine, "_voider", lambda *_: lambda _: False
-    ),
     "an analysis resumes behind its results": mock.patch.object(
         catalogue.Catalogue, "_resumed", lambda _, lane, *__: lane
     ),
@@ -47,9 +42,5 @@ PLANTED = {
 
 @pytest.mark.parametrize("bug", PLANTED)
 def test_a_planted_bug_is_caught(bug):
-    def violations(seed):
-        with suppress(AssertionError):  # A broken invariant stops the run before the checker has its say.
-            return scenario.run(seed)
-
     with PLANTED[bug]:
-        assert any(map(violations, range(400)))
+        assert any(scenario.run(seed) for seed in range(400))

@@ -12,6 +12,9 @@ from tailrace.protocol.machine import TICK_S
 from tailrace.protocol.messages import Died, Got, Hello, Key, Kind
 from tailrace.scheduler.admission import RECOVERY, Pace
 from tailrace.scheduler.catalogue import RETAINED_JOBS
+from tailrace.scheduler.roster import FIRST_BENCH_TICKS
+from tailrace.worker import machine
+from tailrace.worker.keeper import Keeper
 from tests.checker.judge import USED, judge
 from tests.checker.records import Record
 from tests.simulated import users
@@ -252,3 +255,41 @@ def test_news_that_comes_in_a_burst_after_a_stall_does_not_send_offers_far_ahead
         pace.passed(step, now=9 + step / 1e4)
         pace.voted(admitted=0, late=True)
     assert pace.lead(now=9.01) <= 20
+
+
+def unpublished_result_returns():
+    """A keeper is cut off with a result that nobody saw, returns, and is then the only worker left."""
+    story = Story(analysis="salted")
+    world, cluster, placement = story.world, story.cluster, story.scheduler.placement
+    keeper, second = (world.nodes[placement.members[k].address] for k in placement.lanes()[100].keepers)
+    cuts = {
+        (keeper, other)[::way] for other in world.nodes.values() if other is not keeper for way in (1, -1)
+    }
+    write = Keeper._write
+
+    def write_unheard(self, *record):
+        world.cuts |= cuts
+        write(self, *record)
+
+    with mock.patch.object(Keeper, "_write", write_unheard):
+        assert world.run(10, lambda: world.cuts)
+    seen = len(story.results)
+    assert world.run(30, lambda: len(story.results) > seen + 3)
+    world.run(FIRST_BENCH_TICKS * TICK_S)  # From the bench it would hand everything over, and forget it.
+    world.heal(cuts)
+    assert world.run(60, cluster.is_repaired)
+    world.kill(second)
+    assert story.finish() == []
+    (late,) = cluster.read(100, ("salted",), "late")
+    assert world.run(60, lambda: late.done)
+    return judge(Record(story.simulation.logs(), [story.reader.reading, late.reading]), {})
+
+
+def test_work_that_a_later_epoch_did_again_is_never_published():
+    assert unpublished_result_returns() == []
+
+
+def test_the_checker_sees_such_work_if_it_is_not_voided():
+    """Only about 1 seed in 250 shows this planted bug."""
+    with mock.patch.object(machine, "_voider", lambda *_: lambda _: False):
+        assert any("changed to" in violation.what for violation in unpublished_result_returns())
