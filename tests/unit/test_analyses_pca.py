@@ -1,5 +1,7 @@
 """`incremental_pca` against a batch PCA of all used steps."""
 
+import math
+
 import numpy as np
 import pytest
 from sklearn.decomposition import PCA
@@ -32,7 +34,10 @@ def assert_batch(value, steps, axes, tolerance):
     np.testing.assert_allclose(
         value.explained_variance_ratio, batch.explained_variance_ratio_, rtol=tolerance
     )
-    np.testing.assert_allclose(value.components, batch.components_, atol=10 * tolerance)
+    # Where a row's largest magnitude comes with both signs, as in boolean data, rounding picks the sign.
+    tied = np.isclose(batch.components_.max(axis=1), -batch.components_.min(axis=1), rtol=1e-12, atol=0)
+    signs = np.where(tied, np.sign(np.vecdot(value.components, batch.components_)), 1)
+    np.testing.assert_allclose(value.components * signs[:, None], batch.components_, atol=10 * tolerance)
     np.testing.assert_allclose(value.mean, batch.mean_, rtol=1e-13, atol=tolerance * rows.std())
 
 
@@ -177,7 +182,8 @@ def test_the_basis_stays_with_the_ranks_and_does_not_grow():
         assert max(size for _, size in sim.last_run.sent) < 2000
     assert sizes[0] == sizes[1]
     for rank, rows in enumerate([10, 10, 90, 90, 100, 100]):
-        assert sizes[0][rank] == pytest.approx(rows * 50 * (4 * (4 + PROBES) + 8), abs=1000)
+        tiles, tile_bytes = math.ceil(rows * 50 / 128), 128 * 4 * (4 + PROBES) + 8 * (4 + PROBES)
+        assert sizes[0][rank] == pytest.approx(tiles * tile_bytes + rows * 50 * 8, abs=1000)
 
 
 @pytest.mark.parametrize("splits", [(1, 2, 2), (2, 2, 1)])

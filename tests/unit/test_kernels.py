@@ -7,9 +7,12 @@ import numpy as np
 import pytest
 
 from tailrace.analyses import _native
+from tailrace.analyses.basis import Layout
 from tailrace.analyses.derivatives import rate
 from tailrace.analyses.moments import merge_moments, piece_moments
 from tailrace.analyses.peaks import Watch
+from tailrace.analyses.sketch import Turn, empty_tally
+from tailrace.analyses.spectrum import pivots
 from tailrace.analyses.tiles import tiles
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -150,6 +153,38 @@ def test_merged_moments_equal_those_of_the_whole(rng):
     assert_moments(merge_moments(*parts), rows, 1e-9)
 
 
+def decoded(layout, basis, features):
+    rows = np.concatenate([basis["leading"], basis["spare"]], axis=1) * basis["unit"][..., None]
+    rows = np.hstack(rows)
+    assert not rows[:, features:].any()
+    return (rows[::2] + 1j * rows[1::2] if layout.dtype.kind == "c" else rows)[:, :features]
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8", "c8", "c16"])
+@pytest.mark.parametrize("unit", [1e-40, 1, 1e40])
+def test_the_passes_over_a_basis_equal_numpy(rng, dtype, unit):
+    def normal(*shape):
+        return rng.normal(size=shape) + (1j * rng.normal(size=shape) if "c" in dtype else 0)
+
+    for features, leading, spare, new in itertools.product([1, 128, 1001], [1, 8], [2, 5, 18], [1, 6]):
+        layout = Layout(np.dtype(dtype), leading, spare)
+        basis = np.zeros(layout.count_tiles((features,)), layout.tile)
+        for fill in 1.0, 0.8:
+            basis.flags.writeable = False
+            offsets = unit * normal(new, features) * np.geomspace(1, 1e-6, features)
+            stack = np.vstack([decoded(layout, basis, features), offsets])
+            gram = stack @ stack.conj().T
+            np.testing.assert_allclose(layout.overlaps(basis, offsets), gram, atol=1e-13 * abs(gram).max())
+
+            mix = normal(leading + spare, len(stack))
+            basis = layout.turned(unaligned(basis), offsets, Turn(empty_tally(1), mix, 1.0, fill))
+            rows, exact = decoded(layout, basis, features), mix @ stack
+            errors = abs(rows - exact).max(axis=1) / abs(exact).max(axis=1)
+            for name, part in ("leading", errors[:leading]), ("spare", errors[leading:]):
+                assert part.max() < {2: 2**-15, 4: 2**-31, 8: 1e-13}[basis[name].itemsize]
+            np.testing.assert_array_equal(layout.pivots(basis), pivots(rows[:leading]))
+
+
 def test_the_native_module_refuses_what_it_would_misread():
     with pytest.raises(ValueError, match="float32 or float64"):
         _native.survey(np.zeros(4, np.int32), 0, 1)
@@ -157,6 +192,10 @@ def test_the_native_module_refuses_what_it_would_misread():
         _native.rate(np.zeros(4), np.zeros(3), 1, np.empty(4))
     with pytest.raises(ValueError, match="features"):
         _native.moments(np.zeros((4, 3), "f4"), 1, np.empty((3, 3)))
+    with pytest.raises(ValueError, match="layout"):
+        _native.overlaps((1, 4, 2, 2), np.zeros(100), np.zeros(5), 5, np.empty((4, 4)))
+    with pytest.raises(ValueError, match="layout"):
+        _native.turn((1, 4, 2, 2), np.zeros(131), np.zeros(5), 5, np.zeros((3, 3)), 1.0, np.empty(131))
 
 
 @pytest.mark.parametrize("limit", [1, 5, 7, 40, 1000])

@@ -19,5 +19,30 @@ def moments(samples: NDArray[Any], sample_axes: int, out: NDArray[Any], /) -> bo
     Returns False if a sample is not finite, or lies so far from the rest that float32 will not do.
     """
 
+def overlaps(
+    layout: tuple[int, int, int, int],
+    basis: NDArray[Any],
+    offsets: NDArray[Any],
+    features: int,
+    out: NDArray[Any],
+    /,
+) -> None:
+    """Put in `out` the Gram matrix of a chunk's basis stacked on `offsets`, float64 rows of `features`.
+
+    All arrays are C-contiguous. `basis.Layout` describes the first two arguments.
+    """
+
+def turn(
+    layout: tuple[int, int, int, int],
+    basis: NDArray[Any],
+    offsets: NDArray[Any],
+    features: int,
+    mix: NDArray[Any],
+    fill: float,
+    out: NDArray[Any],
+    /,
+) -> None:
+    """Put in `out` the basis that is `mix` times that stack. Entries use the share `fill` of their range."""
+
 def limit_lanes(lanes: int, /) -> None:
     """Use the loops of a processor whose registers hold `lanes` floats at most, to test or time them."""

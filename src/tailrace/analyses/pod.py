@@ -1,6 +1,7 @@
 """The PCA of many features: the graph that runs `sketch` on a basis chunked as the field is."""
 
 from functools import partial
+from itertools import accumulate, product
 from typing import Any, TypeAlias
 
 import dask.array as da
@@ -9,84 +10,88 @@ from dask.delayed import Delayed, delayed
 from numpy.typing import NDArray
 
 from tailrace.analyses import sketch
+from tailrace.analyses.basis import Layout
 from tailrace.analyses.moments import precise
 from tailrace.analyses.request import Request
 from tailrace.analyses.sketch import Tally
 from tailrace.analyses.spectrum import orientation, pivots
-from tailrace.analyses.tree import reduce_chunks
+from tailrace.analyses.tree import map_chunks, reduce_chunks
 from tailrace.analyses.values import PCA
 from tailrace.graph import VirtualArray, scan
 
-_DIRECTION, _SAMPLE = -1, -2
-"""Labels for `da.blockwise`, beside the numbers of the step's own axes."""
+_SAMPLE = -1
+"""A label for `da.blockwise`, beside the numbers of the step's own axes."""
 
 State: TypeAlias = tuple[da.Array, da.Array, Any]
 """The basis, the mean and the delayed tally."""
 
 
 def truncated_pca(x: VirtualArray, request: Request, directions: int) -> VirtualArray:
-    # The basis is by far the largest thing that is kept and copied, so it has the field's own precision.
-    stored = np.promote_types(x.dtype, np.float32)
-    request.require_publishable(request.n_components * stored.itemsize + precise(stored).itemsize)
+    dtype, leading = np.promote_types(x.dtype, np.float32), request.n_components
+    request.require_publishable(leading * dtype.itemsize + precise(dtype).itemsize)
+    layout = Layout(dtype, leading, directions - leading + sketch.PROBES)
 
     def initial(step: da.Array) -> State:
         chunks = tuple(step.chunks[axis] for axis in request.feature_axes)
+        tiles = tuple(map(layout.count_tiles, product(*chunks)))
         return (
-            da.zeros(
-                (directions + sketch.PROBES, *request.feature_shape), dtype=stored, chunks=(-1, *chunks)
-            ),
-            da.zeros(request.feature_shape, dtype=precise(stored), chunks=chunks),
+            da.zeros(sum(tiles), dtype=layout.tile, chunks=(tiles,)),
+            da.zeros(request.feature_shape, dtype=precise(dtype), chunks=chunks),
             delayed(sketch.empty_tally)(directions),
         )
 
-    return scan(partial(_advance, request), initial, x)
+    return scan(partial(_advance, request, layout), initial, x)
 
 
-def _advance(request: Request, state: State, step: da.Array) -> tuple[State, Delayed]:
+def _advance(request: Request, layout: Layout, state: State, step: da.Array) -> tuple[State, Delayed]:
     basis, mean, tally = state
     grid = request.feature_axes
-    rows, stacked = (_DIRECTION, *grid), (_SAMPLE, *grid)
-    samples = da.blockwise(
-        partial(_stack_samples, grid),
-        stacked,
+    offsets = da.blockwise(
+        partial(_offsets, grid),
+        (_SAMPLE, *grid),
         step,
         tuple(range(step.ndim)),
+        mean,
+        grid,
         new_axes={_SAMPLE: request.samples_a_step},
         concatenate=True,
-        meta=np.empty((0,) * len(stacked), step.dtype),
+        meta=np.empty((0,) * (1 + len(grid)), mean.dtype),
     )
-    gram_bytes = (len(basis) + len(samples)) ** 2 * mean.itemsize
-    gram = reduce_chunks(sketch.overlaps, sketch.add_overlaps, basis, mean, samples, nbytes=gram_bytes)
+    gram_bytes = (layout.leading + layout.spare + len(offsets)) ** 2 * mean.itemsize
+    gram = reduce_chunks(layout.overlaps, sketch.add_overlaps, basis, offsets, nbytes=gram_bytes)
     turn = delayed(sketch.plan_turn)(tally, gram)
-    shared = (mean, grid, samples, stacked, turn, None)
-    basis = da.blockwise(
-        sketch.next_basis,
-        rows,
-        basis,
-        rows,
-        *shared,
-        concatenate=True,
-        meta=np.empty((0,) * len(rows), basis.dtype),
-    )
-    mean = da.blockwise(
-        sketch.next_mean, grid, *shared, concatenate=True, meta=np.empty((0,) * len(grid), mean.dtype)
-    )
+    basis = map_chunks(layout.turned, basis, offsets, turn, chunks=basis.chunks, dtype=basis.dtype)
+    mean = map_chunks(sketch.next_mean, mean, offsets, turn, chunks=mean.chunks, dtype=mean.dtype)
 
-    vectors = None
+    gathered = None
     if request.strides is not None:
-        leading = basis[: request.n_components]
-        signs = reduce_chunks(_chunk_pivots, _merge_pivots, leading, nbytes=len(leading) * basis.itemsize)
-        vectors = (leading[:, *request.thinning], mean[request.thinning], signs)
-    return (basis, mean, turn.tally), delayed(partial(_describe, request))(turn.tally, vectors)
+        signs = reduce_chunks(layout.pivots, _merge_pivots, basis, nbytes=layout.leading * mean.itemsize)
+        gathered = (_components(request, layout, basis, turn, mean.chunks), mean[request.thinning], signs)
+    return (basis, mean, turn.tally), delayed(partial(_describe, request))(turn.tally, gathered)
 
 
-def _stack_samples(feature_axes: tuple[int, ...], chunk: NDArray[Any]) -> NDArray[Any]:
+def _offsets(feature_axes: tuple[int, ...], chunk: NDArray[Any], mean: NDArray[Any]) -> NDArray[Any]:
     moved = np.moveaxis(chunk, feature_axes, range(-len(feature_axes), 0))
-    return moved.reshape(-1, *moved.shape[-len(feature_axes) :])
+    return sketch.sample_offsets(moved.reshape(-1, *mean.shape), mean)
 
 
-def _chunk_pivots(chunk: NDArray[Any]) -> NDArray[Any]:
-    return pivots(chunk.reshape(len(chunk), -1))
+def _components(request: Request, layout: Layout, basis: da.Array, turn: Delayed, chunks: Any) -> da.Array:
+    """The published points of the leading directions, which are not oriented yet."""
+    points = [
+        [
+            range(-start % cut.step, size, cut.step)
+            for start, size in zip(accumulate((0, *sizes)), sizes, strict=False)
+        ]
+        for sizes, cut in zip(chunks, request.thinning, strict=True)
+    ]
+    return map_chunks(
+        layout.components,
+        basis,
+        turn,
+        labels=zip(product(*chunks), product(*points), strict=True),
+        chunks=((layout.leading,), *(tuple(map(len, axis)) for axis in points)),
+        dtype=layout.dtype,
+    )
 
 
 def _merge_pivots(*parts: NDArray[Any]) -> NDArray[Any]:
@@ -96,10 +101,9 @@ def _merge_pivots(*parts: NDArray[Any]) -> NDArray[Any]:
 def _describe(request: Request, tally: Tally, gathered: tuple[NDArray[Any], ...] | None) -> PCA:
     vectors = None
     if gathered is not None:
-        basis, mean, pivot_entries = gathered
-        lengths = np.sqrt(tally.kept[: len(basis), None])
-        factors = orientation(pivot_entries) / np.where(lengths, lengths, 1)
-        vectors = (basis.reshape(len(basis), -1) * factors).astype(basis.dtype), mean
+        components, mean, pivot_entries = gathered
+        factors = orientation(pivot_entries).astype(components.dtype)
+        vectors = components.reshape(len(components), -1) * factors, mean
     return request.answer(
         tally.kept,
         float(tally.kept.sum()) + tally.dropped,

@@ -9,14 +9,12 @@ The square of a probe's overlap with any unit vector is, on average, the scatter
 """
 
 import math
-from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.analyses.spectrum import decompose
-from tailrace.analyses.tiles import TILE_ELEMENTS, tiles
 
 PROBES = 2
 
@@ -38,39 +36,24 @@ class Turn(NamedTuple):
     """Takes the stack to the next basis. None for a step that is left out."""
     weight: float
     """The step's share of all samples."""
+    fill: float = 1.0
+    """The share of their range that the next basis' entries use."""
 
 
 def empty_tally(directions: int) -> Tally:
     return Tally(0, 0, np.zeros(directions), 0.0, np.zeros(directions))
 
 
-def _stacks(
-    basis: NDArray[Any], mean: NDArray[Any], samples: NDArray[Any]
-) -> Iterator[tuple[slice, NDArray[Any]]]:
-    """Tile by tile: the basis, the first sample less the mean, and the other samples less the first.
+@np.errstate(invalid="ignore", over="ignore")
+def sample_offsets(samples: NDArray[Any], mean: NDArray[Any]) -> NDArray[Any]:
+    """A step's rows of the stack: the first sample less the mean, and the other samples less the first.
 
     Only differences enter, so a large background costs no digits.
     """
-    basis, samples, mean = basis.reshape(len(basis), -1), samples.reshape(len(samples), -1), mean.ravel()
-    first, height = len(basis), len(basis) + len(samples)
-    room = np.empty((height, min(mean.size, TILE_ELEMENTS // height + 1)), mean.dtype)
-    for (tile,) in tiles(mean.shape, room.shape[1]):
-        stack = room[:, : mean[tile].size]
-        stack[:first] = basis[:, tile]
-        np.subtract(samples[0, tile], mean[tile], out=stack[first])
-        if len(samples) > 1:
-            np.subtract(samples[1:, tile], samples[0, tile], out=stack[first + 1 :], dtype=mean.dtype)
-        yield tile, stack
-
-
-@np.errstate(invalid="ignore", over="ignore")
-def overlaps(basis: NDArray[Any], mean: NDArray[Any], samples: NDArray[Any]) -> NDArray[Any]:
-    """One chunk's term of the stack's Gram matrix."""
-    height = len(basis) + len(samples)
-    gram = np.zeros((height, height), mean.dtype)
-    for _, stack in _stacks(basis, mean, samples):
-        gram += stack @ stack.conj().T
-    return gram
+    offsets = np.array(samples, mean.dtype, order="C")
+    offsets[1:] -= offsets[0]
+    offsets[0] -= mean
+    return offsets
 
 
 @np.errstate(invalid="ignore", over="ignore")
@@ -101,22 +84,9 @@ def plan_turn(tally: Tally, gram: NDArray[Any]) -> Turn:
     return Turn(tally, np.vstack([leading, probes]), new / samples)
 
 
-def next_basis(basis: NDArray[Any], mean: NDArray[Any], samples: NDArray[Any], turn: Turn) -> NDArray[Any]:
-    """Overwrites the basis: it is this step's own copy, and its only other reader has led to `turn`."""
-    if turn.mix is None:
-        return basis
-    turned: NDArray[Any] = np.require(basis, requirements=["C", "W"]).reshape(len(basis), -1)
-    for tile, stack in _stacks(basis, mean, samples):
-        turned[:, tile] = turn.mix @ stack
-    return turned.reshape(basis.shape)
-
-
-def next_mean(mean: NDArray[Any], samples: NDArray[Any], turn: Turn) -> NDArray[Any]:
+def next_mean(mean: NDArray[Any], offsets: NDArray[Any], turn: Turn) -> NDArray[Any]:
     if turn.mix is None:
         return mean
-    moved: NDArray[Any] = np.subtract(samples[0], mean, order="C")
-    if len(samples) > 1:
-        moved += np.subtract(samples, samples[0], dtype=mean.dtype).mean(axis=0)
-    moved *= turn.weight
-    moved += mean
+    shift = offsets[0] + offsets[1:].sum(axis=0) / len(offsets) if len(offsets) > 1 else offsets[0]
+    moved: NDArray[Any] = shift * turn.weight + mean
     return moved

@@ -1,4 +1,4 @@
-/* The loops that read every byte of the main job. `_native.pyi` describes them for callers. */
+/* The loops that read every byte of a field. `_native.pyi` describes them for callers. */
 
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
@@ -12,6 +12,17 @@
 #define INLINE static inline __attribute__((always_inline))
 
 #include "samples.h"
+#include "stack.h"
+
+typedef struct {
+    void (*rate32)(const void *, const void *, double, void *, Py_ssize_t);
+    void (*rate64)(const void *, const void *, double, void *, Py_ssize_t);
+    Survey (*survey32)(const void *, Py_ssize_t, double, double);
+    Survey (*survey64)(const void *, Py_ssize_t, double, double);
+    int (*moments)(const Samples *, double *);
+    int (*overlaps)(const Stack *, double *);
+    int (*turn)(const Stack *, const double *, double, char *);
+} Loops;
 
 /* Each loop is compiled once for each instruction set, and the processor picks at import. */
 #ifdef __x86_64__
@@ -114,6 +125,61 @@ static PyObject *moments(PyObject *module, PyObject *args) {
     return result;
 }
 
+static int is_row_group(Py_ssize_t rows, Py_ssize_t bytes) {
+    return 0 < rows && rows < INT16_MAX && (bytes == 2 || bytes == 4 || bytes == 8);
+}
+
+/* Completes a stack whose layout and count of features are set. Returns whether the buffers fit those. */
+static int fill_stack(Stack *stack, const Py_buffer *basis, const Py_buffer *offsets) {
+    if (!is_row_group(stack->leading_rows, stack->leading_bytes) ||
+        !is_row_group(stack->spare_rows, stack->spare_bytes) || stack->features < 1 ||
+        stack->features > offsets->len / (Py_ssize_t)sizeof(double))
+        return 0;
+    stack->tiles = basis->buf;
+    stack->offsets = offsets->buf;
+    stack->offset_rows = offsets->len / sizeof(double) / stack->features;
+    return basis->len == count_tiles(stack) * tile_bytes(stack) && offsets->itemsize == sizeof(double) &&
+           ((uintptr_t)basis->buf | (uintptr_t)offsets->buf) % sizeof(double) == 0;
+}
+
+static PyObject *stack_outcome(int fits, int done) {
+    if (!fits)
+        return PyErr_Format(PyExc_ValueError, "the arrays are unaligned, or do not fit the basis' layout");
+    return done ? Py_NewRef(Py_None) : PyErr_NoMemory();
+}
+
+static PyObject *overlaps(PyObject *module, PyObject *args) {
+    Stack stack;
+    Py_buffer basis, offsets, out;
+    if (!PyArg_ParseTuple(args, "(nnnn)y*y*nw*", &stack.leading_rows, &stack.leading_bytes, &stack.spare_rows,
+                          &stack.spare_bytes, &basis, &offsets, &stack.features, &out))
+        return NULL;
+    int fits = fill_stack(&stack, &basis, &offsets) &&
+               out.len == stack_rows(&stack) * stack_rows(&stack) * (Py_ssize_t)sizeof(double);
+    int done = fits && loops->overlaps(&stack, out.buf);
+    PyBuffer_Release(&basis);
+    PyBuffer_Release(&offsets);
+    PyBuffer_Release(&out);
+    return stack_outcome(fits, done);
+}
+
+static PyObject *turn(PyObject *module, PyObject *args) {
+    Stack stack;
+    Py_buffer basis, offsets, mix, out;
+    double fill;
+    if (!PyArg_ParseTuple(args, "(nnnn)y*y*ny*dw*", &stack.leading_rows, &stack.leading_bytes, &stack.spare_rows,
+                          &stack.spare_bytes, &basis, &offsets, &stack.features, &mix, &fill, &out))
+        return NULL;
+    int fits = fill_stack(&stack, &basis, &offsets) && out.len == basis.len &&
+               mix.len == basis_rows(&stack) * stack_rows(&stack) * (Py_ssize_t)sizeof(double);
+    int done = fits && loops->turn(&stack, mix.buf, fill, out.buf);
+    PyBuffer_Release(&basis);
+    PyBuffer_Release(&offsets);
+    PyBuffer_Release(&mix);
+    PyBuffer_Release(&out);
+    return stack_outcome(fits, done);
+}
+
 static PyObject *limit_lanes(PyObject *module, PyObject *args) {
     long lanes;
     if (!PyArg_ParseTuple(args, "l", &lanes))
@@ -126,6 +192,8 @@ static PyMethodDef methods[] = {
     {"rate", rate, METH_VARARGS, NULL},
     {"survey", survey, METH_VARARGS, NULL},
     {"moments", moments, METH_VARARGS, NULL},
+    {"overlaps", overlaps, METH_VARARGS, NULL},
+    {"turn", turn, METH_VARARGS, NULL},
     {"limit_lanes", limit_lanes, METH_VARARGS, NULL},
     {NULL},
 };

@@ -12,14 +12,6 @@ typedef struct {
     Py_ssize_t rows, features;
 } Samples;
 
-typedef struct {
-    void (*rate32)(const void *, const void *, double, void *, Py_ssize_t);
-    void (*rate64)(const void *, const void *, double, void *, Py_ssize_t);
-    Survey (*survey32)(const void *, Py_ssize_t, double, double);
-    Survey (*survey64)(const void *, Py_ssize_t, double, double);
-    int (*moments)(const Samples *, double *);
-} Loops;
-
 /* The processor's own prefetcher stops at each page's end. */
 #define STRETCH_BYTES 2048
 #define STRETCH (STRETCH_BYTES / (Py_ssize_t)sizeof(REAL))

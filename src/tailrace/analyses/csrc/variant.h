@@ -26,10 +26,12 @@
 #undef KEY
 #undef KEY_MAX
 
+#include "basis.h"
 #include "moments.h"
 
 static const Loops VARIANT(loops) = {
     VARIANT(rate32), VARIANT(rate64), VARIANT(survey32), VARIANT(survey64), VARIANT(moments),
+    VARIANT(overlaps), VARIANT(turn),
 };
 
 #undef VARIANT
