@@ -182,7 +182,7 @@ def test_the_basis_stays_with_the_ranks_and_does_not_grow():
         assert max(size for _, size in sim.last_run.sent) < 2000
     assert sizes[0] == sizes[1]
     for rank, rows in enumerate([10, 10, 90, 90, 100, 100]):
-        tiles, tile_bytes = math.ceil(rows * 50 / 128), 128 * 4 * (4 + PROBES) + 8 * (4 + PROBES)
+        tiles, tile_bytes = math.ceil(rows * 50 / 128), 128 * (4 * 2 + 2 * (2 + PROBES)) + 8 * (4 + PROBES)
         assert sizes[0][rank] == pytest.approx(tiles * tile_bytes + rows * 50 * 8, abs=1000)
 
 

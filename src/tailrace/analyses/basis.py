@@ -2,6 +2,7 @@
 
 The basis is by far the largest thing that is kept and copied, so it is held in few bits. A chunk's features,
 in C order, are cut into tiles. Within a tile each row has a float64 unit, and its entries count those units.
+Rows that are not published take half the bits: their rounding is relative to their own, smaller length.
 A complex row is stored as two: its real part, then its imaginary part.
 """
 
@@ -35,7 +36,7 @@ class Layout:
     def tile(self) -> np.dtype[Any]:
         """A chunk of the basis is an array of these."""
         parts = self._parts
-        fine, coarse = ("i4", "i4") if self.dtype.itemsize == 4 * parts else ("f8", "f8")
+        fine, coarse = ("i4", "i2") if self.dtype.itemsize == 4 * parts else ("f8", "i4")
         return np.dtype(
             [
                 ("unit", "f8", (parts * (self.leading + self.spare),)),

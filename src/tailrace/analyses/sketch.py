@@ -36,8 +36,9 @@ class Turn(NamedTuple):
     """Takes the stack to the next basis. None for a step that is left out."""
     weight: float
     """The step's share of all samples."""
-    fill: float = 1.0
-    """The share of their range that the next basis' entries use."""
+    fill: float
+    """The share of their range that the next basis' entries use. It is drawn at random: on a fixed scale,
+    the small changes late in a run would all be rounded away."""
 
 
 def empty_tally(directions: int) -> Tally:
@@ -63,7 +64,7 @@ def add_overlaps(first: NDArray[Any], *others: NDArray[Any]) -> NDArray[Any]:
 
 def plan_turn(tally: Tally, gram: NDArray[Any]) -> Turn:
     if not np.isfinite(gram).all():
-        return Turn(tally._replace(steps_left_out=tally.steps_left_out + 1), None, 0.0)
+        return Turn(tally._replace(steps_left_out=tally.steps_left_out + 1), None, 0.0, 1.0)
     directions = len(tally.kept)
     first = directions + PROBES
     new = len(gram) - first
@@ -78,10 +79,11 @@ def plan_turn(tally: Tally, gram: NDArray[Any]) -> Turn:
     values, rows = decompose(centring @ gram @ centring.T, samples)
     kept, dropped = values[:directions], tally.dropped + float(values[directions:].sum())
     leading, trailing = np.split(rows @ centring, [directions])
-    probes = probes + np.random.default_rng(samples).choice([-1, 1], (PROBES, new)) @ trailing
+    random = np.random.default_rng(samples)
+    probes = probes + random.choice([-1, 1], (PROBES, new)) @ trailing
     along = abs(leading @ gram @ probes.conj().T) / np.sqrt(np.where(kept, kept, 1))[:, None]
     tally = Tally(samples, tally.steps_left_out, kept, dropped, (along**2).mean(axis=1))
-    return Turn(tally, np.vstack([leading, probes]), new / samples)
+    return Turn(tally, np.vstack([leading, probes]), new / samples, random.uniform(0.75, 1))
 
 
 def next_mean(mean: NDArray[Any], offsets: NDArray[Any], turn: Turn) -> NDArray[Any]:
