@@ -58,6 +58,57 @@ def test_map_blocks_sees_matching_pieces_of_arrays_on_different_grids():
     np.testing.assert_array_equal(sim.values(result), DATA * 3)
 
 
+def test_map_blocks_cuts_a_mesh_to_match():
+    sim = Simulation({"x": DATA, "r": DATA[0, 0]}, {"x": (3, [4]), "r": (2,)}, static={"r"})
+    np.testing.assert_array_equal(sim.values(sim["x"].map_blocks(np.multiply, sim["r"])), DATA * DATA[0, 0])
+
+
+def clipped(block):
+    block[block < 0] = 0
+    return block
+
+
+@pytest.mark.parametrize(
+    "f",
+    [
+        lambda y: y.map(clipped, elementwise=True) - y,
+        lambda y: y.map_blocks(clipped) - y.map(da.asarray),
+        lambda y: y.map(lambda a: da.apply_gufunc(clipped, "()->()", a) - a),
+        lambda y: y.map(lambda a: dask.delayed(np.subtract)(dask.delayed(clipped)(b := dask.delayed(a)), b)),
+    ],
+)
+def test_a_function_that_writes_to_its_argument_changes_nothing_else(sim, f):
+    np.testing.assert_array_equal(sim.values(f(2 * sim["x"]), workers=1), np.maximum(-2 * DATA, 0))
+
+
+@pytest.mark.parametrize(
+    "f",
+    [
+        lambda x, factor: x.map(lambda a: a * factor[0], elementwise=True),
+        lambda x, factor: x.map_blocks(lambda a: a * factor[0]),
+        lambda x, factor: x.map_blocks(lambda a, by: a * by, by=factor),
+        lambda x, factor: x.map(dask.delayed(lambda a: a * factor[0])).map(
+            lambda a: da.from_delayed(a, x.shape[1:], x.dtype)
+        ),
+        lambda x, factor: x * np.interp(x, [0], factor),
+    ],
+)
+def test_a_function_keeps_the_values_that_it_was_written_with(sim, f):
+    factor, terms = np.zeros(1, "float32"), []
+    for factor[0] in (1, 3):
+        terms.append(f(sim["x"], factor))
+    np.testing.assert_allclose(sim.values(sum(terms)), 4 * DATA, rtol=1e-6)
+
+
+def test_an_elementwise_function_may_be_random(sim):
+    def coin(a):
+        return np.random.default_rng().random(a.shape) < 0.5
+
+    heads = sim.values(sum(sim["x"].map(coin, elementwise=True) for _ in range(20)))
+    assert 9 < np.mean(heads) < 11
+    assert not np.array_equal(heads[0], heads[1])
+
+
 def test_map_blocks_may_change_the_shape(sim):
     peaks = sim["x"].map_blocks(lambda block: block.max(keepdims=True), chunks=(1, 1))
     expected = np.maximum.reduceat(DATA.reshape(3, 3, 4, 10).max(2), [0, 4], axis=2)
@@ -72,6 +123,11 @@ def test_map_blocks_may_change_the_shape(sim):
         (lambda x: (x - x.mean(2, keepdims=True))[:, 5, 1], np.s_[5]),
         (lambda x: np.fft.rfft(x, axis=2)[:, 1::5, 0], np.s_[1::5]),
         (lambda x: np.diff(x, axis=1)[:, 3:5], np.s_[3:6]),
+        (lambda x: np.gradient(x, axis=1)[:, 3:5, ::4], np.s_[2:6, ::4]),
+        (lambda x: (np.roll(x, 1, axis=1) - x)[:, 5, ::3], np.s_[4:6, ::3]),
+        (lambda x: np.stack([x, -x], axis=-1)[:, 5, ::3], np.s_[5, ::3]),
+        (lambda x: np.nanmean(x, 1)[:, ::3], np.s_[:, ::3]),
+        (lambda x: x[:, [7, 1, 2]][..., 3], np.s_[[7, 1, 2], 3]),
         (lambda x: x.map(lambda a: a + 1)[:, 5, 5], np.s_[4:8, 4:]),
         (lambda x: x[:, ::2].map(lambda a: a[:2].sum()), np.s_[:4:2]),
     ],
@@ -225,9 +281,13 @@ REFUSALS = [
     (lambda x: x.map(lambda a: float(a.max())), "traced once"),
     (lambda x: x.map(lambda a: a * x), r"x\.map\(f, y\)"),
     (lambda x: x.map(lambda a: (a, x)), r"x\.map\(f, y\)"),
+    (lambda x: x.map(lambda a: a.map_blocks(lambda b: b - a.max(), dtype=float)), "as an argument"),
+    (lambda x: x.map(np.max, elementwise=True), "one number for each element"),
+    (lambda x: x.map(lambda a: a - a.mean(), elementwise=True), "not elementwise"),
+    (lambda x: x.map(lambda a, t: a / a.max() * t, x.time, elementwise=True), "not elementwise"),
     (lambda x: x.map(lambda a: 3), "does not depend on the step"),
     (lambda x: x.map(lambda a: {"a": a}) + 1, "Python object"),
-    (lambda x: x.map_blocks(lambda a: a + LOCK.locked()), "analysis 'a' cannot be sent.*lock"),
+    (lambda x: x.map_blocks(lambda a: a + LOCK.locked()), "cannot be sent.*lock"),
     (lambda x: scan(lambda s, a: s + a, 0, x), r"\(new_state, output\)"),
     (lambda x: scan(lambda s, a: (a, a), np.zeros(3), x), r"from \(3,\) to \(12, 10\)"),
     (lambda x: scan(lambda s, a: ({"b": a}, a), {"a": 0}, x), "items"),

@@ -61,6 +61,14 @@ CASES = {
     "mask of one axis": lambda x: x[..., WEIGHTS > 1.2],
     "roll of two axes": lambda x: np.roll(x, -1, axis=(1, 2)) + np.roll(x, (3, 1), axis=(2, 3)),
     "pad": lambda x: np.pad(np.pad(x, [(0, 0), (2, 1), (0, 0), (0, 3)], "wrap"), [(0, 0), *[(1, 0)] * 3]),
+    "wide pad": lambda x: (
+        np.pad(x, [(0, 0), (0, 0), (0, 0), (9, 6)], "reflect")
+        + np.pad(x, [(0, 0), (0, 0), (0, 0), (6, 9)], "reflect", reflect_type="odd")
+    ),
+    "nan sums": lambda x: np.nansum(y := np.where(x > 0, np.nan, x), 3) + np.nanprod(y, 3, out=None),
+    "too few for nanvar": lambda x: np.nanvar(np.where(x > 0, np.nan, x), 3, ddof=2),
+    "higher moments": lambda x: (x**3).mean(1) + (x**4).max(1),
+    "overwrite_input": lambda x: np.median(x[..., :2] + 0, 3, overwrite_input=True),
     "repeat": lambda x: x.copy().repeat(2, axis=2),
     "select": lambda x: np.select([x > 1, x > 0], [np.polyval([1, 2, 3], x), -x], 7),
     "einsum": lambda x: np.einsum("trpz,zr,tqpz->tqr", x, DATA[0, :, 0].T, x[:, :2]),
@@ -90,11 +98,13 @@ def check(sim, f, **options):
     np.testing.assert_allclose(values, expected, rtol=1e-10, atol=1e-12)
 
 
+@pytest.mark.filterwarnings("ignore:Degrees of freedom")
 @pytest.mark.parametrize("name", CASES)
 def test_functions(name):
     check(Simulation({"x": DATA}, SPLITS), CASES[name], workers=3, seed=0)
 
 
+@pytest.mark.filterwarnings("ignore:Degrees of freedom")
 @pytest.mark.parametrize("name", CASES)
 def test_functions_in_small_tiles_of_fortran_pieces(name, monkeypatch):
     monkeypatch.setattr(kernels, "TILE_ELEMENTS", 5)
@@ -181,6 +191,35 @@ def test_the_extreme_of_a_product_is_one_of_its_float32_elements():
     assert sim.values((square == square.max(SPACE, keepdims=True)).sum(SPACE)) == [1, 1, 1]
 
 
+@pytest.mark.parametrize("root", [np.sqrt, lambda y: y**0.5])
+def test_what_cancels_in_float32_has_a_root_under_a_sum(root):
+    def f(x):
+        return root(x * x - (x * x).min(1, keepdims=True)).mean(SPACE)
+
+    sim = Simulation({"x": DATA.astype("f4")}, SPLITS)
+    np.testing.assert_allclose(sim.values(f(sim["x"])), f(sim.arrays["x"]), rtol=1e-4)
+
+
+@pytest.mark.parametrize(
+    "f",
+    [
+        lambda x, mesh: np.average(x, 1, mesh[0]),
+        lambda x, mesh: np.average(x, (3, 1), mesh),
+        lambda x, mesh: x * mesh[None, :, None],
+        lambda x, mesh: x + np.argmax(mesh > 1.1) + np.roll(mesh, 5) + mesh.cumsum()[-1],
+    ],
+)
+def test_a_static_array_acts_as_a_numpy_array(f):
+    cube, mesh = DATA[:, :4, :4], np.roll(1 + np.arange(16.0).reshape(4, 4) ** 2 / 90, 1, 1)
+    sim = Simulation({"x": cube, "mesh": mesh}, (2, 2), static={"mesh"})
+    np.testing.assert_allclose(sim.values(f(sim["x"], sim["mesh"])), f(cube, mesh))
+
+
+def test_a_median_is_written_without_trying_it_on_a_whole_field():
+    sim = Simulation({"x": np.broadcast_to(np.float32(0), (1, 2**15, 2**15, 2**15))})
+    assert np.median(sim["x"], SPACE).shape[1:] == ()
+
+
 def test_a_list_reads_only_its_elements():
     sim = Simulation({"x": DATA}, SPLITS)
     expected = np.zeros(SHAPE)
@@ -201,6 +240,14 @@ def test_a_list_reads_only_its_elements():
         (lambda x: np.einsum("trpz,t->tr", x, np.ones(3)), "time must be the first"),
         (lambda x: np.percentile(x, [5, 95], axis=1), "np.stack"),
         (lambda x: x.sum(axis=1, where=x > 0), "np.where"),
+        (lambda x: np.sqrt(x, where=x > 0), "np.where"),
+        (lambda x: np.clip(x, 0, 1, out=x), "name the result"),
+        (lambda x: np.round(x, 0, x), "name the result"),
+        (lambda x: np.nan_to_num(x, copy=False), "name the result"),
+        (lambda x: x.__setitem__(x < 0, 0), "name the result"),
+        (lambda x: x * np.ma.masked_less(WEIGHTS, 1.5), "filled"),
+        (lambda x: np.diff(x, prepend=0), "'prepend': leave that out"),
+        (lambda x: np.concatenate([x, x[:, 1:]], axis=2), "equal except on axis 2"),
     ],
 )
 def test_what_numpy_would_read_otherwise_is_refused(f, way_out):
@@ -232,6 +279,8 @@ def test_a_comparison_under_a_sum_sees_float32_values():
         (lambda x: x.map_blocks(lambda block: block[:1]) + x, "`chunks`"),
         (lambda x: x.map_blocks(np.sum, dtype=float), "`drop_axis`"),
         (lambda x: x.map(lambda step: da.ma.masked_less(step, 0)).max(1), "da.ma.filled"),
+        (lambda x: 2 * x.map_blocks(np.emath.sqrt), "do not fit float64"),
+        (lambda x: x.map(lambda a: a if (a < 0).any() else 0, elementwise=True), "do not fit int64"),
     ],
 )
 def test_blocks_that_would_be_misread_fail_the_step(f, way_out):

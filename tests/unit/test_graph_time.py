@@ -76,6 +76,19 @@ def test_an_array_that_is_put_every_third_step_sets_the_pace():
     assert_close(sim.values(sim["x"][::3].lag(1) + sim["y"]), -np.diff(DATA[::3], axis=0))
 
 
+def test_a_later_time_slice_does_not_depend_on_the_order_of_the_operands():
+    sim = Simulation({"x": DATA, "y": -DATA}, every={"y": 3})
+    x, y = sim["x"][::3], sim["y"]
+    assert [[each.step for each in sim.run(both[2:])] for both in (x + y, y + x)] == [[6, 9]] * 2
+
+
+def test_a_sparse_array_does_not_thin_a_scan():
+    sim = Simulation({"x": DATA, "y": -DATA}, every={"y": 3})
+    with pytest.raises(IndexError, match="slice the time axis of its input"):
+        scan(add, 0, sim["x"]) + sim["y"]
+    assert_close(sim.values(scan(add, 0, sim["x"][::3]) + sim["y"]), DATA[::3].cumsum(0) - DATA[::3])
+
+
 def test_a_static_array_has_no_time_axis():
     mesh = np.arange(1.0, 9)
     sim = Simulation({"x": DATA, "r": mesh}, {"x": (2, 2), "r": (3,)}, static={"r"})
@@ -164,6 +177,24 @@ def test_structured_values_are_published_scanned_over_and_taken_apart(sim):
     assert_close(run(sim, extremes.lag(1)["high"][:, 2:] * 2), DATA[USED].max(1)[:-1, 2:] * 2)
     lows = scan(lambda total, step: add(total, step.low), 0, extremes)
     assert_close(run(sim, lows), DATA[USED].min((1, 2)).cumsum())
+
+
+def test_an_assignment_to_the_step_counts_once(sim):
+    def update(total, step):
+        step[0] = step[0] + 1
+        return add(total, step)
+
+    assert_close(run(sim, scan(update, 0, sim["x"])), (DATA[USED] + np.eye(6)[:, :1]).cumsum(0))
+
+
+def test_state_that_is_updated_in_place_leaves_its_lag_alone(sim):
+    def append(seen, time):
+        seen.append(time)
+        return seen
+
+    seen = scan(lambda seen, time: (dask.delayed(append)(seen, time),) * 2, [], sim["x"].time)
+    growth = seen.map(dask.delayed(lambda now, before: len(now) - len(before)), seen.lag(1))
+    assert run(sim, growth).tolist() == [1] * 7
 
 
 def test_a_failed_step_leaves_the_state_as_it_was(sim):

@@ -5,6 +5,7 @@ tile of its inputs at a time, so that the intermediate values stay in the proces
 """
 
 from collections.abc import Callable, Iterator, Sequence
+from copy import deepcopy
 from dataclasses import dataclass, replace
 from itertools import product
 from math import prod
@@ -12,9 +13,11 @@ from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
-from tailrace.executor.reducers import Array, Reducer
+from tailrace.executor.program import Formula, evaluate
+from tailrace.executor.reducers import Array, Reducer, Variance
 
 TILE_ELEMENTS = 1 << 16
+ROW_ELEMENTS = 64
 MERGE_ELEMENTS = 1 << 10
 """Tiles' partial results pile up to this size, since merging few numbers at a time is all overhead."""
 
@@ -64,7 +67,7 @@ class Kernel:
         return result
 
     def reduce(self, reducer: Reducer, *chunks: Any) -> Array:
-        registers, shape, tiles = self._prepare(chunks)
+        registers, shape, tiles = self._prepare(chunks, reducer.axes * isinstance(reducer, Variance))
         if len(tiles) == 1:
             return reducer.start(self._run(registers, shape))
         kept = [axis for axis in range(len(shape)) if axis not in reducer.axes]
@@ -83,7 +86,9 @@ class Kernel:
             result[place] = reducer.merge(*partials)
         return result
 
-    def _prepare(self, chunks: Sequence[Any]) -> tuple[list[Any], tuple[int, ...], list[Index]]:
+    def _prepare(
+        self, chunks: Sequence[Any], whole: Sequence[int] = ()
+    ) -> tuple[list[Any], tuple[int, ...], list[Index]]:
         inputs = [
             arrange(chunk) if arrange else np.asarray(chunk)
             for arrange, chunk in zip(self.arrangements, chunks, strict=True)
@@ -91,7 +96,7 @@ class Kernel:
         shape = tuple(map(max, zip(*[array.shape for array in inputs], strict=True)))
         registers = [*inputs, *self.registers]
         _perform(self.once, registers)
-        return registers, shape, _tiles(shape, inputs)
+        return registers, shape, _tiles(shape, inputs, whole)
 
     def _each(self, registers: list[Any], tiles: list[Index]) -> Iterator[tuple[Index, Array]]:
         arrays = [(n, array) for n, array in enumerate(registers[: len(self.arrangements)]) if array.size > 1]
@@ -118,14 +123,19 @@ def _within(tile: Index, shape: Sequence[int]) -> Index:
     return tuple([axis if length > 1 else _ALL for axis, length in zip(tile, shape, strict=True)])
 
 
-def _tiles(shape: tuple[int, ...], inputs: list[Array]) -> list[Index]:
-    """Cuts the axes that are slowest in the largest input's memory."""
+def _tiles(shape: tuple[int, ...], inputs: list[Array], whole: Sequence[int]) -> list[Index]:
+    """Cuts the axes that are slowest in the largest input's memory.
+
+    Once a tile has long rows, it keeps the `whole` axes first: a variance's partial results merge slowly.
+    """
     if prod(shape) <= TILE_ELEMENTS:
         return [()]
     strides = max(inputs, key=np.size).strides
     room = TILE_ELEMENTS
     cuts: list[list[slice]] = [[] for _ in shape]
-    for axis in sorted(range(len(shape)), key=lambda axis: abs(strides[axis])):
+    order = sorted(range(len(shape)), key=lambda axis: abs(strides[axis]))
+    row = sum(prod(shape[axis] for axis in order[:n]) < ROW_ELEMENTS for n in range(len(order)))
+    for axis in order[:row] + sorted(order[row:], key=lambda axis: axis not in whole):
         length = shape[axis]
         width = min(length, room)
         room //= width
@@ -149,16 +159,70 @@ def join(shape: tuple[int, ...], places: Sequence[Index], *chunks: Any) -> Array
     return whole
 
 
-def as_promised(shape: tuple[int, ...], chunk: Any) -> Any:
-    """Checks a chunk from Dask code, which kernels would broadcast, or read without its mask."""
-    if np.shape(chunk) != shape:
+def as_promised(shape: tuple[int, ...], dtype: np.dtype[Any], block: Any) -> Any:
+    """Checks what an analyst's code returned, which kernels would broadcast, truncate or unmask."""
+    if np.shape(block) != shape:
         raise ValueError(
-            f"a function returned a block of the shape {np.shape(chunk)} where {shape} was expected: "
+            f"a function returned a block of the shape {np.shape(block)} where {shape} was expected: "
             "give map_blocks the new shape with `chunks`, `drop_axis` or `new_axis`"
         )
-    if np.ma.is_masked(chunk):
+    if np.ma.is_masked(block):
         raise ValueError("a mask cannot leave map or scan: return da.ma.filled(result, np.nan)")
-    return chunk
+    if dtype.kind not in "biufc" or (block := np.asarray(block)).dtype == dtype:
+        return block
+    cast = (block if dtype.kind == "c" else block.real).astype(dtype)
+    rounds = dtype.kind in "fc" and np.can_cast(block.dtype, dtype, "same_kind")
+    if not rounds and not np.array_equal(cast, block, equal_nan=block.dtype.kind in "fc"):
+        raise TypeError(
+            f"a function returned {block.dtype} values that do not fit {dtype}, the type that was expected: "
+            "have it always return one type, or give map_blocks the `dtype`"
+        )
+    return cast
+
+
+def _private(value: Any) -> Any:
+    try:
+        return deepcopy(value)
+    except TypeError:  # Such as a factorisation that a C library holds.
+        return value
+
+
+def evaluate_on_copies(formula: Formula, *inputs: Any) -> Any:
+    """A read-only array, such as a rank's piece, is safe as it is."""
+    return evaluate(
+        formula, *(x if isinstance(x, np.ndarray) and not x.flags.writeable else _private(x) for x in inputs)
+    )
+
+
+def call_on_copies(function: Callable[..., Any], *operands: Any) -> Any:
+    return function(*map(_private, operands))
+
+
+def call_checked(function: Callable[..., Any], dtype: np.dtype[Any], *operands: Any) -> Any:
+    values = function(*operands)
+    return as_promised(np.shape(values), dtype, values)
+
+
+def contract(axes: tuple[int, ...], dtype: np.dtype[Any], *factors: Array) -> Array:
+    """The sum of the factors' product over some axes, which stay with length 1. BLAS does the work."""
+    shape = np.broadcast_shapes(*(factor.shape for factor in factors))
+    terms: list[Any] = []
+    for factor in factors:
+        terms += [
+            np.asarray(factor.squeeze(), dtype),
+            [n for n, length in enumerate(factor.shape) if length > 1],
+        ]
+    kept = [1 if n in axes else length for n, length in enumerate(shape)]
+    return np.reshape(
+        np.einsum(*terms, [n for n, length in enumerate(kept) if length > 1], optimize=True), kept
+    )
+
+
+def gradient(spacing: Array, axis: int, edge_order: Any, start: int, kept: slice, chunk: Array) -> Array:
+    """The chunk begins at `start` on the axis, and has a plane more than is kept on each inner side."""
+    own = spacing[start : start + chunk.shape[axis]] if spacing.ndim else spacing.item()
+    slopes: Array = np.gradient(chunk, own, axis=axis, edge_order=edge_order)
+    return slopes[(*[_ALL] * axis, kept)]
 
 
 def pick(index: Index, chunk: Array) -> Array:

@@ -4,6 +4,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial, partialmethod
 from html import escape
+from inspect import signature
+from itertools import zip_longest
 from math import inf, prod
 from operator import index
 from typing import Any, NoReturn, TypeAlias
@@ -14,8 +16,8 @@ from dask.delayed import delayed
 from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.lib.mixins import NDArrayOperatorsMixin
 
-from tailrace.executor import nested
-from tailrace.graph import operations
+from tailrace.executor import kernels, nested
+from tailrace.graph import foreign, operations
 from tailrace.graph.expressions import Expression
 from tailrace.graph.fields import TIME, Source
 from tailrace.graph.operations import Origin
@@ -104,7 +106,9 @@ class VirtualArray(NDArrayOperatorsMixin):
         on any matching parts of its arguments, and slices pass through it.
         """
         if elementwise:
-            return apply_elementwise(f, self, *others)
+            safe = partial(kernels.call_on_copies, foreign.frozen(f)) if foreign.is_foreign(f) else f
+            result = apply_elementwise(safe, self, *others)
+            return result.derive(operations.checked(result.expression))
         steps, timeline = _unwrap([self, *others])
         return VirtualArray(trace_map(f, steps), timeline)
 
@@ -113,8 +117,9 @@ class VirtualArray(NDArrayOperatorsMixin):
 
         def blockwise(*args: Any) -> Any:
             arrays = [arg for arg in args if isinstance(arg, da.Array)]
-            if all(array.shape == arrays[0].shape for array in arrays):
-                labelled = [item for array in arrays for item in (array, tuple(range(array.ndim)))]
+            lengths = zip_longest(*(array.shape[::-1] for array in arrays), fillvalue=1)
+            if all(len(set(axis) - {1}) <= 1 for axis in lengths):
+                labelled = [item for array in arrays for item in (array, tuple(range(-array.ndim, 0)))]
                 unified = iter(da.unify_chunks(*labelled)[1])
                 args = tuple(next(unified) if isinstance(arg, da.Array) else arg for arg in args)
             return da.map_blocks(f, *args, **options)
@@ -146,14 +151,17 @@ class VirtualArray(NDArrayOperatorsMixin):
                 f"the first axis is time, and cannot be dropped: x[n:n + 1] is step n alone, "
                 f"and x[:, {key}] indexes the first spatial axis; {USE_LAG}"
             )
-        timeline = self.timeline[key]
-        _, expressions = nested.split(self.step, Expression)
-        stateful = any(view.field.stateful for expression in expressions for view in expression.views)
+        return self.thinned_to(self.timeline[key])
+
+    def thinned_to(self, timeline: Timeline) -> Timeline:
+        """Refuses steps that would change the value of a scan."""
         before, after = self.timeline.steps, timeline.steps
-        if stateful and (before.start, before.stride) != (after.start, after.stride):
+        if (before.start, before.stride) != (after.start, after.stride) and any(
+            view.field.stateful for x in nested.split(self.step, Expression)[1] for view in x.views
+        ):
             raise IndexError(
-                "a scan publishes every step that it sees, so this slice would change what it sums up: "
-                "slice the time axis of its input instead"
+                f"a scan publishes every step that it sees, so using only {timeline} would change what it "
+                "sums up: slice the time axis of its input instead"
             )
         return timeline
 
@@ -186,10 +194,12 @@ class VirtualArray(NDArrayOperatorsMixin):
         axis: Axes = None,
         dtype: Any = None,
         *,
+        out: None = None,
         keepdims: bool = False,
         ddof: float = 0,
         **others: Any,
     ) -> "VirtualArray":
+        refuse_writing(out)
         if others:
             raise TypeError(
                 f"{name} on a virtual array has no {', '.join(others)} argument: "
@@ -212,7 +222,7 @@ class VirtualArray(NDArrayOperatorsMixin):
         root = apply_elementwise(np.sqrt, self.var(axis, **options))
         return root if dtype is None else root.astype(dtype)
 
-    def astype(self, dtype: Any) -> "VirtualArray":
+    def astype(self, dtype: Any, *, copy: bool = True) -> "VirtualArray":
         return self.derive(operations.cast(self.expression, dtype))
 
     @property
@@ -250,8 +260,9 @@ class VirtualArray(NDArrayOperatorsMixin):
         )
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
-        if options.get("out") is not None:
-            raise TypeError("a virtual array cannot be written to, or into a NumPy array: drop `out`")
+        refuse_writing(options.get("out"))
+        if method == "__call__" and options.pop("where", True) is not True:
+            raise TypeError("`where` would leave elements unset: write np.where(condition, value, otherwise)")
         names = {fold: name for name, fold in reversed(operations.FOLDS.items())}
         if method == "reduce" and ufunc in names:
             return self.reduce(names[ufunc], **{"axis": 0, **options})
@@ -270,7 +281,16 @@ class VirtualArray(NDArrayOperatorsMixin):
                 f"numpy's {function.__name__} does not take virtual arrays: call it, or its dask.array "
                 "twin, on one step inside x.map(f)"
             )
+        try:
+            signature(FUNCTIONS[function]).bind(*args, **options)
+        except TypeError as error:
+            raise TypeError(
+                f"{function.__name__} on a virtual array {error}: leave that out, or use x.map(f)"
+            ) from None
         return FUNCTIONS[function](*args, **options)
+
+    def __setitem__(self, key: Any, value: Any) -> None:
+        refuse_writing(self)
 
     def _rebind(self, other: Any) -> Any:
         """Makes Python read `x += y` as `x = x + y`."""
@@ -304,6 +324,21 @@ class VirtualArray(NDArrayOperatorsMixin):
         return f"<table><caption>VirtualArray</caption>{''.join(rows)}</table>"
 
 
+def refuse_writing(target: Any) -> None:
+    if target is not None:
+        raise TypeError(
+            "a virtual array cannot be written to, or into a NumPy array: name the result instead, "
+            "as in x = np.where(x < 0, 0, x)"
+        )
+
+
+def common_timeline(arrays: Sequence[VirtualArray]) -> Timeline:
+    timeline = combine([x.timeline for x in arrays])
+    for x in arrays:
+        x.thinned_to(timeline)
+    return timeline
+
+
 def _nth(function: Callable[..., Any], n: int, *args: Any) -> Any:
     return function(*args)[n]
 
@@ -312,21 +347,22 @@ def _unwrap(value: Any) -> tuple[Any, Timeline]:
     skeleton, arrays = nested.split(value, VirtualArray)
     if not arrays:
         raise TypeError(f"expected a virtual array, or a tuple of them, but got a {type(value).__name__}")
-    return nested.fill(skeleton, *(x.step for x in arrays)), combine([x.timeline for x in arrays])
+    return nested.fill(skeleton, *(x.step for x in arrays)), common_timeline(arrays)
 
 
 def apply_elementwise(function: Callable[..., Any], *operands: Any) -> VirtualArray:
     """Broadcasts as NumPy does, except that one number a step goes with an array of any shape."""
     arrays = [x for x in operands if isinstance(x, VirtualArray)]
-    timeline = combine([x.timeline for x in arrays])
+    timeline = common_timeline(arrays)
     ndims = {x.ndim - 1 for x in arrays if not x.static}
     steps = [_operand(x) for x in operands]
     if max(ndims, default=0):
         ndim = max(ndims)
-        for n, step in enumerate(steps):
-            if isinstance(step, np.ndarray) and step.shape[: step.ndim - ndim] == (1,) and step.ndim > ndim:
-                steps[n] = step[0]
-            elif len(getattr(step, "shape", ())) > ndim or len(ndims - {0}) > 1:
+        for n, (x, step) in enumerate(zip(operands, steps, strict=True)):
+            shape = getattr(step, "shape", ())
+            if getattr(x, "static", True) and shape[: len(shape) - ndim] == (1,) and len(shape) > ndim:
+                steps[n] = _operand(step[0, ...] if isinstance(step, np.ndarray) else x[0])
+            elif len(shape) > ndim or len(ndims - {0}) > 1:
                 shapes = " and ".join(str(np.shape(x)) for x in operands if np.ndim(x))
                 raise ValueError(
                     f"the shapes {shapes} would line time up with another axis: "
@@ -342,6 +378,8 @@ def _operand(x: Any) -> Any:
         raise TypeError(f"a virtual array met a Dask collection: {_PASS_IT}")
     if x is None or np.isscalar(x):
         return x
+    if np.ma.is_masked(x):
+        raise TypeError("a virtual array has no mask: use mine.filled(np.nan), and reduce with np.nanmean")
     return np.asarray(x)
 
 

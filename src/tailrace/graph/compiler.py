@@ -1,12 +1,12 @@
 """Turns virtual arrays into a job: each home's tasks, and the elements that they read."""
 
-import pickle
 from collections import defaultdict
 from collections.abc import Mapping
 from math import prod
 
 from tailrace.executor import kernels, nested, program
 from tailrace.executor.program import CALL, PIECE, PUBLISH, RECALL, SAVE, Record
+from tailrace.graph import foreign
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression
 from tailrace.graph.tasks import ANYWHERE, Graph, Task
@@ -44,13 +44,7 @@ def _compile(name: str, array: VirtualArray) -> AnalysisSpec:
     graph.end_trees_at_keeper()
     tasks = graph.needed_by(graph.add(PUBLISH, (depth,), [result, *saved], 0, KEEPER))
     records = _records(tasks)
-    try:
-        pickled = program.dump(records)
-    except (TypeError, pickle.PicklingError) as error:
-        raise TypeError(
-            f"analysis {name!r} cannot be sent to the workers ({error}): "
-            "its functions must not refer to open files, locks or the client"
-        ) from error
+    pickled = foreign.sent(program.dump, records, f"analysis {name!r}")
     steps = array.timeline.steps
     return AnalysisSpec(
         name, steps, depth, _reads(tasks), sorted(records), _state(tasks), _scratch(tasks), pickled

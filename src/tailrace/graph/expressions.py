@@ -137,11 +137,9 @@ class Expression(Leaf, ABC):
         return graph.known[key]
 
     def gather(self, graph: Graph, region: Region, lag: int, home: int | None = None, turn: int = 0) -> Task:
-        """One array for a region whose axes are each whole, or within one cell."""
+        """One array for an ascending region that may span several cells."""
         axes = [
-            [(cell, as_slice(cell)) for cell in cells(edges)]
-            if len(axis) == edges[-1]
-            else [(axis, slice(None))]
+            [(axis[at], at) for at in map(as_slice, cells(_edges_along(axis, edges)))]
             for axis, edges in zip(region, self.edges, strict=True)
         ]
         parts = list(product(*axes))
@@ -157,7 +155,7 @@ class Expression(Leaf, ABC):
 
     @cached_property
     def kernel(self) -> Kernel:
-        order = _operations(self, {})
+        order = in_order(self)
         users = Counter(x for operation in order for x in operation.operands if isinstance(x, Expression))
         numbers: dict[Expression, int] = {view: number for number, view in enumerate(self.views)}
         registers: list[Any] = []
@@ -230,9 +228,11 @@ class View(Expression):
 
 
 def _edges_along(indices: range, edges: Sequence[int]) -> tuple[int, ...]:
-    if indices.step > 0:
-        return tuple(sorted({bisect_left(indices, edge) for edge in edges}))
-    return tuple(sorted({len(indices) - bisect_left(indices[::-1], edge) for edge in edges}))
+    """The grid that `edges` makes of the indices' own positions."""
+    if indices.step < 0:
+        return tuple(len(indices) - edge for edge in reversed(_edges_along(indices[::-1], edges)))
+    inner = edges[bisect_right(edges, indices[0]) : bisect_right(edges, indices[-1])]
+    return (0, *sorted({bisect_left(indices, edge) for edge in inner}), len(indices))
 
 
 class Elementwise(Expression):
@@ -273,10 +273,11 @@ class Elementwise(Expression):
         )
 
 
-def _operations(x: Any, found: dict[Elementwise, None]) -> dict[Elementwise, None]:
-    """Each after its operands."""
+def in_order(x: Any, found: dict[Elementwise, None] | None = None) -> dict[Elementwise, None]:
+    """The operations of an expression, each after its operands."""
+    found = {} if found is None else found
     if isinstance(x, Elementwise) and x not in found:
         for operand in x.operands:
-            _operations(operand, found)
+            in_order(operand, found)
         found[x] = None
     return found

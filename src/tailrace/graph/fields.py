@@ -1,7 +1,8 @@
 """The fields that the compiler has its own tasks for."""
 
+from bisect import bisect_right
 from collections.abc import Callable, Sequence
-from itertools import product
+from itertools import accumulate, product
 from math import ceil, prod
 from typing import Any
 
@@ -10,7 +11,7 @@ import numpy as np
 from tailrace.executor import kernels
 from tailrace.executor.program import CALL, PIECE, STAMP
 from tailrace.executor.reducers import Array, Reducer
-from tailrace.graph.expressions import Expression, Field, Region, as_slice, cells, count
+from tailrace.graph.expressions import Elementwise, Expression, Field, Region, as_slice, cells, count
 from tailrace.graph.tasks import ANYWHERE, Graph, Task
 from tailrace.protocol import boxes
 from tailrace.protocol.arrays import Layout, tiling
@@ -18,6 +19,8 @@ from tailrace.protocol.arrays import Layout, tiling
 JOIN_BYTES = 32 << 20
 JOIN_CHUNKS = 64
 """Sharing out a join takes a task for each pair of its chunks."""
+OUTER_RATIO = 4
+"""A product that is this much larger than its factors is summed by BLAS."""
 
 
 class Source(Field):
@@ -62,11 +65,15 @@ class Constant(Field):
 
 
 class Derived(Field):
+    """A field that is computed from expressions."""
+
     def __init__(self, arguments: Sequence[Expression]) -> None:
         fields = [view.field for argument in arguments for view in argument.views]
         self.depth = max((argument.depth for argument in arguments), default=0)
         self.static = all(field.static for field in fields)
         self.stateful = any(field.stateful for field in fields)
+        self.in_whole_cells = any(isinstance(field, Derived) for field in fields)
+        """For fields that shift their argument. Repeated shifts would each ask for regions of their own."""
 
 
 class Reduction(Derived):
@@ -88,15 +95,98 @@ class Reduction(Derived):
         nbytes = count(region) * self.dtype.itemsize
         axes = [cells(argument.edges[n]) if n in self._axes else [axis] for n, axis in enumerate(region)]
         partials = [
-            graph.add(CALL, self._start, argument.inputs(graph, cell, lag), nbytes) for cell in product(*axes)
+            graph.add(CALL, self._start, self._inputs(graph, cell, lag), nbytes) for cell in product(*axes)
         ]
         return graph.add(CALL, (self._finish,), graph.narrow(self._merge, partials, nbytes), nbytes)
+
+    def _inputs(self, graph: Graph, cell: Region, lag: int) -> list[Task]:
+        return self._argument.inputs(graph, cell, lag)
+
+
+class Contraction(Reduction):
+    """The sum of an outer product, as in `x @ matrix`. The product itself is never made."""
+
+    def __init__(self, argument: Expression, reducer: Reducer, dtype: np.dtype[Any]) -> None:
+        super().__init__(argument, reducer, dtype)
+        self._factors = _factors(argument)
+        self._start = (kernels.contract, reducer.axes, dtype)
+
+    def _inputs(self, graph: Graph, cell: Region, lag: int) -> list[Task]:
+        return [
+            x.compute(graph, tuple(a if n > 1 else range(1) for a, n in zip(cell, x.shape, strict=True)), lag)
+            for x in self._factors
+        ]
+
+
+def is_outer_product(x: Expression) -> bool:
+    return prod(x.shape) >= OUTER_RATIO * max(prod(f.shape) for f in _factors(x))
+
+
+def _factors(x: Expression) -> list[Expression]:
+    """Takes a product apart, except where it is no larger than one of its two factors."""
+    if (
+        isinstance(x, Elementwise)
+        and x.function is np.multiply
+        and x.dtype.kind in "fc"
+        and all(isinstance(each, Expression) for each in x.operands)
+    ):
+        factors = [factor for each in x.operands for factor in _factors(each)]
+        if all(factor.shape != x.shape for factor in factors):
+            return factors
+    return [x]
+
+
+class Joined(Derived):
+    """Expressions of one type, end to end along an axis. No data moves."""
+
+    def __init__(self, parts: Sequence[Expression], axis: int) -> None:
+        super().__init__(parts)
+        self._parts, self._axis, self.dtype = parts, axis, parts[0].dtype
+        self._starts = [0, *accumulate(part.shape[axis] for part in parts)]
+        placed = list(zip(parts, self._starts, strict=False))
+        self.edges = tuple(
+            tuple(sorted({edge + start * (n == axis) for part, start in placed for edge in part.edges[n]}))
+            for n in range(len(parts[0].shape))
+        )
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        if self.in_whole_cells and region != (whole := self.cell(self.locate(region))):
+            return self.part_of(graph, whole, region, lag)
+        along = region[self._axis]
+        start = self._starts[number := bisect_right(self._starts, along.start) - 1]
+        inner = range(along.start - start, along.stop - start, along.step)
+        return self._parts[number].compute(graph, _with_axis(region, self._axis, inner), lag)
+
+
+class Gradient(Derived):
+    """`np.gradient` along one axis, on each region and the planes beside it."""
+
+    def __init__(self, argument: Expression, spacing: Any, axis: int, edge_order: Any) -> None:
+        super().__init__([argument])
+        self._argument, self._spacing, self._axis, self._order = argument, np.array(spacing), axis, edge_order
+        line = np.ones(argument.shape[axis], argument.dtype)
+        self.edges, self.dtype = argument.edges, np.gradient(line, spacing, edge_order=edge_order).dtype
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        if self.in_whole_cells and region != (whole := self.cell(self.locate(region))):
+            return self.part_of(graph, whole, region, lag)
+        along, length = region[self._axis], self.edges[self._axis][-1]
+        start = max(0, min(along[0] - 1, length - self._order - 1))
+        stop = min(length, max(along[-1] + 2, self._order + 1))
+        wider = self._argument.gather(graph, _with_axis(region, self._axis, range(start, stop)), lag)
+        details = (self._spacing, self._axis, self._order, start, as_slice(along, start))
+        return graph.add(CALL, (kernels.gradient, *details), [wider], self.nbytes(region))
+
+
+def _with_axis(region: Region, axis: int, indices: range) -> Region:
+    return (*region[:axis], indices, *region[axis + 1 :])
 
 
 class Along(Derived):
     """A NumPy function that needs some axes whole, and treats each index of the others apart.
 
     The `later` axes are about to be joined in their turn, so they are cut only if no others are left.
+    A function that `reduces` is tried on one element, since its lines may not fit the analyst's machine.
     """
 
     def __init__(
@@ -105,10 +195,11 @@ class Along(Derived):
         function: Callable[[Array], Array],
         axes: Sequence[int],
         later: Sequence[int] = (),
+        reduces: bool = False,
     ) -> None:
         super().__init__([argument])
         self._argument, self._function, self._axes = argument, function, axes
-        lengths = [length if n in axes else 1 for n, length in enumerate(argument.shape)]
+        lengths = [length if n in axes and not reduces else 1 for n, length in enumerate(argument.shape)]
         with np.errstate(all="ignore"):
             sample = function(np.ones(lengths, argument.dtype))
         if sample.ndim != len(lengths) or any(

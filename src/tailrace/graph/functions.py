@@ -1,9 +1,11 @@
 """NumPy's functions on virtual arrays. Axes are numbered as in the virtual array, time being 0."""
 
 from collections.abc import Callable, Sequence
+from copy import deepcopy
 from functools import partial
 from inspect import signature
-from itertools import pairwise
+from math import prod
+from operator import index
 from typing import Any
 
 import dask.array as da
@@ -12,8 +14,16 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from tailrace.executor import nested
 from tailrace.graph import operations
-from tailrace.graph.array import FUNCTIONS, Axes, VirtualArray, apply_elementwise
-from tailrace.graph.fields import Along, joins_at_once
+from tailrace.graph.array import (
+    FUNCTIONS,
+    Axes,
+    VirtualArray,
+    apply_elementwise,
+    common_timeline,
+    refuse_writing,
+)
+from tailrace.graph.expressions import as_slice
+from tailrace.graph.fields import Along, Gradient, Joined, joins_at_once
 
 
 def implements(*functions: Any) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
@@ -30,15 +40,13 @@ def _named(function: Any, args: Sequence[Any], options: dict[str, Any]) -> tuple
     """The first argument, and the others by name."""
     named = signature(function).bind(*args, **options).arguments
     x = named.pop(next(iter(named)))
-    if (
-        not isinstance(x, VirtualArray)
-        or nested.split(named, VirtualArray)[1]
-        or named.pop("out", None) is not None
-    ):
+    refuse_writing(named.pop("out", None))
+    named.pop("overwrite_input", None)
+    if not isinstance(x, VirtualArray) or nested.split(named, VirtualArray)[1]:
         raise TypeError(
             f"only the first argument of {function.__name__} can be virtual here; use x.map(f, y)"
         )
-    return x, named
+    return x, deepcopy(named)
 
 
 def _call(function: Any, skeleton: Any, *arrays: Any) -> Any:
@@ -72,7 +80,7 @@ def _select(_: Any, condlist: Sequence[Any], choicelist: Sequence[Any], default:
 
 @implements(np.polyval)
 def _polyval(_: Any, p: Any, x: VirtualArray) -> VirtualArray:
-    return apply_elementwise(partial(np.polyval, np.asarray(p)), x)
+    return apply_elementwise(partial(np.polyval, np.array(p)), x)
 
 
 @implements(np.copy)
@@ -83,6 +91,8 @@ def _copy(_: Any, x: VirtualArray) -> VirtualArray:
 @implements(np.clip, np.real, np.imag, np.angle, np.round, np.around, np.nan_to_num, np.isclose)
 @implements(np.sinc, np.i0, np.isposinf, np.isneginf, np.zeros_like, np.ones_like, np.full_like)
 def _elementwise(function: Any, *args: Any, **options: Any) -> VirtualArray:
+    named = signature(function).bind(*args, **options).arguments
+    refuse_writing(named.get("out") if named.get("copy", True) else "in place")
     arguments = [np.asarray(arg) if isinstance(arg, list | tuple) else arg for arg in args]
     skeleton, arrays = nested.split((arguments, options), (VirtualArray, np.ndarray))
     return apply_elementwise(partial(_call, function, skeleton), *arrays)
@@ -137,51 +147,95 @@ def _average(
     if weights is None:
         return x.mean(axis, keepdims=keepdims)
     axes = x.spatial_axes(axis, "average")
-    if not isinstance(weights, VirtualArray) and np.ndim(weights) == len(axes):
-        weights = np.expand_dims(
-            np.transpose(weights, np.argsort(axes)),
-            [n for n in range(len(x.expression.shape)) if n not in axes],
-        )
     x = x if x.dtype.kind in "fc" else x.astype(float)
-    total = apply_elementwise(np.ones_like, x) * weights
-    return (x * weights).sum(axis, keepdims=keepdims) / total.sum(axis, keepdims=keepdims)
+    weights = weights if isinstance(weights, VirtualArray) else np.asarray(weights)
+    if getattr(weights, "static", True) and weights.ndim == len(axes):
+        copies = prod(x.expression.shape[n] for n in axes) // prod(weights.shape)
+        total = copies * weights.astype(operations.double(weights.dtype)).sum()
+        others = [n for n in range(len(x.expression.shape)) if n not in axes]
+        weights = np.expand_dims(np.transpose(weights, np.argsort(axes)), others)
+    else:
+        total = (np.ones_like(x) * weights).sum(axis, keepdims=keepdims)
+    return (x * weights).sum(axis, keepdims=keepdims) / total
 
 
-@implements(np.nansum, np.nanprod, np.nanmean, np.nanvar, np.nanstd, np.cumsum, np.cumprod)
-@implements(np.argmax, np.argmin, np.nanargmax, np.nanargmin, np.repeat)
+@implements(np.nansum, np.nanprod, np.nanmean, np.nanvar, np.nanstd)
+def _without_nan(function: Any, *args: Any, **options: Any) -> Any:
+    x, named = _named(function, args, options)
+    name = function.__name__.removeprefix("nan")
+    x.spatial_axes(named.get("axis"), function.__name__)
+    if x.dtype.kind not in "fc":
+        return getattr(x, name)(**named)
+    x = x.derive(operations.widen_products(x.expression))
+    if name in ("sum", "prod"):
+        return apply_elementwise(np.where, x == x, x, int(name == "prod")).reduce(name, **named)
+    dtype, ddof = named.pop("dtype", None), named.pop("ddof", 0)
+    count = (x == x).sum(**named)
+    if name == "mean":
+        result = np.nansum(x, **named) / count
+    else:
+        deviation = np.where(x == x, abs(x - np.nanmean(x, named.get("axis"), keepdims=True)), 0)
+        result = (deviation * deviation).sum(**named) / np.where(count > ddof, count - ddof, np.nan)
+    result = np.sqrt(result) if name == "std" else result
+    return result if dtype is None else result.astype(dtype)
+
+
+@implements(np.cumsum, np.cumprod, np.argmax, np.argmin, np.nanargmax, np.nanargmin, np.repeat)
 def _through_dask(function: Any, *args: Any, **options: Any) -> Any:
     x, named = _named(function, args, options)
     name = function.__name__
     axes = x.spatial_axes(named.get("axis"), name)
-    named["axis"] = axes[0] if len(axes) == 1 else None if named.get("axis") is None else axes
+    if named.get("axis") is None and x.ndim != 1:
+        flat = function(x.reshape(-1), **named | {"axis": 0})
+        return flat.reshape([1] * x.ndim) if named.get("keepdims") else flat
+    named["axis"] = axes[0] if len(axes) == 1 else axes
     if x.dtype.kind in "fc" and "dtype" in signature(function).parameters:
         x = x.derive(operations.widen_products(x.expression)).astype(operations.double(x.dtype))
-    return x.map(partial(_dask_twin, name, named))
+    return x.map(partial(getattr(da, name), **named))
 
 
 @implements(np.roll)
-def _roll(_: Any, x: VirtualArray, shift: Any, axis: Axes = None) -> VirtualArray:
-    shifts, axes = np.broadcast_arrays(shift, x.spatial_axes(axis, "roll"))
-    if axis is None:
-        return x.map(da.roll, shift)
-    return x.map(da.roll, tuple(shifts.tolist()), tuple(axes.tolist()))
+def _roll(_: Any, x: VirtualArray, shift: Any, axis: Axes = None) -> Any:
+    if axis is None and x.static:
+        return np.roll(x.reshape(-1), shift, 0).reshape(x.shape)
+    for distance, n in np.broadcast(shift, 0 if axis is None else axis):
+        x.spatial_axes(n, "roll")
+        if cut := -index(distance) % x.shape[n]:
+            x = _end_to_end([_along(x, n, slice(cut, None)), _along(x, n, slice(cut))], n)
+    return x
+
+
+@implements(np.fft.fftshift, np.fft.ifftshift)
+def _shift(function: Any, x: VirtualArray, axes: Axes = None) -> Any:
+    chosen = [n + (not x.static) for n in x.spatial_axes(axes, function.__name__)]
+    sign = 1 if function is np.fft.fftshift else -1
+    return np.roll(x, [sign * (x.shape[n] // 2) for n in chosen], chosen)
 
 
 @implements(np.pad)
-def _pad(_: Any, x: VirtualArray, pad_width: Any, mode: str = "constant", **options: Any) -> VirtualArray:
-    widths = np.broadcast_to(pad_width, (x.ndim, 2)).tolist()
-    x.spatial_axes([n for n in range(x.ndim) if any(widths[n])], "pad")
+def _pad(pad: Any, x: Any, pad_width: Any, mode: str = "constant", **options: Any) -> Any:
     if any(map(np.ndim, options.values())):
-        raise TypeError("np.pad on a virtual array takes one number for each option; use x.map(da.pad)")
-    return x.map(partial(da.pad, pad_width=widths[not x.static :], mode=mode, **options))
-
-
-def _dask_twin(name: str, named: dict[str, Any], step: Any) -> Any:
-    return getattr(da, name)(step, **named)
+        raise TypeError("np.pad on a virtual array takes one number for each option: pad each side apart")
+    pad(np.ones(1, x.dtype), np.min(pad_width), mode, **options)  # Has NumPy check the arguments.
+    for n, widths in enumerate(np.broadcast_to(pad_width, (x.ndim, 2)).tolist()):
+        if not any(widths):
+            continue
+        (spatial,) = x.spatial_axes(n, "pad")
+        if mode in ("edge", "wrap", "reflect", "symmetric") and not options:
+            x = np.take(x, pad(np.arange(x.shape[n]), widths, mode), n)
+        elif mode == "constant":
+            blank = np.full_like(x, options.get("constant_values", 0))
+            before, after = ([_along(blank, n, at)] for at in (slice(1), slice(-1, None)))
+            x = _end_to_end([*before * widths[0], x, *after * widths[1]], n)
+        else:
+            own = [widths if each == spatial else (0, 0) for each in range(len(x.expression.shape))]
+            line = partial(pad, pad_width=own, mode=mode, **options)
+            x = x.derive(Along(x.expression, line, [spatial]).view())
+    return x
 
 
 @implements(np.fft.fft, np.fft.ifft, np.fft.rfft, np.fft.irfft, np.fft.hfft, np.fft.ihfft)
-@implements(np.fft.fft2, np.fft.ifft2, np.fft.rfft2, np.fft.irfft2, np.fft.fftshift, np.fft.ifftshift)
+@implements(np.fft.fft2, np.fft.ifft2, np.fft.rfft2, np.fft.irfft2)
 @implements(np.fft.fftn, np.fft.ifftn, np.fft.rfftn, np.fft.irfftn, np.sort, np.argsort, np.unwrap)
 @implements(np.median, np.nanmedian, np.percentile, np.nanpercentile, np.quantile, np.nanquantile)
 def _on_whole_lines(function: Any, *args: Any, **options: Any) -> Any:
@@ -199,7 +253,9 @@ def _on_whole_lines(function: Any, *args: Any, **options: Any) -> Any:
     keepdims = True
     if "keepdims" in parameters:
         keepdims, named["keepdims"] = named.get("keepdims", False), True
-    return x.without(Along(x.expression, partial(function, **named), axes).view(), axes, keepdims)
+    reduces = "keepdims" in parameters and named.get("weights") is None
+    lines = Along(x.expression, partial(function, **named), axes, reduces=reduces)
+    return x.without(lines.view(), axes, keepdims)
 
 
 def _in_pencils(name: str, x: VirtualArray, axes: Sequence[int], s: Any = None, norm: Any = None) -> Any:
@@ -224,18 +280,32 @@ def _take(_: Any, x: VirtualArray, indices: Any, axis: int | None = None) -> Vir
     chosen = np.asarray(indices)
     if axis is None or chosen.ndim > 1 or chosen.dtype.kind not in "iu" or not chosen.size:
         raise IndexError("take needs an axis, and an integer or a flat list of one or more; use x.map(f)")
-    (spatial,) = x.spatial_axes(axis, "a list of indices")
+    x.spatial_axes(axis, "a list of indices")
     chosen = np.arange(x.shape[axis])[chosen]
     if not chosen.ndim:
         return _along(x, axis, int(chosen))
-    runs = np.split(chosen, np.flatnonzero(np.diff(chosen) != 1) + 1)
-    first, *others = (_along(x, axis, slice(int(run[0]), int(run[-1]) + 1)) for run in runs)
-    return first.map(lambda *steps: da.concatenate(steps, axis=spatial), *others) if others else first
+    strides = np.diff(chosen)
+    stride = int(strides[0]) if len(set(strides)) == 1 and strides[0] else 1
+    runs = np.split(chosen, np.flatnonzero(strides != stride) + 1)
+    return _end_to_end(
+        [_along(x, axis, as_slice(range(run[0], run[-1] + stride, stride))) for run in runs], axis
+    )
+
+
+def _end_to_end(arrays: Sequence[VirtualArray], axis: int) -> VirtualArray:
+    (spatial,) = arrays[0].spatial_axes(axis, "joining arrays")
+    if len({(*x.shape[:axis], *x.shape[axis:][1:]) for x in arrays}) > 1 or len({x.ndim for x in arrays}) > 1:
+        raise ValueError(f"the shapes {[x.shape for x in arrays]} must be equal except on axis {axis}")
+    dtype = np.result_type(*{x.dtype for x in arrays})
+    parts = [x.astype(dtype).expression for x in arrays]
+    return VirtualArray(Joined(parts, spatial).view(), common_timeline(arrays))
 
 
 @implements(np.diff)
 def _diff(_: Any, x: VirtualArray, n: int = 1, axis: int = -1) -> VirtualArray:
     x.spatial_axes(axis, "diff")
+    if n < 0:
+        raise ValueError(f"the order of a difference cannot be {n}")
     for _ in range(n):
         later, earlier = _along(x, axis, slice(1, None)), _along(x, axis, slice(-1))
         x = later != earlier if x.dtype == bool else later - earlier
@@ -260,29 +330,24 @@ def _gradient(_: Any, x: VirtualArray, *spacings: Any, axis: Axes = None, edge_o
         spacings *= len(axes)
     if len(spacings) != len(axes):
         raise TypeError(f"gradient takes one spacing, or one for each of the {len(axes)} axes")
-    slopes = tuple(x.map(_slope, spacing, n, edge_order) for spacing, n in zip(spacings, axes, strict=True))
+    if nested.split(spacings, VirtualArray)[1]:
+        raise TypeError("gradient takes its coordinates as a NumPy array; use x.map(f, r)")
+    slopes = tuple(
+        x.derive(Gradient(x.expression, spacing, n, edge_order).view())
+        for spacing, n in zip(spacings, axes, strict=True)
+    )
     return slopes[0] if len(slopes) == 1 else slopes
 
 
-def _slope(step: Any, spacing: Any, axis: int, edge_order: int) -> Any:
-    """Dask wants every chunk to be wider than the stencil, which uneven blocks and slices need not be."""
-    edges, length = [0], step.shape[axis]
-    for edge in np.cumsum(step.chunks[axis]).tolist():
-        if min(edge - edges[-1], length - edge) > edge_order:
-            edges.append(edge)
-    widths = tuple(stop - start for start, stop in pairwise([*edges, length]))
-    return da.gradient(step.rechunk({axis: widths}), spacing, axis=axis, edge_order=edge_order)
-
-
 @implements(np.concatenate, np.stack)
-def _join(function: Any, arrays: Sequence[VirtualArray], axis: int = 0) -> VirtualArray:
+def _join(function: Any, arrays: Sequence[Any], axis: int = 0) -> VirtualArray:
     if not all(isinstance(x, VirtualArray) and x.static == arrays[0].static for x in arrays):
         raise TypeError(
             f"{function.__name__} takes virtual arrays that all have a time axis, or all lack one"
         )
-    like = arrays[0][..., None] if function is np.stack else arrays[0]
-    (spatial,) = like.spatial_axes(axis, function.__name__)
-    return arrays[0].map(lambda *steps: function(steps, axis=spatial), *arrays[1:])
+    if function is np.stack:
+        arrays = [np.expand_dims(x, axis) for x in arrays]
+    return _end_to_end(arrays, axis)
 
 
 @implements(np.reshape)

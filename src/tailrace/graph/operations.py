@@ -1,16 +1,19 @@
 """NumPy's rules for indexing, broadcasting and reducing, applied to the expression of one step."""
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from math import prod
 from operator import index, methodcaller
-from typing import Any
+from typing import Any, TypeGuard
 
 import numpy as np
 
+from tailrace.executor import kernels
 from tailrace.executor.reducers import Fold, Variance
-from tailrace.graph.expressions import Elementwise, Expression
-from tailrace.graph.fields import Constant, Reduction, Source
+from tailrace.graph.expressions import Elementwise, Expression, in_order
+from tailrace.graph.fields import Constant, Contraction, Reduction, Source, is_outer_product
 
 FOLDS: dict[str, np.ufunc] = {
     "sum": np.add,
@@ -122,29 +125,69 @@ def elementwise(function: Callable[..., Any], operands: Sequence[Any]) -> Expres
     ndim = len(np.broadcast_shapes(*(x.shape for x in arrays)))
     weak = all(x.weak for x in arrays)
     aligned: list[Any] = []
-    samples: list[Any] = []
     for x in operands:
-        sample = x
         if isinstance(x, Expression):
-            sample = np.ones((1,) * ndim, x.dtype)
             if len(x.shape) < ndim:
                 x = x.arrange([*[None] * (ndim - len(x.shape)), *range(len(x.shape))])
             if x.weak and not weak:
-                # Unequal samples, or the trial of a function that divides by a time step would raise.
-                x, sample = Elementwise(_ITEM, [x], x.dtype), x.dtype.type(len(samples) + 1).item()
+                x = Elementwise(_ITEM, [x], x.dtype)
         aligned.append(x)
-        samples.append(sample)
     with np.errstate(all="ignore"):
-        trial = np.asarray(function(*samples))
-    if trial.size != 1 or trial.dtype.kind not in "biufc":
+        trial = np.asarray(returned := function(*_samples(aligned, np.ones((1,) * ndim))))
+    reduced = ndim and isinstance(returned, np.generic)
+    if reduced or trial.size != 1 or trial.dtype.kind not in "biufc":
         raise TypeError("an elementwise function must return one number for each element; use x.map(f)")
     return Elementwise(function, aligned, trial.dtype, weak)
 
 
+def checked(x: Expression) -> Expression:
+    """The same call of an analyst's function, whose type may depend on the data as no trial can show."""
+    assert isinstance(x, Elementwise)
+    if isinstance(x.function, np.ufunc):
+        return x
+    if _looks_sideways(x):
+        raise ValueError(
+            "this function is not elementwise, so its answer would depend on how the array is divided: "
+            "drop elementwise=True and write it with dask.array functions"
+        )
+    return Elementwise(partial(kernels.call_checked, x.function, x.dtype), x.operands, x.dtype, x.weak)
+
+
+def _samples(operands: Sequence[Any], values: Any) -> list[Any]:
+    """Times differ from each other, or the trial of a function that divides by a time step would raise."""
+    return [
+        x.dtype.type(n + 1).item()
+        if _is_item(x)
+        else values.astype(x.dtype)
+        if isinstance(x, Expression)
+        else x
+        for n, x in enumerate(operands)
+    ]
+
+
+def _is_item(x: Any) -> TypeGuard[Elementwise]:
+    return isinstance(x, Elementwise) and x.function is _ITEM
+
+
+def _looks_sideways(x: Elementwise) -> bool:
+    """Whether one element's result changes with its neighbours, other than by chance."""
+
+    def middle(*line: int) -> Any:
+        return np.ravel(x.function(*_samples(x.operands, np.array(line, ndmin=len(x.shape)))))[1]
+
+    with suppress(Exception), np.errstate(all="ignore"):
+        first, other = middle(1, 1, 1), middle(0, 1, 3)
+        return not np.isclose(first, other, 1e-3) and all(
+            (middle(1, 1, 1), middle(0, 1, 3)) == (first, other) for _ in range(20)
+        )
+    return False
+
+
 def cast(x: Expression, dtype: Any) -> Expression:
+    dtype = np.dtype(dtype).newbyteorder("=")
     if x.dtype == dtype and not x.weak:
         return x
-    return Elementwise(methodcaller("astype", np.dtype(dtype)), [x], np.dtype(dtype))
+    return Elementwise(methodcaller("astype", dtype), [x], dtype)
 
 
 def double(dtype: np.dtype[Any]) -> np.dtype[Any]:
@@ -153,13 +196,15 @@ def double(dtype: np.dtype[Any]) -> np.dtype[Any]:
 
 def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, ddof: float = 0) -> Expression:
     """Keeps the reduced axes. Floats add up in float64, whatever `dtype` the result is then given."""
-    if dtype is not None and np.dtype(dtype).kind != x.dtype.kind:
+    if name != "var" and dtype is not None and np.dtype(dtype).kind != x.dtype.kind:
         x = cast(x, dtype)
     wide = widen_products(x)
     if name in ("sum", "mean", "prod", "var"):
         x = wide
     if name == "var":
-        result = Reduction(x, Variance(axes, double(x.dtype), ddof), np.finfo(double(x.dtype)).dtype)
+        result: Reduction = Reduction(
+            x, Variance(axes, double(x.dtype), ddof), np.finfo(double(x.dtype)).dtype
+        )
     elif name in _EXTREMES and wide is not x:
         # While nothing overflows, the extreme must equal one of the elements that NumPy would compute.
         result = Reduction(x, Fold(axes, FOLDS[name], x.dtype), wide.dtype, wide)
@@ -169,12 +214,13 @@ def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, d
         else:
             total = FOLDS[name].reduce(np.ones(1, x.dtype)).dtype
         count = prod(x.shape[axis] for axis in axes) if name == "mean" else None
-        result = Reduction(x, Fold(axes, FOLDS[name], total, count), total)
+        kind = Contraction if FOLDS[name] is np.add and is_outer_product(x) else Reduction
+        result = kind(x, Fold(axes, FOLDS[name], total, count), total)
     return result.view() if dtype is None else cast(result.view(), dtype)
 
 
 def widen_products(x: Expression) -> Expression:
-    """`x` itself, or the same arithmetic in float64 if it has a narrower product or power."""
+    """`x` itself, or the same arithmetic in float64 if it has a narrower product or a small power."""
     wide: Expression = _in_double(x, {}) if _multiplies(x, set()) else x
     return wide
 
@@ -188,7 +234,22 @@ def _multiplies(x: Any, seen: set[int]) -> bool:
         return False
     seen.add(id(x))
     narrow = x.function in _PRODUCTS and x.dtype != double(x.dtype)
-    return narrow or any(_multiplies(operand, seen) for operand in x.operands)
+    return narrow or _is_small_power(x) or any(_multiplies(operand, seen) for operand in x.operands)
+
+
+def _is_root_of_difference(x: Elementwise) -> bool:
+    """Such as `sqrt(y - y.min())`, where float32 cancels exactly and float64 may fall just below zero."""
+    root = x.function is np.sqrt or (x.function is np.power and not isinstance(x.operands[1], int))
+    return root and any(each.function in (np.subtract, np.negative) for each in in_order(x))
+
+
+def _unless_nan(wide: Any, narrow: Any) -> Any:
+    return np.where(np.isnan(wide), narrow, wide)
+
+
+def _is_small_power(x: Elementwise) -> bool:
+    """Multiplying is as good for a sum, and far faster than `pow` of negative numbers."""
+    return x.function is np.power and type(x.operands[1]) is int and 2 < x.operands[1] <= 8
 
 
 def _in_double(x: Any, done: dict[Expression, Expression]) -> Any:
@@ -196,12 +257,18 @@ def _in_double(x: Any, done: dict[Expression, Expression]) -> Any:
 
     Anything but arithmetic, such as a comparison, still sees the values that NumPy would give it.
     """
-    if not isinstance(x, Expression) or (isinstance(x, Elementwise) and x.function is _ITEM):
+    if not isinstance(x, Expression) or _is_item(x):
         return x
     if x not in done:
         if isinstance(x, Elementwise) and _is_arithmetic(x):
             operands = [_in_double(operand, done) for operand in x.operands]
             done[x] = Elementwise(x.function, operands, double(x.dtype))
+            if _is_small_power(x):
+                done[x] = operands[0]
+                for _ in range(operands[1] - 1):
+                    done[x] = Elementwise(np.multiply, [done[x], operands[0]], double(x.dtype))
+            elif _is_root_of_difference(x):
+                done[x] = Elementwise(_unless_nan, [done[x], x], double(x.dtype))
         else:
             done[x] = cast(x, double(x.dtype))
     return done[x]

@@ -74,15 +74,15 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     _, arguments = nested.split(value, Expression)
     depth = max(argument.depth for argument in arguments)
     with tracing(arguments):
-        step = stand_in(value)
         if callable(initial) and not isinstance(initial, Delayed):
-            initial = initial(step)
+            initial = initial(stand_in(value))
         start = nested.apply(_lazy, initial)
         for _ in range(MOST_TRACES):
             skeleton, firsts = nested.split(start, LAZY)
             initials = Trace(firsts)
             states = [State(initials, number, depth) for number in range(len(firsts))]
-            returned = f(stand_in(nested.fill(skeleton, *(state.view() for state in states))), step)
+            before = nested.fill(skeleton, *(state.view() for state in states))
+            returned = f(stand_in(before), stand_in(value))
             if not isinstance(returned, tuple) or len(returned) != 2:
                 raise TypeError("the function given to scan must return a pair: (new_state, output)")
             updates: list[Any] = []

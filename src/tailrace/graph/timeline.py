@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import reduce
 from math import lcm
 
 from tailrace.protocol.boxes import common
@@ -64,4 +65,5 @@ def combine(timelines: Sequence[Timeline]) -> Timeline:
             raise ValueError(
                 f"one array has {first} and another has {other}: slice their time axes alike; {USE_LAG}"
             )
-    return replace(first, every=every)
+    windows = [timeline.window for timeline in [first, *others] if timeline.window is not None]
+    return Timeline(first.run, reduce(common, windows) if windows else None, every)

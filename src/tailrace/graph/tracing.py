@@ -1,14 +1,14 @@
 """Runs an analyst's Dask code once, on stand-ins for one step, and turns its graph into tasks."""
 
 import operator
-from collections.abc import Callable, Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate, product
 from math import prod
 from threading import RLock
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 from uuid import uuid4
 
 import dask
@@ -22,6 +22,7 @@ from dask.highlevelgraph import HighLevelGraph
 
 from tailrace.executor import kernels, nested
 from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula, evaluate
+from tailrace.graph import foreign
 from tailrace.graph.expressions import Expression, Field, Region, cells
 from tailrace.graph.fields import Derived
 from tailrace.graph.tasks import Graph, Task
@@ -29,6 +30,7 @@ from tailrace.graph.tasks import Graph, Task
 LAZY = (da.Array, Delayed)
 MIN_AUTO_CHUNK_BYTES = 4 << 20
 _CONFIG_LOCK = RLock()
+_PLAIN = {int, float, bool, str, tuple, slice, type(None)}
 
 
 @dataclass(frozen=True, eq=False)
@@ -47,6 +49,9 @@ class _StandIn:
 
     def __dask_tokenize__(self) -> int:
         return id(self)
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("a Dask array of the step is hidden in it: pass that array as an argument")
 
 
 def stand_in(value: Any) -> Any:
@@ -90,32 +95,22 @@ def is_sized(collection: Any) -> bool:
     return isinstance(collection, da.Array) and bool(collection.size > 0)
 
 
+class _Call(NamedTuple):
+    formula: Formula
+    sources: list[Hashable]
+    foreign: bool
+
+
 class Trace:
-    """The Dask graph behind some collections."""
+    """The Dask graph behind some collections, as it is now."""
 
     def __init__(self, collections: Sequence[Any]) -> None:
         with tracing():
-            self.collections = [c if is_sized(c) else delayed(c) for c in collections]
-        self._graphs = [collection.__dask_graph__() for collection in self.collections]
-
-    @cached_property
-    def _layers(self) -> dict[str, Any]:
-        return dict(HighLevelGraph.merge(*self._graphs).layers)
-
-    @cached_property
-    def _nodes(self) -> dict[Any, GraphNode]:
-        """Passing an array to `delayed` copies its whole graph. Here the copies become aliases."""
-        nodes: dict[Any, GraphNode] = convert_legacy_graph(
-            {key: node for layer in self._layers.values() for key, node in layer.items()}
-        )
-        for key, node in list(nodes.items()):
-            original = key
-            while isinstance(node, DaskTask) and node.func is ProhibitReuse._identity:
-                node, original = node.args[0], _without_suffix(original)
-            if original is not key:
-                nodes.setdefault(original, node)
-                nodes[key] = Alias(key, original)
-        return nodes
+            self.collections = [c.copy() if is_sized(c) else delayed(c) for c in collections]
+        graphs = [collection.__dask_graph__() for collection in self.collections]
+        self._layers = dict(HighLevelGraph.merge(*graphs).layers)
+        reader = _Reader()
+        self._calls = {key: reader.read(node) for key, node in _nodes(self._layers.values()).items()}
 
     @cached_property
     def _chunk_sizes(self) -> dict[str, tuple[tuple[int, ...], int]]:
@@ -132,39 +127,34 @@ class Trace:
         collection = self.collections[number]
         wanted = collection.key if isinstance(collection, Delayed) else (collection.name, *position)
         known = graph.known
-        formulas: dict[Hashable, tuple[Formula, dict[Hashable, int]]] = {}
         stack = [wanted]
         while stack:
             key = stack.pop()
             if (self, key, lag) in known:
                 continue
-            node = self._nodes[key]
-            if isinstance(node, DaskTask) and isinstance(node.func, _StandIn):
-                known[self, key, lag] = node.func.expression.compute(graph, node.func.region, lag)
-            elif key not in formulas:
-                keys: dict[Hashable, int] = {}
-                formulas[key] = _formula(node, keys), keys
-                stack += [key, *reversed(keys)]
+            call = self._calls[key]
+            if isinstance(call, _StandIn):
+                known[self, key, lag] = call.expression.compute(graph, call.region, lag)
+            elif missing := [source for source in call.sources if (self, source, lag) not in known]:
+                stack += [key, *reversed(missing)]
+            elif call.formula[0] == INPUT:
+                known[self, key, lag] = known[self, call.sources[0], lag]
             else:
-                formula, keys = formulas.pop(key)
-                inputs = [known[self, source, lag] for source in keys]
-                if formula[0] == INPUT:
-                    known[self, key, lag] = inputs[0]
-                    continue
-                nbytes = self._nbytes(key, formula, keys)
+                details = (kernels.evaluate_on_copies if call.foreign else evaluate, call.formula)
+                inputs = [known[self, source, lag] for source in call.sources]
                 turn = sum(n for n in key if isinstance(n, int)) if isinstance(key, tuple) else 0
-                known[self, key, lag] = graph.add(CALL, (evaluate, formula), inputs, nbytes, turn=turn)
+                known[self, key, lag] = graph.add(CALL, details, inputs, self._nbytes(key, call), turn=turn)
         return known[self, wanted, lag]
 
     def _size_of(self, key: Hashable) -> tuple[tuple[int, ...], int] | None:
         return self._chunk_sizes.get(key[0]) if isinstance(key, tuple) else None
 
-    def _nbytes(self, key: Hashable, formula: Formula, keys: dict[Hashable, int]) -> int | None:
+    def _nbytes(self, key: Hashable, call: _Call) -> int | None:
         """An estimate. Halos and the first stage of a reduction are far smaller than their layers say."""
         size = self._size_of(key)
-        if formula[0] == APPLY and len(keys) == 1:
-            _, function, args, keywords = formula
-            if getattr(function, "__name__", "") == "getitem" and (source := self._size_of(next(iter(keys)))):
+        if call.formula[0] == APPLY and len(call.sources) == 1:
+            _, function, args, keywords = call.formula
+            if getattr(function, "__name__", "") == "getitem" and (source := self._size_of(call.sources[0])):
                 index = args[1][1] if args[1][0] == LITERAL else None
                 if isinstance(index, tuple) and all(isinstance(axis, slice) for axis in index):
                     return prod(map(len, map(operator.getitem, map(range, source[0]), index))) * source[1]
@@ -174,20 +164,61 @@ class Trace:
         return size and prod(size[0]) * size[1]
 
 
+def _nodes(layers: Iterable[Any]) -> dict[Any, GraphNode]:
+    """Passing an array to `delayed` copies its whole graph. Here the copies become aliases."""
+    nodes: dict[Any, GraphNode] = convert_legacy_graph(
+        {key: node for layer in layers for key, node in layer.items()}
+    )
+    for key, node in list(nodes.items()):
+        original = key
+        while isinstance(node, DaskTask) and node.func is ProhibitReuse._identity:
+            node, original = node.args[0], _without_suffix(original)
+        if original is not key:
+            nodes.setdefault(original, node)
+            nodes[key] = Alias(key, original)
+    return nodes
+
+
 def _without_suffix(key: Any) -> Any:
     return (_without_suffix(key[0]), *key[1:]) if isinstance(key, tuple) else key.rpartition("-")[0]
 
 
-def _formula(node: Any, keys: dict[Hashable, int]) -> Formula:
-    """Numbers the node's inputs in `keys`, in their order of appearance."""
-    if isinstance(node, TaskRef | Alias):
-        return INPUT, keys.setdefault(node.target if isinstance(node, Alias) else node.key, len(keys))
-    if not isinstance(node, DaskTask):
-        return LITERAL, node.value if isinstance(node, DataNode) else node
-    args = [_formula(arg, keys) for arg in node.args]
-    if isinstance(node, NestedContainer) and node.klass is tuple and all(arg[0] == LITERAL for arg in args):
-        return LITERAL, tuple(arg[1] for arg in args)
-    return APPLY, node.func, args, {name: _formula(arg, keys) for name, arg in node.kwargs.items()}
+class _Reader:
+    """Turns Dask's nodes into formulas that share nothing which the analyst could still change."""
+
+    def __init__(self) -> None:
+        self._seen: dict[int, tuple[Any, bool]] = {}
+
+    def read(self, node: GraphNode) -> _Call | _StandIn:
+        if isinstance(node, DaskTask) and isinstance(node.func, _StandIn):
+            return node.func
+        self._sources: dict[Hashable, int] = {}
+        self._foreign = False
+        return _Call(self._formula(node), list(self._sources), self._foreign)
+
+    def _formula(self, node: Any) -> Formula:
+        if type(node) in _PLAIN:
+            return LITERAL, node
+        if isinstance(node, TaskRef | Alias):
+            key = node.target if isinstance(node, Alias) else node.key
+            return INPUT, self._sources.setdefault(key, len(self._sources))
+        if not isinstance(node, DaskTask):
+            return LITERAL, self._kept(node.value if isinstance(node, DataNode) else node)
+        args = [self._formula(arg) for arg in node.args]
+        if isinstance(node, NestedContainer) and node.klass is tuple and all(a[0] == LITERAL for a in args):
+            return LITERAL, tuple(arg[1] for arg in args)
+        return APPLY, self._kept(node.func), args, {k: self._formula(arg) for k, arg in node.kwargs.items()}
+
+    def _kept(self, value: Any) -> Any:
+        if type(value) in _PLAIN:
+            return value
+        if id(value) not in self._seen:
+            own = foreign.is_foreign(value)
+            copy = foreign.frozen(value) if own or isinstance(value, np.ndarray) else value
+            self._seen[id(value)] = copy, own
+        copy, own = self._seen[id(value)]
+        self._foreign |= own
+        return copy
 
 
 class Shaped(Field):
@@ -215,7 +246,8 @@ class Traced(Shaped, Derived):
         task = self._trace.task(graph, self._number, position, lag)
         if self.opaque:
             return task
-        return graph.add(CALL, (kernels.as_promised, tuple(map(len, region))), [task], self.nbytes(region))
+        details = (kernels.as_promised, tuple(map(len, region)), self.dtype)
+        return graph.add(CALL, details, [task], self.nbytes(region))
 
 
 def lazy_leaves(result: Any, maker: str) -> tuple[Any, list[Any]]:
