@@ -77,7 +77,7 @@ def transposed_spectrum(x, _):
 
 
 def laplacian(x):
-    return sum(np.roll(x, shift, axis) for shift in (1, -1) for axis in range(3)) - 6 * x
+    return sum(np.roll(x, shift, axis) for shift in (1, -1) for axis in (-3, -2, -1)) - 6 * x
 
 
 def largest_laplacian(x, _):
@@ -106,6 +106,10 @@ FEATURES = {
         lambda modes: modes.explained_variance,
     ),
     "fft2": on_last_step(lambda x, y: (abs(np.fft.fft2(x, axes=(1, 2))) ** 2).mean(axis=3)),
+    "projection": on_last_step(lambda x, y: (x @ np.vander(grid(x.shape[-1]) / 2, 32)).max(axis=SPACE)),
+    "skewness": on_last_step(lambda x, y: (x**3).mean(axis=(2, 3)) / x.std(axis=(2, 3)) ** 3),
+    "spread": on_last_step(lambda x, y: x.std(axis=1)),
+    "stencil": on_last_step(lambda x, y: abs(laplacian(x)).max(axis=SPACE)),
     "dask_rechunk": in_dask(transposed_spectrum),
     "dask_arithmetic": in_dask(lambda x, y: (0.5 * x**2 + abs(x * y - 1) / (1 + y)).mean(axis=(1, 2))),
     "dask_stencil": in_dask(largest_laplacian),
