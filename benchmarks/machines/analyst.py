@@ -15,10 +15,9 @@ PATIENCE_S = 180.0
 
 
 def count_traffic(client: tailrace.Client, out: Path, period_s: float) -> None:
-    """Asks twice each time: the difference is what asking costs, which `figures` takes off."""
+    """Each reading adds two messages and about 140 bytes to what it counts."""
     while True:
-        first, second = (asdict(client.scheduler_statistics()) for _ in range(2))
-        notes.write(out / "scheduler.notes", first=first, second=second)
+        notes.write(out / "scheduler.notes", **asdict(client.scheduler_statistics()))
         time.sleep(period_s)
 
 

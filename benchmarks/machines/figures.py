@@ -57,14 +57,10 @@ def window(record: Record, steps: range, last_put_at: np.ndarray) -> Iterator[st
 
 def traffic(directories: list[Path], began_at: float, ended_at: float, period_s: float) -> Iterator[str]:
     for readings in notes.read(directories, "scheduler.notes"):
-        yield f"scheduler at the end: {readings[-1]['second']}"
+        yield f"scheduler at the end: {readings[-1]}"
         inside = [note for note in readings if began_at <= note["at"] <= ended_at]
         for unit in ("messages", "bytes") if len(inside) > 1 else ():
-            first, second = (
-                np.array([note[asking][f"{unit}_in"] + note[asking][f"{unit}_out"] for note in inside])
-                for asking in ("first", "second")
-            )
-            between = (first[1:] - second[:-1] - np.min(second - first)).sum()
+            between = np.ptp([note[f"{unit}_in"] + note[f"{unit}_out"] for note in inside])
             steps = (inside[-1]["at"] - inside[0]["at"]) / period_s
             yield f"scheduler: {between / steps:.1f} {unit} a step, in and out, over {steps:.0f} steps"
 
