@@ -20,7 +20,8 @@ def play(args: argparse.Namespace) -> None:
     stopping = []
     signal.signal(signal.SIGTERM, lambda number, _: stopping.append(number))
     mine = range(args.first, args.first + args.count if args.count else args.size)
-    ranks = Ranks(args.address, Field(args.size, args.chunk_bytes, args.heavy, args.seed), mine, args.out)
+    field = Field(args.size, args.chunk_bytes, args.heavy, args.seed, args.extras)
+    ranks = Ranks(args.address, field, mine, args.out)
     if not ranks.wait_for_analysis(args.start_at or time.time() + args.patience):
         print("starting although no analysis is ready", file=sys.stderr)
     start_at = args.start_at or time.time()
@@ -36,14 +37,17 @@ def play(args: argparse.Namespace) -> None:
 def analyse(args: argparse.Namespace) -> None:
     from tests.checker import analyst  # It imports Dask, which ranks must do without.
 
-    analyst.analyse(args.address, args.out, args.job, args.only, args.patience, args.status_period)
+    analyst.analyse(
+        args.address, args.out, args.job, args.only, args.patience, args.status_period, args.visitors
+    )
 
 
 def pass_judgement(args: argparse.Namespace) -> None:
     field, record = logs.load(args.directories)
     if not any(got.status == "ok" for reading in record.readings for got in reading.results):
         sys.exit("there is no computed result to judge; is the analyst's directory among those given?")
-    violations = judge(record, models_of(field), Excuses(lost=args.allow_lost, lateness_s=args.lateness))
+    excuses = Excuses(lost=args.allow_lost, lateness_s=args.lateness)
+    violations = judge(record, models_of(field, record.visits), excuses)
     print(*report.figures(record, args.gap), *report.verdicts(violations), sep="\n")
     sys.exit(bool(violations))
 
@@ -73,6 +77,7 @@ def parser() -> argparse.ArgumentParser:
         "--heavy", type=int, default=8, help=f"1 rank in {HEAVY_EVERY} is this many times as big"
     )
     ranks.add_argument("--seed", type=int, default=0)
+    ranks.add_argument("--extras", action="store_true", help="add a static and an every-third-step array")
     ranks.add_argument("--start-at", type=float, help="Unix time of step 0; by default when the job is ready")
     ranks.add_argument("--no-wait", action="store_true", help="put with wait=False")
     ranks.add_argument("--close-timeout", type=float, default=30)
@@ -82,6 +87,9 @@ def parser() -> argparse.ArgumentParser:
         "--only", nargs="+", default=[], choices=["total", "carried", "rate", "alert", "modes"]
     )
     analyst.add_argument("--status-period", type=float, default=0, help="also log the status this often")
+    analyst.add_argument(
+        "--visitors", type=int, default=0, help="jobs that come and go at a time; the ranks need --extras"
+    )
 
     judging.add_argument("directories", type=Path, nargs="+")
     judging.add_argument("--gap", type=float, help="list gaps in the results longer than this many seconds")

@@ -1,40 +1,61 @@
 """Submits the job whose answers `models` knows, and logs every result: live, and once more after the end."""
 
+import itertools
+import random
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 import dask.array as da
 import numpy as np
 
 import tailrace
-from tests.checker.field import THRESHOLD
-from tests.checker.logs import Log, Polled, Read
-from tests.checker.models import COMPONENTS, carried_stride
-from tests.checker.records import Got
+from tests.checker import sums
+from tests.checker.field import PSI, THRESHOLD
+from tests.checker.logs import Log, Polled, Read, Visited
+from tests.checker.models import COMPONENTS, carried
+from tests.checker.records import Got, Visit
 
 FIELDS = {
     "alert": ("fired", "count", "peak", "index"),
     "modes": ("components", "explained_variance", "explained_variance_ratio", "mean", "n_samples"),
 }
+LONGEST_VISIT = 12
+"""A passing job is cancelled after up to this many results."""
 
 
-def analyses_of(phi) -> dict:
+def accumulate(values):
     """The functions are local, so that they travel by value to workers that cannot import the tests."""
 
     def add(state, x):
         return state + x, state + x
 
+    return tailrace.scan(add, np.int64(0), values)
+
+
+def running_sum(spec: sums.Sum, arrays: dict):
+    def weigh(x):
+        weights = da.arange(x.shape[0], chunks=(x.chunks[0],)) % sums.WEIGHTS + 1
+        return (x.sum(axis=1, dtype="int64") * weights).sum()
+
     def add_and_weigh(state, x):
         state = state + x.astype("int64")
-        weights = da.arange(x.shape[0], chunks=(x.chunks[0],)) % 251 + 1
-        return state, (state.sum(axis=1) * weights).sum()
+        return state, weigh(state)
 
-    sample = phi[:, :: carried_stride(phi.shape[1])]
+    rows = slice(*spec.rows)
+    values = arrays[spec.array][:: spec.every, rows]
+    if spec.meshed:
+        values = values * (arrays["mesh"][PSI] if spec.array == "psi" else arrays["mesh"])[rows]
+    if spec.chunked:
+        return tailrace.scan(add_and_weigh, lambda x: da.zeros_like(x, "int64"), values)
+    return accumulate(values.map(weigh))
+
+
+def analyses_of(phi) -> dict:
     return {
-        "total": tailrace.scan(add, np.int64(0), phi.map(lambda x: x.sum(dtype="float64").astype("int64"))),
-        "carried": tailrace.scan(add_and_weigh, lambda x: da.zeros_like(x, "int64"), sample),
+        "total": accumulate(phi.map(lambda x: x.sum(dtype="float64").astype("int64"))),
+        "carried": running_sum(carried(phi.shape[1]), {"phi": phi}),
         "rate": tailrace.derivative(phi).map(lambda x: abs(x).sum(dtype="float64")),
         "alert": tailrace.alert(phi, above=THRESHOLD),
         "modes": tailrace.incremental_pca(phi, n_components=COMPONENTS, feature_axes=(2,)),
@@ -50,15 +71,43 @@ def plain(analysis: str, result) -> Got:
     return Got(result.step, result.time, result.status, value, result.reason, time.time())
 
 
-def follow(job, analysis: str, log: Log, patience_s: float) -> None:
-    results = job.results(analysis, timeout=patience_s)
-    while True:
+def follow(job, analysis: str, log: Log, patience_s: float, cancel_after: int | None = None) -> bool:
+    """Reads to the end, and returns whether it cancelled the job on the way."""
+    results, cancelled = job.results(analysis, timeout=patience_s), False
+    for count in itertools.count():
+        if count == cancel_after:
+            job.cancel()
+            cancelled = True
         try:
             log.write(Read(analysis, plain(analysis, next(results))))
         except tailrace.ResultsMissed as missed:
             log.write(Read(analysis, missed=list(missed.steps)))
         except StopIteration:
-            return log.write(Read(analysis, ended=True))
+            break
+    log.write(Read(analysis, ended=True))
+    return cancelled
+
+
+def pay_visits(
+    client, arrays: dict, number: int, out: Path, patience_s: float, over: threading.Event
+) -> None:
+    """Submits one job after another. Each is read, cancelled, and read again."""
+    log, chance = Log(out / f"visitor-{number}.jsonl"), random.Random(number)
+    for count in itertools.count():
+        if over.wait(chance.random()):
+            return
+        name = f"visit{number}_{count}"
+        visit = Visit(name, sums.draw(chance, arrays["phi"].shape[1]), time.time())
+        try:
+            job = client.submit({name: running_sum(visit.sum, arrays)}, name=name)
+        except tailrace.JobRefused as refusal:
+            visit.refusal = str(refusal)
+        else:
+            length = chance.randrange(LONGEST_VISIT + 1)
+            visit.cancelled = follow(job, name, Log(out / f"read1-{name}.jsonl"), patience_s, length)
+            follow(client.job(name), name, Log(out / f"read2-{name}.jsonl"), patience_s)
+        visit.ended_at = time.time()
+        log.write(Visited(visit))
 
 
 def follow_all(job, kind: str, out: Path, patience_s: float) -> None:
@@ -77,12 +126,19 @@ def poll_status(address: str, out: Path, period_s: float) -> None:
             time.sleep(period_s)
 
 
-def analyse(address: str, out: Path, name: str, only: list[str], patience_s: float, status_s: float) -> None:
+def analyse(
+    address: str, out: Path, name: str, only: list[str], patience_s: float, status_s: float, visitors: int
+) -> None:
     if status_s:
         threading.Thread(target=poll_status, args=(address, out, status_s), daemon=True).start()
-    with tailrace.Client(address, timeout=patience_s) as client:
-        analyses = analyses_of(client.array("phi", timeout=patience_s))
+    with tailrace.Client(address, timeout=patience_s) as client, ThreadPoolExecutor(visitors + 1) as pool:
+        arrays, over = client.arrays(timeout=patience_s), threading.Event()
+        analyses = analyses_of(arrays["phi"])
         job = client.submit({key: analyses[key] for key in only or analyses}, name=name)
-        follow_all(job, "live", out, patience_s)
+        lasting = pool.submit(follow_all, job, "live", out, patience_s)
+        lasting.add_done_callback(lambda _: over.set())
+        passing = [pool.submit(pay_visits, client, arrays, n, out, patience_s, over) for n in range(visitors)]
+        for each in as_completed([lasting, *passing]):
+            each.result()
     with tailrace.Client(address, timeout=patience_s) as client:
         follow_all(client.job(name), "replay", out, patience_s)

@@ -2,6 +2,7 @@
 
 A rank's chunk is `gain * pattern + offset`. The pattern is fixed; gain and offset are drawn for each rank and
 step. All are small positive integers, so sums are exact and a missing, doubled or stale chunk changes them.
+That is `phi`. With `extras`, `psi` is its odd columns on every third step, and `mesh` the pattern plus 1.
 """
 
 from functools import cached_property
@@ -16,6 +17,8 @@ LEVELS = 17
 THRESHOLD = 1024.5
 """Only a burst exceeds it."""
 HEAVY_EVERY = 8
+PSI_EVERY = 3
+PSI = np.s_[:, 1::2]
 
 
 def time_of(step: int) -> float:
@@ -29,6 +32,7 @@ class Field(Struct, frozen=True, dict=True):
     heavy: int = 8
     """One rank in HEAVY_EVERY has a chunk this many times as big."""
     seed: int = 0
+    extras: bool = False
 
     @cached_property
     def rows(self) -> np.ndarray:

@@ -122,7 +122,8 @@ def _receipts(log: RankLog, bound_s: float) -> Iterator[Violation]:
         if put.step != count:
             yield Violation("whole", put.step, f"this was put number {count} of rank {log.rank}")
         if put.stall_s > bound_s:
-            yield Violation("bounded", put.step, f"rank {log.rank} spent {put.stall_s:.3f} s in put")
+            spent = f"{put.stall_s:.3f} s in put ({put.queued_s:.3f} s without a core)"
+            yield Violation("bounded", put.step, f"rank {log.rank} spent {spent} at {put.started_at:.2f}")
         if put.final not in ("accepted", "skipped", "pending") or put.returned not in ("pending", put.final):
             promise = "saved" if put.returned == "accepted" else "bounded"
             yield Violation(promise, put.step, f"rank {log.rank} was told {put.returned}, then {put.final}")
@@ -147,8 +148,11 @@ def _sizes(log: RankLog, used: set[int]) -> Iterator[Violation]:
     if (due := log.contracted_bytes) is None:
         return
     for put in log.puts:
-        if put.nbytes > due or (put.nbytes < due and put.final == "accepted" and put.step in used):
-            yield Violation("contracted", put.step, f"rank {log.rank} gave {put.nbytes} bytes, not {due}")
+        most = due + log.visited_bytes.get(put.step, 0)
+        if put.nbytes > most or (put.nbytes < due and put.final == "accepted" and put.step in used):
+            yield Violation(
+                "contracted", put.step, f"rank {log.rank} gave {put.nbytes} bytes, not {due}-{most}"
+            )
 
 
 def _sequence(reading: Reading, steps: Steps) -> Iterator[Violation]:

@@ -3,11 +3,17 @@
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+import numpy as np
 from msgspec import Struct, json
 
 from tailrace.protocol.status import Status
-from tests.checker.field import Field
-from tests.checker.records import Closed, Got, Put, RankLog, Reading, Record
+from tests.checker.field import ROW_BYTES, Field
+from tests.checker.records import Closed, Got, Put, RankLog, Reading, Record, Visit
+
+EARLY_S = 0.5
+"""By how much two machines' clocks may differ, with the time that a put takes to read its contract."""
+LINGER_S = 10.0
+"""How long a rank may take to hear of a cancellation, a recovery included."""
 
 
 class Began(Struct, tag=True):
@@ -39,7 +45,11 @@ class Polled(Struct, tag=True):
     status: Status
 
 
-Entry = Began | Puts | Ended | Read | Polled
+class Visited(Struct, tag=True):
+    visit: Visit
+
+
+Entry = Began | Puts | Ended | Read | Polled | Visited
 _decoder = json.Decoder(Entry)
 
 
@@ -92,4 +102,27 @@ def load(directories: Iterable[Path]) -> tuple[Field, Record]:
     if absent := set(range(field.size)) - logs.keys():
         raise ValueError(f"{len(absent)} ranks have no log, rank {min(absent)} first; give every directory")
     readings = [load_reading(path) for path in paths if path.name.startswith(("live-", "replay-"))]
-    return field, Record([logs[rank] for rank in range(field.size)], readings, put_timeout_s)
+    record = Record([logs[rank] for rank in range(field.size)], readings, put_timeout_s)
+    for path in paths:
+        for entry in entries(path) if path.name.startswith("visitor-") else ():
+            _add_visit(record, field, entry.visit, sorted(path.parent.glob(f"read?-{entry.visit.name}.*")))
+    return field, record
+
+
+def _add_visit(record: Record, field: Field, visit: Visit, paths: list[Path]) -> None:
+    """The job answers for the steps from its first result, up to its last if it was cancelled."""
+    record.visits.append(visit)
+    readings, stride = [load_reading(path) for path in paths], visit.sum.stride
+    steps = [step for each in readings for step in (*each.missed, *(got.step for got in each.results))]
+    for reading in readings:
+        reading.start, reading.stride = min(steps, default=0) // stride * stride, stride
+        if visit.cancelled or not steps:
+            reading.stop = max(steps, default=-1) + 1
+    record.readings += readings
+    if visit.sum.array == "psi":  # The main job reads all of phi anyway.
+        rows = np.bincount(field.locate(np.arange(*visit.sum.rows))[0], minlength=field.size).tolist()
+        for log in record.ranks:
+            for put in log.puts[::stride]:
+                if visit.began_at - EARLY_S < put.started_at < visit.ended_at + LINGER_S:
+                    added = rows[log.rank] * ROW_BYTES // 2
+                    log.visited_bytes[put.step] = log.visited_bytes.get(put.step, 0) + added

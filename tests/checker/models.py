@@ -1,11 +1,14 @@
 """The right answers for the field, in closed form: a step costs a few operations for each rank."""
 
+from collections.abc import Iterable
 from functools import cache
 
 import numpy as np
 
-from tests.checker.field import COLUMNS, LEVELS, THRESHOLD, Field, time_of
+from tests.checker.field import COLUMNS, LEVELS, PSI, THRESHOLD, Field, time_of
 from tests.checker.judge import Lagging, Model, RunningSum
+from tests.checker.records import Visit
+from tests.checker.sums import WEIGHTS, Sum
 
 COMPONENTS = 3
 CARRIED_ROWS = 16384
@@ -13,16 +16,16 @@ TOLERANCE = 1e-4
 """Relative, for answers that pass through float32. The running sums have none."""
 
 
-def carried_stride(rows: int) -> int:
-    """The chunked state covers every this-many-th row, which keeps it small under huge chunks."""
-    return max(1, rows // CARRIED_ROWS)
+def carried(rows: int) -> Sum:
+    """The main job's chunked state covers a sample of the rows, which keeps it small under huge chunks."""
+    return Sum((0, rows, max(1, rows // CARRIED_ROWS)))
 
 
-def models_of(field: Field) -> dict[str, Model]:
+def models_of(field: Field, visits: Iterable[Visit] = ()) -> dict[str, Model]:
     chunks = Chunks(field)
-    return {
+    return {visit.name: _running_sum(field, visit.sum) for visit in visits} | {
         "total": RunningSum(cache(lambda step: int((chunks.levels(step) * chunks.counts).sum()))),
-        "carried": RunningSum(_weighted_sum(field)),
+        "carried": _running_sum(field, carried(field.shape[0])),
         "rate": Rate(chunks),
         "alert": Alert(chunks),
         "modes": Modes(chunks),
@@ -46,18 +49,19 @@ class Chunks:
         return gains[:, None] * np.arange(LEVELS) + offsets[:, None]
 
 
-def _weighted_sum(field: Field):
-    """Weights tell the rows apart, so state that returns to the wrong rank shows."""
-    ranks, rows = field.locate(np.arange(0, field.shape[0], carried_stride(field.shape[0])))
-    weights = np.arange(len(rows)) % 251 + 1
-    of_gain = np.bincount(ranks, weights * field.pattern[rows].sum(axis=1, dtype=int), field.size)
-    of_offset = np.bincount(ranks, weights * COLUMNS, field.size)
+def _running_sum(field: Field, spec: Sum) -> RunningSum:
+    ranks, rows = field.locate(np.arange(*spec.rows))
+    weights = np.arange(len(rows)) % WEIGHTS + 1
+    pattern = (field.pattern[PSI] if spec.array == "psi" else field.pattern).astype(np.int16)
+    factors = pattern + 1 if spec.meshed else np.ones_like(pattern)
+    of_gain = np.bincount(ranks, weights * (factors * pattern).sum(axis=1)[rows], field.size)
+    of_offset = np.bincount(ranks, weights * factors.sum(axis=1)[rows], field.size)
 
     def of_step(step: int) -> int:
         gains, offsets = field.draw(step)
         return int(gains @ of_gain + offsets @ of_offset)
 
-    return cache(of_step)
+    return RunningSum(cache(of_step))
 
 
 def _differs(name: str, got, expected, scale=None) -> str | None:

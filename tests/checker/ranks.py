@@ -8,13 +8,18 @@ from pathlib import Path
 import numpy as np
 
 import tailrace
-from tests.checker.field import COLUMNS, Field, time_of
+from tests.checker.field import COLUMNS, PSI, PSI_EVERY, Field, time_of
 from tests.checker.logs import Began, Ended, Log, Puts
 from tests.checker.records import Closed, Put
 
 PUT_TIMEOUT_S = 0.2
 SCRIBBLE = -7e6
 """Overwrites a chunk as soon as `put` returns. One such element ruins every answer."""
+
+
+def queued_s() -> float:
+    """How long this thread has waited for a core so far."""
+    return int(Path("/proc/thread-self/schedstat").read_bytes().split()[1]) / 1e9
 
 
 class Ranks:
@@ -31,10 +36,25 @@ class Ranks:
 
     def _bridge(self, address: str, rank: int):
         field = self.field
-        block = tailrace.Block(field.shape, (field.starts[rank], 0), (field.rows[rank], COLUMNS), "float32")
-        return tailrace.Bridge(
-            address, rank=rank, size=field.size, put_timeout=PUT_TIMEOUT_S, arrays={"phi": block}
-        )
+
+        def block(columns: int, **options):
+            whole, own = (field.shape[0], columns), (field.rows[rank], columns)
+            return tailrace.Block(whole, (field.starts[rank], 0), own, "float32", **options)
+
+        arrays = {"phi": block(COLUMNS)}
+        if field.extras:
+            arrays |= {"psi": block(COLUMNS // 2, every=PSI_EVERY), "mesh": block(COLUMNS, static=True)}
+        return tailrace.Bridge(address, rank=rank, size=field.size, put_timeout=PUT_TIMEOUT_S, arrays=arrays)
+
+    def _arrays(self, step: int, rank: int, gain: int, offset: int) -> dict[str, np.ndarray]:
+        arrays = {"phi": self._array[: self.field.rows[rank]]}
+        self.field.fill(arrays["phi"], gain, offset)
+        if self.field.extras and step % PSI_EVERY == 0:
+            arrays["psi"] = arrays["phi"][PSI]
+        if self.field.extras and step == 0:
+            arrays["mesh"] = np.empty_like(arrays["phi"])
+            self.field.fill(arrays["mesh"], 1, 1)
+        return arrays
 
     def wait_for_analysis(self, until: float) -> bool:
         return all(
@@ -46,17 +66,16 @@ class Ranks:
         gains, offsets = self.field.draw(step)
         made = []
         for rank in ranks:
-            chunk = self._array[: self.field.rows[rank]]
-            self.field.fill(chunk, gains[rank], offsets[rank])
+            arrays = self._arrays(step, rank, gains[rank], offsets[rank])
             # Only rank 0's time may label the step.
             label = time_of(step) + rank
-            started_at, began = time.time(), time.perf_counter()
-            receipt = self.bridges[rank].put({"phi": chunk}, time=label, wait=wait)
+            queued, started_at, began = queued_s(), time.time(), time.perf_counter()
+            receipt = self.bridges[rank].put(arrays, time=label, wait=wait)
             stall_s, status = time.perf_counter() - began, receipt.status
-            chunk.fill(SCRIBBLE)
-            made.append(
-                (rank, Put(receipt.step, label, status, status, receipt.nbytes, stall_s, started_at), receipt)
-            )
+            timing = stall_s, started_at, min(stall_s, queued_s() - queued)
+            for array in arrays.values():
+                array.fill(SCRIBBLE)
+            made.append((rank, Put(receipt.step, label, status, status, receipt.nbytes, *timing), receipt))
         self._log.write(Puts([(rank, put) for rank, put, _ in made]))
         self._receipts += made
         self._pending += made

@@ -1,9 +1,11 @@
-"""What the users of one run saw. Clock readings are in seconds, and only figures depend on them."""
+"""What the users of one run saw. Clock readings are in seconds."""
 
 import sys
 from typing import Any
 
 from msgspec import Struct, field
+
+from tests.checker.sums import Sum
 
 
 class Put(Struct, array_like=True, gc=False):
@@ -16,6 +18,8 @@ class Put(Struct, array_like=True, gc=False):
     nbytes: int = 0
     stall_s: float = 0.0
     started_at: float = 0.0
+    queued_s: float = 0.0
+    """The part of the stall in which the caller was ready to run, and had no core."""
 
 
 class Closed(Struct, frozen=True):
@@ -34,7 +38,9 @@ class RankLog(Struct):
     closed: Closed | None = None
     """None if the rank died. It may then have put more than its log shows."""
     contracted_bytes: int | None = None
-    """What the jobs read of this rank on every step, if that is constant."""
+    """What the lasting jobs read of this rank on every step, if that is constant."""
+    visited_bytes: dict[int, int] = field(default_factory=dict)
+    """By step, the most that passing jobs may add."""
 
 
 class Got(Struct, array_like=True):
@@ -61,11 +67,23 @@ class Reading(Struct):
     """Steps that the reader was told it had fallen behind."""
 
 
+class Visit(Struct):
+    """A job that came and went. Its one analysis has its name."""
+
+    name: str
+    sum: Sum
+    began_at: float
+    ended_at: float = 0.0
+    cancelled: bool = False
+    refusal: str = ""
+
+
 class Record(Struct):
     ranks: list[RankLog]
     """One for every rank of the simulation, in order."""
     readings: list[Reading]
     put_timeout_s: float = 0.2
+    visits: list[Visit] = field(default_factory=list)
 
 
 class Excuses(Struct, frozen=True):

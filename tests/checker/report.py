@@ -27,8 +27,9 @@ def gaps(reading: Reading) -> list[Gap]:
 
 
 def live(record: Record) -> dict[str, Reading]:
-    """The first reading of each analysis."""
-    return {reading.analysis: reading for reading in reversed(record.readings)}
+    """The first reading of each analysis of the main job."""
+    passing = {visit.name for visit in record.visits}
+    return {each.analysis: each for each in reversed(record.readings) if each.analysis not in passing}
 
 
 def verdicts(violations: list[Violation]) -> Iterator[str]:
@@ -53,6 +54,8 @@ def figures(record: Record, gap_s: float | None = None) -> Iterator[str]:
         last_put_at[put.step] = max(put.started_at, last_put_at.get(put.step, 0.0))
     gone = sum(len(reading.missed) for reading in record.readings)
     yield f"results that were no longer retained when a reader came for them: {gone}"
+    if record.visits:
+        yield from _visits(record)
     for analysis, reading in sorted(live(record).items()):
         yield f"{analysis}: {dict(Counter(got.status for got in reading.results))}"
         if reading.missed:
@@ -64,6 +67,14 @@ def figures(record: Record, gap_s: float | None = None) -> Iterator[str]:
         for began_at, length_s, after_step, next_step in found:
             if length_s > least_s:
                 yield f"  gap of {length_s:.2f} s at {began_at:.2f}, from step {after_step} to {next_step}"
+
+
+def _visits(record: Record) -> Iterator[str]:
+    readings = {reading.analysis: reading.results for reading in record.readings}
+    statuses = Counter(got.status for visit in record.visits for got in readings.get(visit.name, ()))
+    refusals = [visit.refusal for visit in record.visits if visit.refusal]
+    yield f"{len(record.visits)} passing jobs, {len(refusals)} of them refused: {dict(statuses)}"
+    yield from (f"  {refusal}" for refusal in refusals[:SHOWN])
 
 
 def _spread(seconds: list[float]) -> str:

@@ -1,4 +1,4 @@
-"""Faults of one worker. Each lasts for a `with` block, after which the cluster has all its workers again."""
+"""Faults of one node. Each lasts for a `with` block, after which the cluster has all its workers again."""
 
 import signal
 from contextlib import contextmanager
@@ -23,6 +23,33 @@ def signal_executors(number: int, cluster, victim: int):
         send(signal.SIGCONT, executors)
 
 
+@contextmanager
+def kill(site: Site, *victims: int):
+    send(signal.SIGKILL, [pid for victim in victims for pid in site.workers[victim].pids])
+    yield
+    for victim in victims:
+        site.replace_worker(victim)
+
+
+def kill_machine(site: Site, victim: int):
+    return kill(site, *(n for n, machine in enumerate(site.machines) if machine == site.machines[victim]))
+
+
+@contextmanager
+def retire(site: Site, victim: int):
+    site.workers[victim].process.terminate()
+    yield
+    assert site.workers[victim].wait() == 0, "a worker failed to leave"
+    site.replace_worker(victim)
+
+
+@contextmanager
+def restart_scheduler(site: Site, _: int):
+    site.scheduler.kill()
+    yield
+    site.start_scheduler()
+
+
 def cut(kind: str, site: Site, victim: int):
     host = site.machines[victim]
     others = {
@@ -41,3 +68,11 @@ SIGNALS = {
     "executors-stopped": partial(signal_executors, signal.SIGSTOP),
 }
 CUTS = {f"cut-{kind}": partial(cut, kind) for kind in ("full", "mute", "deaf", "ranks", "peer", "scheduler")}
+WORKER_FAULTS = {"kill": kill} | SIGNALS | CUTS
+"""Results go on during each of these."""
+FAULTS = WORKER_FAULTS | {
+    "kill-machine": kill_machine,
+    "retire": retire,
+    "scheduler-paused": lambda site, _: paused(site.scheduler.pids),
+    "scheduler-restarted": restart_scheduler,
+}

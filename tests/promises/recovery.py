@@ -8,27 +8,16 @@ import argparse
 import statistics
 import tempfile
 import time
-from contextlib import contextmanager
 from pathlib import Path
 
 from tests.checker import report
-from tests.promises.faults import CUTS, SIGNALS
+from tests.promises.faults import WORKER_FAULTS
 from tests.promises.network import Network
 from tests.promises.run import Run
 from tests.promises.site import Site
 
 WORKERS = 4
 FAULT_S = 4
-
-
-@contextmanager
-def kill(site: Site, victim: int):
-    site.workers[victim].kill()
-    yield
-    site.add_worker(site.machines[victim])
-
-
-FAULTS = {"kill": kill} | SIGNALS | CUTS
 
 
 def measure(fault: str, directory: Path) -> str:
@@ -41,7 +30,7 @@ def measure(fault: str, directory: Path) -> str:
         run.start(WORKERS)
         for victim in range(WORKERS):
             began_at = time.time()
-            with FAULTS[fault](site, victim):
+            with WORKER_FAULTS[fault](site, victim):
                 time.sleep(FAULT_S)
                 run.flows()
                 spans.append((began_at, time.time()))
@@ -58,7 +47,7 @@ def measure(fault: str, directory: Path) -> str:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
+    parser.add_argument("--faults", nargs="+", choices=WORKER_FAULTS, default=WORKER_FAULTS)
     chosen = parser.parse_args().faults
     print("| Fault | Median wait (s) | Worst wait (s) | Worst put (s) |\n|---|---|---|---|")
     for name in chosen:

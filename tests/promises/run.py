@@ -4,6 +4,7 @@ import signal
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
+from itertools import pairwise
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -41,10 +42,14 @@ class Run(ExitStack):
     def start_analyst(self, *options) -> None:
         self.analyst = self._start("analyst", "--job", self.out.name, "--status-period", 0.2, *options)
 
-    def start_ranks(self, *options, field: Field = FIELD, period_s: float = PERIOD_S) -> None:
-        """In two processes, so that they drift apart and one can die alone."""
-        shape = ("--size", field.size, "--chunk-bytes", field.chunk_bytes, "--seed", field.seed)
-        for part in (("--count", field.size // 2), ("--first", field.size // 2)):
+    def start_ranks(
+        self, *options, field: Field = FIELD, period_s: float = PERIOD_S, processes: int = 2
+    ) -> None:
+        """In several processes, so that they drift apart and one can die alone."""
+        shape = ["--size", field.size, "--chunk-bytes", field.chunk_bytes, "--seed", field.seed]
+        shape += ["--heavy", field.heavy, *["--extras"] * field.extras]
+        for first, stop in pairwise(field.size * edge // processes for edge in range(processes + 1)):
+            part = ("--first", first, "--count", stop - first)
             self.simulation.append(self._start("ranks", *shape, *part, "--period", period_s, *options))
 
     def start(self, workers: int, *options, **workload) -> None:
@@ -98,12 +103,15 @@ class Run(ExitStack):
         send(signal.SIGTERM, (process.pids[0] for process in running))
         assert not any(process.wait() for process in running), "a rank raised"
 
-    def finish(self, **excuses) -> Record:
-        """Ends the run, and holds it to the promises."""
+    def stop(self) -> None:
         self.stop_ranks()
         assert self.analyst.wait() == 0, "the analyst raised"
+
+    def finish(self, **excuses) -> Record:
+        """Ends the run, and holds it to the promises."""
+        self.stop()
         field, record = logs.load([self.out])
-        assert_kept(record, models_of(field), **excuses)
+        assert_kept(record, models_of(field, record.visits), **excuses)
         endings = [] if excuses.get("undelivered") else [log.closed for log in record.ranks if log.closed]
         assert all(closed.took_s < closed.timeout_s for closed in endings), f"close timed out: {endings}"
         may_forget = excuses.get("lost") or self.steps_put() > RETAINED_RECORDS

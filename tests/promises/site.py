@@ -30,11 +30,7 @@ class Site(ExitStack):
     def __enter__(self):
         with ExitStack() as on_failure:
             on_failure.push(self)
-            prefix = self.on("scheduler")
-            host = self.network.ips["scheduler"] if self.network else "127.0.0.1"
-            self.scheduler = self.enter_context(
-                Python("-c", PRELUDE + SCHEDULER, self.address, host, prefix=prefix)
-            )
+            self.start_scheduler()
             eventually(Path(self.address).exists, "the contact file")
             for machine in self._first_machines:
                 self.add_worker(machine)
@@ -44,7 +40,21 @@ class Site(ExitStack):
     def on(self, host: str) -> list[str]:
         return self.network.on(host) if self.network else []
 
+    def start_scheduler(self) -> None:
+        prefix = self.on("scheduler")
+        host = self.network.ips["scheduler"] if self.network else "127.0.0.1"
+        self.scheduler = self.enter_context(
+            Python("-c", PRELUDE + SCHEDULER, self.address, host, prefix=prefix)
+        )
+
     def add_worker(self, machine: str) -> None:
-        worker = Python("-c", PRELUDE + WORKER, self.address, machine, prefix=self.on(machine))
-        self.workers.append(self.enter_context(worker))
+        self.workers.append(self._worker(machine))
         self.machines.append(machine)
+
+    def replace_worker(self, number: int) -> None:
+        self.workers[number] = self._worker(self.machines[number])
+
+    def _worker(self, machine: str) -> Python:
+        return self.enter_context(
+            Python("-c", PRELUDE + WORKER, self.address, machine, prefix=self.on(machine))
+        )

@@ -1,6 +1,7 @@
 """The judge passes an honest record, and names the broken promise in each doctored one."""
 
 import copy
+import random
 import subprocess
 import sys
 
@@ -9,11 +10,11 @@ import pytest
 from msgspec.structs import replace
 from sklearn.decomposition import PCA
 
-from tests.checker import logs
-from tests.checker.field import THRESHOLD, Field, time_of
+from tests.checker import logs, sums
+from tests.checker.field import PSI, THRESHOLD, Field, time_of
 from tests.checker.judge import Load, judge, judge_loads
 from tests.checker.models import COMPONENTS, models_of
-from tests.checker.records import Closed, Excuses, Got, Put, RankLog, Reading, Record
+from tests.checker.records import Closed, Excuses, Got, Put, RankLog, Reading, Record, Visit
 
 FIELD = Field(size=5, chunk_bytes=1024)
 STEPS = 12
@@ -211,14 +212,76 @@ def test_scheduler_load_may_not_grow():
     assert [violation.promise for violation in judge_loads([Load(128, 8, 6, 2000), small])] == ["quiet"]
 
 
-def test_the_command_joins_logs_from_several_machines(tmp_path, pytestconfig):
-    record = record_of()
+def write_ranks(record, directory):
     for log in record.ranks:
-        file = logs.Log(tmp_path / f"node{log.rank}" / f"ranks-{log.rank}.jsonl")
+        file = logs.Log(directory / f"machine{log.rank}" / f"ranks-{log.rank}.jsonl")
         file.write(logs.Began(FIELD, [log.rank], 0.2))
         file.write(logs.Puts([(log.rank, replace(put, final=put.returned)) for put in log.puts]))
         file.write(logs.Puts([(log.rank, put) for put in log.puts if put.returned == "pending"]))
         file.write(logs.Ended(log.rank, log.closed))
+
+
+def results_of(spec, steps):
+    """A passing job's results by NumPy."""
+    mesh = np.concatenate([FIELD.pattern[:rows] + 1 for rows in FIELD.rows])
+    total, results = 0, []
+    for step in steps:
+        values = FIELD.assembled(step).astype(int) * (mesh if spec.meshed else 1)
+        lines = (values[PSI] if spec.array == "psi" else values)[slice(*spec.rows)].sum(axis=1)
+        if step in SKIPPED:
+            results.append(Got(step, None, "skipped"))
+        else:
+            total += int(lines @ (np.arange(len(lines)) % sums.WEIGHTS + 1))
+            results.append(Got(step, time_of(step), "ok", total))
+    return results
+
+
+def broken_by_visit(directory, record, visit, *passes):
+    write_ranks(record, directory)
+    logs.Log(directory / "visitor-0.jsonl").write(logs.Visited(visit))
+    for number, results in enumerate(passes, 1):
+        file = logs.Log(directory / f"read{number}-{visit.name}.jsonl")
+        for got in results:
+            file.write(logs.Read(visit.name, got))
+        file.write(logs.Read(visit.name, ended=True))
+    field, loaded = logs.load([directory])
+    return {violation.promise for violation in judge(loaded, models_of(field, loaded.visits))}
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_passing_job_answers_for_its_own_steps(tmp_path, seed):
+    spec = sums.draw(random.Random(seed), FIELD.shape[0])
+    visit, results = Visit("v", spec, 0, cancelled=True), results_of(spec, range(0, 9, spec.stride))
+    assert not broken_by_visit(tmp_path / "honest", record_of(), visit, results, results)
+    assert broken_by_visit(tmp_path / "shrunk", record_of(), visit, results, results[:-1]) == {"saved"}
+    results[-1].value += 1
+    assert broken_by_visit(tmp_path / "wrong", record_of(), visit, results) == {"saved"}
+
+
+def test_only_a_cancelled_job_may_stop_early(tmp_path):
+    spec = sums.Sum((0, 40, 1))
+    results = results_of(spec, range(2, 8))
+    assert not broken_by_visit(
+        tmp_path / "cancelled", record_of(), Visit("v", spec, 0, cancelled=True), results
+    )
+    assert broken_by_visit(tmp_path / "running", record_of(), Visit("v", spec, 0), results) == {"saved"}
+
+
+@pytest.mark.parametrize(
+    ("step", "added", "put_at", "promises"),
+    [(6, 64, 5, set()), (6, 68, 5, {"contracted"}), (7, 64, 5, {"contracted"}), (6, 64, 30, {"contracted"})],
+    ids=["honest", "too much", "wrong step", "long after the job"],
+)
+def test_a_passing_job_widens_the_contract_for_a_while(tmp_path, step, added, put_at, promises):
+    record, first = record_of(), int(FIELD.starts[2])
+    put(step, nbytes=FIELD.nbytes(2) + added, started_at=put_at)(record)
+    visit = Visit("v", sums.Sum((first, first + 8, 2), "psi"), began_at=1, ended_at=9, cancelled=True)
+    assert broken_by_visit(tmp_path, record, visit, []) == promises
+
+
+def test_the_command_joins_logs_from_several_machines(tmp_path, pytestconfig):
+    record = record_of()
+    write_ranks(record, tmp_path)
     for reading in record.readings:
         file = logs.Log(tmp_path / "analyst" / f"live-{reading.analysis}.jsonl")
         for got in reading.results:

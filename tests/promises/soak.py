@@ -1,0 +1,74 @@
+"""Records a run under random faults, and judges it: python -m tests.promises.soak DIRECTORY.
+
+Uneven ranks, each in a process of its own, feed one lasting job while others are submitted and cancelled.
+Each fault strikes after the repair of the last. The cuts need root. A broken promise exits with 1.
+"""
+
+import argparse
+import json
+import random
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from tests.checker.__main__ import parser as checker_parser
+from tests.checker.field import Field
+from tests.promises.faults import CUTS, FAULTS
+from tests.promises.network import Network
+from tests.promises.run import Run
+from tests.promises.site import Site
+
+MACHINES = ["a", "a", "b", "c", "d"]
+FAULT_S = (0.2, 5.0)
+"""From too short to be noticed to well past an eviction."""
+CALM_S = (0.0, 2.0)
+
+
+def strike(site: Site, run: Run, kinds: list[str], seconds: float, chance: random.Random) -> None:
+    """Deals the kinds like a deck of cards. `benchmarks.machines.figures --faults` reads their list."""
+    until, deck, struck = time.time() + seconds, [], []
+    while deck or time.time() < until:
+        deck = deck or chance.sample(kinds, len(kinds))
+        kind, victim = deck.pop(), chance.randrange(len(MACHINES))
+        time.sleep(chance.uniform(*CALM_S))
+        began_at = time.time()
+        print(f"{began_at:.3f} fault {len(struck) + 1}: {kind}, worker {victim}", flush=True)
+        with FAULTS[kind](site, victim):
+            time.sleep(chance.uniform(*FAULT_S))
+        struck.append((kind, began_at, time.time()))
+        (run.out / "faults.json").write_text(json.dumps(struck))
+        run.repaired(len(MACHINES))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to the checker's judge.")
+    parser.add_argument("directory", type=Path, help="a new one, for the record")
+    parser.add_argument("--seconds", type=float, default=300, help="no new round of faults starts after this")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    parser.add_argument("--ranks", type=int, default=10)
+    parser.add_argument("--chunk-bytes", type=int, default=1_000_000)
+    parser.add_argument(
+        "--heavy", type=int, default=24, help="ranks 1, 9 and so on are this many times as big"
+    )
+    parser.add_argument("--period", type=float, default=0.3, help="seconds between steps")
+    parser.add_argument("--visitors", type=int, default=2, help="jobs that come and go at a time")
+    options, for_the_judge = parser.parse_known_args()
+    judging = checker_parser().parse_args(["judge", str(options.directory), "--gap", "3", *for_the_judge])
+    directory = options.directory.absolute()
+    directory.mkdir(parents=True)
+    field = Field(options.ranks, options.chunk_bytes, options.heavy, options.seed, extras=True)
+    with ExitStack() as stack:
+        network = stack.enter_context(Network()) if CUTS.keys() & options.faults else None
+        site = stack.enter_context(Site(directory, MACHINES, network))
+        run = stack.enter_context(Run(site.address, directory, site.on))
+        run.start_analyst("--visitors", options.visitors)
+        run.start_ranks(field=field, period_s=options.period, processes=field.size)
+        run.repaired(len(MACHINES))
+        strike(site, run, options.faults, options.seconds, random.Random(options.seed))
+        run.stop()
+    judging.run(judging)
+
+
+if __name__ == "__main__":
+    main()
