@@ -293,3 +293,42 @@ def test_the_checker_sees_such_work_if_it_is_not_voided():
     """Only about 1 seed in 250 shows this planted bug."""
     with mock.patch.object(machine, "_voider", lambda *_: lambda _: False):
         assert any("changed to" in violation.what for violation in unpublished_result_returns())
+
+
+@pytest.mark.parametrize(("ways", "stall_s"), [((1,), 20), ((1, -1), 5)])
+def test_one_flow_that_backs_off_evicts_nobody(ways, stall_s):
+    story = Story()
+    cuts = {(story.simulation.nodes[2], worker)[::way] for worker in story.cluster.workers for way in ways}
+    story.world.cuts |= cuts
+    story.world.run(stall_s)
+    story.world.heal(cuts)
+    story.world.run(5)
+    assert story.scheduler.roster.evictions == 0
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("ways", [(1,), (-1,), (1, -1)])
+def test_one_rank_that_stays_cut_off_from_its_primary_gets_another(ways):
+    story = Story()
+    placement = story.scheduler.placement
+    pair = story.simulation.nodes[2], story.world.nodes[placement.members[placement.primaries[2]].address]
+    story.world.cuts |= {pair[::way] for way in ways}
+    story.world.run(1)
+    seen = story.simulation.position
+    assert story.world.run(45, lambda: any(got.status == "ok" and got.step > seen for got in story.results))
+
+
+def test_a_slow_dial_after_a_new_job_evicts_nobody():
+    story, dial, slowed = Story(), World._dial, []
+
+    def lose_two_tries(world, node, link, address):
+        dial(world, node, link, address)
+        if (end := node.ends[link]).other.node in story.cluster.workers and node in story.cluster.workers:
+            end.due = end.other.due = world.now + 2.2
+            slowed.append(end)
+
+    with mock.patch.object(World, "_dial", lose_two_tries):
+        story.submit(200, "corner")
+    assert slowed
+    assert story.scheduler.roster.evictions == 0
+    assert story.finish() == []

@@ -18,7 +18,16 @@ from tailrace.protocol import messages as m
 from tailrace.protocol.documents import buffer_slots
 from tailrace.protocol.jobs import Part
 from tailrace.protocol.ledger import Notice
-from tailrace.protocol.machine import BEAT_TICKS, SCHEDULER, SUSPECT_TICKS, Link, Machine, Message, Payload
+from tailrace.protocol.machine import (
+    BEAT_TICKS,
+    SCHEDULER,
+    STALL_TICKS,
+    SUSPECT_TICKS,
+    Link,
+    Machine,
+    Message,
+    Payload,
+)
 
 MAX_RETRY_TICKS = 5
 JOIN_PATIENCE_TICKS = 100
@@ -165,7 +174,8 @@ class Rank(Machine):
         lost = not self.run or self._doubt or silent
         if lost and self._scheduler is None and self.ticks >= self._ask_at and not self.closed_cleanly:
             self._scheduler, self._asked_at = self.dial(SCHEDULER), self.ticks
-            self.send(self._scheduler, replace(self.join, suspect=self._address if silent else ""))
+            suspect, stalled = self._address if silent else "", self._silent >= STALL_TICKS
+            self.send(self._scheduler, replace(self.join, suspect=suspect, stalled=stalled))
         if not self._routed:
             return
         crowded = self._vote()

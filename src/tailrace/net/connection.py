@@ -28,6 +28,7 @@ PROOF_BYTES = 32
 CONNECT_TIMEOUT_S = 3.0
 HANDSHAKE_TIMEOUT_S = 20.0
 DEAD_PEER_S = 30
+TCP_THIN_LINEAR_TIMEOUTS = 16
 READ_BYTES = 16 << 10
 JOIN_BYTES = 16 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
@@ -214,7 +215,7 @@ class Connection(asyncio.BufferedProtocol):
         if version != GREETING.unpack(mine)[1]:
             named = version.rstrip(b"\0").decode(errors="replace")
             raise ClusterError(f"the peer runs Tailrace {named!r}, and this process {__version__!r}")
-        self._ending = "the peer has another token, so it belongs to another cluster"
+        self._ending = "the peer hung up in the handshake, as one with another token does"
         # The dialler goes first, so that a stranger who connects gets nothing to test guesses against.
         my_role, their_role = (b"dial", b"take") if dialled else (b"take", b"dial")
         proof = hmac.digest(token, my_role + mine + theirs, "sha256")
@@ -222,7 +223,7 @@ class Connection(asyncio.BufferedProtocol):
             self._transport.write(proof)
         expected = hmac.digest(token, their_role + theirs + mine, "sha256")
         if not hmac.compare_digest(bytes((yield PROOF_BYTES)), expected):
-            raise ClusterError(self._ending)
+            raise ClusterError("the peer has another token, so it belongs to another cluster")
         if not dialled:
             self._transport.write(proof)
 
@@ -236,6 +237,8 @@ class Connection(asyncio.BufferedProtocol):
 def _tune(sock: socket.socket) -> None:
     # BBR, the default on some systems, paces bursts with timers, which doubles the sender's CPU time.
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    # On a full link, a heartbeat is sent again every 0.2 s, and not after ever longer waits.
+    sock.setsockopt(socket.IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1)
     # A machine that loses power closes nothing, so the kernel has to notice.
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_PEER_S // 2)

@@ -15,6 +15,8 @@ from msgspec import Struct
 TICK_S = 0.1
 BEAT_TICKS = 4
 SUSPECT_TICKS = 15
+STALL_TICKS = 75
+"""For one link while others to the same worker are heard. It allows TCP five timeouts in a row."""
 
 SCHEDULER = "scheduler"
 EXECUTOR = "executor"

@@ -90,6 +90,8 @@ class Join(Message):
     put_timeout_s: float
     suspect: str = ""
     """The address of a primary that has gone silent."""
+    stalled: bool = False
+    """It has been for `STALL_TICKS`."""
 
 
 class Directions(Message):

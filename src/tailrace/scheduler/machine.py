@@ -15,6 +15,7 @@ from tailrace.protocol.machine import SUSPECT_TICKS, Link, Machine, Message, Pay
 from tailrace.protocol.placement import Placement
 from tailrace.protocol.status import SchedulerStatistics
 from tailrace.scheduler.catalogue import Catalogue
+from tailrace.scheduler.complaints import Complaints
 from tailrace.scheduler.lobby import Lobby
 from tailrace.scheduler.roster import RANKS, Roster, Worker
 
@@ -25,7 +26,6 @@ START_TICKS = 8
 """The workers of an earlier scheduler get this long to come back, before a new cluster may form."""
 GATHER_TICKS = 2
 ADOPT_TICKS = 20
-COMPLAINTS = 2
 
 
 class Scheduler(Machine):
@@ -53,8 +53,7 @@ class Scheduler(Machine):
         self._fetching: dict[str, Link] = {}
         self._requests: dict[Link, tuple[m.Submit | m.Cancel, bytes]] = {}
         self._refusals: dict[int, str] = {}
-        self._complaints: dict[int, set[str]] = {}
-        """The primaries that each rank has accused since all ranks were last present."""
+        self._complaints = Complaints()
         self._tallies: list[Tally] = []
 
     @property
@@ -104,7 +103,7 @@ class Scheduler(Machine):
             obstacle = "the end of the run before it"
         if run := self._lobby.muster(f"{self._epoch:x}", obstacle):
             catalogue.open(run)
-            self._complaints.clear()
+            self._complaints = Complaints()
             self._seal()
 
     def advance(self, now: float) -> None:
@@ -183,13 +182,13 @@ class Scheduler(Machine):
             or run.instances[join.rank : join.rank + 1] != [join.instance]
         ):
             return
-        primary = placement.members[placement.primaries[join.rank]]
+        place = placement.primaries[join.rank]
+        primary = placement.members[place]
         settled = self.ticks - self._installed_at > REPORT_TICKS
-        accused = self._complaints.get(join.rank, set())
-        # A rank that can reach none of its primaries is itself the one that is cut off.
-        credible = len(accused) < COMPLAINTS
-        if join.suspect == primary.address and settled and credible and len(placement.members) > 1:
-            self._complaints[join.rank] = accused | {primary.id}
+        complains = join.suspect == primary.address and settled and len(placement.members) > 1
+        if complains and self._complaints.uphold(
+            join, primary.id, placement.primaries.count(place), self.ticks
+        ):
             self.roster.accuse(RANKS, [primary.id])
             self._seal()
         else:
@@ -233,7 +232,7 @@ class Scheduler(Machine):
             admission.declare_complete()
         admission.contest(self._lobby.has_run)
         if admission.tally.present and not admission.ledger.notice.aborted:
-            self._complaints.clear()
+            self._complaints.forgive()
         for job in catalogue.running():
             errors = [
                 admission.tally.broken[lane.id] for lane in job.lanes if lane.id in admission.tally.broken

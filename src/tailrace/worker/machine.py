@@ -229,7 +229,7 @@ class Store(Machine):
             run = documents.unpack(known[placement.run], Run) if placement.run else None
         view = self.view = View(placement, install.ledger, self.member.id, run, self._specs)
         self._stamps.clear()
-        self._peers.install(view)
+        self._peers.install(view, before)
         self._relay = Relay(self, self._peers, view) if view.serving else None
         self._replicas.install(view, _voider(before, view))
         self._results.install(view)

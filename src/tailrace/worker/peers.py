@@ -1,18 +1,20 @@
 """A worker's links to other workers, and its suspicions of them.
 
-A link belongs to one epoch, and nothing is ever resent within an epoch: a link that breaks or goes
-silent is a suspicion, and the next epoch repeats whatever was lost. Pieces use links of their own, so
-that no small message waits behind one.
+A link belongs to one epoch, and nothing is ever resent within an epoch: a link that breaks or a
+peer that goes silent is a suspicion, and the next epoch repeats whatever was lost. Pieces use links of
+their own, so that no small message waits behind one.
 """
 
 from collections.abc import Iterator, Set
 
-from tailrace.protocol.machine import BEAT_TICKS, SUSPECT_TICKS, Link, Machine, Message, Payload
+from tailrace.protocol.machine import BEAT_TICKS, STALL_TICKS, SUSPECT_TICKS, Link, Machine, Message, Payload
 from tailrace.protocol.messages import Beat, Hello
 from tailrace.worker.view import View
 
 INSTALL_PATIENCE_TICKS = 50
 """How long a worker vouches for itself to a peer that has the next placement before it does."""
+DIAL_TICKS = 15
+"""Extra time for the first word of a peer that served before too. Each lost SYN costs a second."""
 
 
 class Peers:
@@ -22,6 +24,9 @@ class Peers:
         self._view: View | None = None
         self._links: dict[tuple[int, bool], Link] = {}
         self._silent: dict[Link, int] = {}
+        self._unheard: dict[int, int] = {}
+        """By peer: the ticks since any of its links was heard."""
+        self._familiar: set[str] = set()
         self._broken: set[int] = set()
         self._early: dict[Link, tuple[int, list[tuple[Message, Payload]]]] = {}
 
@@ -29,10 +34,11 @@ class Peers:
         for link in self.workers:
             self._machine.hangup(link)
         self._view = None
-        self.workers, self._links, self._silent, self._broken = {}, {}, {}, set()
+        self.workers, self._links, self._silent, self._unheard, self._broken = {}, {}, {}, {}, set()
 
-    def install(self, view: View) -> None:
+    def install(self, view: View, before: View) -> None:
         self._view = view
+        self._familiar = {member.id for member in before.placement.members if before.serving}
 
     def early(self) -> Iterator[tuple[Link, Message, Payload]]:
         """What arrived ahead of the placement."""
@@ -71,6 +77,8 @@ class Peers:
         ticks = self._machine.ticks
         for link in self._silent:
             self._silent[link] = 0 if link in heard else self._silent[link] + 1
+        alive = {self.workers[link] for link in self.workers.keys() & heard}
+        self._unheard = {peer: 0 if peer in alive else count + 1 for peer, count in self._unheard.items()}
         if ticks % BEAT_TICKS == 0:
             recent = [link for link, (at, _) in self._early.items() if ticks - at < INSTALL_PATIENCE_TICKS]
             for link in (*self.workers, *recent):
@@ -81,7 +89,8 @@ class Peers:
     def suspects(self, silent_ticks: int = SUSPECT_TICKS, *, broken: bool = True) -> list[str]:
         if self._view is None:
             return []
-        found = {self.workers[link] for link, count in self._silent.items() if count >= silent_ticks}
+        found = {self.workers[link] for link, count in self._silent.items() if count >= STALL_TICKS}
+        found |= {peer for peer in self.workers.values() if self._unheard[peer] >= silent_ticks}
         found |= self._broken if broken else set()
         return [self._view.workers[worker].id for worker in sorted(found) if self._serves(worker)]
 
@@ -89,5 +98,7 @@ class Peers:
         return self._view is not None and worker < len(self._view.placement.members)
 
     def _add(self, link: Link, worker: int, bulk: bool) -> None:
+        assert self._view
+        self._unheard.setdefault(worker, -DIAL_TICKS * (self._view.workers[worker].id in self._familiar))
         self._links.setdefault((worker, bulk), link)
         self.workers[link], self._silent[link] = worker, 0

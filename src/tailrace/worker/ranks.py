@@ -12,6 +12,8 @@ from tailrace.worker.view import View
 
 UNSEEN_FACTOR = 6
 """A rank that has not come at all may only be busy, so it gets longer than one that hung up."""
+BACKOFF_TICKS = 300
+"""So long, a silent rank whose machine is heard is taken to be waiting for its turn on a full link."""
 
 
 @dataclass(slots=True)
@@ -38,6 +40,8 @@ class Ranks:
         self._seats: dict[int, Seat] = {}
         self._sealed = True
         self._heard: set[Link] = set()
+        self._lingered_at = 0
+        """A rank that has just let go of a former primary needs time to reach this one."""
 
     def seal(self) -> None:
         self._sealed = True
@@ -106,9 +110,14 @@ class Ranks:
     def watch(self, heard: Set[Link], doubt: bool) -> None:
         self._heard |= heard & self.attached.keys()
         if self._machine.ticks % BEAT_TICKS == 0:
-            for link in sorted(self._heard):
-                self._machine.send(link, m.Beat(doubt))
+            reachable = {self.attached[link].machine for link in self._heard}
+            recent = {seat.link for seat in self._seats.values() if seat.silent_ticks < BACKOFF_TICKS}
+            for link, attach in self.attached.items():
+                if link in self._heard or (link in recent and attach.machine in reachable):
+                    self._machine.send(link, m.Beat(doubt))
             self._heard.clear()
+        if self._view.ledger.lingering:
+            self._lingered_at = self._machine.ticks
         if not doubt and not self._sealed:
             for seat in self._seats.values():
                 seat.silent_ticks = 0 if seat.link in heard else seat.silent_ticks + 1
@@ -171,11 +180,8 @@ class Ranks:
             return seat.silent_ticks > timeout
         if seat.hung_up:
             return seat.silent_ticks > timeout
-        return (
-            seat.link is None
-            and not self._view.ledger.lingering
-            and seat.silent_ticks > UNSEEN_FACTOR * timeout
-        )
+        unvouched = self._machine.ticks - self._lingered_at > timeout
+        return seat.link is None and unvouched and seat.silent_ticks > UNSEEN_FACTOR * timeout
 
     def _route(self, link: Link) -> None:
         view, attach = self._view, self.attached[link]
