@@ -1,19 +1,10 @@
-from typing import Any, NamedTuple
-
 import numpy as np
 import pandas as pd
 import pytest
 
 from tailrace.analyses.values import PCA, Alert
+from tailrace.client import Result
 from tailrace.client.tables import to_pandas, to_xarray
-
-
-class Result(NamedTuple):
-    step: int
-    time: float | None
-    status: str
-    value: Any = None
-    reason: str = ""
 
 
 def with_gaps(first, second):
@@ -43,6 +34,13 @@ def test_alerts_keep_their_types_beside_missing_steps():
     assert frame["count"][8] == 2**60 + 1
     assert frame["count"][4] is pd.NA
     assert frame["index"][8] == (3, 2)
+
+
+def test_a_step_without_a_value_does_not_count_as_fired():
+    quiet = Alert(False, 0, 1.0, (0, 1))
+    data = to_xarray(with_gaps(quiet, quiet))
+    assert not data.fired.any()
+    assert list(data["count"].isnull()) == [True, False, True, True, False]
 
 
 def test_arrays_stack_along_step():

@@ -79,6 +79,7 @@ class Results:
     def __init__(self, directory: Directory, lane: Lane, step: int, timeout_s: float | None) -> None:
         self._directory, self._lane, self._step, self._timeout_s = directory, lane, int(step), timeout_s
         self._ready: deque[tuple[Iterator[int], m.Record, Payload]] = deque()
+        self._tabulated: list[Result] = []
         self._ended = False
         self._waiting = Waiting()
         self._last_contact = time.monotonic()
@@ -105,12 +106,16 @@ class Results:
             self._take(*loops.call(self._poll(deadline)))
 
     def to_pandas(self) -> "pd.DataFrame":
-        """Reads to the end."""
-        return tables.to_pandas(self)
+        """Reads to the end. After an error or an interrupt, the next call has the earlier rows too."""
+        return tables.to_pandas(self._rows())
 
     def to_xarray(self) -> "xr.Dataset":
-        """Reads to the end."""
-        return tables.to_xarray(self)
+        """Reads to the end, as `to_pandas` does."""
+        return tables.to_xarray(self._rows())
+
+    def _rows(self) -> Iterator[Result]:
+        self._tabulated.extend(self)
+        yield from self._tabulated
 
     def _take(self, answer: m.Records, values: Payload) -> None:
         steps, self._step, self._ended = self._lane.steps, answer.step, answer.ended

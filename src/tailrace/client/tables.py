@@ -2,7 +2,7 @@
 
 import dataclasses
 from collections.abc import Iterable, Iterator, Mapping
-from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,20 +11,9 @@ if TYPE_CHECKING:
     import pandas as pd
     import xarray as xr
 
+    from tailrace.client.job import Result
+
 _LABELS = ("step", "time", "status", "reason")
-
-
-class _Result(Protocol):
-    @property
-    def step(self) -> int: ...
-    @property
-    def time(self) -> float | None: ...
-    @property
-    def status(self) -> str: ...
-    @property
-    def value(self) -> Any: ...
-    @property
-    def reason(self) -> str | None: ...
 
 
 class _Column(NamedTuple):
@@ -33,7 +22,7 @@ class _Column(NamedTuple):
     """By row. A step without a value has no cell."""
 
 
-def to_pandas(results: Iterable[_Result]) -> "pd.DataFrame":
+def to_pandas(results: Iterable["Result"]) -> "pd.DataFrame":
     """A frame indexed by step, with a column for each field of the value. An array stays in one cell."""
     import pandas as pd
 
@@ -46,8 +35,11 @@ def to_pandas(results: Iterable[_Result]) -> "pd.DataFrame":
     return frame.set_index("step")
 
 
-def to_xarray(results: Iterable[_Result]) -> "xr.Dataset":
-    """A dataset along `step`, with a variable for each field of the value. Missing values are NaN."""
+def to_xarray(results: Iterable["Result"]) -> "xr.Dataset":
+    """A dataset along `step`, with a variable for each field of the value.
+
+    A missing number is NaN. A missing flag is False, since NaN would count as true.
+    """
     import xarray as xr
 
     rows = list(results)
@@ -57,17 +49,19 @@ def to_xarray(results: Iterable[_Result]) -> "xr.Dataset":
         stack = _stack(name, column, rows)
         dims = column.dims or [f"{name}_dim_{axis}" for axis in range(stack.ndim - 1)]
         steps = labels["step"][list(column.cells)]
-        variables[name] = xr.DataArray(stack, {"step": steps}, ("step", *dims)).reindex(step=labels["step"])
+        present = xr.DataArray(stack, {"step": steps}, ("step", *dims))
+        missing = False if stack.dtype == bool else np.nan
+        variables[name] = present.reindex(step=labels["step"], fill_value=missing)
     return xr.Dataset(variables, {name: ("step", label) for name, label in labels.items()})
 
 
-def _labels(rows: list[_Result]) -> dict[str, NDArray[Any]]:
+def _labels(rows: list["Result"]) -> dict[str, NDArray[Any]]:
     types = (np.int64, np.float64, np.str_, np.str_)
-    labels = [(row.step, row.time, row.status, row.reason or "") for row in rows]
+    labels = [(row.step, row.time, row.status, row.reason) for row in rows]
     return {name: np.array([row[i] for row in labels], types[i]) for i, name in enumerate(_LABELS)}
 
 
-def _columns(rows: list[_Result]) -> dict[str, _Column]:
+def _columns(rows: list["Result"]) -> dict[str, _Column]:
     columns: dict[str, _Column] = {}
     for position, row in enumerate(rows):
         for path, dims, cell in _leaves(row.value, (), None):
@@ -93,7 +87,7 @@ def _leaves(
         yield path, dims, value[()] if isinstance(value, np.ndarray) else value
 
 
-def _stack(name: str, column: _Column, rows: list[_Result]) -> NDArray[Any]:
+def _stack(name: str, column: _Column, rows: list["Result"]) -> NDArray[Any]:
     steps_by_shape = {np.shape(cell): rows[position].step for position, cell in column.cells.items()}
     if len(steps_by_shape) > 1:
         (shape, step), (other_shape, other_step), *_ = steps_by_shape.items()
