@@ -4,36 +4,48 @@ import dataclasses
 import json
 import math
 from collections.abc import Mapping, Set
+from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 
 def print_json(value: object) -> None:
-    print(json.dumps(jsonable(value), allow_nan=False), flush=True)
+    print(to_json(value), flush=True)
 
 
-def jsonable(value: object) -> object:
+def to_json(value: object) -> str:
     """JSON has no NaN or infinity, so they become the strings that Python's `float` and NumPy read back."""
     match value:
-        case complex() | np.complexfloating():
-            return {"real": jsonable(value.real), "imag": jsonable(value.imag)}
-        case np.ndarray() if value.dtype.kind == "c":
-            return {"real": jsonable(value.real), "imag": jsonable(value.imag)}
-        case np.ndarray() if value.dtype.kind in "biuf" and value.itemsize <= 8 and np.isfinite(value).all():
-            return value.tolist()
-        case float() | np.floating():
-            return float(value) if math.isfinite(value) else json.dumps(float(value))
-        case np.ndarray() | np.generic():
-            return jsonable(value.tolist())
         case None | bool() | int() | str():
-            return value
+            return json.dumps(value)
+        case float() | np.floating():
+            return json.dumps(float(value) if math.isfinite(value) else json.dumps(float(value)))
+        case complex() | np.ndarray() | np.generic() if np.iscomplexobj(value):
+            return to_json({"real": np.real(value), "imag": np.imag(value)})
+        case np.ndarray() if type(value) is np.ndarray and np.can_cast(value.dtype, np.float64):
+            return _numbers(value)
+        case np.ndarray() | np.generic():
+            return to_json(value.tolist())
         case Mapping():
-            return {str(key): jsonable(item) for key, item in value.items()}
+            members = (f"{json.dumps(str(key))}: {to_json(item)}" for key, item in value.items())
+            return f"{{{', '.join(members)}}}"
         case list() | tuple() | Set():
-            return list(map(jsonable, value))
+            return f"[{', '.join(map(to_json, value))}]"
         case msgspec.Struct():
-            return jsonable(msgspec.structs.asdict(value))
+            return to_json(msgspec.structs.asdict(value))
     if dataclasses.is_dataclass(value):
-        return jsonable({field.name: getattr(value, field.name) for field in dataclasses.fields(value)})
-    return repr(value)
+        return to_json({field.name: getattr(value, field.name) for field in dataclasses.fields(value)})
+    return json.dumps(repr(value))
+
+
+def _numbers(array: NDArray[Any]) -> str:
+    """msgspec writes floats several times faster than `json` does, but would turn NaN into null."""
+    cells = array
+    if not np.isfinite(array).all():
+        cells = array.astype(object)
+        cells[np.isnan(array)] = "NaN"
+        cells[np.isposinf(array)] = "Infinity"
+        cells[np.isneginf(array)] = "-Infinity"
+    return msgspec.json.encode(cells.tolist()).decode()
