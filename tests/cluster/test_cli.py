@@ -10,7 +10,7 @@ import pytest
 
 import tailrace
 from tailrace import native
-from tailrace.cli.json_lines import jsonable
+from tailrace.cli.json_lines import to_json
 from tailrace.cli.options import parse_size
 from tests.cluster.commands import Command, one_rank, run
 from tests.system import eventually
@@ -86,11 +86,20 @@ def test_any_value_becomes_strict_json():
     value = {
         1: np.array([[1, np.nan], [np.inf, -np.inf]], np.float32),
         "z": np.array([1 + 2j]),
+        "exact": (
+            np.array([2**64 - 1], np.uint64),
+            np.array([0.1, 1e-300]),
+            np.ones((1, 0)),
+            np.array(np.inf),
+        ),
+        "\x85": np.array(["null"]),
         "more": (np.int8(3), np.bool_(True), complex(np.nan, 1), np.array(2.5), range(2), None),
     }
-    assert strict(json.dumps(jsonable(value))) == {
+    assert strict(to_json(value)) == {
         "1": [[1, "NaN"], ["Infinity", "-Infinity"]],
         "z": {"real": [1], "imag": [2]},
+        "exact": [[2**64 - 1], [0.1, 1e-300], [[]], "Infinity"],
+        "\x85": ["null"],
         "more": [3, True, {"real": "NaN", "imag": 1}, 2.5, "range(0, 2)", None],
     }
 
@@ -154,6 +163,7 @@ def test_cluster_status_and_watch():
         )
         for shown in ("".join(for_people.out), run("status", address)[1]):
             assert r"[bold]é\x1b[2J\n[/red]" in shown and "\x1b" not in shown
+        assert "is already finished" in run("watch", address, ODD_NAME)[2]
         code, _, err = run("watch", address, ODD_NAME, "--analysis", "cold")
         assert code == 1 and "'cold'" in err and "'hot'" in err
 

@@ -1,3 +1,5 @@
+import os
+import pty
 import shutil
 import time
 from types import SimpleNamespace
@@ -13,6 +15,7 @@ from prometheus_client.parser import text_string_to_metric_families
 import tailrace
 from tailrace.analyses.values import Alert
 from tailrace.dashboard import board, plots
+from tailrace.dashboard.server import viewing_token
 from tests.cluster.commands import Command, one_rank, run
 from tests.system import eventually, need
 
@@ -63,6 +66,7 @@ def test_the_page_through_a_reload_a_failure_and_a_new_run(live, page):
         page.click("button")
         expect(page.locator("#room" if token == live.cluster.token else "#refusal")).to_be_visible()
     expect(page.locator("#serving")).to_have_text("2 of 2 serving")
+    assert page.evaluate("Object.values(sessionStorage)") == [viewing_token(live.cluster.token)]
 
     noise = np.random.default_rng(0).random((3, 8, 16))
     with one_rank(live.cluster.address) as put:
@@ -103,11 +107,16 @@ def test_the_page_through_a_reload_a_failure_and_a_new_run(live, page):
 
     with one_rank(live.cluster.address, shape=(4,)) as put:
         eventually(lambda: live.client.array("phi").shape[1:] == (4,))
-        live.client.submit({"line": live.client.array("phi")}, name="second")
+        phi = live.client.array("phi")
+        blind = tailrace.alert(phi.map_blocks(np.asarray_chkfinite, dtype=float), above=1)
+        live.client.submit({"line": phi, "blind": blind}, name="second")
         put(np.nan)
-        expect(page.locator("#panels .name")).to_have_text(["second / line"])
+        expect(page.locator("#panels .name")).to_have_text(["second / line", "second / blind"])
+        expect(page.locator("#alarm")).to_have_text("second / blind is failing")
         expect(card("line").locator("figure.curve")).to_be_visible()
         expect(page.locator("#strip .accepted")).to_have_count(1)
+        put(0.0)
+        expect(page.locator("#alarm")).to_have_text("No alert is firing")
 
     live.dashboard.process.terminate()
     assert live.dashboard.wait() == 0
@@ -146,6 +155,21 @@ def test_metrics_need_the_token_match_the_status_and_spare_the_scheduler(live):
             scrape()
         heartbeats = 10 * (time.monotonic() - started + 1)
         assert live.client.scheduler_statistics().messages_in - before < heartbeats
+
+
+def test_only_a_terminal_gets_the_viewing_token_and_it_opens_only_the_dashboard(live, monkeypatch):
+    terminal, seen_by_command = pty.openpty()
+    with (
+        open(terminal) as screen,
+        Command("dashboard", live.cluster.address, "--port", 0, stdout=seen_by_command),
+    ):
+        os.close(seen_by_command)
+        url, token = screen.readline().strip().split("#token=")
+        assert "tailrace_up" in get(f"{url}metrics", token)
+    assert "#" not in live.url
+    monkeypatch.setenv("TAILRACE_TOKEN", token)
+    with pytest.raises(tailrace.ClusterError, match="token"):
+        tailrace.Client(live.cluster.scheduler.address, timeout=0.1)
 
 
 def test_a_panel_keeps_a_bounded_history_and_folds_alerts_into_episodes():
@@ -188,7 +212,9 @@ def test_any_value_gets_a_plot_of_bounded_size(value, numbers, kinds):
 
 def test_thinning_a_curve_keeps_its_spikes():
     values = np.zeros(10**6)
-    values[[123_457, 765_431]] = 7, -3
+    values[[123_457, 765_431, -1]] = 7, -3, 2
     (curve,) = plots.draw(values).plots
     assert len(curve.x) <= plots.CURVE_POINTS
-    assert {(123_457, 7), (765_431, -3)} <= set(zip(curve.x, curve.lines[0].values, strict=True))
+    assert {(123_457, 7), (765_431, -3), (999_999, 2)} <= set(
+        zip(curve.x, curve.lines[0].values, strict=True)
+    )

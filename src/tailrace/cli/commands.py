@@ -143,7 +143,7 @@ def scheduler(
 @app.command()
 def worker(
     address: Address,
-    count: Annotated[int, Option(min=1, help="How many workers to run, on consecutive ports.")] = 1,
+    count: Annotated[int, Option(min=1, help="How many workers to run. From --port on, if it is given.")] = 1,
     memory_limit: MemoryLimit = None,
     machine: Annotated[
         str | None,
@@ -219,15 +219,14 @@ def dashboard(
     _interrupt_once()
     log_as("dashboard")
     from tailrace.dashboard.monitor import Monitor
-    from tailrace.dashboard.server import serving
+    from tailrace.dashboard.server import link, serving
     from tailrace.net import contact
 
-    with (
-        tailrace.Client(address, timeout=timeout) as client,
-        Monitor(client) as monitor,
-        serving(monitor, contact.read(address).token, host, port) as url,
-    ):
-        _stay_up(url, "The page asks for the token, which is in the contact file or TAILRACE_TOKEN.")
+    with tailrace.Client(address, timeout=timeout) as client, Monitor(client) as monitor:
+        token = contact.read(address).token
+        with serving(monitor, token, host, port) as url:
+            shown = link(url, token) if sys.stdout.isatty() else url  # Others can often read a log.
+            _stay_up(shown, "The page needs the token in its link, or the one in the contact file.")
 
 
 @app.command()

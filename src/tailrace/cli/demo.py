@@ -12,7 +12,7 @@ from tailrace.cli.text import duration, note, say
 from tailrace.client import Client
 from tailrace.dashboard.board import Snapshot
 from tailrace.dashboard.monitor import Monitor
-from tailrace.dashboard.server import serving
+from tailrace.dashboard.server import link, serving
 from tailrace.demo import analyses
 from tailrace.demo.simulation import Simulation
 from tailrace.local import LocalCluster
@@ -27,7 +27,7 @@ def run(ranks: int, workers: int, steps: int, port: int) -> None:
         monitor = stack.enter_context(Monitor(client))
         url = stack.enter_context(serving(monitor, cluster.token, "127.0.0.1", port))
         say(f"Cluster: {cluster.address}")
-        say(f"Dashboard: {url}#token={cluster.token}")
+        say(f"Dashboard: {link(url, cluster.token)}")
         note(f"Waiting for {ranks} rank{'s' * (ranks > 1)} of a Hasegawa-Wakatani turbulence solver")
         simulation = stack.enter_context(Simulation(cluster.address, ranks, steps))
         job = analyses.submit(client)

@@ -1,25 +1,31 @@
 """`tailrace watch`."""
 
 import time
+from collections.abc import Iterable
 from queue import Queue
 from threading import Thread
 
 from tailrace.cli.json_lines import print_json
 from tailrace.cli.text import note, say
 from tailrace.client import Client, Job, Result
+from tailrace.dashboard.figures import latest_jobs
 from tailrace.dashboard.plots import summary
 from tailrace.errors import ResultsMissed
+from tailrace.protocol.status import JobStatus
 
 POLL_S = 0.25
 
 
 def print_results(client: Client, name: str, analyses: list[str], start: int | None, as_json: bool) -> None:
     """Each analysis has its own reader, so that a slow one holds back no other."""
-    job = _await_job(client, name)
+    state, job = _await_job(client, name).state, client.job(name)
     if unknown := set(analyses) - set(job.analyses):
         raise ValueError(f"job {name!r} has no analysis {min(unknown)!r}; it has {_listed(job.analyses)}")
     reading = set(analyses or job.analyses)
-    note(f"Waiting for results of {_listed(sorted(reading))}")
+    if state in ("finished", "cancelled"):
+        note(f"Job {name!r} is already {state}. These are its retained results.")
+    else:
+        note(f"Waiting for results of {_listed(sorted(reading))}")
     arrivals: Queue[tuple[str, Result | Exception | None]] = Queue(maxsize=len(reading))
     for analysis in reading:
         Thread(target=_read, args=(job, analysis, start, arrivals), daemon=True).start()
@@ -42,14 +48,14 @@ def print_results(client: Client, name: str, analyses: list[str], start: int | N
             say(f"step {result.step:<6} {when:<12} {analysis:<12} {result.status:<8} {detail}".rstrip())
 
 
-def _await_job(client: Client, name: str) -> Job:
+def _await_job(client: Client, name: str) -> JobStatus:
     told = None
-    while name not in (known := [job.name for job in client.status().jobs]):
-        if known != told:
+    while name not in (known := latest_jobs(client.status())):
+        if known.keys() != told:
             note(f"Waiting for a job named {name!r}; the cluster has {_listed(known) or 'none'}")
-            told = known
+            told = known.keys()
         time.sleep(POLL_S)
-    return client.job(name)
+    return known[name]
 
 
 def _read(
@@ -68,5 +74,5 @@ def _read(
         arrivals.put((analysis, error))
 
 
-def _listed(names: list[str]) -> str:
+def _listed(names: Iterable[str]) -> str:
     return ", ".join(map(repr, names))

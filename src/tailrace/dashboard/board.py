@@ -47,6 +47,8 @@ class PanelView(Struct, frozen=True):
     status: str
     summary: str
     firing: bool
+    failing: bool
+    """No value has come since `problem`."""
     problem: str
     """The latest failure, which stays after the analysis has recovered."""
     plots: list[plots.Plot] | None
@@ -71,7 +73,7 @@ class Panel:
         self.job, self.analysis = job, analysis
         self.key = str(version)
         self.version = version
-        self.dropped = self.ended = False
+        self.dropped = self.ended = self.failing = False
         self.step: int | None = None
         self.time: float | None = None
         self.status = "waiting"
@@ -88,14 +90,17 @@ class Panel:
     def record(self, result: Result) -> None:
         self.step, self.time, self.status = result.step, result.time, result.status
         if result.status in ("failed", "lost"):
-            self.problem = f"Step {result.step} {result.status}: {result.reason}"[:REASON_CHARACTERS]
+            self.complain(f"Step {result.step} {result.status}: {result.reason}")
         if result.status == "ok":
-            self.drawing = plots.draw(result.value)
+            self.drawing, self.failing = plots.draw(result.value), False
         self.history.append((result.step, self.drawing.numbers if result.status == "ok" else {}))
         if isinstance(result.value, Alert) and result.value.fired:
             self._fire(result.step, result.value)
         elif result.status == "ok":
             self.quieten()
+
+    def complain(self, problem: str) -> None:
+        self.problem, self.failing = problem[:REASON_CHARACTERS], True
 
     def quieten(self) -> None:
         if self.firing and self._widest:
@@ -116,8 +121,8 @@ class Panel:
             spans = [(episode.first_step, episode.last_step) for episode in self.episodes]
             series = [plots.series(self.history, spans)] if self.drawing.numbers else []
             drawn = [*series, *self.drawing.plots]
-        state = self.step, self.time, self.status, self.drawing.summary, self.firing, self.problem
-        return PanelView(self.key, self.job, self.analysis, *state, drawn)
+        state = self.step, self.time, self.status, self.drawing.summary, self.firing, self.failing
+        return PanelView(self.key, self.job, self.analysis, *state, self.problem, drawn)
 
 
 class Board:
@@ -161,7 +166,7 @@ class Board:
         # A cancelled job's name can be used again, and then only the first step tells the two apart.
         listed = {
             (job.run, job.name, job.first_step): job
-            for job in latest_jobs(status)
+            for job in latest_jobs(status).values()
             if job.first_step is not None and job.state != "cancelled" and (not run or job.run == run.id)
         }
         for gone in self._jobs.keys() - listed.keys():
@@ -171,6 +176,7 @@ class Board:
         for panel in chain(*self._jobs.values()):
             if panel.ended and run and run.state == "running" and run.step > (panel.step or 0) + 1:
                 panel.quieten()
+                panel.failing = False
         fresh = {key: self._panels(job) for key, job in listed.items() if key not in self._jobs}
         self._jobs |= fresh
         return {name: panels for (_, name, _), panels in fresh.items()}
@@ -186,9 +192,6 @@ class Board:
             )
         if len(self._verdicts) > STRIP_STEPS:
             del self._verdicts[min(self._verdicts)]
-
-    def complain(self, panel: Panel, problem: str) -> None:
-        panel.problem = f"Cannot read a result: {problem}"[:REASON_CHARACTERS]
 
     def snapshot(self, since: int) -> Snapshot:
         panels = list(chain(*self._jobs.values()))

@@ -19,9 +19,9 @@ class Row(NamedTuple):
     figures: list[Figure]
 
 
-def latest_jobs(status: Status) -> list[JobStatus]:
+def latest_jobs(status: Status) -> dict[str, JobStatus]:
     """A name can be used again once its job is over, and then it means the later job."""
-    return list({job.name: job for job in status.jobs}.values())
+    return {job.name: job for job in status.jobs}
 
 
 def tables(status: Status) -> dict[str, list[Row]]:
@@ -53,14 +53,14 @@ def tables(status: Status) -> dict[str, list[Row]]:
                 Figure("contract_ratio", "share", "The contract's share of all arrays.", job.contract_share),
             ],
         )
-        for job in latest_jobs(status)
+        for job in latest_jobs(status).values()
     ]
     analyses = [
         Row(
             {"job_name": job.name, "analysis": analysis.name},
             [Figure("next_step", "next step", "All earlier steps are published.", analysis.committed)],
         )
-        for job in latest_jobs(status)
+        for job in latest_jobs(status).values()
         for analysis in job.analyses
     ]
     workers = [

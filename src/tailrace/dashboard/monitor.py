@@ -92,11 +92,9 @@ class Monitor:
                 return
             except (TimeoutError, ResultsMissed):
                 continue
-            except (
-                Exception
-            ) as error:  # Unpickling a value runs the analyst's code, which can raise anything.
+            except Exception as error:  # Unpickling runs the analyst's code, which can raise anything.
                 with self._lock:
-                    self._board.complain(panel, f"{type(error).__name__}: {error}")
+                    panel.complain(f"Cannot read a result: {type(error).__name__}: {error}")
                 self._closed.wait(POLL_S)
 
     def _wanted(self, panel: Panel) -> bool:

@@ -139,7 +139,7 @@ def _describe(part: object) -> str:
     if not isinstance(part, np.ndarray):
         return part[:200] if isinstance(part, str) else reprlib.repr(part)
     if part.size == 1:
-        return number(part.item()) if part.dtype.kind in "fc" else str(part.item())
+        return f"{part.item():.7g}" if part.dtype.kind in "fc" else str(part.item())
     described = f"{' x '.join(map(str, part.shape))} {part.dtype}"
     values = abs(part) if part.dtype.kind == "c" else part
     if not (finite := np.isfinite(values)).all():
@@ -165,8 +165,9 @@ def _curve(title: str, values: NDArray[np.float64]) -> Lines:
     """A long curve keeps the extremes of each stretch, so that no spike disappears."""
     x = np.arange(values.size)
     if values.size > CURVE_POINTS:
-        stretches = np.array_split(x, CURVE_POINTS // 2)
-        x = np.unique([at[pick(values[at])] for at in stretches for pick in (np.argmin, np.argmax)])
+        width = -(-values.size // (CURVE_POINTS // 2))
+        stretches = np.pad(values, (0, -values.size % width), "edge").reshape(-1, width)
+        x = np.union1d(x[::width] + stretches.argmin(axis=1), x[::width] + stretches.argmax(axis=1))
     shown = values[x]
     positive = shown[shown > 0]
     if positive.size and not (shown < 0).any() and positive.max() > positive.min() * 10**LOG_DECADES:

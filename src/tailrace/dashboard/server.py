@@ -1,4 +1,4 @@
-"""The web server. The page itself is public; everything about the run needs the token."""
+"""The web server. The page itself is public; everything about the run needs a token."""
 
 import asyncio
 import hmac
@@ -23,12 +23,23 @@ HEADERS = {
 }
 
 
+def viewing_token(token: str) -> str:
+    """Opens the dashboard and nothing else, whereas the cluster's token runs code on the workers."""
+    return hmac.new(token.encode(), b"viewing", "sha256").hexdigest()[:32]
+
+
+def link(url: str, token: str) -> str:
+    return f"{url}#token={viewing_token(token)}"
+
+
 def application(monitor: Monitor, token: str) -> web.Application:
+    viewing = viewing_token(token)
+
     def authorise(request: web.Request) -> None:
         offered = request.headers.get("Authorization", "").encode(errors="replace")
-        if not hmac.compare_digest(offered, f"Bearer {token}".encode()):
+        if not any(hmac.compare_digest(offered, f"Bearer {each}".encode()) for each in (viewing, token)):
             raise web.HTTPUnauthorized(
-                text="Send the cluster's token in the header 'Authorization: Bearer TOKEN'.\n",
+                text="Send the token in the header 'Authorization: Bearer TOKEN'.\n",
                 headers={"WWW-Authenticate": "Bearer"},
             )
 
@@ -42,7 +53,8 @@ def application(monitor: Monitor, token: str) -> web.Application:
         except ValueError:
             raise web.HTTPBadRequest(text="'since' must be the version of an earlier answer.\n") from None
         body = msgspec.json.encode(monitor.snapshot(since))
-        return web.Response(body=body, content_type="application/json", headers={"Cache-Control": "no-store"})
+        headers = {"Cache-Control": "no-store", "Viewing-Token": viewing}
+        return web.Response(body=body, content_type="application/json", headers=headers)
 
     async def metrics(request: web.Request) -> web.Response:
         authorise(request)

@@ -11,6 +11,7 @@ const cards = new Map();
 const stalls = new Figure(byId("stalls"));
 let version = 0;
 
+const named = ({ job, analysis }) => `${job} / ${analysis}`;
 const place = (index) => `(${index.join(", ")})`;
 const count = (value) => value.toLocaleString("en");
 const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
@@ -51,20 +52,26 @@ function showFlow(run, verdicts) {
   write(byId("strip-span"), verdicts.length ? `steps ${verdicts[0][0]} to ${verdicts.at(-1)[0]}` : "");
 }
 
-function showAlerts(alerts) {
-  const firing = alerts.filter((alert) => alert.firing);
-  const told = firing.map(
-    (alert) =>
-      `${alert.job} / ${alert.analysis}: peak ${alert.peak} at ${place(alert.index)}, ` +
-      `${counted(alert.count, "cell")}, since step ${alert.first_step}`,
-  );
-  write(byId("alarm"), firing.length ? `ALERT  ${told.join("  ·  ")}` : "No alert is firing");
-  byId("alarm").className = firing.length ? "firing" : "";
+// An analysis that fails may be an alert, and then the banner must not say that all is quiet.
+function showBanner(alerts, panels) {
+  const firing = alerts
+    .filter((alert) => alert.firing)
+    .map(
+      (alert) =>
+        `ALERT  ${named(alert)}: peak ${alert.peak} at ${place(alert.index)}, ` +
+        `${counted(alert.count, "cell")}, since step ${alert.first_step}`,
+    );
+  const blind = panels.filter((panel) => panel.failing).map((panel) => `${named(panel)} is failing`);
+  write(byId("alarm"), [...firing, ...blind].join("\n") || "No alert is firing");
+  byId("alarm").className = firing.length ? "firing" : blind.length ? "failing" : "";
   document.title = firing.length ? "ALERT · Tailrace" : "Tailrace";
+}
+
+function showAlerts(alerts) {
   const rows = alerts.map((alert) => ({
     className: alert.firing ? "firing" : "",
     values: [
-      `${alert.job} / ${alert.analysis}`,
+      named(alert),
       [...new Set([alert.first_step, alert.last_step])].join("–"),
       alert.peak,
       place(alert.index),
@@ -100,7 +107,9 @@ function showCluster({ state, run, jobs, workers }, departed) {
 function addCard({ key, job, analysis }) {
   const [when, summary, problem] = [element("span", "when"), element("p", "summary"), element("p", "problem")];
   const figure = new Figure(element("div", "figure"));
-  const heading = element("h2", "", element("span", "name", element("small", "", `${job} / `), analysis), when);
+  const name = element("span", "name", element("small", "", job), element("small", "", " / "), analysis);
+  name.title = named({ job, analysis });
+  const heading = element("h2", "", name, when);
   const box = element("section", "card", heading, summary, problem, figure.box);
   byId("panels").append(box);
   cards.set(key, { box, when, summary, problem, figure });
@@ -137,6 +146,7 @@ function show(snapshot) {
   if (snapshot.status) {
     showFlow(snapshot.status.run, snapshot.verdicts);
     showCluster(snapshot.status, snapshot.departed);
+    showBanner(snapshot.alerts, snapshot.panels);
     showAlerts(snapshot.alerts);
     showPanels(snapshot.panels);
     stalls.show([snapshot.stalls]);
@@ -161,7 +171,10 @@ async function fetchSnapshot(token) {
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(ANSWER_MS),
   });
-  return response.status === 401 ? null : response.json();
+  if (response.status === 401) return null;
+  // The page outlives its server, and must not keep offering the cluster's token to whoever takes the port.
+  if (response.ok) sessionStorage.setItem("token", response.headers.get("Viewing-Token"));
+  return response.json();
 }
 
 async function poll() {
