@@ -45,9 +45,11 @@ workers=$!
 python -u "$analysis" "$contact" >"analysis-$SLURM_JOB_ID.out" &
 analyst=$!
 
+# A simulation that blows up leaves the results that matter most, so the script goes on to collect them.
+exit_code=0
 srun --overlap --job-name=simulation --kill-on-bad-exit=1 \
     --relative="$first_simulation_node" --nodes="$simulation_nodes" --ntasks=$((simulation_nodes * RANKS_PER_NODE)) \
-    "$simulation" "$contact" "$@"
+    "$simulation" "$contact" "$@" || exit_code=$?
 
 # The last results come after the last step, but a stuck script must not hold the allocation.
 if ! timeout "$FINISH_S" tail --pid="$analyst" -f /dev/null; then
@@ -59,3 +61,4 @@ wait "$analyst"
 # Through Slurm, because srun answers a SIGTERM by killing its tasks outright.
 scancel --signal=TERM "$SLURM_JOB_ID"
 wait "$workers"
+exit "$exit_code"

@@ -1,0 +1,83 @@
+"""The manual's shell sessions and the Slurm script, run by a real shell."""
+
+import os
+import re
+import shutil
+import signal
+import subprocess
+from contextlib import suppress
+
+import pytest
+
+from tests.cluster.native import EXAMPLES, need_to_link
+from tests.cluster.test_docs import blocks
+from tests.system import BIN, ROOT
+
+SRUN = """#!/bin/bash
+[[ $* == *job-name=workers* ]] && echo $$ > workers.pid
+while [[ $1 == --* ]]; do shift; done
+exec "$@"
+"""
+SCANCEL = "#!/bin/bash\nkill -TERM $(cat workers.pid)\n"
+BLOWS_UP = """#!/usr/bin/env python
+import os, sys, numpy as np, tailrace
+bridge = tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"x": tailrace.Block((2,), (0,), (2,), "f8")})
+assert bridge.wait_for_analysis()
+bridge.put({"x": np.array([1, np.inf])}).wait()
+os._exit(7)
+"""
+SAVES_AT_THE_END = """import sys, tailrace
+with tailrace.Client(sys.argv[1]) as client:
+    print(client.submit({"top": client.array("x").max(axis=1)}).results("top").to_pandas().value[0])
+"""
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return shutil.copytree(EXAMPLES, tmp_path / "simulations")
+
+
+def bash(folder, *arguments, **variables):
+    """The exit code and the output. What the shell leaves running ends with it."""
+    path = os.pathsep.join(map(str, [folder, BIN, os.environ["PATH"]]))
+    options = {"cwd": folder, "env": os.environ | variables | {"PATH": path}, "start_new_session": True}
+    with open(folder / "output", "w") as output:
+        shell = subprocess.Popen(["bash", *arguments], stdin=subprocess.DEVNULL, stdout=output, **options)
+    try:
+        return shell.wait(200), (folder / "output").read_text()
+    finally:
+        with suppress(ProcessLookupError):
+            os.killpg(shell.pid, signal.SIGKILL)
+
+
+def test_the_simulation_developers_first_run(folder):
+    need_to_link()
+    session = blocks("docs/simulations.md", "sh")[0].removeprefix("cd examples/simulations\n")
+    code, output = bash(folder, "-ec", f"{session}wait $!")
+    accepted, skipped = map(int, re.search(r"(\d+) steps accepted, (\d+) skipped", output).groups())
+    assert (code, accepted + skipped, output.count("peak")) == (0, 100, accepted)
+    assert accepted
+
+
+def test_the_operators_drill(folder):
+    code, output = bash(folder, "-c", blocks("docs/operations.md", "sh")[1])
+    accepted, skipped = map(int, re.search(r"(\d+) steps accepted, (\d+) skipped", output).groups())
+    peaks = (folder / "peaks.txt").read_text()
+    assert (code, accepted + skipped) == (0, 200)
+    assert (peaks.count("peak"), peaks.count("skipped")) == (accepted, skipped)
+
+
+def test_the_slurm_script_keeps_the_results_of_a_simulation_that_fails(folder):
+    for name, text in {
+        "srun": SRUN,
+        "scancel": SCANCEL,
+        "sim": BLOWS_UP,
+        "save.py": SAVES_AT_THE_END,
+    }.items():
+        (folder / name).write_text(text)
+        (folder / name).chmod(0o755)
+    slurm = {"SLURM_JOB_ID": "1", "SLURM_JOB_NUM_NODES": "1", "SLURM_CPUS_ON_NODE": "2"}
+    script = ROOT / "examples" / "slurm" / "side_by_side.sbatch"
+    code, _ = bash(folder, script, "save.py", "./sim", INTERFACE="lo", WORKERS_PER_NODE="2", **slurm)
+    assert (code, (folder / "analysis-1.out").read_text()) == (7, "inf\n")
+    assert not (folder / "tailrace-1.json").exists()
