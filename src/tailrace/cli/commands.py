@@ -66,6 +66,13 @@ def _interrupt_once() -> None:
         signal.signal(request, interrupt)
 
 
+def _connect(address: str, timeout_s: float) -> "tailrace.Client":
+    from tailrace.net.loops import raise_file_limit
+
+    raise_file_limit()  # A status takes a connection to each worker, or shows it as unreachable.
+    return tailrace.Client(address, timeout=timeout_s)
+
+
 def _announce_cluster(workers: int) -> None:
     note(f"Waiting for a scheduler and {workers} worker{'s' * (workers > 1)} to start")
 
@@ -184,7 +191,7 @@ def status(
     log_as("status")
     from tailrace.cli.status import show
 
-    with tailrace.Client(address, timeout=timeout) as client:
+    with _connect(address, timeout) as client:
         show(client.status(), json)
 
 
@@ -206,7 +213,7 @@ def watch(
     log_as("watch")
     from tailrace.cli.watch import print_results
 
-    with tailrace.Client(address, timeout=timeout) as client:
+    with _connect(address, timeout) as client:
         print_results(client, job, analysis or [], start, json)
 
 
@@ -222,7 +229,7 @@ def dashboard(
     from tailrace.dashboard.server import link, serving
     from tailrace.net import contact
 
-    with tailrace.Client(address, timeout=timeout) as client, Monitor(client) as monitor:
+    with _connect(address, timeout) as client, Monitor(client) as monitor:
         token = contact.read(address).token
         with serving(monitor, token, host, port) as url:
             shown = link(url, token) if sys.stdout.isatty() else url  # Others can often read a log.

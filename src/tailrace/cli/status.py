@@ -1,17 +1,21 @@
 """`tailrace status`."""
 
+from collections.abc import Callable
+
 from rich.console import Console
+from rich.filesize import decimal
 from rich.table import Table
 from rich.text import Text
 
 from tailrace.cli.json_lines import print_json
-from tailrace.cli.text import duration, plain, size
+from tailrace.cli.text import duration, plain
 from tailrace.dashboard.figures import Figure, Row, tables
 from tailrace.protocol.status import Status
 
 _COLOURS = {"healthy": "green", "running": "green", "serving": "green"}
 _COLOURS |= {"degraded": "yellow", "recovering": "yellow", "benched": "yellow"}
 _COLOURS |= {"aborted": "red", "unreachable": "red"}
+_UNITS: dict[str, Callable[..., str]] = {"bytes": decimal, "seconds": duration, "ratio": "{:.1%}".format}
 _UNWRAPPED = 10_000
 
 
@@ -46,4 +50,4 @@ def _cell(figure: Figure) -> Text:
     if isinstance(figure.value, str):
         return Text(figure.value, _COLOURS.get(figure.value, ""))
     unit = figure.name.removesuffix("_total").rpartition("_")[2]
-    return Text({"bytes": size, "seconds": duration, "ratio": "{:.1%}".format}.get(unit, str)(figure.value))
+    return Text(_UNITS.get(unit, str)(figure.value))
