@@ -1,6 +1,7 @@
 import pytest
 
 from tests.cluster.commands import one_rank
+from tests.cluster.test_benchmarks import benchmark
 
 
 def test_a_table_that_was_cut_short_loses_no_row(cluster, client):
@@ -15,3 +16,7 @@ def test_a_table_that_was_cut_short_loses_no_row(cluster, client):
     list(job.results("top"))
     assert list(results.to_pandas().value.dropna()) == [1, 2]
     assert list(results.to_xarray().value.dropna("step")) == [1, 2]
+
+
+def test_the_benchmark_of_the_interfaces_checks_its_answers():
+    assert "to_xarray" in benchmark("interfaces pictures --small --repeats 1")
