@@ -5,6 +5,7 @@ import signal
 import time
 from contextlib import suppress
 
+import dask.array as da
 import numpy as np
 import pytest
 
@@ -86,3 +87,25 @@ def test_however_an_executor_ends_only_its_step_fails(cluster, client, misdeed, 
     results = published(job)["sum"]
     assert [(result.status, result.value) for result in results] == [("ok", 5), ("failed", None), ("ok", 9)]
     assert cause in results[1].reason
+
+
+def test_state_that_a_failed_step_overwrote_is_not_built_on(cluster, client):
+    def add_in_place(total, block):
+        total += block
+        if block[0, 0] in (3, 4, 7):
+            raise ValueError("too late")
+        return total
+
+    def accumulate(total, step):
+        total = da.map_blocks(add_in_place, total, step, meta=step._meta)
+        return total, total.mean()
+
+    steps = np.arange(10.0)[:, None, None] + np.zeros((4, 1 << 17))
+    steps[:, 1:, 0] = -1  # Only the first rank's task fails.
+    with run(cluster, {"x": steps}, {"x": (4,)}) as ranks:
+        job = client.submit({"mean": tailrace.scan(accumulate, da.zeros_like, client.array("x"))})
+        ranks.put(len(steps))
+    results = published(job)["mean"]
+    assert [result.step for result in results if result.status == "failed"] == [3, 4, 7]
+    expected = np.delete(steps, [3, 4, 7], axis=0).mean(axis=(1, 2)).cumsum()
+    np.testing.assert_allclose([result.value for result in results if result.status == "ok"], expected)

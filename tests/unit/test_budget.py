@@ -72,3 +72,12 @@ def test_only_as_many_steps_run_at_once_as_their_values_have_room_for():
     placement, gathering = placed([1000 * MB] * 4), replace(LIGHT, scratch_bytes={KEEPER: 20 * MB})
     assert budget.steps_at_once(placement, LIGHT, 1) == budget.MAX_CREDITS
     assert [budget.steps_at_once(placement, gathering, analyses) for analyses in (1, 2, 20)] == [4, 2, 1]
+
+
+def test_a_large_state_runs_one_step_at_a_time_and_is_reserved_twice():
+    placement, limits = placed([1000 * MB] * 7), [1000 * MB] * 7
+    small, large = (replace(LIGHT, state_bytes=dict.fromkeys(range(RANKS), size)) for size in (100, 25 * MB))
+    assert [budget.steps_at_once(placement, each, 1) for each in (small, large)] == [budget.MAX_CREDITS, 1]
+    # After a loss a worker has 4 homes and may have a fifth, and as many second copies.
+    room_bytes = memory.divide(1000 * MB).data_bytes - 2 * 10 * 25 * MB
+    assert plan([large], limits=limits).credits == room_bytes // (10 * 2 * MB)

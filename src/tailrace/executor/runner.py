@@ -66,6 +66,7 @@ class _Step:
     missing: dict[int, int]
     uses: dict[int, int]
     unfinished: int
+    state_uses: dict[int, int]
     window: list[int] | None = None
     ready: list[_Task] = field(default_factory=list)
     values: dict[int, Any] = field(default_factory=dict)
@@ -87,8 +88,10 @@ class Runner:
                 self._arrive((PIECE, step, rank), (parts, payload))
             case Stamped(step, time):
                 self._arrive((STAMP, step, 0), np.float64(time))
-            case Carry(step, home):
-                self._arrive((RECALL, step, home), payload)
+            case Carry(step, home, again):
+                _, emitted = self._last_state.pop(home, (None, None))
+                assert emitted is not None or not again
+                self._arrive((RECALL, step, home), emitted if again else payload)
             case Value(epoch, step):
                 if epoch == self._load.epoch and (running := self._step(step)):
                     running.inbox.append(payload)
@@ -142,6 +145,9 @@ class Runner:
         self._users: dict[int, list[_Task]] = defaultdict(list)
         self._missing: dict[int, int] = {}
         self._uses: dict[int, int] = {}
+        self._state_uses: dict[int, int] = {}
+        self._last_state: dict[int, tuple[int, Payload]] = {}
+        """By home: the latest step that saved, and what it saved."""
         self._steps: dict[int, _Step] = {}
         self._finished: set[int] = set()
         self._arrivals: dict[_Arrival, Any] = {}
@@ -171,6 +177,7 @@ class Runner:
             elif not task.inputs:
                 self._sources.append(task)
         self._uses = dict(Counter(number for task in tasks.values() for number in task.inputs))
+        self._state_uses = dict(Counter(task.home for task in self._external if task.kind in (RECALL, SAVE)))
         self._usable = True
         self._emit(Loaded(load.epoch))
 
@@ -178,7 +185,9 @@ class Runner:
         if not self._usable or number < self._retained.first or number in self._finished:
             return None
         if number not in self._steps:
-            self._steps[number] = _Step(number, self._missing.copy(), self._uses.copy(), len(self._missing))
+            self._steps[number] = _Step(
+                number, self._missing.copy(), self._uses.copy(), len(self._missing), self._state_uses.copy()
+            )
         return self._steps[number]
 
     def _retain(self, first: int, lagged: list[int]) -> None:
@@ -281,8 +290,9 @@ class Runner:
             return arrived
         if task.home not in step.states:
             step.states[task.home] = parcels.unpack(arrived) if arrived else {}
-            self._arrivals[arrival] = b""  # The step now owns it, and its end frees it.
-        state = step.states[task.home]
+            self._arrivals[arrival] = b""  # The step now owns it, and its last use frees it.
+        step.state_uses[task.home] -= 1
+        state = step.states[task.home] if step.state_uses[task.home] else step.states.pop(task.home)
         if task.kind == RECALL:
             slot, depth, initial = task.details
             if history < depth:
@@ -294,6 +304,8 @@ class Runner:
             if history >= depth and value is not ABSENT
         }
         carried = parcels.pack(state | updates, "the state of a scan")
+        if step.number > self._last_state.get(task.home, (-1,))[0]:
+            self._last_state[task.home] = step.number, carried
         return self._emit(Carried(self._load.epoch, step.number, task.home), carried)
 
     def _publish(self, step: _Step, value: Any) -> None:

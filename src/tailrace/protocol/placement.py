@@ -44,7 +44,7 @@ class Lane(Struct, frozen=True):
     fences: list[tuple[int, int]] = []
     """Recent epochs and the steps they resumed at. Work past a fence, done before it, is void."""
     at_once: int = 1
-    """How many steps may be under way, given the room for their intermediate values."""
+    """How many steps may be under way, given the room for their intermediate values and states."""
     doubted: int = 0
     """Both keepers were lost, and may have published steps up to this one. State restarts only past it."""
     span: tuple[int, int] | None = None

@@ -49,6 +49,8 @@ class Carry(Message):
 
     step: int
     home: int
+    again: bool = False
+    """In place of the payload: it is the one that this executor emitted for the latest step."""
 
 
 class Retain(Message):

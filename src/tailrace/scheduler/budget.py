@@ -10,8 +10,8 @@ from tailrace.protocol.jobs import KEEPER, AnalysisSpec, Steps
 from tailrace.protocol.placement import Placement
 
 MAX_CREDITS = 64
-STATE_COPIES = 3
-"""The committed state, the one being committed, and the one being made."""
+RUN_AHEAD_SHARE = 1 / 32
+"""Of the room for data. Each step under way makes a version of the state, so only small ones run ahead."""
 MAX_LAG = 512
 
 
@@ -33,11 +33,15 @@ def plan(
     limit_bytes = _limit_bytes(placement)
     shares = memory.divide(limit_bytes)
     step_bytes = _worst_load(placement, dict(enumerate(piece_bytes)), copies=2)
-    state_bytes = STATE_COPIES * sum(_worst_load(placement, each.state_bytes, copies=2) for each in analyses)
+    state_bytes = sum(
+        (1 + steps_at_once(placement, each, len(analyses)))
+        * _worst_load(placement, each.state_bytes, copies=2)
+        for each in analyses
+    )
     scratch_bytes = max(
         (_worst_load(placement, each.scratch_bytes, copies=1) for each in analyses), default=0
     )
-    task_bytes = scratch_bytes + len(analyses) * memory.EXECUTOR_BASE_BYTES
+    task_bytes = scratch_bytes + sum(_executor_bytes(placement, each) for each in analyses)
     depths: dict[Steps, int] = {}
     for analysis in analyses:
         depths[analysis.steps] = max(analysis.depth, depths.get(analysis.steps, 0))
@@ -79,9 +83,18 @@ def plan(
 
 def steps_at_once(placement: Placement, analysis: AnalysisSpec, analyses: int) -> int:
     """A value that waits is held three times: by the store, in transit, and by the executor."""
-    room_bytes = memory.divide(_limit_bytes(placement)).task_bytes // analyses
+    shares = memory.divide(_limit_bytes(placement))
     scratch_bytes = _worst_load(placement, analysis.scratch_bytes, copies=1)
-    return max(1, min(MAX_CREDITS, room_bytes // (3 * scratch_bytes + 1)))
+    state_bytes = _worst_load(placement, analysis.state_bytes, copies=2)
+    by_scratch = shares.task_bytes // analyses // (3 * scratch_bytes + 1)
+    by_state = int(RUN_AHEAD_SHARE * shares.data_bytes) // analyses // (state_bytes + 1)
+    return max(1, min(MAX_CREDITS, by_scratch, by_state))
+
+
+def _executor_bytes(placement: Placement, analysis: AnalysisSpec) -> int:
+    """It keeps its homes' state between steps, and has two more versions of the one that it is updating."""
+    kept_bytes = _worst_load(placement, analysis.state_bytes, copies=1)
+    return memory.EXECUTOR_BASE_BYTES + kept_bytes + 2 * max(analysis.state_bytes.values(), default=0)
 
 
 def _limit_bytes(placement: Placement) -> int:

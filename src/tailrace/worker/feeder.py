@@ -35,6 +35,9 @@ class Feeder:
     """The steps that have begun, each with its lagged steps."""
     _retained: tasks.Retain
     _carried: int | None
+    """The latest step whose starting state the executor was given."""
+    _unchanged: set[int]
+    """The homes whose state after that step the executor still has, just as it is stored."""
 
     def __init__(self, around: Surroundings, view: View, analysis: Analysis) -> None:
         self._machine, self._replicas, self._ranks, self._stamps, self._tell = around
@@ -118,6 +121,8 @@ class Feeder:
                 self._tell(message.worker, m.Routed(self._lane.id, message.step), payload)
             case tasks.Carried():
                 key = m.Key(m.Kind.STATE, message.step, message.home, self._lane.id)
+                if message.step == self._carried and not self._replicas.get(key):
+                    self._unchanged.add(message.home)
                 self._replicas.add(m.Copy(key), payload, shared=True, fresh=True)
             case tasks.Outcome():
                 self._end(message.step, message.status, message.reason, payload)
@@ -185,7 +190,7 @@ class Feeder:
         view, analysis = self._view, self.analysis
         self._first, self._windows = None, {}
         self._retained = tasks.Retain(0, [])
-        self._carried = None
+        self._carried, self._unchanged = None, set()
         if not self.error:
             primaries = [*view.placement.primaries, self._lane.keepers[0]]
             load = tasks.Load(view.epoch, view.me, primaries, analysis.static_step)
@@ -224,10 +229,12 @@ class Feeder:
             return
         items = [self._replicas.get(key) for key in self._states()]
         if all(items):
-            self._carried = step
+            unchanged = self._unchanged if self._carried == self._turn.base else set()
+            self._carried, self._unchanged = step, set()
             payloads = [item.payload for item in items if item] or [b""] * len(self._state_homes)
             for home, payload in zip(self._state_homes, payloads, strict=True):
-                self._machine.send(self.link, tasks.Carry(step, home), payload)
+                again = home in unchanged
+                self._machine.send(self.link, tasks.Carry(step, home, again), b"" if again else payload)
 
     def _end(self, step: int, status: ResultStatus, reason: str, payload: Payload = b"") -> None:
         if status == "failed":

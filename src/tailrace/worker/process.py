@@ -32,6 +32,7 @@ logger = logging.getLogger("tailrace")
 HANDOVER_TIMEOUT_S = 30.0
 FILES_NEEDED = 256
 MEMORY_CHECK_TICKS = 10
+REUSED_STATE_BYTES = 1 << 20
 
 
 def serve(
@@ -131,6 +132,11 @@ class _StoreShell(Shell[Store]):
     def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
         if isinstance(message, Copy) and message.key.kind is Kind.PIECE:
             self._intake.begin(self.connections[link], size_bytes)
+            return self._arena.take(size_bytes)
+        if size_bytes >= REUSED_STATE_BYTES and (
+            isinstance(message, tasks.Carried)
+            or (isinstance(message, Copy) and message.key.kind is Kind.STATE)
+        ):
             return self._arena.take(size_bytes)
         return super().allocate(link, message, size_bytes)
 
