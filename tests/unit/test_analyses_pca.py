@@ -7,7 +7,7 @@ import pytest
 from sklearn.decomposition import PCA
 
 from tailrace.analyses import derivative, incremental_pca
-from tailrace.analyses.sketch import PROBES
+from tailrace.analyses.sketch import PROBES, TRIALS
 from tests.unit.harness import Simulation
 
 EXACT, TRUNCATED = (2,), None
@@ -161,6 +161,19 @@ def test_a_long_pod_stays_close_to_the_batch():
     assert 0 < value.error < value.dropped < 1e-5
 
 
+def test_a_wave_that_starts_late_is_found():
+    rng = np.random.default_rng(1)
+    amplitudes = rng.normal(size=(1000, 200)) / np.arange(1, 201)
+    amplitudes[:, -2:] = 0
+    phases = 0.3 * np.arange(300)
+    amplitudes[-300:, -2:] = 0.6 * np.column_stack([np.sin(phases), np.cos(phases)])
+    phi = (amplitudes @ np.linalg.qr(rng.normal(size=(600, 200))).Q.T).astype("f4")
+    sim = Simulation({"phi": phi}, (1,))
+    value = sim.values(incremental_pca(sim["phi"], 8, components=False))[-1]
+    batch = PCA(8, svd_solver="full").fit(phi.astype(float))
+    np.testing.assert_allclose(value.explained_variance, batch.explained_variance_, rtol=5e-3)
+
+
 @pytest.mark.parametrize("spare", [0, 8])
 def test_dropped_bounds_the_true_error_and_error_estimates_it(spare):
     phi = field(60, decay=0.95)
@@ -181,8 +194,9 @@ def test_the_basis_stays_with_the_ranks_and_does_not_grow():
         sizes.append({home: len(payload) for home, payload in sim.last_run.state.items()})
         assert max(size for _, size in sim.last_run.sent) < 2000
     assert sizes[0] == sizes[1]
+    spare = 2 + TRIALS + PROBES
     for rank, rows in enumerate([10, 10, 90, 90, 100, 100]):
-        tiles, tile_bytes = math.ceil(rows * 50 / 128), 128 * (4 * 2 + 2 * (2 + PROBES)) + 8 * (4 + PROBES)
+        tiles, tile_bytes = math.ceil(rows * 50 / 128), 128 * (4 * 2 + 2 * spare) + 8 * (2 + spare)
         assert sizes[0][rank] == pytest.approx(tiles * tile_bytes + rows * 50 * 8, abs=1000)
 
 

@@ -30,7 +30,7 @@ class Layout:
     leading: int
     """The rows that are published."""
     spare: int
-    """All others, the probes included."""
+    """All others, the trials and probes included."""
 
     @cached_property
     def tile(self) -> np.dtype[Any]:

@@ -33,8 +33,8 @@ def incremental_pca(
     The feature axes are flattened into features, and time and the other axes are samples. By default
     every spatial axis is a feature axis, which makes this a proper orthogonal decomposition.
 
-    With few features the result is exact. With many, `n_components + spare` directions are kept, spread
-    over the workers as `x` is, and the result's `error` estimates what that costs the variances.
+    With few features the result is exact. With many, `spare` directions are kept beyond the components,
+    spread over the workers as `x` is, and the result's `error` estimates what that costs the variances.
 
     `thin` publishes every Nth point of `components` and `mean` along each feature axis, and
     `components=False` leaves both out. A step that holds NaN or infinity is counted, and not used.
@@ -67,7 +67,7 @@ def incremental_pca(
             f"axes down to {MAX_COVARIANCE_FEATURES:,} features, or the others down to "
             f"{MAX_TRUNCATED_SAMPLES} samples, or leave feature_axes out to make each step one sample"
         )
-    return truncated_pca(x, request, min(features, n_components + spare))
+    return truncated_pca(x, request, spare)
 
 
 def _feature_axes(x: VirtualArray, given: int | Sequence[int] | None) -> tuple[int, ...]:

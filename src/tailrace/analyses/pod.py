@@ -26,9 +26,10 @@ State: TypeAlias = tuple[da.Array, da.Array, Any]
 """The basis, the mean and the delayed tally."""
 
 
-def truncated_pca(x: VirtualArray, request: Request, directions: int) -> VirtualArray:
+def truncated_pca(x: VirtualArray, request: Request, spare: int) -> VirtualArray:
     dtype, leading = np.promote_types(x.dtype, np.float32), request.n_components
     request.require_publishable(leading * dtype.itemsize + precise(dtype).itemsize)
+    directions = min(request.features, leading + spare) + sketch.TRIALS
     layout = Layout(dtype, leading, directions - leading + sketch.PROBES)
 
     def initial(step: da.Array) -> State:
