@@ -100,6 +100,23 @@ def test_with_two_levels_the_peak_is_furthest_beyond_its_own():
     ]
 
 
+@pytest.mark.parametrize("splits", [(1,), (4,)])
+@pytest.mark.parametrize("far", [1e30, np.inf])
+def test_a_far_level_does_not_blur_the_near_one(splits, far):
+    sim = Simulation({"x": np.array([[5.0, -1, -3, 2]])}, splits)
+    assert sim.values(alert(sim["x"], above=far, below=0)) == [Alert(True, 2, -3, (2,))]
+    assert sim.values(alert(-sim["x"], above=0, below=-far)) == [Alert(True, 2, 3, (2,))]
+    assert sim.values(alert(sim["x"], above=far, below=far)) == [Alert(True, 4, -3, (2,))]
+    assert sim.values(alert(-sim["x"], above=-far, below=-far)) == [Alert(True, 4, 3, (2,))]
+
+
+@pytest.mark.parametrize("dtype", ["i8", "u8"])
+def test_large_integers_are_compared_exactly(dtype):
+    sim = Simulation({"n": 2**62 + np.array([[1, 2, 4, 3]], dtype)})
+    assert sim.values(alert(sim["n"], above=2**62 + 2)) == [Alert(True, 2, 2.0**62, (2,))]
+    assert sim.values(alert(sim["n"].max(axis=1), below=-1)) == [Alert(False, 0, 2.0**62, ())]
+
+
 @pytest.mark.parametrize("levels", [{"above": 100}, {"below": -100}, {}])
 @pytest.mark.parametrize("bad", [np.nan, np.inf, -np.inf])
 def test_a_blow_up_fires_whatever_the_level(phi, levels, bad):

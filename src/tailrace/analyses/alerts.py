@@ -51,4 +51,4 @@ def _watch_step(watch: Watch, origin: Origin | None, step: da.Array) -> Delayed:
 
 def _announce(origin: Origin | None, finding: Finding) -> Alert:
     index = finding.place if origin is None else origin.locate(finding.place)
-    return Alert(finding.beyond > 0, finding.beyond, finding.peak, index)
+    return Alert(finding.beyond > 0, finding.beyond, float(finding.peak), index)

@@ -2,8 +2,12 @@
 
 import math
 from dataclasses import dataclass
+from fractions import Fraction
+from functools import cached_property
 from itertools import compress
+from numbers import Integral
 from operator import add
+from sys import float_info
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -37,16 +41,16 @@ class Watch:
             np.float32 if dtype.kind == "f" and dtype.itemsize <= 4 else np.float64
         )
         largest = float(np.finfo(compared).max)
-        rounded = dtype.type if dtype.kind == "f" else float
-        with np.errstate(over="ignore"):
-            low = -largest if below is None else max(-largest, float(rounded(below)))
-            high = largest if above is None else min(largest, float(rounded(above)))
+        low = -largest if below is None else max(-largest, _rounded(below, dtype))
+        high = largest if above is None else min(largest, _rounded(above, dtype))
         return cls(
             compared, low, high, below is not None or above is None, above is not None or below is None
         )
 
     def search(self, piece: NDArray[Any], start: tuple[int, ...]) -> Finding:
         """Search a piece whose first element has the index `start`."""
+        if piece.dtype.kind in "iu" and piece.itemsize == 8:
+            return self._search_words(piece, start)
         if piece.dtype == self.dtype and piece.flags.aligned and piece.flags.forc:
             return self._search_contiguous(piece, start)
         return self.merge(
@@ -64,6 +68,15 @@ class Watch:
         worst = min(findings, key=lambda finding: (self._calm(finding.peak), finding.place))
         return Finding(sum(finding.beyond for finding in findings), worst.peak, worst.place)
 
+    def _search_words(self, piece: NDArray[Any], start: tuple[int, ...]) -> Finding:
+        """For 64-bit integers, which float64 would round."""
+        beyond = int(np.count_nonzero((piece < self.low) | (piece > self.high)))
+        lowest, highest = (
+            Finding(0, piece.item(flat), _place(start, np.unravel_index(flat, piece.shape)))
+            for flat in (int(piece.argmin()), int(piece.argmax()))
+        )
+        return self.merge(lowest, highest)._replace(beyond=beyond)
+
     def _search_contiguous(self, piece: NDArray[Any], start: tuple[int, ...]) -> Finding:
         transposed = not piece.flags.c_contiguous
         stored = piece.T if transposed else piece
@@ -77,11 +90,16 @@ class Watch:
             if (tied and transposed) or peak == 0 or math.isnan(peak):
                 equal = np.isnan(piece) if math.isnan(peak) else piece == peak
                 index = np.unravel_index(equal.argmax(), piece.shape)
-            findings.append((tuple(map(add, start, map(int, index))), peak))
+            findings.append((_place(start, index), peak))
         place, peak = min(findings)
         return Finding(beyond, peak, place)
 
-    def _calm(self, value: float) -> tuple[int, float]:
+    @cached_property
+    def _middle(self) -> Fraction:
+        """Exact, since in floats all values would be equally far from a level like 1e30."""
+        return (Fraction(min(self.low, float_info.max)) + Fraction(max(self.high, -float_info.max))) / 2
+
+    def _calm(self, value: float) -> tuple[int, float | Fraction]:
         """Sorts the most alarming value first."""
         if not math.isfinite(value):
             return (0 if math.isnan(value) else 1, 0.0)
@@ -89,4 +107,15 @@ class Watch:
             return (2, -value)
         if not self.seeks_highest:
             return (2, value)
-        return (2, -abs(value - (self.low / 2 + self.high / 2)))
+        return (2, -abs(Fraction(value) - self._middle))
+
+
+@np.errstate(over="ignore")
+def _rounded(level: float, dtype: np.dtype[Any]) -> float:
+    if dtype.kind == "f":
+        return float(dtype.type(level))
+    return int(level) if isinstance(level, Integral) else float(level)
+
+
+def _place(start: tuple[int, ...], index: tuple[Any, ...]) -> tuple[int, ...]:
+    return tuple(map(add, start, map(int, index)))
