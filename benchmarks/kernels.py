@@ -19,6 +19,7 @@ from tailrace.analyses.tiles import TILE_ELEMENTS, tiles
 
 PIECES = {"48 MB": ((500, 375, 64), 12), "1 MiB": ((64, 64, 64), 64)}
 ROUNDS = 5
+COMPONENTS = 8
 LEVEL = 3.0
 INTERVAL = 0.3
 TILE_ROWS = 2048
@@ -98,7 +99,7 @@ ALERTS = {
 SCATTERS = {
     "whole NumPy": whole_scatter,
     "tiled NumPy": tiled_scatter,
-    "native": lambda piece: piece_moments(piece, (2,)).table[1:],
+    "native": lambda piece: piece_moments(piece, (2,), COMPONENTS).table[1:],
 }
 
 

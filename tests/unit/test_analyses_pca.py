@@ -85,6 +85,15 @@ def test_types_and_physical_units(axes, convert):
     assert_batch(sim.values(incremental_pca(sim["phi"], 3, axes))[-1], phi, axes, 1e-5)
 
 
+def test_the_weak_directions_of_a_maxwellian_are_right():
+    density, flow, temperature = 1 + 0.1 * np.random.default_rng(2).normal(size=(3, 4, 60, 1))
+    phi = (1e19 * density * np.exp(-((np.linspace(-3, 5, 64) - flow) ** 2) / (2 * temperature))).astype("f4")
+    sim = Simulation({"phi": phi}, (2,))
+    value = sim.values(incremental_pca(sim["phi"], 8, 2))[-1]
+    assert value.explained_variance_ratio[-1] < 1e-6
+    assert_batch(value, phi, (2,), 1e-6)
+
+
 @both_methods
 def test_complex_components_are_the_right_singular_vectors(axes):
     phi = field(20).view(complex).reshape(10, 30, 24)

@@ -72,7 +72,7 @@ def naive_search(piece, above, below):
 
 
 @layouts
-@pytest.mark.parametrize("dtype", ["f2", "f4", "f8", ">f4", "i2", "u1", "?"])
+@pytest.mark.parametrize("dtype", ["f2", "f4", "f8", ">f4", "i2", "i8", "u1", "?"])
 def test_search_equals_numpy(rng, layout, dtype):
     specials = [[], [np.inf], [-np.inf, np.inf], [np.inf, np.nan, -np.nan]] if "f" in dtype else [[]]
     levels = [(2.1, None), (None, 0), (1.5, -1), (None, None)]
@@ -113,20 +113,34 @@ def test_moments_equal_numpy(rng, layout, dtype, axes):
     piece = piece.astype(dtype)
     rows = np.moveaxis(piece, axes, range(-len(axes), 0))
     rows = rows.reshape(-1, np.prod(rows.shape[-len(axes) :]))
-    assert_moments(piece_moments(layout(piece), axes), rows, 1e-6 if dtype == "f4" else 1e-12)
+    assert_moments(piece_moments(layout(piece), axes, 1), rows, 1e-6 if dtype == "f4" else 1e-12)
 
 
-def test_moments_of_every_width_and_height(rng):
+@pytest.mark.parametrize(("dtype", "tolerance"), [("f4", 2e-6), ("f8", 1e-13)])
+def test_moments_of_every_width_and_height(rng, dtype, tolerance):
     for height, width in itertools.product([1, 2, 127, 128, 129, 257], [*range(1, 35), 63, 64, 65, 113]):
-        rows = rng.normal(size=(height, width)).astype("f4")
-        assert_moments(piece_moments(rows, (1,)), rows, 2e-6)
+        rows = rng.normal(size=(height, width)).astype(dtype)
+        assert_moments(piece_moments(rows, (1,), 1), rows, tolerance)
+
+
+@layouts
+@pytest.mark.parametrize("width", [3, 16, 37])
+def test_weak_directions_of_float32_are_multiplied_in_float64(rng, layout, width):
+    rows = (rng.normal(size=(300, 3)) * [1, 0.1, 1e-4] @ rng.normal(size=(3, width))).astype("f4")
+    assert_moments(piece_moments(layout(rows), (1,), 3), rows, 1e-13)
 
 
 @pytest.mark.parametrize("unit", [1e-38, 1e-19, 1, 1e19, 3e38])
 def test_small_fluctuations_survive_any_unit(rng, unit):
     rows = (unit * (1 + 1e-3 * rng.normal(size=(5000, 24)))).astype("f4")
-    assert _native.moments(rows, 1, np.empty((25, 24)))
-    assert_moments(piece_moments(rows, (1,)), rows, 1e-6)
+    assert _native.moments(rows, 1, 24, np.empty((25, 24)))
+    assert_moments(piece_moments(rows, (1,), 1), rows, 1e-6)
+
+
+def test_small_features_survive_a_large_constant_one(rng):
+    rows = (1e-9 * rng.normal(size=(500, 6))).astype("f4")
+    rows[:, 2] = 2.0**63
+    assert_moments(piece_moments(rows, (1,), 1), rows, 1e-6)
 
 
 @pytest.mark.parametrize(("background", "spike"), [(0, 1e-30), (0, 1e30), (1e-10, 1e30)])
@@ -134,22 +148,22 @@ def test_small_fluctuations_survive_any_unit(rng, unit):
 def test_a_lone_spike_is_measured(background, spike, row):
     rows = np.full((5000, 8), background, "f4")
     rows[row, 3] = spike
-    assert_moments(piece_moments(rows, (1,)), rows, 1e-6)
+    assert_moments(piece_moments(rows, (1,), 1), rows, 1e-6)
 
 
 @pytest.mark.parametrize("dtype", ["f4", "f8"])
 def test_a_constant_has_no_scatter_and_nan_shows(dtype):
     rows = np.full((3001, 5), 1.1e19, dtype)
-    part = piece_moments(rows, (1,))
+    part = piece_moments(rows, (1,), 1)
     assert not merge_moments(part, part, part).table[1:].any()
     for bad in np.nan, np.inf:
         rows[2000, 2] = bad
-        assert not np.isfinite(merge_moments(part, piece_moments(rows, (1,))).table[1:].trace())
+        assert not np.isfinite(merge_moments(part, piece_moments(rows, (1,), 1)).table[1:].trace())
 
 
 def test_merged_moments_equal_those_of_the_whole(rng):
     rows = 1e6 + rng.normal(size=(900, 6)).cumsum(axis=0)
-    parts = [piece_moments(part, (1,)) for part in np.split(rows, [0, 1, 40, 500])]
+    parts = [piece_moments(part, (1,), 1) for part in np.split(rows, [0, 1, 40, 500])]
     assert_moments(merge_moments(*parts), rows, 1e-9)
 
 
@@ -191,7 +205,7 @@ def test_the_native_module_refuses_what_it_would_misread():
     with pytest.raises(ValueError, match="one size"):
         _native.rate(np.zeros(4), np.zeros(3), 1, np.empty(4))
     with pytest.raises(ValueError, match="features"):
-        _native.moments(np.zeros((4, 3), "f4"), 1, np.empty((3, 3)))
+        _native.moments(np.zeros((4, 3), "f4"), 1, 1, np.empty((3, 3)))
     with pytest.raises(ValueError, match="layout"):
         _native.overlaps((1, 4, 2, 2), np.zeros(100), np.zeros(5), 5, np.empty((4, 4)))
     with pytest.raises(ValueError, match="layout"):

@@ -12,11 +12,12 @@ def survey(values: NDArray[Any], low: float, high: float, /) -> tuple[int, tuple
     comes twice. NaN is an extreme beyond the infinity of its sign.
     """
 
-def moments(samples: NDArray[Any], sample_axes: int, out: NDArray[Any], /) -> bool:
-    """Put the mean of float32 samples in `out[0]` and their scatter matrix in `out[1:]`.
+def moments(samples: NDArray[Any], sample_axes: int, rank: int, out: NDArray[Any], /) -> bool:
+    """Put the mean of float32 or float64 samples in `out[0]` and their scatter matrix in `out[1:]`.
 
     The first `sample_axes` axes count samples, and the others features. Any strides will do.
-    Returns False if a sample is not finite, or lies so far from the rest that float32 will not do.
+    Products are taken in float32 only if that resolves the first `rank` directions.
+    Returns False if a sample is not finite, or lies so far from the rest that digits were lost.
     """
 
 def overlaps(

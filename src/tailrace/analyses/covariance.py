@@ -28,7 +28,7 @@ def covariance_pca(x: VirtualArray, request: Request) -> VirtualArray:
 
 def _advance(request: Request, state: State, step: da.Array) -> tuple[State, Delayed]:
     moments = reduce_chunks(
-        partial(piece_moments, feature_axes=request.feature_axes),
+        partial(piece_moments, feature_axes=request.feature_axes, rank=request.n_components),
         merge_moments,
         regroup(step, request.feature_axes),
         nbytes=state[1].nbytes,

@@ -30,8 +30,11 @@ def no_moments(features: int, dtype: np.dtype[Any]) -> Moments:
     return Moments(0, np.zeros((features + 1, features), precise(dtype)))
 
 
-def piece_moments(piece: NDArray[Any], feature_axes: tuple[int, ...]) -> Moments:
-    """The moments of one piece. NaN or infinity in it leaves the scatter's diagonal not finite."""
+def piece_moments(piece: NDArray[Any], feature_axes: tuple[int, ...], rank: int) -> Moments:
+    """The moments of one piece, precise enough for its first `rank` directions.
+
+    NaN or infinity in it leaves the scatter's diagonal not finite.
+    """
     # The samples' order is free, so they are read in the order of memory.
     sample_axes = [axis for axis in range(piece.ndim) if axis not in feature_axes]
     sample_axes.sort(key=lambda axis: (piece.shape[axis] > 1, -abs(piece.strides[axis])))
@@ -42,16 +45,16 @@ def piece_moments(piece: NDArray[Any], feature_axes: tuple[int, ...]) -> Moments
     features = math.prod(samples.shape[leading:])
     if not piece.size:
         return no_moments(features, piece.dtype)
-    if piece.dtype == np.float32 and piece.flags.aligned:
+    if piece.dtype in (np.float32, np.float64) and piece.flags.aligned:
         table = np.empty((features + 1, features))
-        if _native.moments(samples, leading, table):
+        if _native.moments(samples, leading, rank, table):
             return Moments(piece.size // features, table)
-    return _double_moments(samples, leading, features)
+    return _centred_moments(samples, leading, features)
 
 
 @np.errstate(invalid="ignore", over="ignore")
-def _double_moments(samples: NDArray[Any], leading: int, features: int) -> Moments:
-    """For every type but float32, and for float32 with outliers that its own products cannot hold."""
+def _centred_moments(samples: NDArray[Any], leading: int, features: int) -> Moments:
+    """For the other types, and for outliers: each tile is centred on its own mean."""
     total = no_moments(features, samples.dtype)
     origin = samples[(0,) * leading].astype(total.table.dtype)
     for tile in tiles(samples.shape[:leading], max(MIN_TILE_SAMPLES, TILE_ELEMENTS // features)):

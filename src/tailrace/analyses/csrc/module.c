@@ -19,7 +19,8 @@ typedef struct {
     void (*rate64)(const void *, const void *, double, void *, Py_ssize_t);
     Survey (*survey32)(const void *, Py_ssize_t, double, double);
     Survey (*survey64)(const void *, Py_ssize_t, double, double);
-    int (*moments)(const Samples *, double *);
+    int (*moments32)(const Samples *, double *);
+    int (*moments64)(const Samples *, double *);
     int (*overlaps)(const Stack *, double *);
     int (*turn)(const Stack *, const double *, double, char *);
 } Loops;
@@ -93,9 +94,10 @@ static PyObject *survey(PyObject *module, PyObject *args) {
     return Py_BuildValue("n(ni)(ni)", found.count, found.where[0], found.tied[0], found.where[1], found.tied[1]);
 }
 
-static PyObject *fill_moments(const Py_buffer *view, int sample_axes, const Py_buffer *out) {
-    if (strcmp(view->format, "f") || !view->len || sample_axes < 1 || sample_axes > view->ndim)
-        return PyErr_Format(PyExc_ValueError, "moments takes aligned float32 values, sample axes first");
+static PyObject *fill_moments(const Py_buffer *view, int sample_axes, Py_ssize_t rank, const Py_buffer *out) {
+    int single = !strcmp(view->format, "f");
+    if (!(single || !strcmp(view->format, "d")) || !view->len || sample_axes < 1 || sample_axes > view->ndim)
+        return PyErr_Format(PyExc_ValueError, "moments takes aligned float32 or float64 values, sample axes first");
     Samples samples = {view, sample_axes, extent(view, 0, sample_axes), extent(view, sample_axes, view->ndim)};
     if (out->len != (samples.features + 1) * samples.features * (Py_ssize_t)sizeof(double))
         return PyErr_Format(PyExc_ValueError, "moments fills a float64 array of (features + 1, features)");
@@ -104,7 +106,12 @@ static PyObject *fill_moments(const Py_buffer *view, int sample_axes, const Py_b
     unsigned int mode = _mm_getcsr();
     _mm_setcsr(mode | _MM_FLUSH_ZERO_ON);
 #endif
-    int trusted = loops->moments(&samples, out->buf);
+    double *table = out->buf;
+    int trusted = single ? loops->moments32(&samples, table) : 0;
+    if (trusted > 0)
+        trusted = resolves(table + samples.features, samples.features, Py_MAX(0, Py_MIN(rank, samples.features)));
+    if (!trusted)
+        trusted = loops->moments64(&samples, table);
 #ifdef __x86_64__
     _mm_setcsr(mode);
 #endif
@@ -114,11 +121,12 @@ static PyObject *fill_moments(const Py_buffer *view, int sample_axes, const Py_b
 static PyObject *moments(PyObject *module, PyObject *args) {
     PyObject *array, *result = NULL;
     int sample_axes;
+    Py_ssize_t rank;
     Py_buffer view, out;
-    if (!PyArg_ParseTuple(args, "Oiw*", &array, &sample_axes, &out))
+    if (!PyArg_ParseTuple(args, "Oinw*", &array, &sample_axes, &rank, &out))
         return NULL;
     if (!PyObject_GetBuffer(array, &view, PyBUF_RECORDS_RO)) {
-        result = fill_moments(&view, sample_axes, &out);
+        result = fill_moments(&view, sample_axes, rank, &out);
         PyBuffer_Release(&view);
     }
     PyBuffer_Release(&out);

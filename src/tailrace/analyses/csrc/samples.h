@@ -22,7 +22,7 @@ INLINE void prefetch_stretch(const void *current) {
         __builtin_prefetch((const char *)current + PREFETCH_BYTES + ahead, 0, 2);
 }
 
-/* Products are summed in float32 over one tile only. At 64 features a tile fits the L1 cache. */
+/* Products are summed in their own type over one tile only. At 64 float32 features a tile fits the L1 cache. */
 #define TILE_ROWS 128
 #define PROBE_ROWS 32
 
@@ -60,36 +60,73 @@ INLINE int locate_tile(const Samples *samples, Py_ssize_t first, const char **ro
     return count;
 }
 
+INLINE double value_at(const char *place, Py_ssize_t bytes) {
+    return bytes == sizeof(float) ? *(const float *)place : *(const double *)place;
+}
+
 /* Adds a row to `sums`, and returns its largest magnitude. */
-INLINE float probe_row(const char *row, const Py_ssize_t *offsets, Py_ssize_t features, double *sums) {
-    float largest = 0;
-    for (Py_ssize_t f = 0; f < features; f++) {
-        float value = *(const float *)(row + offsets[f]);
+INLINE double probe_row(const Samples *samples, Py_ssize_t row, const Py_ssize_t *offsets, double *sums) {
+    const char *start = row_at(samples, row);
+    double largest = 0;
+    for (Py_ssize_t f = 0; f < samples->features; f++) {
+        double value = value_at(start + offsets[f], samples->view->itemsize);
         sums[f] += value;
-        largest = fabsf(value) > largest ? fabsf(value) : largest;
+        largest = fabs(value) > largest ? fabs(value) : largest;
     }
     return largest;
 }
 
-/* Picks a power of two that brings the values near 2^16, and each feature's scaled, approximate mean.
- * The probed rows follow the golden ratio, which no period of the grid can fall in step with. */
-INLINE float choose_frame(const Samples *samples, const Py_ssize_t *offsets, double *sums, float *shift) {
+/* Returns a power of two that brings the values near 2^16. `means` is zero, and becomes each feature's scaled,
+ * approximate mean. The probed rows follow the golden ratio, which no period of the grid falls in step with. */
+INLINE float choose_frame(const Samples *samples, const Py_ssize_t *offsets, double *means) {
     Py_ssize_t probes = Py_MIN(PROBE_ROWS, samples->rows);
-    float largest = 0;
+    double largest = 0;
     for (Py_ssize_t i = 0; i < probes; i++) {
         double place = (uint32_t)(i * 2654435769u) * 0x1p-32;
         Py_ssize_t row = probes == samples->rows ? i : (Py_ssize_t)(place * samples->rows);
-        largest = fmaxf(largest, probe_row(row_at(samples, row), offsets, samples->features, sums));
+        largest = fmax(largest, probe_row(samples, row, offsets, means));
     }
     int sparse = largest == 0;
     for (Py_ssize_t row = 0; largest == 0 && row < samples->rows; row++)
-        largest = probe_row(row_at(samples, row), offsets, samples->features, sums);
+        largest = probe_row(samples, row, offsets, means);
     int exponent = 0;
-    frexpf(largest, &exponent);
+    frexp(largest, &exponent);
     float scale = ldexpf(1, Py_MAX(-120, Py_MIN(120, 16 - exponent)));
-    for (Py_ssize_t f = 0; f < samples->features; f++) {
-        shift[f] = sparse ? 0 : (float)(sums[f] / probes * scale);
-        sums[f] = 0;
-    }
+    for (Py_ssize_t f = 0; f < samples->features; f++)
+        means[f] = sparse ? 0 : means[f] / probes * scale;
     return scale;
+}
+
+/* Float32 products leave noise of up to 1e-8 of the largest variance in every direction. */
+#define WEAKEST_VARIANCE 1e-5
+
+/* Whether a scatter matrix's first `rank` directions all stand clear of that noise, or -1 without memory.
+ * The pivots of a Cholesky factorisation that takes the largest first follow the eigenvalues. */
+static int resolves(const double *scatter, Py_ssize_t features, Py_ssize_t rank) {
+    double *left = malloc((rank + 1) * features * sizeof(double)), floor = 0;
+    if (!left)
+        return -1;
+    for (Py_ssize_t f = 0; f < features; f++) {
+        left[f] = scatter[f * features + f];
+        floor = fmax(floor, WEAKEST_VARIANCE * left[f]);
+    }
+    Py_ssize_t found = 0;
+    for (; found < rank; found++) {
+        Py_ssize_t pivot = 0;
+        for (Py_ssize_t f = 0; f < features; f++)
+            pivot = left[f] > left[pivot] ? f : pivot;
+        if (left[pivot] < floor)
+            break;
+        double *restrict row = left + (found + 1) * features, scale = 1 / sqrt(left[pivot]);
+        memcpy(row, scatter + pivot * features, features * sizeof(double));
+        for (const double *earlier = left + features; earlier < row; earlier += features)
+            for (Py_ssize_t f = 0; f < features; f++)
+                row[f] -= earlier[pivot] * earlier[f];
+        for (Py_ssize_t f = 0; f < features; f++) {
+            row[f] *= scale;
+            left[f] -= row[f] * row[f];
+        }
+    }
+    free(left);
+    return found == rank;
 }

@@ -6,7 +6,7 @@
 
 #define KEY_OF(bits) ((bits) ^ (((bits) >> (8 * sizeof(KEY) - 1)) & KEY_MAX))
 
-TARGET static Survey SURVEY(const void *data, Py_ssize_t size, double low, double high) {
+TARGET static Survey TYPED(survey)(const void *data, Py_ssize_t size, double low, double high) {
     const REAL *values = data, floor = (REAL)low, ceiling = (REAL)high;
     const KEY __attribute__((may_alias)) *bits = data;
     KEY best[2] = {KEY_MAX, -KEY_MAX - 1};
