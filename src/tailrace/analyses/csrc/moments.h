@@ -32,6 +32,32 @@ TARGET INLINE Vector TYPED(gather)(const char *row, const Py_ssize_t *offsets, P
     return values;
 }
 
+/* For WIDTH rows that lie side by side, as in Fortran order. Each perfect shuffle moves one bit of an
+ * element's index from its feature to its row. */
+TARGET INLINE void TYPED(transpose)(const char *first, const Py_ssize_t *offsets, Py_ssize_t bytes, Vector *out) {
+    Vector block[WIDTH], shuffled[WIDTH];
+    for (int lane = 0; lane < WIDTH; lane++) {
+        block[lane] = TYPED(load)(first + offsets[lane], bytes);
+        __builtin_prefetch(first + offsets[lane] + 2 * TILE_ROWS * bytes, 0, 2);
+    }
+#pragma GCC unroll 4
+    for (int bit = 1; bit < WIDTH; bit *= 2) {
+        const REAL *from = (const REAL *)block;
+        REAL *to = (REAL *)shuffled;
+        for (int i = 0; i < WIDTH * WIDTH / 2; i++)
+            to[2 * i] = from[i], to[2 * i + 1] = from[WIDTH * WIDTH / 2 + i];
+        memcpy(block, shuffled, sizeof block);
+    }
+    memcpy(out, block, sizeof block);
+}
+
+TARGET INLINE int TYPED(side_by_side)(const char **rows, Py_ssize_t bytes) {
+    Py_ssize_t apart = 0;
+    for (int r = 0; r < WIDTH; r++)
+        apart |= rows[r] - rows[0] - r * bytes;
+    return !apart;
+}
+
 TARGET INLINE void TYPED(pack)(const char **rows, int count, const Py_ssize_t *offsets, Py_ssize_t bytes,
                                Py_ssize_t left, REAL scale, Vector shift, Vector *panel, double *sums) {
     int adjacent = 1;
@@ -42,8 +68,17 @@ TARGET INLINE void TYPED(pack)(const char **rows, int count, const Py_ssize_t *o
         for (Py_ssize_t r = 0; r < count; r++)
             sum += panel[r] = TYPED(load)(rows[r] + offsets[0], bytes) * scale - shift;
     else if (left > WIDTH / 2)
-        for (Py_ssize_t r = 0; r < count; r++)
-            sum += panel[r] = TYPED(gather)(rows[r], offsets, bytes) * scale - shift;
+        for (Py_ssize_t r = 0; r < count;) {
+            Py_ssize_t end = Py_MIN(count, r + WIDTH);
+            /* Narrower instruction sets gather faster than they shuffle. */
+            if (LANES == 16 && end - r == WIDTH && TYPED(side_by_side)(rows + r, bytes))
+                TYPED(transpose)(rows[r], offsets, bytes, panel + r);
+            else
+                for (Py_ssize_t each = r; each < end; each++)
+                    panel[each] = TYPED(gather)(rows[each], offsets, bytes);
+            for (; r < end; r++)
+                sum += panel[r] = panel[r] * scale - shift;
+        }
     else {
         for (Py_ssize_t lane = 0; lane < left; lane++)
             for (Py_ssize_t r = 0; r < count; r++)
