@@ -13,7 +13,7 @@ def require_numbers(analysis: str, x: object) -> None:
     if x.dtype.kind not in "biufc":
         raise TypeError(
             f"{analysis} takes an array of numbers, but the steps of this one are of type {x.dtype}: "
-            "pick an array out of them by its key, or return one from map"
+            "pick one out of a dict by its key, or make one in map, with dask.array.from_delayed if need be"
         )
 
 
