@@ -17,7 +17,6 @@ from tailrace.protocol.messages import Term
 
 
 class Reservation(NamedTuple):
-    contract: Contract
     cut: Cut
     piece: memoryview
 
@@ -33,14 +32,13 @@ class Buffers:
         self.chore: Callable[[], object] | None = None
         """What the last refusals were for want of."""
         self._blocks = blocks
+        self._outdated: list[int] = []
 
     def reserve(self, step: int) -> bool:
         """Whether the step now has a buffer for the latest terms. If not, it keeps any that it had."""
         held = self.reserved.get(step)
         if self.contract.terms is not self.terms:
             return False
-        if held and held.contract is self.contract:
-            return True
         if (cut := self.contract.known(step)) is None:
             self.chore = self.chore or partial(self.contract.at, step)
             return False
@@ -53,7 +51,7 @@ class Buffers:
         else:
             self.chore = self.chore or self.pool.grow
             return False
-        self.reserved[step] = Reservation(self.contract, cut, piece)
+        self.reserved[step] = Reservation(cut, piece)
         return True
 
     def renew(self) -> bool:
@@ -61,10 +59,12 @@ class Buffers:
         if self.contract.terms is not self.terms:
             self.chore = self._work_out
             return False
-        return all([self.reserve(step) for step in self.reserved])  # noqa: C419  # Each must be tried.
+        self._outdated = [step for step in self._outdated if step in self.reserved and not self.reserve(step)]
+        return not self._outdated
 
     def _work_out(self) -> None:
         self.contract = Contract(self.terms, self._blocks)
+        self._outdated = list(self.reserved)
         if self.pool.size_bytes != self.contract.buffer_bytes:
             self.pool = Pool(self.contract.buffer_bytes, touched)
 

@@ -88,7 +88,7 @@ class Rank(Machine):
         if (reservation := self.buffers.reserved.pop(step, None)) is None or self._said_farewell:
             self.outbox.totals["skipped"] += 1
             return Receipt(step, "skipped"), None, memoryview(b"")
-        _, cut, piece = reservation
+        cut, piece = reservation
         receipt = Receipt(step, "pending", cut.nbytes)
         self.outbox.parcels[step] = Parcel(receipt, admitted=step in self.notice.admitted)
         return receipt, cut, piece[: cut.size_bytes]
