@@ -11,12 +11,14 @@ from tests.checker import logs, report
 from tests.checker.field import HEAVY_EVERY, Field
 from tests.checker.judge import judge
 from tests.checker.models import models_of
-from tests.checker.ranks import Ranks
+from tests.checker.ranks import Ranks, use_small_pages
 from tests.checker.records import Excuses
 
 
 def play(args: argparse.Namespace) -> None:
     """Puts a step every period, catching up when late. SIGTERM closes the ranks after the current step."""
+    if args.small_pages:
+        use_small_pages()
     stopping = []
     signal.signal(signal.SIGTERM, lambda number, _: stopping.append(number))
     mine = range(args.first, args.first + args.count if args.count else args.size)
@@ -77,14 +79,15 @@ def parser() -> argparse.ArgumentParser:
         "--heavy", type=int, default=8, help=f"1 rank in {HEAVY_EVERY} is this many times as big"
     )
     ranks.add_argument("--seed", type=int, default=0)
-    ranks.add_argument("--extras", action="store_true", help="add a static and an every-third-step array")
+    ranks.add_argument("--extras", action="store_true", help="add a static and a rarer array, and a POD")
+    ranks.add_argument("--small-pages", action="store_true", help="so that the judge sees all fresh memory")
     ranks.add_argument("--start-at", type=float, help="Unix time of step 0; by default when the job is ready")
     ranks.add_argument("--no-wait", action="store_true", help="put with wait=False")
     ranks.add_argument("--close-timeout", type=float, default=30)
 
     analyst.add_argument("--job", default="checker", help="the job's name")
     analyst.add_argument(
-        "--only", nargs="+", default=[], choices=["total", "carried", "rate", "alert", "modes"]
+        "--only", nargs="+", default=[], choices=["total", "carried", "rate", "alert", "modes", "pod"]
     )
     analyst.add_argument("--status-period", type=float, default=0, help="also log the status this often")
     analyst.add_argument(

@@ -14,12 +14,13 @@ import tailrace
 from tests.checker import sums
 from tests.checker.field import PSI, THRESHOLD
 from tests.checker.logs import Log, Polled, Read, Visited
-from tests.checker.models import COMPONENTS, carried
+from tests.checker.models import COMPONENTS, POD_THIN, carried
 from tests.checker.records import Got, Visit
 
 FIELDS = {
     "alert": ("fired", "count", "peak", "index"),
     "modes": ("components", "explained_variance", "explained_variance_ratio", "mean", "n_samples"),
+    "pod": ("explained_variance", "explained_variance_ratio", "mean", "n_samples", "dropped"),
 }
 LONGEST_VISIT = 12
 """A passing job is cancelled after up to this many results."""
@@ -133,7 +134,10 @@ def analyse(
         threading.Thread(target=poll_status, args=(address, out, status_s), daemon=True).start()
     with tailrace.Client(address, timeout=patience_s) as client, ThreadPoolExecutor(visitors + 1) as pool:
         arrays, over = client.arrays(timeout=patience_s), threading.Event()
-        analyses = analyses_of(arrays["phi"])
+        analyses = analyses_of(phi := arrays["phi"])
+        if "mesh" in arrays:
+            sample = phi[:, slice(*carried(phi.shape[1]).rows)]
+            analyses["pod"] = tailrace.incremental_pca(sample, COMPONENTS, thin=(POD_THIN, 1))
         job = client.submit({key: analyses[key] for key in only or analyses}, name=name)
         lasting = pool.submit(follow_all, job, "live", out, patience_s)
         lasting.add_done_callback(lambda _: over.set())

@@ -17,6 +17,8 @@ USED = ("ok", "warmup")
 STATUSES = (*USED, "skipped", "failed", "lost")
 QUIET_GROWTH = 1.5
 """Timers and wider integers move the scheduler's load a little. Growth with size moves it many times over."""
+SLOW_PAGE_S = 0.0002
+"""What a fresh page has cost on a busy virtual machine. An idle one would hide a put that needs many."""
 
 
 class Violation(NamedTuple):
@@ -124,6 +126,10 @@ def _receipts(log: RankLog, bound_s: float) -> Iterator[Violation]:
         if put.stall_s > bound_s:
             spent = f"{put.stall_s:.3f} s in put ({put.queued_s:.3f} s without a core)"
             yield Violation("bounded", put.step, f"rank {log.rank} spent {spent} at {put.started_at:.2f}")
+        if put.fresh_pages * SLOW_PAGE_S > bound_s:
+            yield Violation(
+                "bounded", put.step, f"rank {log.rank} needed {put.fresh_pages} fresh pages in put"
+            )
         if put.final not in ("accepted", "skipped", "pending") or put.returned not in ("pending", put.final):
             promise = "saved" if put.returned == "accepted" else "bounded"
             yield Violation(promise, put.step, f"rank {log.rank} was told {put.returned}, then {put.final}")

@@ -12,6 +12,7 @@ from tests.checker.sums import WEIGHTS, Sum
 
 COMPONENTS = 3
 CARRIED_ROWS = 16384
+POD_THIN = 256
 TOLERANCE = 1e-4
 """Relative, for answers that pass through float32. The running sums have none."""
 
@@ -23,7 +24,10 @@ def carried(rows: int) -> Sum:
 
 def models_of(field: Field, visits: Iterable[Visit] = ()) -> dict[str, Model]:
     chunks = Chunks(field)
-    return {visit.name: _running_sum(field, visit.sum) for visit in visits} | {
+    extras = {visit.name: _running_sum(field, visit.sum) for visit in visits}
+    if field.extras:
+        extras["pod"] = Pod(field)
+    return extras | {
         "total": RunningSum(cache(lambda step: int((chunks.levels(step) * chunks.counts).sum()))),
         "carried": _running_sum(field, carried(field.shape[0])),
         "rate": Rate(chunks),
@@ -149,3 +153,38 @@ class Modes:
             or _differs("the components' overlap", vectors @ vectors.T, np.eye(COMPONENTS))
             or _differs("their image", vectors @ covariance, variances[:, None] * vectors, variances[0])
         )
+
+
+class Pod:
+    """A batch PCA with each step as one sample. The state is the moments of the gains and offsets."""
+
+    initial = (0, 0.0, 0.0)
+
+    def __init__(self, field: Field) -> None:
+        self.field = field
+        ranks, rows = field.locate(np.arange(*carried(field.shape[0]).rows))
+        basis = np.zeros((len(rows), COLUMNS, 2, field.size))
+        basis[np.arange(len(rows)), :, 0, ranks] = field.pattern[rows]
+        basis[np.arange(len(rows)), :, 1, ranks] = 1
+        self.published = basis[::POD_THIN].reshape(-1, 2 * field.size)
+        self.root = np.linalg.qr(basis.reshape(-1, 2 * field.size), mode="r")
+
+    def advance(self, state, step):
+        sample = np.concatenate(self.field.draw(step))
+        return state[0] + 1, state[1] + sample, state[2] + np.outer(sample, sample)
+
+    def objection(self, state, got):
+        count, sums, products = state
+        if got.status == "warmup":
+            return f"warmup after {count} samples" if count > 1 else None
+        value = {key: np.array(item) for key, item in got.value.items()}
+        if value["n_samples"] != count:
+            return f"{value['n_samples']} samples, and should have {count}"
+        if (wrong := _differs("mean", value["mean"], self.published @ sums / count)) or count == 1:
+            return wrong
+        covariance = self.root @ (products - np.outer(sums, sums) / count) @ self.root.T / (count - 1)
+        ratios, total = value["explained_variance_ratio"], covariance.trace()
+        short = np.linalg.eigvalsh(covariance)[::-1][:COMPONENTS] / total - ratios
+        if short.min() < -TOLERANCE or short.max() > value["dropped"] + TOLERANCE:
+            return f"the ratios fall short by {short}, having dropped {value['dropped']}"
+        return _differs("explained_variance", value["explained_variance"], ratios * total)

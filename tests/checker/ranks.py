@@ -1,5 +1,7 @@
 """Plays ranks of the simulation, each with a bridge of its own, and logs what they are told."""
 
+import ctypes
+import resource
 import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -15,11 +17,18 @@ from tests.checker.records import Closed, Put
 PUT_TIMEOUT_S = 0.2
 SCRIBBLE = -7e6
 """Overwrites a chunk as soon as `put` returns. One such element ruins every answer."""
+PR_SET_THP_DISABLE = 41
 
 
-def queued_s() -> float:
-    """How long this thread has waited for a core so far."""
-    return int(Path("/proc/thread-self/schedstat").read_bytes().split()[1]) / 1e9
+def use_small_pages() -> None:
+    """One fault on a huge page would stand for 512 fresh ones."""
+    assert ctypes.CDLL(None).prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0) == 0
+
+
+def _hindrances() -> tuple[float, int]:
+    """How long this thread has waited for a core so far, and its page faults."""
+    queued_ns = int(Path("/proc/thread-self/schedstat").read_bytes().split()[1])
+    return queued_ns / 1e9, resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
 
 
 class Ranks:
@@ -69,10 +78,11 @@ class Ranks:
             arrays = self._arrays(step, rank, gains[rank], offsets[rank])
             # Only rank 0's time may label the step.
             label = time_of(step) + rank
-            queued, started_at, began = queued_s(), time.time(), time.perf_counter()
+            before, started_at, began = _hindrances(), time.time(), time.perf_counter()
             receipt = self.bridges[rank].put(arrays, time=label, wait=wait)
             stall_s, status = time.perf_counter() - began, receipt.status
-            timing = stall_s, started_at, min(stall_s, queued_s() - queued)
+            queued_s, pages = (now - then for now, then in zip(_hindrances(), before, strict=True))
+            timing = stall_s, started_at, min(stall_s, queued_s), pages
             for array in arrays.values():
                 array.fill(SCRIBBLE)
             made.append((rank, Put(receipt.step, label, status, status, receipt.nbytes, *timing), receipt))

@@ -20,6 +20,8 @@ class Put(Struct, array_like=True, gc=False):
     started_at: float = 0.0
     queued_s: float = 0.0
     """The part of the stall in which the caller was ready to run, and had no core."""
+    fresh_pages: int = 0
+    """The caller's page faults."""
 
 
 class Closed(Struct, frozen=True):

@@ -49,6 +49,7 @@ def figures(record: Record, gap_s: float | None = None) -> Iterator[str]:
     yield f"steps on rank 0: {dict(Counter(put.final for put in record.ranks[0].puts))}"
     yield f"puts at return: {dict(Counter(put.returned for put in puts))}"
     yield f"stall: {_spread([put.stall_s for put in puts])}"
+    yield f"most page faults in a put: {max((put.fresh_pages for put in puts), default=0)}"
     last_put_at: dict[int, float] = {}
     for put in puts:
         last_put_at[put.step] = max(put.started_at, last_put_at.get(put.step, 0.0))

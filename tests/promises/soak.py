@@ -63,7 +63,7 @@ def main() -> None:
         site = stack.enter_context(Site(directory, MACHINES, network))
         run = stack.enter_context(Run(site.address, directory, site.on))
         run.start_analyst("--visitors", options.visitors)
-        run.start_ranks(field=field, period_s=options.period, processes=field.size)
+        run.start_ranks("--small-pages", field=field, period_s=options.period, processes=field.size)
         run.repaired(len(MACHINES))
         strike(site, run, options.faults, options.seconds, random.Random(options.seed))
         run.stop()

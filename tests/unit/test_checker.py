@@ -1,6 +1,7 @@
 """The judge passes an honest record, and names the broken promise in each doctored one."""
 
 import copy
+import functools
 import random
 import subprocess
 import sys
@@ -13,7 +14,7 @@ from sklearn.decomposition import PCA
 from tests.checker import logs, sums
 from tests.checker.field import PSI, THRESHOLD, Field, time_of
 from tests.checker.judge import Load, judge, judge_loads
-from tests.checker.models import COMPONENTS, models_of
+from tests.checker.models import COMPONENTS, POD_THIN, models_of
 from tests.checker.records import Closed, Excuses, Got, Put, RankLog, Reading, Record, Visit
 
 FIELD = Field(size=5, chunk_bytes=1024)
@@ -164,6 +165,7 @@ DOCTORED = {
     "half-put step computed": ("whole", rank_stops_early),
     "no end": ("whole", lambda record: setattr(record.readings[0], "ended", False)),
     "long put": ("bounded", put(6, stall_s=0.21)),
+    "put needs fresh memory": ("bounded", put(6, fresh_pages=1100)),
     "ranks disagree": ("bounded", put(4, final="accepted")),
     "skip not shown": ("bounded", result("alert", 3, status="lost")),
     "summary miscounts": ("bounded", lambda record: setattr(record.ranks[0], "closed", Closed(STEPS, 0, []))),
@@ -204,6 +206,27 @@ def test_a_step_that_a_dead_rank_never_finished_may_be_lost():
     record.ranks[2].puts.pop()
     record.ranks[2].closed = None
     assert not broken(record)
+
+
+def test_a_pod_may_fall_short_only_by_what_it_dropped():
+    model, arrays = models_of(replace(FIELD, extras=True))["pod"], [FIELD.assembled(n) for n in range(STEPS)]
+    state = functools.reduce(model.advance, range(STEPS), model.initial)
+
+    def objection(arrays, share=1.0, dropped=0.0):
+        pca = PCA(COMPONENTS, svd_solver="full").fit(np.array(arrays, float).reshape(STEPS, -1))
+        value = {
+            "n_samples": STEPS,
+            "mean": pca.mean_.reshape(FIELD.shape)[::POD_THIN].ravel(),
+            "explained_variance": share * pca.explained_variance_,
+            "explained_variance_ratio": share * pca.explained_variance_ratio_,
+            "dropped": dropped,
+        }
+        return model.objection(state, Got(STEPS - 1, 0, "ok", value))
+
+    assert not objection(arrays) and not objection(arrays, 0.9, dropped=0.1)
+    assert objection(arrays, 0.9) and objection(arrays, 1.1, dropped=0.1)
+    arrays[6][HEAVY_RANK] = arrays[5][HEAVY_RANK]
+    assert objection(arrays, dropped=1.0)
 
 
 def test_scheduler_load_may_not_grow():
