@@ -199,6 +199,16 @@ def test_the_passes_over_a_basis_equal_numpy(rng, dtype, unit):
             np.testing.assert_array_equal(layout.pivots(basis), pivots(rows[:leading]))
 
 
+@pytest.mark.parametrize("dtype", ["f4", "c8"])
+def test_the_pivot_of_a_plane_wave_is_found(dtype):
+    wave = np.exp(0.01j * np.arange(30_000))[None]
+    wave[0, 25_000] *= 1.2
+    layout, offsets = Layout(np.dtype(dtype), 1, 2), wave if dtype == "c8" else wave.real
+    basis = np.zeros(layout.count_tiles(wave.shape), layout.tile)
+    basis = layout.turned(basis, offsets, Turn(empty_tally(1), np.ones((3, 4)), 1.0, 1.0))
+    np.testing.assert_allclose(abs(layout.pivots(basis)), abs(offsets).max())
+
+
 def test_the_native_module_refuses_what_it_would_misread():
     with pytest.raises(ValueError, match="float32 or float64"):
         _native.survey(np.zeros(4, np.int32), 0, 1)

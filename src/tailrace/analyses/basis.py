@@ -16,10 +16,11 @@ from numpy.typing import NDArray
 
 from tailrace.analyses import _native
 from tailrace.analyses.sketch import Turn
-from tailrace.analyses.spectrum import pivots
+from tailrace.analyses.spectrum import merge_pivots, pivots
 
 TILE_FEATURES = 128
 """As in `csrc/stack.h`."""
+_BATCH_TILES = 64
 _TIMES_I = np.array([[0.0, -1.0], [1.0, 0.0]])
 
 
@@ -69,12 +70,13 @@ class Layout:
     def pivots(self, basis: NDArray[Any]) -> NDArray[Any]:
         """Each leading row's entry of the largest magnitude. The units tell which tiles can hold it."""
         units = basis["unit"][:, : self._parts * self.leading].reshape(len(basis), self.leading, -1)
-        largest = units.max(axis=0).max(axis=1)
-        bounds = units[..., 0] if self._parts == 1 else np.hypot(units[..., 0], units[..., 1])
-        tiles = np.union1d([0], np.nonzero(bounds >= np.where(largest, largest, np.inf))[0])
-        return pivots(
-            self._entries(basis, tiles[:, None], np.arange(TILE_FEATURES)).reshape(self.leading, -1)
-        )
+        tiles = np.unique(units.argmax(axis=0))
+        if self._parts == 2:
+            bounds = np.hypot(units[..., 0], units[..., 1])
+            tiles = np.union1d(tiles, np.nonzero(bounds > units.max(axis=(0, 2)))[0])
+        batches = np.array_split(tiles[:, None], math.ceil(len(tiles) / _BATCH_TILES))
+        entries = (self._entries(basis, batch, np.arange(TILE_FEATURES)) for batch in batches)
+        return merge_pivots(*(pivots(each.reshape(self.leading, -1)) for each in entries))
 
     def components(
         self, basis: NDArray[Any], turn: Turn, place: tuple[tuple[int, ...], tuple[range, ...]]

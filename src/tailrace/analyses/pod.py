@@ -14,7 +14,7 @@ from tailrace.analyses.basis import Layout
 from tailrace.analyses.moments import precise
 from tailrace.analyses.request import Request
 from tailrace.analyses.sketch import Tally
-from tailrace.analyses.spectrum import orientation, pivots
+from tailrace.analyses.spectrum import merge_pivots, orientation
 from tailrace.analyses.tree import map_chunks, reduce_chunks
 from tailrace.analyses.values import PCA
 from tailrace.graph import VirtualArray, scan
@@ -66,7 +66,7 @@ def _advance(request: Request, layout: Layout, state: State, step: da.Array) -> 
 
     gathered = None
     if request.strides is not None:
-        signs = reduce_chunks(layout.pivots, _merge_pivots, basis, nbytes=layout.leading * mean.itemsize)
+        signs = reduce_chunks(layout.pivots, merge_pivots, basis, nbytes=layout.leading * mean.itemsize)
         gathered = (_components(request, layout, basis, turn, mean.chunks), mean[request.thinning], signs)
     return (basis, mean, turn.tally), delayed(partial(_describe, request))(turn.tally, gathered)
 
@@ -93,10 +93,6 @@ def _components(request: Request, layout: Layout, basis: da.Array, turn: Delayed
         chunks=((layout.leading,), *(tuple(map(len, axis)) for axis in points)),
         dtype=layout.dtype,
     )
-
-
-def _merge_pivots(*parts: NDArray[Any]) -> NDArray[Any]:
-    return pivots(np.column_stack(parts))
 
 
 def _describe(request: Request, tally: Tally, gathered: tuple[NDArray[Any], ...] | None) -> PCA:

@@ -20,6 +20,10 @@ def pivots(rows: NDArray[Any]) -> NDArray[Any]:
     return np.take_along_axis(rows, abs(rows).argmax(axis=1, keepdims=True), axis=1).ravel()
 
 
+def merge_pivots(*parts: NDArray[Any]) -> NDArray[Any]:
+    return pivots(np.column_stack(parts))
+
+
 def orientation(pivot_entries: NDArray[Any]) -> NDArray[Any]:
     """A column of the factors that make each row's pivot real and positive."""
     factors: NDArray[Any] = np.sign(pivot_entries).conj()[:, None]
