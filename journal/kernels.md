@@ -6,7 +6,7 @@ before its worker has scanned all of its pieces. So these three loops set both a
 ## Options
 
 All three are in `benchmarks/kernels.py` (commits f40bbe0 and 9f25784). Medians in ms, for one float32 piece on one core
-of a shared 2.3 GHz Xeon with AVX-512 and one BLAS thread. The native figures are those in `docs/analyses.md`.
+of a shared 2.3 GHz Xeon with AVX-512 and one BLAS thread.
 
 | Kernel | Piece | Whole NumPy | Tiled NumPy | Tiled NumPy over native |
 |---|---|---|---|---|
@@ -18,7 +18,7 @@ of a shared 2.3 GHz Xeon with AVX-512 and one BLAS thread. The native figures ar
 | Scatter matrix | 1 MiB | 1.04 (float64) | 0.48 | 2.3x |
 
 Native wins each, and is no less accurate: its scatter matrix is off by 2e-8 of the largest entry at 48 MB, the tiled
-one by 4e-8. It is the one path for float32, and for float64 in the alert and the derivative. NumPy serves the other
+one by 4e-8. It is the one path for float32 and float64. NumPy serves the other
 types, and derivatives of tiles that are not contiguous. The price is a C compiler at installation.
 
 - **Alert.** NumPy needs a pass each for the peak, for minus infinity and for the count. The native pass compares floats
@@ -40,7 +40,17 @@ digits. Its speed there is not measured.
   and a plain loop for the totals took about a tenth off. Tiles of 64 to 192 rows differed by no more than the noise.
 - **That any nearby origin will do.** The origin is the mean of 32 probed rows. When that took in a lone spike, the
   correction afterwards cancelled digits, and a test found an error of 1e-5. The kernel now compares the sums of squares
-  before and after the correction, and hands the piece to the float64 code if more than half went. The same hand-over
+  before and after the correction, and hands the piece to float64 products, and then to NumPy, if more than half went. The same hand-over
   covers an outlier that overflows the probed scale.
+- **That float32 products were precise enough for float32 data.** Their noise is up to 7e-8 of the largest variance, in
+  every direction. The eighth variance of a Maxwellian with varying density, flow and temperature is about 1e-7 of the
+  first, and from 100 samples it came out 90% wrong, with an `error` of 0. Float64 products everywhere would double the
+  main job's cost. A flag in the carried state would make each piece wait for the step before. Instead, a few steps of a
+  pivoted Cholesky factorisation test each piece's own matrix, at no measurable cost, and a piece with weak directions is
+  multiplied again. On an EPYC (Zen 5) that took 36 ms for 48 MB in NumPy, so the native loop is now compiled for
+  float64 too: 8 ms. Float64 data gained with it, from 34 ms to 9 ms.
+- **That gathering Fortran-ordered samples is cheap.** It cost a fifth more on the Xeon, but 11.6 ms against 4.5 ms on
+  the EPYC. Transposing in registers gave 8.7 ms, and fetching each feature's next lines 5.5 ms. With AVX2 the transpose
+  was slower than the gather, which stays there.
 - **That `malloc` would return each tile's temporaries to the system.** In a fresh process with mapped pieces the growth
   rate made under one page fault a piece, and raising glibc's thresholds changed nothing.

@@ -12,13 +12,13 @@ at the main job's size, so the truncated method's full decomposition serves both
 
 Beyond it, the basis is an incremental SVD. A QR factorisation across workers would take several rounds. The Gram matrix
 of the basis stacked on the new samples takes one sum and one broadcast, and squaring is harmless in float64 for
-directions that float32 can store. The whole Gram matrix is recomputed on each step, although the basis' own block is
+directions that float32 data can hold. The whole Gram matrix is recomputed on each step, although the basis' own block is
 known in theory, so that rounding in the stored basis is measured rather than assumed away.
 
 ## How many spare directions
 
 scikit-learn's `IncrementalPCA` keeps none. The table has the worst relative error of 8 variances, and the worst angle
-to the batch components, on one of each of the fields described in `docs/analyses.md`, which has the figures for 16.
+to the batch components, on one of each of the fields described in `docs/analyses.md`, before there were trials (below).
 
 | Spare | Amplitudes 0.7^i | 1/i | 1/√i |
 |---|---|---|---|
@@ -27,7 +27,30 @@ to the batch components, on one of each of the fields described in `docs/analyse
 | 32 | 2e-8, 0.00002° | 0.0002, 0.08° | 0.0065, 2.3° |
 
 With none, the last components are simply wrong. The default is 16: it keeps a 1/i spectrum within half a degree, and
-every further direction costs one more copy of the field.
+every further direction costs state and time.
+
+## Modes that start late
+
+The kept scatters grow with the run, and a step's do not. So a new direction is dropped on the step that brings it, time
+after time, and gets in only through its chance overlaps with the basis. On 1/i fields of 3,000 steps, a wave in the last
+quarter came out 27° off, with a variance 7% short. An instability that starts late is what a physicist looks for.
+
+The remedy comes from the Frequent Directions sketch, which takes the dropped scatter off every row. Here only the weakest
+few rows, the trials, lose a share of it, so the components stay unbiased, and what they lose goes to `dropped` and the
+probes. The table has the worst variance and angle after 3,000 steps, as medians of 5 fields in a float64 model.
+
+| Directions | Trials among them, and the share | 1/i | One late wave | Two late waves | Other modes from halfway |
+|---|---|---|---|---|---|
+| 24 | None | 0.0002, 0.11° | 0.069, 34° | 0.12, 80° | 0.10, 90° |
+| 26 | None | 0.00015, 0.09° | 0.056, 42° | 0.10, 47° | 0.096, 52° |
+| 26 | 2, 0.25 | 0.0002, 0.11° | 0.0008, 0.37° | 0.05, 19° | 0.06, 4° |
+| 26 | 4, 0.25 | 0.0003, 0.15° | 0.0006, 0.26° | 0.002, 2.4° | 0.047, 3.1° |
+| 28 | 4, 0.25 | 0.0002, 0.11° | 0.0005, 0.24° | 0.0014, 1.1° | 0.037, 2.2° |
+
+More spare directions hardly help, and a trial is no use to a steady field. So the four trials come on top of `spare`, for a
+tenth more state. Smaller shares suited single waves and larger ones several, and the share is 0.2. With the real code the
+first case is now 0.2° and 0.05% off. Trials do not cure everything: after 40 steps of strong noise in a weak field of
+four modes, a variance was still 13% short, against 49% without them.
 
 ## An error that means something
 
@@ -38,7 +61,29 @@ dropped on different steps points in different directions. It stays, as `dropped
 A component u lacks uᵀDu of its variance. A sum z of the dropped directions with random signs has (z·u)² as an unbiased
 estimate of that, for any u, and rides along as one more row of the basis. With two such rows, over 56 runs in which
 truncation outweighed rounding (1/i, 1/√i and a change of modes halfway with 0 and 16 spare, and 0.7^i with none; 8
-fields each), the estimate lay between 0.06 and 5.1 times the true error, with the basis turned in float32. The rows cost 8% more state.
+fields each), the estimate lay between 0.06 and 5.1 times the true error, with the basis turned in float32.
+With the trials, 80 runs on the five slow spectra of `benchmarks.pod_accuracy` lay between 0.09 and 6.4.
+
+## How many bits
+
+State bounds the field's size, and every step copies it. The table has the worst angle and variance for a float32 field,
+with 24 directions and no trials. Fixed point has a float64 unit for each row in each tile of 128 features.
+
+| Components, other rows | State over field | 0.3^i | 0.7^i | 1/i | 0.7^i, 100,000 steps |
+|---|---|---|---|---|---|
+| float32, float32 (dc2046a) | 28 | 0.002°, 2e-6 | 0.00002°, 3e-8 | 0.29°, 0.0008 | 0.0003°, 8e-7 |
+| 32 bits, 32 bits (3c5f3c5) | 28.4 | 0.00003°, 2e-8 | 3e-7°, 2e-10 | 0.29°, 0.0008 | 0.000005°, 1e-8 |
+| 32 bits, 16 bits (9cfe2e6) | 19.4 | 0.00005°, 1e-8 | 0.0005°, 1e-7 | 0.29°, 0.0008 | 0.02°, 4e-7 |
+| 16 bits, 16 bits | 15.4 | 3°, 0.003 | 0.02°, 3e-5 | 0.30°, 0.0008 | 0.3°, 0.0008 |
+
+The last column is one field of 640 features, and the others are medians of 8. The third row stays. The rounding of a spare
+row is relative to its own length, which is less than any component's, so it is harmless on any spectrum. It does show
+where truncation does not, but 0.02° is a tenth of the sampling error of 100,000 steps. With 16 bits throughout, the first
+component's rounding swamps the last on a steep spectrum. A float64 field keeps float64 components, and 32 bits for the rest.
+
+Late in a run a step changes a 16-bit row by less than its unit. On a fixed scale that change is rounded away every time, so
+the scale is drawn anew on each step. After 100,000 steps that took the angle from 0.09° to 0.02° on the 0.7^i field, and
+from 0.18° to 0.03° on 1/i. With trials, on 0.7^i, the gain was only from 0.04° to 0.03°.
 
 ## What a step costs
 
@@ -51,14 +96,29 @@ are medians of three alternating runs, and the large field's are single runs.
 | Arrays out of band, and received into their final place (f724e1d) | 0.78 s | 10.6 s |
 | The basis turned in place (a572839) | 0.74 s | 8.7 s and 10.3 s |
 
-I expected the kernels to dominate. They take about 115 ns a feature, a third of the small field's step; the largest
-entry in a profile is the kernel zeroing fresh pages, and then its copies through sockets. The state crosses three a
-step: out to the store, on to the standby, and back to the executor. The last of those could be saved.
+I expected the kernels to dominate. They took about 115 ns a feature, a third of the small field's step; the largest
+entry in a profile was the kernel zeroing fresh pages, and then its copies through sockets. Two ways to speed up the NumPy
+kernels were tried and dropped.
 
 | Tried | Gain | Why not |
 |---|---|---|
 | Turning the basis in float32 | 52 to 26 ns a feature | The error of a variance on the 0.7^i field rose from 3e-8 to 6e-7. |
 | Assuming the basis' own block of the Gram matrix (the kernel alone) | 60 to 13 ns a feature | Rounding in the stored basis would go unmeasured, and show as weak directions that are not there. |
+
+The kernels are now native, and decode each tile to float64 in the L1 cache. These figures are from a shared EPYC (Zen 5):
+the kernels on 1.7 million features, and the workers' CPU as the range of two or three runs on four cores.
+
+| Version | Gram matrix, turn (ns a feature) | 8 MB field | 81 MB field |
+|---|---|---|---|
+| NumPy and BLAS, 26 rows (dc2046a) | 45, 45 | 0.45 s | 4.7 to 4.9 s |
+| Native, 32 bits (3c5f3c5), one run | 10.5, 21 | 0.39 s | 3.7 s |
+| Spare rows in 16 bits (9cfe2e6) | 10, 21 | 0.23 to 0.26 s | 2.6 to 2.9 s |
+| Four trials, and state that is moved less (c506383) | 12, 25 | 0.23 s | 2.1 to 2.3 s |
+
+The kernels are bound by arithmetic: they take as long for 32 bits as for 16, and twice as long with AVX2. So a design that
+reads the basis once a step, by turning it in the next step's pass, would save little, and I did not build it. Float32
+products for the 16-bit rows should save about a fifth of the kernels' time, for a second copy of each loop. That is not
+built either.
 
 ## Ranks that divide a feature axis
 
