@@ -153,6 +153,20 @@ def test_slices_read_exactly_their_elements(blocks, data, fragment, order):
         assert numbers[0][sliced.origin.locate(position)] == number
 
 
+@settings(max_examples=60, deadline=None)
+@given(
+    tilings(SHAPE), st.lists(st.tuples(*[st.integers(0, 1)] * 3, st.integers(1, 2)), min_size=2, max_size=5)
+)
+def test_a_stencil_reads_each_of_its_elements_once(blocks, taps):
+    sim = Simulation({"x": DATA}, {"x": blocks})
+    keys = [np.s_[:, i : i + 5, j : j + 4 * stride : stride, k : k + 2] for i, j, k, stride in taps]
+    expected = np.zeros((1, *SHAPE))
+    for key in keys:
+        expected[key] = 1
+    np.testing.assert_array_equal(sim.mask(sum(sim["x"][key] for key in keys), "x"), expected[0])
+    check(sim, lambda x: sum(x[key] for key in keys))
+
+
 @settings(max_examples=40, deadline=None)
 @given(tilings(SHAPE), tilings(SHAPE), st.sets(st.sampled_from(SPACE)).map(tuple))
 def test_arrays_on_different_grids_combine(these, those, axes):

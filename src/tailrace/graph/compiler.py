@@ -102,7 +102,7 @@ def _union(read: set[Box]) -> list[Box]:
     """One box if the reads fill one, so that each of them is a view of one part."""
     if len(read) == 1:
         return list(read)
-    union, hull = boxes.disjoint(read), boxes.hull(read)
+    union, hull = boxes.disjoint(fewer := boxes.coalesce(read)), boxes.hull(fewer)
     return [hull] if sum(map(boxes.size, union)) == boxes.size(hull) else union
 
 

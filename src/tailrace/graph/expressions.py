@@ -11,7 +11,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import pairwise, product
 from math import prod
 from typing import Any, TypeAlias
@@ -39,6 +39,11 @@ def cells(edges: Sequence[int]) -> list[range]:
 def as_slice(indices: range, origin: int = 0) -> slice:
     stop = indices.stop - origin
     return slice(indices.start - origin, stop if stop >= 0 else None, indices.step)
+
+
+@lru_cache(1 << 12)
+def _within(indices: range, positions: range) -> range:
+    return indices[as_slice(positions)]
 
 
 def count(region: Region) -> int:
@@ -206,7 +211,7 @@ class View(Expression):
         """An axis of length 1 is broadcast, so the region has no say there."""
         ranges = list(self.ranges)
         for n, axis in self._varying:
-            ranges[axis] = ranges[axis][as_slice(region[n])]
+            ranges[axis] = _within(ranges[axis], region[n])
         return tuple(ranges)
 
     def chunk(self, graph: Graph, region: Region, lag: int) -> Task:

@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
+from functools import lru_cache
 from itertools import accumulate, product
 from math import ceil, prod
 from typing import Any
@@ -23,6 +24,9 @@ OUTER_RATIO = 4
 """A product that is this much larger than its factors is summed by BLAS."""
 
 
+_span = lru_cache(1 << 12)(boxes.span)
+
+
 class Source(Field):
     """One of the simulation's arrays. Its chunks are the external tasks."""
 
@@ -32,7 +36,7 @@ class Source(Field):
         self.edges, self.dtype = tuple(map(tuple, edges)), np.dtype(layout.dtype)
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        box = tuple(map(boxes.span, region))
+        box = tuple(map(_span, region))
         details = (self.layout.name, self.layout.dtype, box, None if self.static else lag)
         return graph.add(PIECE, details, (), self.nbytes(region), self._owner.item(self.locate(region)))
 

@@ -82,6 +82,21 @@ def disjoint(boxes: Iterable[Box]) -> list[Box]:
     return union
 
 
+def coalesce(boxes: Iterable[Box]) -> list[Box]:
+    """Fewer boxes with the same union: those that touch along an unstrided axis become one."""
+    merged = list(boxes)
+    for axis in range(len(merged[0])):
+        rows: dict[Box, list[Span]] = {}
+        for box in sorted(merged):
+            row, (start, stop, stride) = rows.setdefault(box[:axis] + box[axis + 1 :], []), box[axis]
+            if row and stride == row[-1][2] == 1 and start <= row[-1][1]:
+                row[-1] = (row[-1][0], max(stop, row[-1][1]), 1)
+            else:
+                row.append(box[axis])
+        merged = [(*rest[:axis], each, *rest[axis:]) for rest, row in rows.items() for each in row]
+    return merged
+
+
 def hull(boxes: Iterable[Box]) -> Box:
     """The smallest box that holds all of `boxes`."""
     axes = []
