@@ -80,6 +80,33 @@ Timing each feature on real workers, and compiling it for 4,096 ranks, showed tw
 
 Axis by axis, `rfftn` of all three axes holds at most 144 MB a rank for pieces of 48 MB, and compiles in 27 s.
 
+## Joins and stencils left Dask
+
+`pad`, `roll`, `take`, `concatenate` and `gradient` first went through Dask (as of 9cfe2e6). A comparison with NumPy found
+that Dask's `pad` returns another shape when the width exceeds the axis, and ignores `reflect_type`. Two fields replaced all
+five: expressions end to end, and a gradient on a region and the planes beside it. Slices pass through both.
+
+That alone doubled the time to compile a stencil, which makes over a hundred reads a rank: their union subtracted each from
+each. Touching reads are now merged first. CPU seconds to write and compile for 4,096 ranks, medians of three alternate runs:
+
+| | Through Dask | Now |
+|---|---|---|
+| `gradient.py` | 1.37 | 0.40 |
+| A list of 64 evenly spaced indices | 2.39 | 0.51 |
+| A Laplacian of six `roll` calls | 23.7 | 11.4 |
+| Six shifted slices, which never used Dask | 35.9 | 8.0 |
+
+Stencils stay slow to compile because the shifts cut each piece into 27 regions, which is also why no piece is copied.
+Over a derived field these two compute whole cells, or each round of a smoothing loop would ask for regions of its own.
+
+## An analyst's function runs later
+
+NumPy would call it at once, on arrays that nothing else is reading. Here `[x.map_blocks(lambda a: a**k) for k in (1, 2)]`
+squared twice, and a function that wrote to its argument changed what other tasks read. So code from outside NumPy, Dask and
+Tailrace is copied when it is written, and gets copies of writable arguments. Read-only views would cost nothing, but
+would break state that is updated in place. The copies raise the CPU time of `dask_stencil` in `benchmarks.features` from
+102 to 127 ms on 81 MB.
+
 ## The largest of a product
 
 `(n * n).max(...)` overflowed near 1e19. Computing in float64, as sums do, would make `y == y.max(...)` false everywhere

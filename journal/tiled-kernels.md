@@ -31,4 +31,18 @@ float64 answers to eight digits or better.
 Accumulating in float64 cures the variance and the mean, but not `n * n`, which overflows before any sum. Promoting all
 arithmetic would double the traffic of the derivative, and change what `x > 0.1` means for a float32 `x`. So only an
 unbroken stretch of arithmetic that has a product in it, and ends in a sum, runs in float64. In tiles that costs no
-memory. A maximum of products still overflows, exactly as in NumPy.
+memory. It has one trap: `y - y.min()` is 0 in float32 but can be just negative in float64. So where the root of a difference
+is NaN, the float32 value counts.
+
+## Where tiles lose
+
+CPU milliseconds of all workers for one step of 81 MB, from `python -m benchmarks.features`: medians of three alternate
+runs, against 9cfe2e6.
+
+| Case | Change | Before | After |
+|---|---|---|---|
+| `projection`, a product with a matrix of 32 columns | An outer product under a sum goes to BLAS, in float64. | 748 | 83 |
+| `skewness` | Under a sum, powers from 3 to 8 multiply. NumPy's `pow` is slow on negative numbers. | 905 | 60 |
+| `spread`, a `std` over the slowest axis | Tiles keep the reduced axis whole. That slowed `max` and `sum`, which do not. | 92 | 60 |
+
+A product with a vector stays in tiles, at 7 times the time of NumPy's float32 BLAS, because it adds up in float64.

@@ -195,6 +195,12 @@ def test_a_reduction_sends_one_value_from_each_worker():
     assert len(sim.last_run.sent) == 30 + 2
 
 
+def test_a_matrix_does_not_travel_on_each_step():
+    sim = Simulation({"x": np.ones((1, 8, 64))}, (4,))
+    assert sim.values((sim["x"] @ np.ones((64, 64))).max((1, 2)), workers=4) == [64]
+    assert [message.worker for message, _ in sim.last_run.sent] == [3, 3, 3]
+
+
 def test_a_dask_tree_ends_at_the_keeper():
     sim = Simulation({"x": np.ones((1, 8))}, (4,))
     total = scan(lambda total, step: (total + step.sum(),) * 2, 0.0, sim["x"])

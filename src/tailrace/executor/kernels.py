@@ -7,7 +7,7 @@ tile of its inputs at a time, so that the intermediate values stay in the proces
 from collections.abc import Callable, Iterator, Sequence
 from copy import deepcopy
 from dataclasses import dataclass, replace
-from itertools import product
+from itertools import islice, product
 from math import prod
 from typing import Any, NamedTuple, TypeAlias
 
@@ -203,8 +203,10 @@ def call_checked(function: Callable[..., Any], dtype: np.dtype[Any], *operands: 
     return as_promised(np.shape(values), dtype, values)
 
 
-def contract(axes: tuple[int, ...], dtype: np.dtype[Any], *factors: Array) -> Array:
-    """The sum of the factors' product over some axes, which stay with length 1. BLAS does the work."""
+def contract(kernels: Sequence[Kernel], axes: tuple[int, ...], dtype: np.dtype[Any], *chunks: Any) -> Array:
+    """The sum of the kernels' product over some axes, which stay with length 1. BLAS does the work."""
+    unused = iter(chunks)
+    factors = [kernel.compute(*islice(unused, len(kernel.arrangements))) for kernel in kernels]
     shape = np.broadcast_shapes(*(factor.shape for factor in factors))
     terms: list[Any] = []
     for factor in factors:

@@ -113,13 +113,10 @@ class Contraction(Reduction):
     def __init__(self, argument: Expression, reducer: Reducer, dtype: np.dtype[Any]) -> None:
         super().__init__(argument, reducer, dtype)
         self._factors = _factors(argument)
-        self._start = (kernels.contract, reducer.axes, dtype)
+        self._start = (kernels.contract, [x.kernel for x in self._factors], reducer.axes, dtype)
 
     def _inputs(self, graph: Graph, cell: Region, lag: int) -> list[Task]:
-        return [
-            x.compute(graph, tuple(a if n > 1 else range(1) for a, n in zip(cell, x.shape, strict=True)), lag)
-            for x in self._factors
-        ]
+        return [chunk for x in self._factors for chunk in x.inputs(graph, cell, lag)]
 
 
 def is_outer_product(x: Expression) -> bool:
