@@ -12,6 +12,9 @@ a way to resume, and another place for the token, since a browser's WebSocket an
 polling, a slow page just asks less often, and a reload is a request for version 0. The token travels in a header and
 not in a cookie, because a browser sends cookies to every port of a host, and login nodes are shared.
 
+Polling has a cost that the first version missed: a page whose server has stopped goes on sending its token to that port,
+which any user of the node can then take. So the page keeps only a token derived for viewing, which cannot run code.
+
 ## Values are cut down on the server
 
 | A float64 picture | Numbers as JSON | One byte for each pixel, 256 x 256 at most |
@@ -21,6 +24,11 @@ not in a cookie, because a browser sends cookies to every port of a host, and lo
 
 Each time is the median of five calls of `msgspec.json.encode`, on `tolist()` and on `plots.draw`, on a shared Xeon
 machine. The price is that the page cannot show a pixel's exact value; `watch --json` can.
+
+## A skipped step leaves no gap in a series
+
+It did at first. Under overload the accepted steps are evenly spaced and none has a neighbour, so every series went blank
+just when somebody would look at it. The strip shows the skips instead.
 
 ## Alerts are listed as episodes
 

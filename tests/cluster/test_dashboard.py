@@ -191,6 +191,19 @@ def test_a_panel_keeps_a_bounded_history_and_folds_alerts_into_episodes():
     assert (firing.first_step, firing.index, firing.firing) == (step - 2, (step,), True)
 
 
+def test_under_overload_a_series_keeps_its_line_and_the_reason_is_shown():
+    overview, panel = board.Board(), board.Panel("job", "top", version=1)
+    for step in range(0, 10, 2):
+        overview.record(panel, tailrace.Result(step, 0.0, "ok", step / 2))
+        overview.record(panel, tailrace.Result(step + 1, None, "skipped", reason="overload"))
+    (series,) = panel.view(since=0).plots
+    assert (series.x, series.lines[0].values) == ([0, 2, 4, 6, 8], [0, 1, 2, 3, 4])
+    assert overview.snapshot(0).skip_reason == "overload"
+    for step in range(10, 10 + board.STRIP_STEPS):
+        overview.record(panel, tailrace.Result(step, 0.0, "ok", 1.0))
+    assert overview.snapshot(0).skip_reason == ""
+
+
 @pytest.mark.parametrize(
     ("value", "numbers", "kinds"),
     [

@@ -63,6 +63,8 @@ class Snapshot(Struct, frozen=True):
     departed: list[str]
     """Workers that left during this run, and that the status therefore no longer lists."""
     verdicts: list[tuple[int, str]]
+    skip_reason: str
+    """Of the latest skip among the verdicts."""
     stalls: plots.Lines
     alerts: list[Episode]
     panels: list[PanelView]
@@ -93,7 +95,8 @@ class Panel:
             self.complain(f"Step {result.step} {result.status}: {result.reason}")
         if result.status == "ok":
             self.drawing, self.failing = plots.draw(result.value), False
-        self.history.append((result.step, self.drawing.numbers if result.status == "ok" else {}))
+        if result.status != "skipped":  # Under overload most steps are, and gaps would leave no line.
+            self.history.append((result.step, self.drawing.numbers if result.status == "ok" else {}))
         if isinstance(result.value, Alert) and result.value.fired:
             self._fire(result.step, result.value)
         elif result.status == "ok":
@@ -134,6 +137,7 @@ class Board:
         self._jobs: dict[tuple[str, str, int], list[Panel]] = {}
         self._departed: list[str] = []
         self._verdicts: dict[int, str] = {}
+        self._latest_skip = (-1, "")
         self._stalls: deque[tuple[int, dict[str, float]]] = deque(maxlen=HISTORY_STEPS)
 
     @property
@@ -160,6 +164,7 @@ class Board:
         if run and (not before or before.id != run.id):
             self._departed.clear()
             self._verdicts.clear()
+            self._latest_skip = (-1, "")
             self._stalls.clear()
         if run and run.step and (not self._stalls or self._stalls[-1][0] < run.step - 1):
             self._stalls.append((run.step - 1, {"": run.stall_s * 1000}))
@@ -186,6 +191,8 @@ class Board:
             return
         panel.version = self._tick()
         panel.record(result)
+        if result.status == "skipped":
+            self._latest_skip = max(self._latest_skip, (result.step, result.reason))
         if self._verdicts.get(result.step) != "lost":
             self._verdicts[result.step] = (
                 result.status if result.status in ("skipped", "lost") else "accepted"
@@ -197,12 +204,14 @@ class Board:
         panels = list(chain(*self._jobs.values()))
         episodes = [episode for panel in panels for episode in panel.episodes]
         episodes.sort(key=lambda episode: (episode.firing, episode.last_step), reverse=True)
+        skipped_step, skip_reason = self._latest_skip
         return Snapshot(
             self._version,
             self.silent,
             self.status,
             list(self._departed),
             sorted(self._verdicts.items()),
+            skip_reason if skipped_step in self._verdicts else "",
             plots.series(self._stalls, []),
             episodes[: max(EPISODES, sum(panel.firing for panel in panels))],
             [panel.view(since) for panel in panels],

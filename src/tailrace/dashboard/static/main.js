@@ -36,7 +36,7 @@ function notice({ silent, status }) {
   return status.waiting_for && `Waiting for ${status.waiting_for}.`;
 }
 
-function showFlow(run, verdicts) {
+function showFlow(run, { verdicts, skip_reason }) {
   const arrays = run?.arrays.map((array) => `${array.name} ${array.shape.join("×")}`).join(", ");
   write(byId("run"), run ? `run ${run.id} · ${run.state} · ${counted(run.ranks, "rank")} · ${arrays}` : "no run yet");
   for (const [id, value] of Object.entries({ steps: run?.step, accepted: run?.accepted, skipped: run?.skipped })) {
@@ -50,6 +50,7 @@ function showFlow(run, verdicts) {
   });
   byId("strip").replaceChildren(...cells);
   write(byId("strip-span"), verdicts.length ? `steps ${verdicts[0][0]} to ${verdicts.at(-1)[0]}` : "");
+  write(byId("skip-reason"), skip_reason && `last skip: ${skip_reason}`);
 }
 
 // An analysis that fails may be an alert, and then the banner must not say that all is quiet.
@@ -144,7 +145,7 @@ function showPanels(panels) {
 function show(snapshot) {
   byId("room").hidden = !snapshot.status;
   if (snapshot.status) {
-    showFlow(snapshot.status.run, snapshot.verdicts);
+    showFlow(snapshot.status.run, snapshot);
     showCluster(snapshot.status, snapshot.departed);
     showBanner(snapshot.alerts, snapshot.panels);
     showAlerts(snapshot.alerts);

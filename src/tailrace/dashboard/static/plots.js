@@ -28,6 +28,13 @@ function paddedRange(_, low, high) {
   return [low - margin, high + margin];
 }
 
+// A value between two gaps is on no line, so it gets a dot even where the others have none.
+function dotted(chart, series, all) {
+  const values = chart.data[series];
+  const missing = (at) => (values[at] ?? null) === null;
+  return all ? null : [...values.keys()].filter((at) => !missing(at) && missing(at - 1) && missing(at + 1));
+}
+
 function drawLines(box, first) {
   let unit = 1;
   let marked = [];
@@ -78,7 +85,10 @@ function drawLines(box, first) {
           values: (_, ticks) => ticks.map((tick) => (logarithmic ? `1e${tick}` : label(tick, 9))),
         },
       ],
-      series: [{}, ...first.lines.map((_, place) => ({ stroke: COLOURS[place], width: 1.6, points: { size: 4 } }))],
+      series: [
+        {},
+        ...first.lines.map((_, place) => ({ stroke: COLOURS[place], width: 1.6, points: { size: 4, filter: dotted } })),
+      ],
       hooks: { drawClear: [shade], setCursor: [readout], setData: [readout] },
     },
     [[], ...first.lines.map(() => [])],
