@@ -69,7 +69,7 @@ class Run:
             "workers": [worker.pids[0] for worker in cluster.workers],
             "scheduler": cluster.scheduler.pids[:1],
         }
-        import_module("tailrace.analyses")  # Loading Dask is no part of the ranks' joining.
+        import_module("tailrace.graph")  # Loading Dask is no part of the ranks' joining.
         began = time.monotonic()
         simulation.join(str(cluster.address))
         self.array = client.array("x", timeout=PATIENCE_S)

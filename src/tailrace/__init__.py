@@ -9,9 +9,9 @@ from typing import TYPE_CHECKING
 __version__ = "0.1.0"
 
 if TYPE_CHECKING:
-    from tailrace.analyses import alert as alert
-    from tailrace.analyses import derivative as derivative
-    from tailrace.analyses import incremental_pca as incremental_pca
+    from tailrace.analyses.alerts import alert as alert
+    from tailrace.analyses.derivatives import derivative as derivative
+    from tailrace.analyses.pca import incremental_pca as incremental_pca
     from tailrace.bridge import Bridge as Bridge
     from tailrace.client import Client as Client
     from tailrace.client import Job as Job
@@ -25,9 +25,9 @@ if TYPE_CHECKING:
     from tailrace.protocol.arrays import Block as Block
 
 _MODULES = {
-    "alert": "analyses",
-    "derivative": "analyses",
-    "incremental_pca": "analyses",
+    "alert": "analyses.alerts",
+    "derivative": "analyses.derivatives",
+    "incremental_pca": "analyses.pca",
     "Bridge": "bridge",
     "Client": "client",
     "Job": "client",

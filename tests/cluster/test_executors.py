@@ -109,3 +109,11 @@ def test_state_that_a_failed_step_overwrote_is_not_built_on(cluster, client):
     assert [result.step for result in results if result.status == "failed"] == [3, 4, 7]
     expected = np.delete(steps, [3, 4, 7], axis=0).mean(axis=(1, 2)).cumsum()
     np.testing.assert_allclose([result.value for result in results if result.status == "ok"], expected)
+
+
+def test_no_two_executors_draw_the_same_numbers(cluster, client):
+    with run(cluster, ones(4), {"x": (4,)}) as ranks:
+        noise = client.array("x").map_blocks(lambda block: np.random.random(block.shape))
+        job = client.submit({"one": noise, "other": noise})
+        ranks.put(3)
+    assert len(np.unique([values(results) for results in published(job).values()])) == 2 * 3 * 4

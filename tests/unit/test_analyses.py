@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from tailrace.analyses import Alert, alert, derivative
+from tailrace import alert, derivative
+from tailrace.analyses import Alert
 from tests.unit.harness import Simulation
 
 TIMES = np.array([0.0, 0.1, 0.35, 0.4, 1.0, 1.7])

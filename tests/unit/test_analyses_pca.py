@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from sklearn.decomposition import PCA
 
-from tailrace.analyses import derivative, incremental_pca
+from tailrace import derivative, incremental_pca
 from tailrace.analyses.sketch import PROBES, TRIALS
 from tests.unit.harness import Simulation
 

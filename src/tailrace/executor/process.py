@@ -16,7 +16,7 @@ from typing import cast
 import numpy as np
 import psutil
 
-import tailrace.analyses  # noqa: F401  # Loaded before the fork, so that all executors share it.
+from tailrace.analyses import alerts, derivatives, pca  # noqa: F401  # Loaded before the fork, for all.
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
 from tailrace.net.progress import IDLE, LOADING, Progress
@@ -36,6 +36,7 @@ def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)  # A batch system signals all, and the store needs time.
     os.nice(NICENESS)
+    np.random.seed()  # Forked from one process, all executors would draw the same numbers.
     arena = memoryview(mmap.mmap(arena_fd, 0, prot=mmap.PROT_READ))
     allowed = psutil.Process().memory_info().data + limit_bytes + UNTOUCHED_BYTES
     resource.setrlimit(resource.RLIMIT_DATA, (allowed, allowed))
