@@ -73,3 +73,12 @@ def test_the_hull_is_the_smallest_box_around(some):
     for axis, span in enumerate(boxes.hull(some)):
         used = sorted({n for box in some for n in range(*box[axis])})
         assert span == (used[0], used[-1] + 1, np.gcd.reduce(np.diff(used)) if len(used) > 1 else 1)
+
+
+def test_the_union_of_many_strided_boxes_has_few_parts():
+    rng = np.random.default_rng(0)
+    some = [
+        tuple(boxes.span(range(rng.integers(n // 3), n, rng.integers(1, 6))) for n in (500, 375, 64))
+        for _ in range(10)
+    ]
+    assert len(boxes.disjoint(some)) < 2000

@@ -145,7 +145,8 @@ def test_reads_that_fill_a_box_are_one_read(sim):
 def test_only_slices_and_elementwise_maths_have_an_origin(sim):
     x = sim["x"]
     assert (x - x.mean(1, keepdims=True))[:, ::-1, 3].origin.locate([2]) == (9, 3)
-    assert [y.origin for y in (x.max(1), x + x[:, ::-1], x.map(abs), x.time)] == [None] * 4
+    assert (x[:, 5:] - x[:, 4:-1]).origin.locate([2, 3]) == (7, 3)
+    assert [y.origin for y in (x.max(1), x.map(abs), x.time)] == [None] * 3
 
 
 def test_the_contract_counts_each_element_once_and_escapes_names():
@@ -155,9 +156,9 @@ def test_the_contract_counts_each_element_once_and_escapes_names():
     contract = Contract(spec, sim.layouts)
     assert (contract.nbytes, contract.share) == (80, 80 / 960)
     assert str(contract).splitlines() == [
-        "Job '<i>' reads 80 B a step, 8.33% of the output",
-        "array  region     steps               ranks  bytes  share",
-        "<b>    [8:, ::2]  steps 0, 2, 4, ...  1      80 B   16.7%",
+        "Job '<i>' reads 80 bytes a step, 8.33% of the output",
+        "array  region     steps               ranks  bytes     share",
+        "<b>    [8:, ::2]  steps 0, 2, 4, ...  1      80 bytes  16.7%",
     ]
     html = contract._repr_html_()
     assert "&lt;b&gt;" in html

@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Mapping
 from math import prod
 
+import numpy as np
+
 from tailrace.executor import kernels, nested, program
 from tailrace.executor.program import CALL, PIECE, PUBLISH, RECALL, SAVE, Record
 from tailrace.graph import foreign
@@ -11,7 +13,7 @@ from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression
 from tailrace.graph.tasks import ANYWHERE, Graph, Task
 from tailrace.graph.timeline import one_run
-from tailrace.protocol import boxes
+from tailrace.protocol import boxes, documents
 from tailrace.protocol.boxes import Box
 from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read
 
@@ -28,10 +30,18 @@ def compile_job(name: str, analyses: Mapping[str, VirtualArray], deadline_s: flo
                 "build it from client.array(name), and submit several values under several names"
             )
     run = one_run([array.timeline for array in analyses.values()])
-    return JobSpec(name, run, deadline_s, [_compile(label, array) for label, array in analyses.items()])
+    dtypes: dict[str, str] = {}
+    specs = [_compile(label, array, dtypes) for label, array in analyses.items()]
+    read_bytes = sum(
+        boxes.size(read.box) * np.dtype(dtypes[read.array]).itemsize
+        for rank in {rank for spec in specs for rank in spec.reads}
+        for read in documents.union(read for spec in specs for read in spec.reads.get(rank, ()))
+    )
+    return JobSpec(name, run, deadline_s, specs, read_bytes)
 
 
-def _compile(name: str, array: VirtualArray) -> AnalysisSpec:
+def _compile(name: str, array: VirtualArray, dtypes: dict[str, str]) -> AnalysisSpec:
+    """Notes in `dtypes` those of the arrays that it reads."""
     skeleton, expressions = nested.split(array.step, Expression)
     nbytes = sum(prod(x.shape) * x.dtype.itemsize for x in expressions)
     if nbytes > MAX_RESULT_BYTES:
@@ -43,6 +53,7 @@ def _compile(name: str, array: VirtualArray) -> AnalysisSpec:
     saved = graph.narrow(kernels.nothing, _save_state(graph), 0)
     graph.end_trees_at_keeper()
     tasks = graph.needed_by(graph.add(PUBLISH, (depth,), [result, *saved], 0, KEEPER))
+    dtypes.update(task.details[:2] for task in tasks if task.kind == PIECE)
     records = _records(tasks)
     pickled = foreign.sent(program.dump, records, f"analysis {name!r}")
     steps = array.timeline.steps

@@ -7,7 +7,7 @@ from math import prod
 from typing import NamedTuple
 
 import numpy as np
-from dask.utils import format_bytes
+from rich.filesize import decimal
 
 from tailrace.graph.timeline import describe
 from tailrace.protocol import boxes
@@ -41,18 +41,18 @@ class Contract:
                     steps[one.array][analysis.steps] = None
         self.name = spec.name
         self.arrays = {name: _reading(layouts[name], read[name], list(steps[name])) for name in sorted(read)}
-        self.nbytes = sum(reading.nbytes for reading in self.arrays.values())
+        self.nbytes = spec.read_bytes
         """The bytes that leave the ranks on a step that every analysis uses, static arrays included."""
         self.share = self.nbytes / (sum(map(_nbytes, layouts.values())) or 1)
         """`nbytes` as a fraction of all the arrays that the simulation declares."""
 
     def _title(self) -> str:
         share = _percent(self.share)
-        return f"Job {self.name!r} reads {format_bytes(self.nbytes)} a step, {share} of the output"
+        return f"Job {self.name!r} reads {decimal(self.nbytes)} a step, {share} of the output"
 
     def _rows(self) -> Sequence[Sequence[str]]:
         return [("array", "region", "steps", "ranks", "bytes", "share")] + [
-            (name, x.region, x.steps, f"{x.ranks:,}", format_bytes(x.nbytes), _percent(x.share))
+            (name, x.region, x.steps, f"{x.ranks:,}", decimal(x.nbytes), _percent(x.share))
             for name, x in self.arrays.items()
         ]
 

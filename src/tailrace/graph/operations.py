@@ -48,10 +48,10 @@ class Origin:
 
 
 def origin(x: Expression) -> Origin | None:
+    """Of maths between different slices, that of the first."""
     sources = [view for view in x.views if isinstance(view.field, Source) and view.shape == x.shape]
     changing = [view for view in sources if not view.field.static]
-    origins = {Origin(view.ranges, view.axes) for view in changing or sources}
-    return origins.pop() if len(origins) == 1 else None
+    return next((Origin(view.ranges, view.axes) for view in changing or sources), None)
 
 
 def spell_out(key: Any, ndim: int) -> list[Any]:

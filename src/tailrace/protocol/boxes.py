@@ -74,11 +74,14 @@ def subtract(a: Box, b: Box) -> list[Box]:
 def disjoint(boxes: Iterable[Box]) -> list[Box]:
     """The union of `boxes`, with each element in one box. The largest stay whole."""
     union: list[Box] = []
+    whole: list[Box] = []  # Subtracting their fragments instead would take minutes for ten strided boxes.
     for box in sorted(set(boxes), key=lambda box: (-size(box), box)):
         fresh = [box]
-        for taken in union:
+        for taken in whole:
             fresh = [rest for part in fresh for rest in subtract(part, taken)]
-        union += fresh
+        if fresh:
+            union += fresh
+            whole.append(box)
     return union
 
 

@@ -44,19 +44,31 @@ def unpack(packed: Payload, kind: type[Document]) -> Document:
 
 def union(reads: Iterable[Read]) -> list[Read]:
     """The same elements, each once."""
-    by_array: dict[str, list[boxes.Box]] = {}
-    for read in reads:
-        by_array.setdefault(read.array, []).append(read.box)
-    return [Read(array, box) for array, found in by_array.items() for box in boxes.disjoint(found)]
+    return [Read(array, box) for array, found in _by_array(reads).items() for box in boxes.disjoint(found)]
 
 
 def bytes_by_rank(
     analyses: Sequence[AnalysisSpec], layouts: Mapping[str, Layout], ranks: Iterable[int]
 ) -> list[int]:
-    """What each of the ranks sends on a step that all of the analyses ask for."""
+    """At most what each of the ranks sends on a step that all of the analyses ask for.
+
+    It is exact for reads that are apart, or inside one of them. Thousands of unions would take seconds.
+    """
     itemsize = {name: np.dtype(layout.dtype).itemsize for name, layout in layouts.items()}
-    unions = (union(read for analysis in analyses for read in analysis.reads.get(rank, ())) for rank in ranks)
-    return [sum(boxes.size(read.box) * itemsize[read.array] for read in reads) for reads in unions]
+
+    def most(found: set[boxes.Box]) -> int:
+        apart = sum(map(boxes.size, found))
+        return apart if len(found) == 1 else min(apart, boxes.size(boxes.hull(found)))
+
+    reads = (_by_array(read for each in analyses for read in each.reads.get(rank, ())) for rank in ranks)
+    return [sum(most(found) * itemsize[array] for array, found in own.items()) for own in reads]
+
+
+def _by_array(reads: Iterable[Read]) -> dict[str, set[boxes.Box]]:
+    found: dict[str, set[boxes.Box]] = {}
+    for read in reads:
+        found.setdefault(read.array, set()).add(read.box)
+    return found
 
 
 def buffer_slots(piece_bytes: int, buffer_bytes: int | None) -> int:

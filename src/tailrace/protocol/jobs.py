@@ -58,6 +58,8 @@ class JobSpec(Struct, frozen=True):
     run: str
     deadline_s: float
     analyses: list[AnalysisSpec]
+    read_bytes: int
+    """By all of them together, each element counted once."""
 
 
 class Part(Struct, frozen=True, array_like=True, gc=False):

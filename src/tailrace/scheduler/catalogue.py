@@ -79,7 +79,7 @@ class Catalogue:
             )
             for i, each in enumerate(spec.analyses)
         ]
-        read = sum(documents.bytes_by_rank(spec.analyses, run.layouts, range(run.size)))
+        read = spec.read_bytes
         whole = sum(prod(layout.shape) * np.dtype(layout.dtype).itemsize for layout in run.layouts.values())
         job = self.jobs[job_id] = JobEntry(job_id, spec.name, run.id, "running", read, read / whole, lanes)
         self.documents[job.document], self._specs = packed, specs
@@ -171,7 +171,7 @@ class Catalogue:
         return budget.plan(placement, self.run, self._bytes_by_rank(specs), _analyses(specs))
 
     def _bytes_by_rank(self, specs: dict[int, JobSpec]) -> list[int]:
-        """Remembered, because a failover should not wait for thousands of unions."""
+        """Remembered, because a failover should not wait for thousands of sums."""
         assert self.run
         if self._piece_bytes[0] != (key := (self.run.id, set(specs))):
             self._piece_bytes = (
