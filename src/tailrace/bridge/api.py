@@ -141,8 +141,10 @@ class Bridge:
             receipt.wait(deadline - perf_counter())
         if starved:
             sleep(max(0, min(TURN_S, deadline - perf_counter())))
-        machine.stall_s = perf_counter() - began
-        self._worst_stall_s = max(self._worst_stall_s, machine.stall_s)
+        stall_s = perf_counter() - began
+        self._worst_stall_s = max(self._worst_stall_s, stall_s)
+        if cut:  # Under overload, the skipped steps would hide what the others cost.
+            machine.stall_s = stall_s
         return receipt
 
     def statistics(self) -> Statistics:

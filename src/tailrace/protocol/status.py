@@ -57,7 +57,7 @@ class RunStatus(Struct, frozen=True):
     accepted: int
     skipped: int
     stall_s: float
-    """The slowest rank's time in its latest put."""
+    """The slowest rank's time in its latest put that was not skipped."""
     reason: str = ""
     """Why the run was aborted."""
 
