@@ -36,3 +36,12 @@ def test_four_times_the_ranks_and_workers_cost_the_scheduler_no_more(tmp_path):
     loads = [load_with(workers, tmp_path / f"run{workers}") for workers in (2, 8)]
     assert loads[0].messages > 0
     assert not judge_loads(loads)
+
+
+def test_a_client_that_asks_again_is_not_sent_the_placement_again(running):
+    cluster, run = running()
+    with tailrace.Client(cluster.address) as client:
+        before = client.scheduler_statistics()
+        assert all(client.jobs() for _ in range(200))
+        assert client.scheduler_statistics().bytes_out - before.bytes_out < 200 * 150
+    run.finish()

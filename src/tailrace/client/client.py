@@ -102,9 +102,9 @@ class Client:
     def _placement(self) -> Placement:
         """A scheduler that has just started knows of no job until its workers have reported."""
         deadline, waiting = time.monotonic() + self._directory.timeout_s, Waiting()
-        while not (overview := loops.call(self._directory.describe())).placement.epoch:
+        while not (overview := loops.call(self._directory.describe())).epoch:
             if time.monotonic() >= deadline:
                 raise ClusterError(f"the cluster is still waiting for {overview.waiting_for}")
             waiting.note(overview.waiting_for)
             time.sleep(TICK_S)
-        return overview.placement
+        return self._directory.placement

@@ -40,10 +40,12 @@ class Directory:
             await asyncio.sleep(TICK_S)
 
     async def describe(self) -> m.Overview:
-        return self._remember((await self.ask(m.Describe(), m.Overview))[0])
+        return self._remember((await self.ask(m.Describe(self.placement.epoch), m.Overview))[0])
 
     async def describe_once(self) -> m.Overview:
-        return self._remember((await self.caller.ask(SCHEDULER, m.Describe(), m.Overview))[0])
+        return self._remember(
+            (await self.caller.ask(SCHEDULER, m.Describe(self.placement.epoch), m.Overview))[0]
+        )
 
     async def fetch(self, name: str, kind: type[Document]) -> Document:
         _, packed = await self.ask(m.Fetch(name), m.Fetched)

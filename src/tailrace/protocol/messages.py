@@ -253,11 +253,14 @@ class Fetched(Message):
 
 
 class Describe(Message):
-    pass
+    epoch: int = 0
+    """Of the placement that the asker has."""
 
 
 class Overview(Message):
+    epoch: int
     placement: Placement
+    """Left empty if the asker has it, since it grows with the cluster."""
     open_run: str
     """The run that takes new jobs, if there is one."""
     waiting_for: str
@@ -266,7 +269,7 @@ class Overview(Message):
 
 
 class Count(Message):
-    """Apart from `Describe`, whose answer grows with the cluster and would swamp what is counted."""
+    pass
 
 
 class Counted(Message):

@@ -143,7 +143,7 @@ class Scheduler(Machine):
                 self._lobby.enter(link, message)
                 self._direct(link, message)
             case m.Describe():
-                self.send(link, self._overview())
+                self.send(link, self._overview(message.epoch))
             case m.Count():
                 self.send(
                     link, m.Counted(SchedulerStatistics(0, 0, 0, 0, self.epochs, self.roster.evictions))
@@ -360,7 +360,7 @@ class Scheduler(Machine):
         for link, join in list(self._lobby.joins.items()):
             self._direct(link, join)
 
-    def _overview(self) -> m.Overview:
+    def _overview(self, known_epoch: int) -> m.Overview:
         catalogue, tally = self.catalogue, self.catalogue.admission.tally
         over = catalogue.ended or catalogue.admission.ledger.notice.aborted
         # A restarted simulation is at the door before the old one has timed out: its arrays are meant.
@@ -369,4 +369,7 @@ class Scheduler(Machine):
         )
         is_open = catalogue.run and catalogue.run.id == self.placement.run and not (over or superseded)
         rejected = self._lobby.state.reason if self._lobby.state.fatal else ""
-        return m.Overview(self.placement, self.placement.run if is_open else "", self.waiting_for, rejected)
+        placement = self.placement if self.placement.epoch != known_epoch else Placement()
+        return m.Overview(
+            self.placement.epoch, placement, self.placement.run if is_open else "", self.waiting_for, rejected
+        )
