@@ -332,3 +332,11 @@ def test_a_slow_dial_after_a_new_job_evicts_nobody():
     assert slowed
     assert story.scheduler.roster.evictions == 0
     assert story.finish() == []
+
+
+def test_the_workers_of_a_machine_that_is_cut_off_from_the_ranks_are_benched_together():
+    story = Story(workers=4, machines=2)
+    cut_off = [node for node in story.cluster.workers if node.machine.member.machine == "machine0"]
+    story.world.cuts |= {pair[::way] for pair in product(cut_off, story.simulation.nodes) for way in (1, -1)}
+    assert story.world.run(3, lambda: story.scheduler.placement.benched)
+    assert [member.machine for member in story.scheduler.placement.benched] == ["machine0"] * 2

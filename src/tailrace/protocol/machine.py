@@ -15,6 +15,8 @@ from msgspec import Struct
 TICK_S = 0.1
 BEAT_TICKS = 4
 SUSPECT_TICKS = 15
+DOUBT_TICKS = 10
+"""Too short a silence to accuse anybody of, but long enough to bear out another's suspicion."""
 STALL_TICKS = 75
 """For one link while others to the same worker are heard. It allows TCP five timeouts in a row."""
 

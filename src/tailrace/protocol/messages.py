@@ -225,6 +225,8 @@ class Report(Message):
     heads: dict[int, Head]
     documents: list[str]
     suspects: list[str]
+    deserted: bool
+    """It hears none of its ranks."""
 
 
 class Install(Message):

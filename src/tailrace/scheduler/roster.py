@@ -73,7 +73,7 @@ class Roster:
         disputes = sorted(pair for pair in self._charges if pair[0] in {RANKS, *here} and pair[1] in here)
         self._history |= dict.fromkeys(disputes, ticks)
         if disputes and len(here) > 1:
-            culprit = self._culprit(disputes)
+            culprit = self._culprit(disputes, here)
             # Workers on one machine share its links, so the culprit's neighbours are not cleared by it.
             machine = here[culprit].member.machine
             neighbours = {name for name, worker in here.items() if worker.member.machine == machine}
@@ -83,6 +83,10 @@ class Roster:
             others = {party for pair in disputes if culprit in pair for party in pair} - {culprit}
             named = sorted(here[other].member.address if other in here else "its ranks" for other in others)
             self._evict(culprit, ticks, f"it lost touch with {', '.join(named)}")
+            if RANKS in others and len(neighbours) < len(here):
+                for name in sorted(neighbours - {culprit}):
+                    if (report := here[name].report) and report.deserted and name in self._serving:
+                        self._evict(name, ticks, "its machine lost touch with the ranks")
         for name in self._serving:
             if name not in here and name not in self.departed:
                 self._evict(name, ticks, "it did not answer the scheduler")
@@ -95,12 +99,17 @@ class Roster:
         self.departed.clear()
         return serving, [worker for name, worker in here.items() if name not in chosen]
 
-    def _culprit(self, disputes: list[tuple[str, str]]) -> str:
-        """The one at odds with the most others. In a tie a newcomer, who holds least, or the accused."""
+    def _culprit(self, disputes: list[tuple[str, str]], here: dict[str, Worker]) -> str:
+        """The one at odds with the most others. In a tie a newcomer, who holds least, or the accused.
+
+        The workers of another machine share its links, so they count as one.
+        """
+        machines = {name: worker.member.machine for name, worker in here.items()}
         opponents: dict[str, set[str]] = defaultdict(set)
         for accuser, suspect in self._history:
-            opponents[accuser].add(suspect)
-            opponents[suspect].add(accuser)
+            for one, other in ((accuser, suspect), (suspect, accuser)):
+                apart = machines.get(other) != machines.get(one)
+                opponents[one].add(machines.get(other, other) if apart else other)
         accused = {suspect for _, suspect in disputes}
         parties = sorted({party for pair in disputes for party in pair} - {RANKS})
         return max(parties, key=lambda name: (len(opponents[name]), name in self._newcomers, name in accused))

@@ -12,7 +12,16 @@ from tailrace.protocol import messages as m
 from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import JobSpec
 from tailrace.protocol.ledger import Ledger, Tally
-from tailrace.protocol.machine import BEAT_TICKS, SCHEDULER, SUSPECT_TICKS, Link, Machine, Message, Payload
+from tailrace.protocol.machine import (
+    BEAT_TICKS,
+    DOUBT_TICKS,
+    SCHEDULER,
+    SUSPECT_TICKS,
+    Link,
+    Machine,
+    Message,
+    Payload,
+)
 from tailrace.protocol.placement import Member, Placement
 from tailrace.worker.feeder import Feeder, Surroundings
 from tailrace.worker.keeper import Keeper
@@ -138,7 +147,7 @@ class Store(Machine):
     @property
     def _doubt(self) -> bool:
         """Whether the cluster may have gone on without this worker."""
-        return self._adrift_ticks > SUSPECT_TICKS or bool(self._peers.suspects(SUSPECT_TICKS * 2 // 3))
+        return self._adrift_ticks > SUSPECT_TICKS or bool(self._peers.suspects(DOUBT_TICKS))
 
     def _from_scheduler(self, link: Link, message: Message) -> None:
         self._dial_at = 0
@@ -146,10 +155,11 @@ class Store(Machine):
             case Ledger() if self._relay:
                 self._follow(message)
             case m.Seal() if message.epoch >= self._sealed and message.epoch > self.view.epoch:
-                suspects = self._peers.suspects(SUSPECT_TICKS * 2 // 3, broken=False)
+                suspects = self._peers.suspects(DOUBT_TICKS, broken=False)
                 self._seal(message.epoch)
                 view, heads, held = self.view, self._results.heads(), list(self._documents)
-                self.send(link, m.Report(message.epoch, view.placement, view.ledger, heads, held, suspects))
+                known = (view.placement, view.ledger, heads, held)
+                self.send(link, m.Report(message.epoch, *known, suspects, self._ranks.deserted))
             case m.Install() if message.placement.epoch == self._sealed:
                 self._install(message)
             case m.Wait():

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.ledger import Tally
-from tailrace.protocol.machine import BEAT_TICKS, Link, Machine, Message, Payload
+from tailrace.protocol.machine import BEAT_TICKS, DOUBT_TICKS, Link, Machine, Message, Payload
 from tailrace.worker.replicas import Replicas
 from tailrace.worker.view import View
 
@@ -42,6 +42,10 @@ class Ranks:
         self._heard: set[Link] = set()
         self._lingered_at = 0
         """A rank that has just let go of a former primary needs time to reach this one."""
+
+    @property
+    def deserted(self) -> bool:
+        return min((seat.silent_ticks for seat in self._seats.values()), default=0) >= DOUBT_TICKS
 
     def seal(self) -> None:
         self._sealed = True
