@@ -289,7 +289,7 @@ REFUSALS = [
     (lambda x: x.map(lambda a: a * x), r"x\.map\(f, y\)"),
     (lambda x: x.map(lambda a: (a, x)), r"x\.map\(f, y\)"),
     (lambda x: x.map(lambda a: a.map_blocks(lambda b: b - a.max(), dtype=float)), "as an argument"),
-    (lambda x: x.map(np.max, elementwise=True), "one number for each element"),
+    (lambda x: x.map(np.max, elementwise=True), "not elementwise"),
     (lambda x: x.map(lambda a: a - a.mean(), elementwise=True), "not elementwise"),
     (lambda x: x.map(lambda a, t: a / a.max() * t, x.time, elementwise=True), "not elementwise"),
     (lambda x: x.map(lambda a: 3), "does not depend on the step"),

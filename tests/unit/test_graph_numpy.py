@@ -300,3 +300,55 @@ def test_a_comparison_under_a_sum_sees_float32_values():
 def test_blocks_that_would_be_misread_fail_the_step(f, way_out):
     sim = Simulation({"x": DATA}, SPLITS)
     assert all(way_out in result.reason for result in sim.run(f(sim["x"])))
+
+
+@pytest.mark.parametrize("dtype", ["int8", "uint8", "int64", "bool"])
+def test_a_mean_in_integers_wraps_and_truncates_as_in_numpy(dtype):
+    check(Simulation({"x": (DATA * 40).astype("i2")}, SPLITS), lambda x: x.mean((1, 2), dtype=dtype))
+
+
+@pytest.mark.parametrize("function", [np.var, np.std, np.nanvar, np.nanstd])
+@pytest.mark.parametrize(("given", "asked"), [("i2", "i8"), ("f8", "i8"), ("c16", "f8")])
+def test_a_variance_about_a_truncated_mean_is_refused(function, given, asked):
+    with pytest.raises(TypeError, match="leave `dtype` out"):
+        function(Simulation({"x": DATA.astype(given)})["x"], axis=1, dtype=asked)
+
+
+def test_published_blocks_keep_the_type_that_they_have():
+    sim = Simulation({"x": DATA}, SPLITS)
+    np.testing.assert_array_equal(sim.values(sim["x"].map_blocks(np.emath.sqrt)), np.emath.sqrt(DATA))
+
+
+def test_an_elementwise_function_may_treat_one_number_as_a_whole():
+    sim = Simulation({"x": DATA}, SPLITS)
+    x = sim["x"]
+    scaled = x.map(lambda a, peak: a / peak.max(), x.max(SPACE), elementwise=True)
+    np.testing.assert_array_equal(sim.values(scaled), DATA / DATA.max(SPACE, keepdims=True))
+    wave = x.map(lambda a, t: np.sin(t), x.time, elementwise=True)
+    np.testing.assert_array_equal(sim.values(wave.min(SPACE)), np.sin([0, 1, 2]))
+
+
+@pytest.mark.parametrize("function", [np.sum, np.min, np.median])
+def test_a_reduction_is_not_taken_for_an_elementwise_function(function):
+    with pytest.raises(ValueError, match="not elementwise"):
+        Simulation({"x": DATA})["x"].map(function, elementwise=True)
+
+
+def test_a_function_may_use_one_that_is_defined_before_submitting():
+    sim = Simulation({"x": DATA}, SPLITS)
+    doubled = sim["x"].map_blocks(lambda block: later(block), dtype=float)
+
+    def later(block):
+        return 2 * block
+
+    np.testing.assert_array_equal(sim.values(doubled), 2 * DATA)
+
+
+def test_copying_a_callable_leaves_its_class_alone():
+    class Double:
+        def __call__(self, block):
+            return 2 * block
+
+    method = Double.__call__
+    Simulation({"x": DATA})["x"].map(Double(), elementwise=True)
+    assert Double.__call__ is method

@@ -82,11 +82,11 @@ def test_a_later_time_slice_does_not_depend_on_the_order_of_the_operands():
     assert [[each.step for each in sim.run(both[2:])] for both in (x + y, y + x)] == [[6, 9]] * 2
 
 
-def test_a_sparse_array_does_not_thin_a_scan():
-    sim = Simulation({"x": DATA, "y": -DATA}, every={"y": 3})
-    with pytest.raises(IndexError, match="slice the time axis of its input"):
-        scan(add, 0, sim["x"]) + sim["y"]
-    assert_close(sim.values(scan(add, 0, sim["x"][::3]) + sim["y"]), DATA[::3].cumsum(0) - DATA[::3])
+def test_a_scan_beside_a_sparse_array_sees_only_its_steps():
+    steps = np.arange(1.0, 6)[:, None]
+    sim = Simulation({"x": steps, "sparse": 0 * steps}, every={"sparse": 2})
+    total = scan(lambda state, step: (state + step,) * 2, 0, sim["x"])
+    np.testing.assert_array_equal(sim.values(total + sim["sparse"]), [[1], [4], [9]])
 
 
 def test_a_static_array_has_no_time_axis():

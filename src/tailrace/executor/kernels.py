@@ -159,7 +159,7 @@ def join(shape: tuple[int, ...], places: Sequence[Index], *chunks: Any) -> Array
     return whole
 
 
-def as_promised(shape: tuple[int, ...], dtype: np.dtype[Any], block: Any) -> Any:
+def as_promised(shape: tuple[int, ...], dtype: np.dtype[Any] | None, block: Any) -> Any:
     """Checks what an analyst's code returned, which kernels would broadcast, truncate or unmask."""
     if np.shape(block) != shape:
         raise ValueError(
@@ -168,7 +168,7 @@ def as_promised(shape: tuple[int, ...], dtype: np.dtype[Any], block: Any) -> Any
         )
     if np.ma.is_masked(block):
         raise ValueError("a mask cannot leave map or scan: return da.ma.filled(result, np.nan)")
-    if dtype.kind not in "biufc" or (block := np.asarray(block)).dtype == dtype:
+    if dtype is None or dtype.kind not in "biufc" or (block := np.asarray(block)).dtype == dtype:
         return block
     cast = (block if dtype.kind == "c" else block.real).astype(dtype)
     rounds = dtype.kind in "fc" and np.can_cast(block.dtype, dtype, "same_kind")
@@ -183,7 +183,7 @@ def as_promised(shape: tuple[int, ...], dtype: np.dtype[Any], block: Any) -> Any
 def _private(value: Any) -> Any:
     try:
         return deepcopy(value)
-    except TypeError:  # Such as a factorisation that a C library holds.
+    except (TypeError, ValueError):  # Such as a factorisation that a C library holds, or a pointer.
         return value
 
 

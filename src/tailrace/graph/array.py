@@ -151,10 +151,7 @@ class VirtualArray(NDArrayOperatorsMixin):
                 f"the first axis is time, and cannot be dropped: x[n:n + 1] is step n alone, "
                 f"and x[:, {key}] indexes the first spatial axis; {USE_LAG}"
             )
-        return self.thinned_to(self.timeline[key])
-
-    def thinned_to(self, timeline: Timeline) -> Timeline:
-        """Refuses steps that would change the value of a scan."""
+        timeline = self.timeline[key]
         before, after = self.timeline.steps, timeline.steps
         if (before.start, before.stride) != (after.start, after.stride) and any(
             view.field.stateful for x in nested.split(self.step, Expression)[1] for view in x.views
@@ -219,6 +216,7 @@ class VirtualArray(NDArrayOperatorsMixin):
 
     def std(self, axis: Axes = None, dtype: Any = None, **options: Any) -> "VirtualArray":
         self.spatial_axes(axis, "std")
+        operations.require_inexact("std", self.dtype, dtype)
         root = apply_elementwise(np.sqrt, self.var(axis, **options))
         return root if dtype is None else root.astype(dtype)
 
@@ -333,10 +331,7 @@ def refuse_writing(target: Any) -> None:
 
 
 def common_timeline(arrays: Sequence[VirtualArray]) -> Timeline:
-    timeline = combine([x.timeline for x in arrays])
-    for x in arrays:
-        x.thinned_to(timeline)
-    return timeline
+    return combine([x.timeline for x in arrays])
 
 
 def _nth(function: Callable[..., Any], n: int, *args: Any) -> Any:

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Mapping
+from dataclasses import replace
 from math import prod
 
 import numpy as np
@@ -10,7 +11,7 @@ from tailrace.executor import kernels, nested, program
 from tailrace.executor.program import CALL, PIECE, PUBLISH, RECALL, SAVE, Record
 from tailrace.graph import foreign
 from tailrace.graph.array import VirtualArray
-from tailrace.graph.expressions import Expression
+from tailrace.graph.expressions import Expression, View
 from tailrace.graph.tasks import ANYWHERE, Graph, Task
 from tailrace.graph.timeline import one_run
 from tailrace.protocol import boxes, documents
@@ -48,7 +49,7 @@ def _compile(name: str, array: VirtualArray, dtypes: dict[str, str]) -> Analysis
         raise ValueError(f"analysis {name!r}: {program.too_large(nbytes)}")
     depth = max((x.depth for x in expressions), default=0)
     graph = Graph()
-    values = [x.gather(graph, tuple(map(range, x.shape)), 0, KEEPER) for x in expressions]
+    values = [_published(x).gather(graph, tuple(map(range, x.shape)), 0, KEEPER) for x in expressions]
     result = graph.add(CALL, (nested.fill, skeleton), values, 0, KEEPER)
     saved = graph.narrow(kernels.nothing, _save_state(graph), 0)
     graph.end_trees_at_keeper()
@@ -60,6 +61,13 @@ def _compile(name: str, array: VirtualArray, dtypes: dict[str, str]) -> Analysis
     return AnalysisSpec(
         name, steps, depth, _reads(tasks), sorted(records), _state(tasks), _scratch(tasks), pickled
     )
+
+
+def _published(x: Expression) -> Expression:
+    """A lag keeps its field, whose carried values other expressions may share."""
+    if isinstance(x, View) and x.arrangement is None and not x.lag:
+        return replace(x, field=x.field.published())
+    return x
 
 
 def _home(task: Task) -> int:

@@ -92,6 +92,10 @@ class Field(ABC):
         )
         return graph.add(CALL, (kernels.pick, index), [self.chunk(graph, whole, lag)], self.nbytes(region))
 
+    def published(self) -> "Field":
+        """The same field, for chunks that go to the analyst as they are."""
+        return self
+
     def view(self) -> "View":
         ranges = tuple(range(edges[-1]) for edges in self.edges)
         return View(self, ranges, tuple(range(len(ranges))), 0)

@@ -4,10 +4,14 @@ Each is copied when it is written, so that it keeps the values that its variable
 its arguments are copies or read-only, so that it cannot change what other tasks read.
 """
 
+import builtins
+import dis
 import gc
+import io
 import pickle
 from collections.abc import Callable
-from types import BuiltinFunctionType, FunctionType, ModuleType
+from functools import lru_cache
+from types import BuiltinFunctionType, CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
@@ -44,6 +48,37 @@ def sent(dump: Callable[[Any], bytes], value: Any, what: str) -> bytes:
 
 
 def frozen(value: Any) -> Any:
-    return pickle.loads(
-        sent(cloudpickle.dumps, value, repr(getattr(value, "__name__", type(value).__name__)))
+    """A deep copy, except of classes and of functions that use a name which is yet to be defined.
+
+    Loading a copy of a class would overwrite the methods of the analyst's own.
+    """
+    shared: list[Any] = []
+    file = io.BytesIO()
+
+    class Writer(cloudpickle.Pickler):  # type: ignore[misc]
+        def persistent_id(self, item: Any) -> int | None:
+            if not (isinstance(item, type) or (isinstance(item, FunctionType) and _is_unfinished(item))):
+                return None
+            shared.append(item)
+            return len(shared) - 1
+
+    class Reader(pickle.Unpickler):
+        def persistent_load(self, number: int) -> Any:
+            return shared[number]
+
+    sent(Writer(file).dump, value, repr(getattr(value, "__name__", type(value).__name__)))
+    file.seek(0)
+    return Reader(file).load()
+
+
+def _is_unfinished(function: FunctionType) -> bool:
+    return CellType() in (function.__closure__ or ()) or any(
+        name not in function.__globals__ and not hasattr(builtins, name)
+        for name in _globals_of(function.__code__)
     )
+
+
+@lru_cache(1 << 10)
+def _globals_of(code: CodeType) -> set[str]:
+    own = {each.argval for each in dis.get_instructions(code) if each.opname == "LOAD_GLOBAL"}
+    return own.union(*(_globals_of(inner) for inner in code.co_consts if isinstance(inner, CodeType)))

@@ -5,7 +5,6 @@ from copy import deepcopy
 from functools import partial
 from inspect import signature
 from math import prod
-from operator import index
 from typing import Any
 
 import dask.array as da
@@ -170,6 +169,7 @@ def _without_nan(function: Any, *args: Any, **options: Any) -> Any:
     if name in ("sum", "prod"):
         return apply_elementwise(np.where, x == x, x, int(name == "prod")).reduce(name, **named)
     dtype, ddof = named.pop("dtype", None), named.pop("ddof", 0)
+    operations.require_inexact(function.__name__, x.dtype, dtype)
     count = (x == x).sum(**named)
     if name == "mean":
         result = np.nansum(x, **named) / count
@@ -200,7 +200,7 @@ def _roll(_: Any, x: VirtualArray, shift: Any, axis: Axes = None) -> Any:
         return np.roll(x.reshape(-1), shift, 0).reshape(x.shape)
     for distance, n in np.broadcast(shift, 0 if axis is None else axis):
         x.spatial_axes(n, "roll")
-        if cut := -index(distance) % x.shape[n]:
+        if cut := -int(distance) % x.shape[n]:
             x = _end_to_end([_along(x, n, slice(cut, None)), _along(x, n, slice(cut))], n)
     return x
 
@@ -325,6 +325,7 @@ def _trapezoid(_: Any, y: VirtualArray, x: Any = None, dx: float = 1.0, axis: in
 @implements(np.gradient)
 def _gradient(_: Any, x: VirtualArray, *spacings: Any, axis: Axes = None, edge_order: int = 1) -> Any:
     axes = x.spatial_axes(axis, "gradient")
+    x = x.astype(float) if x.dtype == bool else x
     spacings = spacings or (1.0,)
     if len(spacings) == 1 and np.ndim(spacings[0]) == 0:
         spacings *= len(axes)

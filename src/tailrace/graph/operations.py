@@ -133,9 +133,8 @@ def elementwise(function: Callable[..., Any], operands: Sequence[Any]) -> Expres
                 x = Elementwise(_ITEM, [x], x.dtype)
         aligned.append(x)
     with np.errstate(all="ignore"):
-        trial = np.asarray(returned := function(*_samples(aligned, np.ones((1,) * ndim))))
-    reduced = ndim and isinstance(returned, np.generic)
-    if reduced or trial.size != 1 or trial.dtype.kind not in "biufc":
+        trial = np.asarray(function(*_samples(aligned, np.ones((1,) * ndim))))
+    if trial.size != 1 or trial.dtype.kind not in "biufc":
         raise TypeError("an elementwise function must return one number for each element; use x.map(f)")
     return Elementwise(function, aligned, trial.dtype, weak)
 
@@ -155,14 +154,13 @@ def checked(x: Expression) -> Expression:
 
 def _samples(operands: Sequence[Any], values: Any) -> list[Any]:
     """Times differ from each other, or the trial of a function that divides by a time step would raise."""
-    return [
-        x.dtype.type(n + 1).item()
-        if _is_item(x)
-        else values.astype(x.dtype)
-        if isinstance(x, Expression)
-        else x
-        for n, x in enumerate(operands)
-    ]
+
+    def sample(n: int, x: Expression) -> Any:
+        if _is_item(x):
+            return x.dtype.type(n + 1).item()
+        return values.astype(x.dtype) if prod(x.shape) > 1 else np.ones(x.shape, x.dtype)
+
+    return [sample(n, x) if isinstance(x, Expression) else x for n, x in enumerate(operands)]
 
 
 def _is_item(x: Any) -> TypeGuard[Elementwise]:
@@ -172,14 +170,16 @@ def _is_item(x: Any) -> TypeGuard[Elementwise]:
 def _looks_sideways(x: Elementwise) -> bool:
     """Whether one element's result changes with its neighbours, other than by chance."""
 
-    def middle(*line: int) -> Any:
-        return np.ravel(x.function(*_samples(x.operands, np.array(line, ndmin=len(x.shape)))))[1]
+    def second(*line: int) -> Any:
+        values = np.array(line, ndmin=len(x.shape))
+        return np.broadcast_to(np.ravel(x.function(*_samples(x.operands, values))), len(line))[1]
+
+    def trial() -> tuple[Any, Any]:
+        return second(1, 1, 1, 1, 1), second(0, 1, 3, 4, 4)
 
     with suppress(Exception), np.errstate(all="ignore"):
-        first, other = middle(1, 1, 1), middle(0, 1, 3)
-        return not np.isclose(first, other, 1e-3) and all(
-            (middle(1, 1, 1), middle(0, 1, 3)) == (first, other) for _ in range(20)
-        )
+        first = trial()
+        return not np.isclose(*first, 1e-3) and all(trial() == first for _ in range(20))
     return False
 
 
@@ -194,9 +194,23 @@ def double(dtype: np.dtype[Any]) -> np.dtype[Any]:
     return np.result_type(dtype, np.float64)
 
 
+def require_inexact(name: str, given: np.dtype[Any], asked: Any) -> None:
+    """In another type NumPy would measure from a mean that has lost its fraction or its imaginary part."""
+    if asked is not None and np.dtype(asked).kind not in ("c" if given.kind == "c" else "fc"):
+        raise TypeError(
+            f"{name} of {given} cannot be taken in {np.dtype(asked)}: "
+            "leave `dtype` out, and convert the result with astype"
+        )
+
+
 def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, ddof: float = 0) -> Expression:
     """Keeps the reduced axes. Floats add up in float64, whatever `dtype` the result is then given."""
-    if name != "var" and dtype is not None and np.dtype(dtype).kind != x.dtype.kind:
+    if name == "mean" and dtype is not None and np.dtype(dtype).kind in "biu":
+        terms = prod(x.shape[axis] for axis in axes)
+        return cast(elementwise(np.divide, [reduce(x, "sum", axes, dtype), terms]), dtype)
+    if name == "var":
+        require_inexact(name, x.dtype, dtype)
+    elif dtype is not None and np.dtype(dtype).kind != x.dtype.kind:
         x = cast(x, dtype)
     wide = widen_products(x)
     if name in ("sum", "mean", "prod", "var"):

@@ -3,6 +3,7 @@
 import operator
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from copy import copy
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate, product
@@ -214,11 +215,11 @@ class _Reader:
             return value
         if id(value) not in self._seen:
             own = foreign.is_foreign(value)
-            copy = foreign.frozen(value) if own or isinstance(value, np.ndarray) else value
-            self._seen[id(value)] = copy, own
-        copy, own = self._seen[id(value)]
+            kept = foreign.frozen(value) if own or isinstance(value, np.ndarray) else value
+            self._seen[id(value)] = kept, own
+        kept, own = self._seen[id(value)]
         self._foreign |= own
-        return copy
+        return kept
 
 
 class Shaped(Field):
@@ -234,10 +235,18 @@ class Shaped(Field):
 class Traced(Shaped, Derived):
     """One collection that an analyst's function returned."""
 
+    _typed = True
+    """Whether its chunks must have the type that Dask expected, as any further maths assumes."""
+
     def __init__(self, arguments: Sequence[Expression], trace: Trace, number: int) -> None:
         super().__init__(arguments)
         self._trace, self._number = trace, number
         self.shape_like(trace.collections[number])
+
+    def published(self) -> Field:
+        twin = copy(self)
+        twin._typed = False
+        return twin
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         position = self.locate(region)
@@ -246,7 +255,7 @@ class Traced(Shaped, Derived):
         task = self._trace.task(graph, self._number, position, lag)
         if self.opaque:
             return task
-        details = (kernels.as_promised, tuple(map(len, region)), self.dtype)
+        details = (kernels.as_promised, tuple(map(len, region)), self.dtype if self._typed else None)
         return graph.add(CALL, details, [task], self.nbytes(region))
 
 
