@@ -6,18 +6,17 @@ is checked against whole-piece NumPy.
 
 import statistics
 import time
-from functools import partial
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
 from tailrace.analyses import _native, sketch
 from tailrace.analyses.basis import Layout
-from tailrace.analyses.derivatives import rate
 from tailrace.analyses.moments import piece_moments
 from tailrace.analyses.pca import SPARE_DIRECTIONS
 from tailrace.analyses.peaks import Watch
 from tailrace.analyses.tiles import TILE_ELEMENTS, tiles
+from tailrace.executor.chains import Chain
 
 PIECES = {"48 MB": ((500, 375, 64), 12), "1 MiB": ((64, 64, 64), 64)}
 ROUNDS = 5
@@ -79,18 +78,16 @@ def whole_growth(pair):
     return abs(numpy_rate(*pair, INTERVAL)).max()
 
 
-def tiled_growth(kernel, pair):
-    """Cuts the pieces as an executor does."""
-    now, before = (piece.T if np.isfortran(piece) else piece for piece in pair)
-    return max(
-        abs(kernel(now[tile], before[tile], INTERVAL)).max() for tile in tiles(now.shape, TILE_ELEMENTS)
-    )
+def tiled_growth(pair):
+    now, before = pair
+    return max(whole_growth((now[tile], before[tile])) for tile in tiles(now.shape, TILE_ELEMENTS))
 
 
+GROWTH = Chain(((np.subtract, (0, 1)), (np.divide, (3, 2)), (np.absolute, (4,))), (False, False, True))
 GROWTHS = {
     "whole NumPy": whole_growth,
-    "tiled NumPy": partial(tiled_growth, numpy_rate),
-    "native": partial(tiled_growth, rate),
+    "tiled NumPy": tiled_growth,
+    "native": lambda pair: GROWTH.extremes(*pair, INTERVAL)[1],
 }
 WATCH = Watch.over(np.dtype(np.float32), LEVEL, None)
 ALERTS = {

@@ -46,6 +46,11 @@ def test_slowdown_times_steps_with_and_without_a_bridge():
     assert figures["answers"]["checked"] == 3 * 5
 
 
+def test_pod_checks_its_modes():
+    figures = json.loads(benchmark("pod --side 64 --ranks 4 --workers 2 --steps 12 --period 0.1 --json"))
+    print(figures)
+
+
 def assemble(field, step, stale_rank=None):
     whole = np.empty(field.block(0).global_shape)
     for rank in range(field.ranks):

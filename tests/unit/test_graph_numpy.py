@@ -1,5 +1,7 @@
 """The same code on a virtual array and on a NumPy array gives the same answer."""
 
+from unittest.mock import patch
+
 import dask.array as da
 import numpy as np
 import pytest
@@ -7,7 +9,7 @@ from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import basic_indices
 
-from tailrace.executor import kernels
+from tailrace.executor import chains, kernels
 from tailrace.graph import fields
 from tests.unit.harness import Simulation, tilings
 
@@ -352,3 +354,33 @@ def test_copying_a_callable_leaves_its_class_alone():
     method = Double.__call__
     Simulation({"x": DATA})["x"].map(Double(), elementwise=True)
     assert Double.__call__ is method
+
+
+@settings(max_examples=100, deadline=None)
+@given(st.data(), st.sampled_from(["f4", "f8"]), st.sampled_from("CF"), st.sampled_from([50, 1 << 16]))
+def test_fused_arithmetic_equals_numpy_to_the_bit(data, dtype, order, tile_elements):
+    sim = Simulation({"x": DATA.astype(dtype)}, (2,), order=order)
+    terms = [
+        (f(sim["x"]), f(sim.arrays["x"]))
+        for f in (
+            lambda x: x[:, ::-1],
+            lambda x: x[:, :1],
+            lambda x: x.max(SPACE, keepdims=True),
+            lambda x: x.astype("f4"),
+            lambda x: x,
+        )
+    ]
+    ufuncs = st.sampled_from([*chains.UFUNCS, np.positive, np.floor])
+    with np.errstate(all="ignore"), patch.object(kernels, "TILE_ELEMENTS", tile_elements):
+        for ufunc in data.draw(st.lists(ufuncs, min_size=1, max_size=40)):
+            other = data.draw(st.sampled_from([(0.3, 0.3), (2, 2), (np.float32(0.7),) * 2, *terms]))
+            operands = data.draw(st.permutations([terms[-1], other])) if ufunc.nin == 2 else terms[-1:]
+            terms.append(tuple(ufunc(*side) for side in zip(*operands, strict=True)))
+        virtual, expected = terms[-1]
+        np.testing.assert_array_equal(sim.values(virtual), expected, strict=True)
+        np.testing.assert_array_equal(sim.values((+virtual).max(SPACE)), expected.max(SPACE), strict=True)
+        np.testing.assert_array_equal(sim.values((+virtual).min(1)), expected.min(1), strict=True)
+
+
+def test_arithmetic_too_long_for_one_chain():
+    check(Simulation({"x": DATA}, SPLITS), lambda x: sum(n * x for n in range(60)))

@@ -8,12 +8,12 @@ import pytest
 
 from tailrace.analyses import _native
 from tailrace.analyses.basis import Layout
-from tailrace.analyses.derivatives import rate
 from tailrace.analyses.moments import merge_moments, piece_moments
 from tailrace.analyses.peaks import Watch
 from tailrace.analyses.sketch import Turn, empty_tally
 from tailrace.analyses.spectrum import pivots
 from tailrace.analyses.tiles import tiles
+from tailrace.executor.chains import IDENTITY, Chain
 
 pytestmark = pytest.mark.filterwarnings("error")
 
@@ -46,13 +46,46 @@ def rng():
     return np.random.default_rng(7)
 
 
+EVERY_OPERATION = Chain(
+    (
+        (np.subtract, (0, 1)),
+        (np.divide, (3, 2)),
+        (np.absolute, (4,)),
+        (np.square, (1,)),
+        (np.negative, (6,)),
+        (np.multiply, (2, 7)),
+        (np.add, (5, 8)),
+    ),
+    (False, False, True),
+)
+
+
 @layouts
 @pytest.mark.parametrize("dtype", ["f4", "f8"])
-@pytest.mark.parametrize("shape", [(1,), (9, 31, 17)])
-def test_rate_equals_numpy_to_the_bit(rng, layout, dtype, shape):
-    now, before = rng.normal(size=(2, *shape)).astype(dtype)
-    for earlier in layout(before), before:
-        np.testing.assert_array_equal(rate(layout(now), earlier, 0.3), (now - before) / 0.3, strict=True)
+@pytest.mark.parametrize("shape", [(1,), (127,), (256,), (9, 31, 17)])
+def test_a_chain_equals_numpy_to_the_bit(rng, layout, dtype, shape):
+    a, b = rng.normal(size=(2, *shape)).astype(dtype)
+    expected = abs((a - b) / 0.3) + 0.3 * -(b * b)
+    for other in layout(b), b:
+        np.testing.assert_array_equal(EVERY_OPERATION(layout(a), other, 0.3), expected, strict=True)
+        assert EVERY_OPERATION.extremes(layout(a), other, 0.3) in (None, (expected.min(), expected.max()))
+    assert EVERY_OPERATION.extremes(a, b, 0.3) is not None
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+@pytest.mark.parametrize("odd", [np.nan, -np.nan, np.inf, -np.inf, 1e-42, -9])
+@pytest.mark.parametrize("place", [0, 127, 128, 299])
+def test_a_chain_finds_one_odd_value_anywhere(dtype, odd, place):
+    values = np.ones(300, dtype)
+    values[place] = odd
+    np.testing.assert_array_equal(IDENTITY.extremes(values), (values.min(), values.max()))
+
+
+def test_a_chain_leaves_an_overflow_to_numpy():
+    square, density = Chain(((np.square, (0,)),), (False,)), np.full(300, 3e19, "f4")
+    assert square.extremes(density) is None
+    with np.errstate(over="raise"), pytest.raises(FloatingPointError):
+        square(density)
 
 
 def naive_search(piece, above, below):
@@ -212,8 +245,8 @@ def test_the_pivot_of_a_plane_wave_is_found(dtype):
 def test_the_native_module_refuses_what_it_would_misread():
     with pytest.raises(ValueError, match="float32 or float64"):
         _native.survey(np.zeros(4, np.int32), 0, 1)
-    with pytest.raises(ValueError, match="one size"):
-        _native.rate(np.zeros(4), np.zeros(3), 1, np.empty(4))
+    with pytest.raises(ValueError, match="not valid"):
+        _native.chain(bytes([0, 0, 1]), (np.zeros(4),), np.empty(4))
     with pytest.raises(ValueError, match="features"):
         _native.moments(np.zeros((4, 3), "f4"), 1, 1, np.empty((3, 3)))
     with pytest.raises(ValueError, match="layout"):

@@ -2,8 +2,12 @@ from typing import Any
 
 from numpy.typing import NDArray
 
-def rate(now: NDArray[Any], before: NDArray[Any], interval: float, out: NDArray[Any], /) -> None:
-    """Put `(now - before) / interval` in `out`. All are C-contiguous, and all float32 or all float64."""
+def chain(code: bytes, operands: tuple[Any, ...], out: NDArray[Any] | None, /) -> tuple[float, float] | None:
+    """Put the result of a `chains.Chain` in `out`, or without one return its lowest and highest value.
+
+    Operands are Python numbers and arrays. Returns None after an overflow, and unless all arrays are aligned,
+    contiguous, of one shape and order, and all float32 or all float64.
+    """
 
 def survey(values: NDArray[Any], low: float, high: float, /) -> tuple[int, tuple[int, int], tuple[int, int]]:
     """Count the C-contiguous floats that are not in [low, high], and find the extremes.

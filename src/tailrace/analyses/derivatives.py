@@ -5,11 +5,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.analyses import _native
 from tailrace.analyses.arguments import require_numbers
 from tailrace.graph import VirtualArray
 
-_NATIVE_TYPES = (np.dtype(np.float32), np.dtype(np.float64))
 _HALF_WORD = 1 << 32
 
 
@@ -21,7 +19,14 @@ def derivative(x: VirtualArray) -> VirtualArray:
     """
     require_numbers("derivative", x)
     interval = (x.time - x.time.lag(1)).map(_forward, elementwise=True)
-    return x.map(rate, x.lag(1), interval, elementwise=True)
+    if x.dtype.kind not in "fc":
+        change = x.map(_exact_difference, x.lag(1), elementwise=True)
+    else:
+        x = x.astype(np.float32) if x.dtype == np.float16 else x
+        change = x - x.lag(1)
+    # The plus sign keeps a later sum of products from widening this arithmetic too.
+    rate: VirtualArray = +(change / interval)
+    return rate
 
 
 def _forward(interval: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -33,26 +38,12 @@ def _forward(interval: NDArray[np.float64]) -> NDArray[np.float64]:
     return interval
 
 
-def _stored_alike(a: NDArray[Any], b: NDArray[Any]) -> bool:
-    return a.flags.forc and a.strides == b.strides and a.flags.aligned and b.flags.aligned
-
-
-def rate(now: NDArray[Any], before: NDArray[Any], interval: float) -> NDArray[Any]:
-    change: NDArray[Any]
-    if now.dtype == before.dtype in _NATIVE_TYPES and _stored_alike(now, before):
-        change = np.empty_like(now)
-        _native.rate(now.ravel("K"), before.ravel("K"), interval, change.ravel("K"))
-        return change
-    if now.dtype.kind in "fc":
-        change = np.subtract(now, before, dtype=np.promote_types(now.dtype, np.float32))
-    elif now.itemsize < 8:
-        change = np.subtract(now, before, dtype=np.float64)
-    else:
-        # An integer difference could wrap, and float64 holds only half of such a word exactly.
-        high, low = (
-            np.subtract(*halves, dtype=np.float64)
-            for halves in zip(divmod(now, _HALF_WORD), divmod(before, _HALF_WORD), strict=True)
-        )
-        change = high * _HALF_WORD + low
-    change /= interval
-    return np.asarray(change)
+def _exact_difference(now: NDArray[Any], before: NDArray[Any]) -> NDArray[np.float64]:
+    """An integer difference could wrap, and float64 holds only half of a 64-bit word exactly."""
+    if now.itemsize < 8:
+        return np.asarray(np.subtract(now, before, dtype=np.float64))
+    high, low = (
+        np.subtract(*halves, dtype=np.float64)
+        for halves in zip(divmod(now, _HALF_WORD), divmod(before, _HALF_WORD), strict=True)
+    )
+    return np.asarray(high * _HALF_WORD + low)

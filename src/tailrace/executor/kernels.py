@@ -7,14 +7,16 @@ tile of its inputs at a time, so that the intermediate values stay in the proces
 from collections.abc import Callable, Iterator, Sequence
 from copy import deepcopy
 from dataclasses import dataclass, replace
+from functools import cached_property, lru_cache
 from itertools import islice, product
 from math import prod
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
+from tailrace.executor.chains import DTYPES, IDENTITY, Chain
 from tailrace.executor.program import Formula, evaluate
-from tailrace.executor.reducers import Array, Reducer, Variance
+from tailrace.executor.reducers import Array, Fold, Reducer, Variance
 
 TILE_ELEMENTS = 1 << 16
 ROW_ELEMENTS = 64
@@ -23,6 +25,7 @@ MERGE_ELEMENTS = 1 << 10
 
 Index: TypeAlias = tuple[slice, ...]
 _ALL = slice(None)
+_SIDES = {np.minimum: 0, np.maximum: 1}
 
 
 class Arrangement(NamedTuple):
@@ -57,20 +60,27 @@ class Kernel:
     dtype: np.dtype[Any]
 
     def compute(self, *chunks: Any) -> Array:
-        registers, shape, tiles = self._prepare(chunks)
-        if len(tiles) == 1 or not self.tiled:
+        registers, shape = self._prepare(chunks)
+        if prod(shape) <= TILE_ELEMENTS or not self.tiled:
             return self._run(registers, shape)
         largest = max(registers[: len(chunks)], key=np.size)
+        tiles = _tiles(shape, largest.strides, (), TILE_ELEMENTS)
         result = np.empty_like(largest, self.dtype, shape=shape)
         for tile, values in self._each(registers, tiles):
             result[tile] = values
         return result
 
     def reduce(self, reducer: Reducer, *chunks: Any) -> Array:
-        registers, shape, tiles = self._prepare(chunks, reducer.axes * isinstance(reducer, Variance))
-        if len(tiles) == 1:
+        registers, shape = self._prepare(chunks)
+        kept = [axis for axis, length in enumerate(shape) if length > 1 and axis not in reducer.axes]
+        if not kept and self._chain and isinstance(reducer, Fold) and reducer.ufunc in _SIDES:
+            chain, operands = self._chain
+            if extremes := chain.extremes(*[registers[n] for n in operands]):
+                return np.array(extremes[_SIDES[reducer.ufunc]], reducer.dtype, ndmin=len(shape))
+        if prod(shape) <= TILE_ELEMENTS:
             return reducer.start(self._run(registers, shape))
-        kept = [axis for axis in range(len(shape)) if axis not in reducer.axes]
+        strides = max(registers[: len(chunks)], key=np.size).strides
+        tiles = _tiles(shape, strides, reducer.axes * isinstance(reducer, Variance), TILE_ELEMENTS)
         groups: dict[tuple[int, ...], tuple[Index, list[Array]]] = {}
         for tile, values in self._each(registers, tiles):
             _, partials = groups.setdefault(tuple([tile[axis].start for axis in kept]), (tile, []))
@@ -86,9 +96,17 @@ class Kernel:
             result[place] = reducer.merge(*partials)
         return result
 
-    def _prepare(
-        self, chunks: Sequence[Any], whole: Sequence[int] = ()
-    ) -> tuple[list[Any], tuple[int, ...], list[Index]]:
+    @cached_property
+    def _chain(self) -> tuple[Chain, tuple[int, ...]] | None:
+        """The chain and its operands, if that is all that there is to do for each element."""
+        match self.tiled:
+            case [Operation(Chain() as chain, operands, _)]:
+                return chain, operands
+            case [] if not self.once and self.dtype in DTYPES:
+                return IDENTITY, (self.output,)
+        return None
+
+    def _prepare(self, chunks: Sequence[Any]) -> tuple[list[Any], tuple[int, ...]]:
         inputs = [
             arrange(chunk) if arrange else np.asarray(chunk)
             for arrange, chunk in zip(self.arrangements, chunks, strict=True)
@@ -96,7 +114,7 @@ class Kernel:
         shape = tuple(map(max, zip(*[array.shape for array in inputs], strict=True)))
         registers = [*inputs, *self.registers]
         _perform(self.once, registers)
-        return registers, shape, _tiles(shape, inputs, whole)
+        return registers, shape
 
     def _each(self, registers: list[Any], tiles: list[Index]) -> Iterator[tuple[Index, Array]]:
         arrays = [(n, array) for n, array in enumerate(registers[: len(self.arrangements)]) if array.size > 1]
@@ -123,15 +141,14 @@ def _within(tile: Index, shape: Sequence[int]) -> Index:
     return tuple([axis if length > 1 else _ALL for axis, length in zip(tile, shape, strict=True)])
 
 
-def _tiles(shape: tuple[int, ...], inputs: list[Array], whole: Sequence[int]) -> list[Index]:
-    """Cuts the axes that are slowest in the largest input's memory.
+@lru_cache(64)
+def _tiles(
+    shape: tuple[int, ...], strides: tuple[int, ...], whole: tuple[int, ...], room: int
+) -> list[Index]:
+    """Cuts the axes that are slowest in memory, into tiles of up to `room` elements.
 
     Once a tile has long rows, it keeps the `whole` axes first: a variance's partial results merge slowly.
     """
-    if prod(shape) <= TILE_ELEMENTS:
-        return [()]
-    strides = max(inputs, key=np.size).strides
-    room = TILE_ELEMENTS
     cuts: list[list[slice]] = [[] for _ in shape]
     order = sorted(range(len(shape)), key=lambda axis: abs(strides[axis]))
     row = sum(prod(shape[axis] for axis in order[:n]) < ROW_ELEMENTS for n in range(len(order)))
@@ -200,6 +217,8 @@ def call_on_copies(function: Callable[..., Any], *operands: Any) -> Any:
 
 def call_checked(function: Callable[..., Any], dtype: np.dtype[Any], *operands: Any) -> Any:
     values = function(*operands)
+    if type(values) is np.ndarray and values.dtype == dtype:
+        return values
     return as_promised(np.shape(values), dtype, values)
 
 

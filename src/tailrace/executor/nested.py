@@ -16,6 +16,8 @@ class Hole(Leaf):
 
 
 def children(value: Any) -> dict[Any, Any] | None:
+    if type(value) in (int, float):
+        return None
     if type(value) is dict:
         return value
     if type(value) in (list, tuple) or (isinstance(value, tuple) and hasattr(value, "_make")):

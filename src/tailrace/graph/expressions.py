@@ -9,7 +9,7 @@ grid, so only what is asked for is ever read.
 from abc import ABC, abstractmethod
 from bisect import bisect_left, bisect_right
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from itertools import pairwise, product
@@ -18,7 +18,8 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from tailrace.executor import kernels
+from tailrace.executor import chains, kernels
+from tailrace.executor.chains import Chain
 from tailrace.executor.kernels import Arrangement, Kernel, Operation
 from tailrace.executor.nested import Leaf
 from tailrace.executor.program import CALL
@@ -164,8 +165,8 @@ class Expression(Leaf, ABC):
 
     @cached_property
     def kernel(self) -> Kernel:
-        order = in_order(self)
-        users = Counter(x for operation in order for x in operation.operands if isinstance(x, Expression))
+        order = in_order(output := _fused(self))
+        users = _users(order)
         numbers: dict[Expression, int] = {view: number for number, view in enumerate(self.views)}
         registers: list[Any] = []
         once: list[Operation] = []
@@ -185,7 +186,7 @@ class Expression(Leaf, ABC):
                 Operation(operation.function, operands, numbers[operation])
             )
         arrangements = tuple(view.arrangement for view in self.views)
-        return Kernel(arrangements, tuple(registers), tuple(once), tuple(tiled), numbers[self], self.dtype)
+        return Kernel(arrangements, tuple(registers), tuple(once), tuple(tiled), numbers[output], self.dtype)
 
 
 @dataclass(unsafe_hash=True)
@@ -276,7 +277,7 @@ class Elementwise(Expression):
         return (
             isinstance(operand, Elementwise)
             and isinstance(self.function, np.ufunc)
-            and isinstance(operand.function, np.ufunc)
+            and isinstance(operand.function, np.ufunc | Chain)
             and (operand.shape, operand.dtype) == (self.shape, self.dtype)
             and prod(self.shape) > 1
         )
@@ -290,3 +291,74 @@ def in_order(x: Any, found: dict[Elementwise, None] | None = None) -> dict[Eleme
             in_order(operand, found)
         found[x] = None
     return found
+
+
+def _users(operations: Iterable[Elementwise]) -> Counter[Expression]:
+    return Counter(x for operation in operations for x in operation.operands if isinstance(x, Expression))
+
+
+def _fused(root: Expression) -> Expression:
+    """The same values, with each tree of float arithmetic as one `Chain`."""
+    order = in_order(root)
+    users = _users(order)
+    slots: dict[Expression, int] = {}
+    inner: set[Expression] = set()
+    for x in filter(_fits_a_chain, order):
+        slots[x] = 1 + len(x.operands)
+        for operand in x.operands:
+            chained = isinstance(operand, Elementwise) and operand in slots and users[operand] == 1
+            if chained and slots[x] + slots[operand] - 1 <= chains.SLOTS:
+                slots[x] += slots[operand] - 1
+                inner.add(operand)
+    done: dict[Expression, Expression] = {}
+    for x in order:
+        if x in inner:
+            continue
+        function, operands = x.function, x.operands
+        # One ufunc alone is as quick in NumPy, unless a reduction can take its result.
+        if x in slots and (slots[x] > 1 + len(x.operands) or x is root):
+            function, operands = _chain(x, inner)
+        operands = [done.get(each, each) if isinstance(each, Expression) else each for each in operands]
+        done[x] = Elementwise(function, operands, x.dtype)
+    return done.get(root, root)
+
+
+def _is_number(x: Any) -> bool:
+    if isinstance(x, Expression):
+        return prod(x.shape) == 1 and x.dtype.kind == "f"
+    return isinstance(x, int | float | np.floating)
+
+
+def _fits_a_chain(x: Elementwise) -> bool:
+    return (
+        x.function in (*chains.UFUNCS, np.positive)
+        and x.dtype in chains.DTYPES
+        and prod(x.shape) > 1
+        and all(
+            _is_number(each)
+            or (isinstance(each, Expression) and (each.shape, each.dtype) == (x.shape, x.dtype))
+            for each in x.operands
+        )
+    )
+
+
+def _chain(root: Elementwise, inner: set[Expression]) -> tuple[Callable[..., Any], Sequence[Any]]:
+    operands: list[Any] = []
+    steps: list[tuple[Any, list[int]]] = []
+
+    def visit(x: Any) -> int:
+        """An operand's number, or the complement of a step's."""
+        if x is not root and not (isinstance(x, Elementwise) and x in inner):
+            operands.append(x)
+            return len(operands) - 1
+        if x.function is np.positive:
+            return visit(x.operands[0])
+        steps.append((x.function, [visit(each) for each in x.operands]))
+        return ~(len(steps) - 1)
+
+    if visit(root) >= 0:
+        return np.positive, operands
+    numbered = [
+        (ufunc, tuple(n if n >= 0 else len(operands) + ~n for n in places)) for ufunc, places in steps
+    ]
+    return Chain(tuple(numbered), tuple(map(_is_number, operands))), operands

@@ -1,8 +1,10 @@
 /* The loops that read every byte of a field. `_native.pyi` describes them for callers. */
 
 #define Py_LIMITED_API 0x030B0000
+#define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include <fenv.h>
 #include <math.h>
 #include <stdint.h>
 #include <stdlib.h>
@@ -15,8 +17,8 @@
 #include "stack.h"
 
 typedef struct {
-    void (*rate32)(const void *, const void *, double, void *, Py_ssize_t);
-    void (*rate64)(const void *, const void *, double, void *, Py_ssize_t);
+    void (*chain32)(const Chain *, double *);
+    void (*chain64)(const Chain *, double *);
     Survey (*survey32)(const void *, Py_ssize_t, double, double);
     Survey (*survey64)(const void *, Py_ssize_t, double, double);
     int (*moments32)(const Samples *, double *);
@@ -60,21 +62,61 @@ static const Loops *widest_loops(long lanes) {
     return &loops_baseline;
 }
 
-static PyObject *rate(PyObject *module, PyObject *args) {
-    Py_buffer now, before, out;
-    double interval;
-    if (!PyArg_ParseTuple(args, "y*y*dw*", &now, &before, &interval, &out))
+static int is_runnable(const Chain *chain) {
+    int valid = chain->operands > 0 && chain->operands + chain->steps <= CHAIN_SLOTS;
+    for (Py_ssize_t n = 0; n < chain->steps; n++) {
+        const unsigned char *step = chain->code + n * STEP_BYTES;
+        valid &= step[0] < OPERATIONS && Py_MAX(step[1], step[2]) < chain->operands + n;
+    }
+    return valid;
+}
+
+/* Whether the arrays are aligned, contiguous floats of one type, with their elements in the same places. */
+static int lie_alike(const Py_buffer *views, int count) {
+    int alike = count && views->len && PyBuffer_IsContiguous(views, 'A') &&
+                (!strcmp(views->format, "f") || !strcmp(views->format, "d"));
+    for (const Py_buffer *view = views + 1; alike && view < views + count; view++) {
+        alike = !strcmp(view->format, views->format) && view->ndim == views->ndim;
+        for (int axis = 0; alike && axis < view->ndim; axis++)
+            alike = view->shape[axis] == views->shape[axis] && view->strides[axis] == views->strides[axis];
+    }
+    return alike;
+}
+
+static PyObject *run_chain(Chain *chain, const Py_buffer *views, int count) {
+    if (!lie_alike(views, count))
+        Py_RETURN_NONE;
+    double extremes[2] = {0, 0};
+    chain->size = views->len / views->itemsize;
+    feclearexcept(FE_OVERFLOW);
+    (views->itemsize == sizeof(float) ? loops->chain32 : loops->chain64)(chain, extremes);
+    return fetestexcept(FE_OVERFLOW) ? Py_NewRef(Py_None) : Py_BuildValue("dd", extremes[0], extremes[1]);
+}
+
+static PyObject *chain(PyObject *module, PyObject *args) {
+    Chain chain = {0};
+    PyObject *operands, *out;
+    if (!PyArg_ParseTuple(args, "y#O!O", &chain.code, &chain.steps, &PyTuple_Type, &operands, &out))
         return NULL;
-    int alike = now.len == out.len && before.len == out.len && (out.itemsize == 4 || out.itemsize == 8);
-    if (alike)
-        (out.itemsize == 4 ? loops->rate32 : loops->rate64)(now.buf, before.buf, interval, out.buf,
-                                                            out.len / out.itemsize);
-    PyBuffer_Release(&now);
-    PyBuffer_Release(&before);
-    PyBuffer_Release(&out);
-    if (!alike)
-        return PyErr_Format(PyExc_ValueError, "rate takes three float32 or float64 arrays of one size");
-    Py_RETURN_NONE;
+    chain.steps /= STEP_BYTES;
+    chain.operands = PyTuple_Size(operands);
+    if (!is_runnable(&chain) || (out != Py_None && !chain.steps))
+        return PyErr_Format(PyExc_ValueError, "a chain is too long or empty, or has a step that is not valid");
+    Py_buffer views[CHAIN_SLOTS + 1];
+    int held = 0;
+    for (Py_ssize_t slot = 0; slot < chain.operands && !PyErr_Occurred(); slot++) {
+        PyObject *operand = PyTuple_GetItem(operands, slot);
+        if (PyFloat_Check(operand) || PyLong_Check(operand))
+            chain.numbers[slot] = PyFloat_AsDouble(operand);
+        else if (!PyObject_GetBuffer(operand, views + held, PyBUF_RECORDS_RO))
+            chain.arrays[slot] = views[held++].buf;
+    }
+    if (out != Py_None && !PyErr_Occurred() && !PyObject_GetBuffer(out, views + held, PyBUF_RECORDS))
+        chain.out = views[held++].buf;
+    PyObject *result = PyErr_Occurred() ? NULL : run_chain(&chain, views, held);
+    while (held)
+        PyBuffer_Release(views + --held);
+    return result;
 }
 
 static PyObject *survey(PyObject *module, PyObject *args) {
@@ -197,7 +239,7 @@ static PyObject *limit_lanes(PyObject *module, PyObject *args) {
 }
 
 static PyMethodDef methods[] = {
-    {"rate", rate, METH_VARARGS, NULL},
+    {"chain", chain, METH_VARARGS, NULL},
     {"survey", survey, METH_VARARGS, NULL},
     {"moments", moments, METH_VARARGS, NULL},
     {"overlaps", overlaps, METH_VARARGS, NULL},

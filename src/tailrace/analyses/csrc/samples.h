@@ -5,6 +5,23 @@ typedef struct {
     int tied[2];
 } Survey;
 
+/* Slots number a chain's operands and then its steps' results. A step is an operation and two slots. */
+enum { ADD, SUBTRACT, MULTIPLY, DIVIDE, SQUARE, NEGATE, ABSOLUTE, OPERATIONS };
+#define STEP_BYTES 3
+#define CHAIN_SLOTS 24
+#define CHAIN_STRETCH_BYTES 256
+
+typedef struct {
+    const unsigned char *code;
+    Py_ssize_t steps, operands, size;
+    const void *arrays[CHAIN_SLOTS]; /* NULL for a number. */
+    double numbers[CHAIN_SLOTS];
+    void *out;
+} Chain;
+
+/* Turns a float's bits into an integer of the same order, and back. NaN lies beyond infinity. */
+#define KEY_OF(bits) ((bits) ^ (((bits) >> (8 * sizeof(KEY) - 1)) & KEY_MAX))
+
 /* An array of any strides, read as a matrix. Its leading axes are rows, and the others features. */
 typedef struct {
     const Py_buffer *view;
@@ -13,13 +30,13 @@ typedef struct {
 } Samples;
 
 /* The processor's own prefetcher stops at each page's end. */
-#define STRETCH_BYTES 2048
+#define STRETCH_BYTES 1024
 #define STRETCH (STRETCH_BYTES / (Py_ssize_t)sizeof(REAL))
-#define PREFETCH_BYTES 8192
+#define PREFETCH_BYTES 4096
 
-INLINE void prefetch_stretch(const void *current) {
-    for (int ahead = 0; ahead < STRETCH_BYTES; ahead += CACHE_LINE_BYTES)
-        __builtin_prefetch((const char *)current + PREFETCH_BYTES + ahead, 0, 2);
+INLINE void prefetch_ahead(const void *current, int bytes) {
+    for (int ahead = 0; ahead < bytes; ahead += CACHE_LINE_BYTES)
+        __builtin_prefetch((const char *)current + PREFETCH_BYTES + ahead, 0, 3);
 }
 
 /* Products are summed in their own type over one tile only. At 64 float32 features a tile fits the L1 cache. */

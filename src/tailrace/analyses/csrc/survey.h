@@ -4,8 +4,6 @@
  * needs no test of its own, and compilers vectorise an integer maximum where they may not a float one.
  * The pass only notes which stretch holds each extreme; that stretch alone is read again. */
 
-#define KEY_OF(bits) ((bits) ^ (((bits) >> (8 * sizeof(KEY) - 1)) & KEY_MAX))
-
 TARGET static Survey TYPED(survey)(const void *data, Py_ssize_t size, double low, double high) {
     const REAL *values = data, floor = (REAL)low, ceiling = (REAL)high;
     const KEY __attribute__((may_alias)) *bits = data;
@@ -15,7 +13,7 @@ TARGET static Survey TYPED(survey)(const void *data, Py_ssize_t size, double low
     for (Py_ssize_t start = 0; start < size; start += STRETCH) {
         Py_ssize_t end = Py_MIN(size, start + STRETCH);
         KEY least = KEY_MAX, most = -KEY_MAX - 1, inside = 0;
-        prefetch_stretch(values + start);
+        prefetch_ahead(values + start, STRETCH_BYTES);
         for (Py_ssize_t i = start; i < end; i++) {
             KEY key = KEY_OF(bits[i]);
             least = key < least ? key : least;

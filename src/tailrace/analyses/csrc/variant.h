@@ -27,7 +27,7 @@
 #include "basis.h"
 
 static const Loops VARIANT(loops) = {
-    VARIANT(rate32),    VARIANT(rate64),    VARIANT(survey32), VARIANT(survey64),
+    VARIANT(chain32),   VARIANT(chain64),   VARIANT(survey32), VARIANT(survey64),
     VARIANT(moments32), VARIANT(moments64), VARIANT(overlaps), VARIANT(turn),
 };
 

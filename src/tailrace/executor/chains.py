@@ -1,0 +1,60 @@
+"""Several operations of float arithmetic as one function, which reads each operand once."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any, TypeAlias
+
+import numpy as np
+
+from tailrace.analyses import _native
+from tailrace.executor.reducers import Array
+
+UFUNCS = (np.add, np.subtract, np.multiply, np.divide, np.square, np.negative, np.absolute)
+"""In the order of the native loop's codes."""
+DTYPES = (np.dtype(np.float32), np.dtype(np.float64))
+SLOTS = 24
+"""The most operands and steps that the native loop takes together."""
+
+Step: TypeAlias = tuple[np.ufunc, tuple[int, ...]]
+
+
+@dataclass(frozen=True)
+class Chain:
+    """Steps name their arguments by slot: the operands, and then the steps' results, each used once.
+
+    Operands that are not `numbers` have the result's shape and type. NumPy takes over if they lie differently
+    in memory, and after an overflow, which it may have been told to report.
+    """
+
+    steps: tuple[Step, ...]
+    numbers: tuple[bool, ...]
+
+    def __call__(self, *operands: Any) -> Array:
+        first = operands[self.numbers.index(False)]
+        if first.flags.forc and _native.chain(self._code, self._plain(operands), out := np.empty_like(first)):
+            return np.asarray(out)
+        slots = list(operands)
+        for ufunc, arguments in self.steps:
+            spent = slots[max(arguments)] if max(arguments) >= len(operands) else None
+            slots.append(ufunc(*[slots[n] for n in arguments], out=spent))
+        return np.asarray(slots[-1])
+
+    def extremes(self, *operands: Any) -> tuple[float, float] | None:
+        """The result's `min` and `max`, without making it. None where NumPy would take over."""
+        return _native.chain(self._code, self._plain(operands), None)
+
+    def _plain(self, operands: Sequence[Any]) -> tuple[Any, ...]:
+        return tuple(
+            [
+                x.item() if number and isinstance(x, np.ndarray | np.generic) else x
+                for x, number in zip(operands, self.numbers, strict=True)
+            ]
+        )
+
+    @cached_property
+    def _code(self) -> bytes:
+        return bytes(n for ufunc, slots in self.steps for n in (UFUNCS.index(ufunc), slots[0], slots[-1]))
+
+
+IDENTITY = Chain((), (False,))
