@@ -47,8 +47,9 @@ def test_slowdown_times_steps_with_and_without_a_bridge():
 
 
 def test_pod_checks_its_modes():
-    figures = json.loads(benchmark("pod --side 64 --ranks 4 --workers 2 --steps 12 --period 0.1 --json"))
-    print(figures)
+    figures = json.loads(benchmark("pod --side 64 --ranks 4 --workers 2 --steps 30 --period 0.1 --json"))
+    assert figures["answers"]["wrong"] == []
+    assert figures["steps"]["ok"] + figures["steps"].get("skipped", 0) == 30
 
 
 def assemble(field, step, stale_rank=None):
