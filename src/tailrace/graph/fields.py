@@ -2,9 +2,10 @@
 
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
-from functools import lru_cache
+from functools import cache, partial
 from itertools import accumulate, product
 from math import ceil, prod
+from operator import call
 from typing import Any
 
 import numpy as np
@@ -24,9 +25,6 @@ OUTER_RATIO = 4
 """A product that is this much larger than its factors is summed by BLAS."""
 
 
-_span = lru_cache(1 << 12)(boxes.span)
-
-
 class Source(Field):
     """One of the simulation's arrays. Its chunks are the external tasks."""
 
@@ -34,11 +32,18 @@ class Source(Field):
         edges, self._owner = tiling(layout.name, layout.shape, layout.blocks)
         self.layout, self.static = layout, layout.static
         self.edges, self.dtype = tuple(map(tuple, edges)), np.dtype(layout.dtype)
+        self._finders = [cache(partial(_find, axis)) for axis in self.edges]
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        box = tuple(map(_span, region))
+        found = [*map(call, self._finders, region)]
+        box, position, shape = zip(*found, strict=True) if found else ((), (), ())
         details = (self.layout.name, self.layout.dtype, box, None if self.static else lag)
-        return graph.add(PIECE, details, (), self.nbytes(region), self._owner.item(self.locate(region)))
+        return graph.add(PIECE, details, (), prod(shape) * self.dtype.itemsize, self._owner.item(position))
+
+
+def _find(edges: Sequence[int], indices: range) -> tuple[Any, int, int]:
+    """The indices' span, their cell's number and their count."""
+    return boxes.span(indices), bisect_right(edges, indices.start) - 1, len(indices)
 
 
 class Time(Field):
