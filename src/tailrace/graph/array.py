@@ -16,7 +16,7 @@ from dask.delayed import delayed
 from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.lib.mixins import NDArrayOperatorsMixin
 
-from tailrace.executor import kernels, nested
+from tailrace.executor import guards, nested
 from tailrace.graph import foreign, operations
 from tailrace.graph.expressions import Expression
 from tailrace.graph.fields import TIME, Source
@@ -106,7 +106,7 @@ class VirtualArray(NDArrayOperatorsMixin):
         on any matching parts of its arguments, and slices pass through it.
         """
         if elementwise:
-            safe = partial(kernels.call_on_copies, foreign.frozen(f)) if foreign.is_foreign(f) else f
+            safe = partial(guards.call_on_copies, foreign.frozen(f)) if foreign.is_foreign(f) else f
             result = apply_elementwise(safe, self, *others)
             return result.derive(operations.checked(result.expression))
         steps, timeline = _unwrap([self, *others])

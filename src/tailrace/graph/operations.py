@@ -10,7 +10,7 @@ from typing import Any, TypeGuard
 
 import numpy as np
 
-from tailrace.executor import kernels
+from tailrace.executor import guards
 from tailrace.executor.reducers import Fold, Variance
 from tailrace.graph.expressions import Elementwise, Expression, in_order
 from tailrace.graph.fields import Constant, Contraction, Reduction, Source, is_outer_product
@@ -149,7 +149,7 @@ def checked(x: Expression) -> Expression:
             "this function is not elementwise, so its answer would depend on how the array is divided: "
             "drop elementwise=True and write it with dask.array functions"
         )
-    return Elementwise(partial(kernels.call_checked, x.function, x.dtype), x.operands, x.dtype, x.weak)
+    return Elementwise(partial(guards.call_checked, x.function, x.dtype), x.operands, x.dtype, x.weak)
 
 
 def _samples(operands: Sequence[Any], values: Any) -> list[Any]:

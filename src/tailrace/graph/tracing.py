@@ -21,7 +21,7 @@ from dask._task_spec import Task as DaskTask
 from dask.delayed import Delayed, delayed
 from dask.highlevelgraph import HighLevelGraph
 
-from tailrace.executor import kernels, nested
+from tailrace.executor import guards, nested
 from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula, evaluate
 from tailrace.graph import foreign
 from tailrace.graph.expressions import Expression, Field, Region, cells
@@ -141,7 +141,7 @@ class Trace:
             elif call.formula[0] == INPUT:
                 known[self, key, lag] = known[self, call.sources[0], lag]
             else:
-                details = (kernels.evaluate_on_copies if call.foreign else evaluate, call.formula)
+                details = (guards.evaluate_on_copies if call.foreign else evaluate, call.formula)
                 inputs = [known[self, source, lag] for source in call.sources]
                 turn = sum(n for n in key if isinstance(n, int)) if isinstance(key, tuple) else 0
                 known[self, key, lag] = graph.add(CALL, details, inputs, self._nbytes(key, call), turn=turn)
@@ -255,7 +255,7 @@ class Traced(Shaped, Derived):
         task = self._trace.task(graph, self._number, position, lag)
         if self.opaque:
             return task
-        details = (kernels.as_promised, tuple(map(len, region)), self.dtype if self._typed else None)
+        details = (guards.as_promised, tuple(map(len, region)), self.dtype if self._typed else None)
         return graph.add(CALL, details, [task], self.nbytes(region))
 
 

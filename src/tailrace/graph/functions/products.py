@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.graph.array import Axes, VirtualArray
-from tailrace.graph.functions import implements
+from tailrace.graph.functions.registry import implements
 
 
 @implements(np.matmul, np.dot)

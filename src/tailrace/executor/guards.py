@@ -1,0 +1,55 @@
+"""What stands around an analyst's own code: copies of its arguments, and checks of what it returns."""
+
+from collections.abc import Callable
+from copy import deepcopy
+from typing import Any
+
+import numpy as np
+
+from tailrace.executor.program import Formula, evaluate
+
+
+def as_promised(shape: tuple[int, ...], dtype: np.dtype[Any] | None, block: Any) -> Any:
+    """Checks what an analyst's code returned, which kernels would broadcast, truncate or unmask."""
+    if np.shape(block) != shape:
+        raise ValueError(
+            f"a function returned a block of the shape {np.shape(block)} where {shape} was expected: "
+            "give map_blocks the new shape with `chunks`, `drop_axis` or `new_axis`"
+        )
+    if np.ma.is_masked(block):
+        raise ValueError("a mask cannot leave map or scan: return da.ma.filled(result, np.nan)")
+    if dtype is None or dtype.kind not in "biufc" or (block := np.asarray(block)).dtype == dtype:
+        return block
+    cast = (block if dtype.kind == "c" else block.real).astype(dtype)
+    rounds = dtype.kind in "fc" and np.can_cast(block.dtype, dtype, "same_kind")
+    if not rounds and not np.array_equal(cast, block, equal_nan=block.dtype.kind in "fc"):
+        raise TypeError(
+            f"a function returned {block.dtype} values that do not fit {dtype}, the type that was expected: "
+            "have it always return one type, or give map_blocks the `dtype`"
+        )
+    return cast
+
+
+def _private(value: Any) -> Any:
+    try:
+        return deepcopy(value)
+    except (TypeError, ValueError):  # Such as a factorisation that a C library holds, or a pointer.
+        return value
+
+
+def evaluate_on_copies(formula: Formula, *inputs: Any) -> Any:
+    """A read-only array, such as a rank's piece, is safe as it is."""
+    return evaluate(
+        formula, *(x if isinstance(x, np.ndarray) and not x.flags.writeable else _private(x) for x in inputs)
+    )
+
+
+def call_on_copies(function: Callable[..., Any], *operands: Any) -> Any:
+    return function(*map(_private, operands))
+
+
+def call_checked(function: Callable[..., Any], dtype: np.dtype[Any], *operands: Any) -> Any:
+    values = function(*operands)
+    if type(values) is np.ndarray and values.dtype == dtype:
+        return values
+    return as_promised(np.shape(values), dtype, values)
