@@ -58,6 +58,7 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
     add("--uneven", action="store_true", help="the first row of the grid of ranks holds half of the array")
     add("--strided", action="store_true", help="the job reads x[..., ::2]")
     add("--fortran", action="store_true", help="the ranks' arrays are in Fortran order")
+    add("--ghosts", action="store_true", help="they have two ghost cells on every side")
     add("--kill-worker-at", type=int, metavar="STEP", help="SIGKILL the last worker during this timed step")
     add("--ladder", type=float, metavar="RATE", help="then seek the top rate, from RATE steps a second")
     parser.set_defaults(**SHAPES[parser.parse_args(arguments).shape])
@@ -76,7 +77,7 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
 
 
 def measure(options: argparse.Namespace) -> dict[str, Any]:
-    variations = {name: getattr(options, name) for name in ("uneven", "strided", "fortran")}
+    variations = {name: getattr(options, name) for name in ("uneven", "strided", "fortran", "ghosts")}
     field = Field(options.ranks, tuple(options.chunk), options.seed, **variations)
     cores = Cores.plan(options.workers, options.pin)
     shown = "ranks", "workers", "processes", "chunk", "steps", "period", "seed", "kill_worker_at"

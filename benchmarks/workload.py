@@ -36,6 +36,8 @@ class Field:
     strided: bool = False
     """The job reads every other feature."""
     fortran: bool = False
+    ghosts: bool = False
+    """Each chunk is the inside of an array with two ghost cells on every side."""
 
     @cached_property
     def edges(self) -> tuple[np.ndarray, np.ndarray]:
@@ -69,7 +71,9 @@ class Field:
         random = np.random.default_rng([self.seed, rank, number])
         chunk = random.standard_normal(self.block(rank).shape, dtype=np.float32)
         chunk += 0.25
-        return np.asfortranarray(chunk) if self.fortran else chunk
+        width = 2 * self.ghosts
+        padded = np.asarray(np.pad(chunk, width), order="F" if self.fortran else "C")
+        return padded[tuple(slice(width, width + length) for length in chunk.shape)]
 
     def stamp(self, rank: int | np.ndarray, step: int) -> np.ndarray:
         return self._stamps[(rank * 101 + step) % STAMPS]
