@@ -23,6 +23,17 @@ def test_any_view_is_packed_in_its_own_order(data, dtype):
     assert bytes(piece[-3:]) == b"\xff" * 3
 
 
+@pytest.mark.parametrize("dtype", ["uint8", "int16", "float32", "complex128"])
+@pytest.mark.parametrize("row", [16, 17, 61, 64, 1023])
+@pytest.mark.parametrize("offset", [0, 2, 4, 28])
+def test_a_large_array_among_ghost_cells_is_packed_at_any_alignment(dtype, row, offset):
+    rows = 300_000 // row
+    source = np.random.default_rng(row).integers(100, size=(rows, row + 3)).astype(dtype)[:, 1:-2]
+    piece = memoryview(bytearray(b"\xff" * (offset + source.nbytes + 64)))
+    assert not _copy.gather(source, piece, 0, offset, True)
+    assert bytes(piece) == bytes(offset) + source.tobytes() + b"\xff" * 64
+
+
 def test_a_fortran_section_is_not_transposed():
     section = np.zeros((8, 9, 10), order="F")[1:-1, 2:, :]
     assert _copy.gather(section, memoryview(bytearray(section.nbytes)), 0, 0, True)

@@ -4,21 +4,58 @@
  */
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
+#include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/timerfd.h>
+
+#define STREAM_BYTES (256 << 10) /* Less may well fit in the cache, and stay there until it is sent. */
+#define STREAM_RUN_BYTES 64
+#define AHEAD_BYTES 2048
 
 typedef struct {
     Py_ssize_t count, stride;
 } Axis;
 
+typedef void *Move(void *to, const void *from, size_t size);
+
+#ifdef __SSE2__
+#include <emmintrin.h>
+
+static void stream_word(char *to, const char *from) {
+    int word;
+    memcpy(&word, from, 4);
+    _mm_stream_si32((int *)to, word);
+}
+
+/* Writes whole 4-byte words past the cache. An ordinary store first reads its line from memory, which
+ * takes a third of the bandwidth that the ranks of a node compete for. */
+static void *stream(void *into, const void *source, size_t size) {
+    char *to = into, *end = to + size;
+    const char *from = source;
+    for (; (uintptr_t)to % 16 && to < end; to += 4, from += 4) stream_word(to, from);
+    for (; end - to >= 64; to += 64, from += 64) {
+        __builtin_prefetch(from + AHEAD_BYTES);
+        for (int i = 0; i < 64; i += 16)
+            _mm_stream_si128((__m128i *)(to + i), _mm_loadu_si128((const __m128i *)(from + i)));
+    }
+    for (; end - to >= 16; to += 16, from += 16)
+        _mm_stream_si128((__m128i *)to, _mm_loadu_si128((const __m128i *)from));
+    for (; to < end; to += 4, from += 4) stream_word(to, from);
+    return into;
+}
+#else
+#define stream memcpy
+#define _mm_sfence()
+#endif
+
 #define PICK(size) \
     for (Py_ssize_t i = 0; i < axis.count; i++) memcpy(to + i * (size), from + i * axis.stride, size)
 
 /* Copies runs of `run` bytes along the axes, the slowest first. Returns the end of what it wrote. */
-static char *walk(char *to, const char *from, const Axis *axes, int depth, Py_ssize_t run) {
+static char *walk(char *to, const char *from, const Axis *axes, int depth, Py_ssize_t run, Move *move) {
     if (depth == 0) {
-        memcpy(to, from, run);
+        move(to, from, run);
         return to + run;
     }
     Axis axis = axes[0];
@@ -29,7 +66,7 @@ static char *walk(char *to, const char *from, const Axis *axes, int depth, Py_ss
         return to + axis.count * run;
     }
     for (Py_ssize_t i = 0; i < axis.count; i++)
-        to = walk(to, from + i * axis.stride, axes + 1, depth - 1, run);
+        to = walk(to, from + i * axis.stride, axes + 1, depth - 1, run, move);
     return to;
 }
 
@@ -47,7 +84,9 @@ static int copy(char *to, const Py_buffer *source) {
     }
     Py_ssize_t run = source->itemsize;
     if (depth && axes[depth - 1].stride == run) run *= axes[--depth].count;
-    walk(to, source->buf, axes, depth, run);
+    int streams = source->len >= STREAM_BYTES && run >= STREAM_RUN_BYTES && !(((uintptr_t)to | run) % 4);
+    walk(to, source->buf, axes, depth, run, streams ? stream : memcpy);
+    _mm_sfence(); /* Another thread sends the piece. */
     return fortran;
 }
 
