@@ -340,3 +340,18 @@ def test_the_workers_of_a_machine_that_is_cut_off_from_the_ranks_are_benched_tog
     story.world.cuts |= {pair[::way] for pair in product(cut_off, story.simulation.nodes) for way in (1, -1)}
     assert story.world.run(3, lambda: story.scheduler.placement.benched)
     assert [member.machine for member in story.scheduler.placement.benched] == ["machine0"] * 2
+
+
+@pytest.mark.parametrize("epoch_s", [0.3, 0.7, 2])
+@pytest.mark.parametrize("cut_from", ["workers", "ranks"])
+def test_frequent_epochs_do_not_hide_a_cut(cut_from, epoch_s):
+    story = Story(workers=3)
+    world, (victim, *others) = story.world, story.cluster.workers
+    others = others if cut_from == "workers" else story.simulation.nodes
+    world.cuts |= {(victim, other)[::way] for other in others for way in (1, -1)}
+    began = world.now
+    while not story.scheduler.placement.benched:
+        assert world.now - began < 4
+        story.scheduler._seal()
+        world.run(epoch_s, lambda: story.scheduler.placement.benched)
+    assert [member.id for member in story.scheduler.placement.benched] == [victim.name]

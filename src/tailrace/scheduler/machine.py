@@ -44,6 +44,8 @@ class Scheduler(Machine):
         self._lobby = Lobby(self)
         self._sealed_at: int | None = 0
         self._reported_at = self._installed_at = 0
+        self._regrouped_at = 0
+        """When the serving workers last changed."""
         self._change_at: int | None = None
         self._root: Link | None = None
         self._root_silent = self._root_deaf = self._fetch_silent = 0
@@ -184,7 +186,7 @@ class Scheduler(Machine):
             return
         place = placement.primaries[join.rank]
         primary = placement.members[place]
-        settled = self.ticks - self._installed_at > REPORT_TICKS
+        settled = self.ticks - self._regrouped_at > REPORT_TICKS
         complains = join.suspect == primary.address and settled and len(placement.members) > 1
         if complains and self._complaints.uphold(
             join, primary.id, placement.primaries.count(place), self.ticks
@@ -345,6 +347,8 @@ class Scheduler(Machine):
         for worker in (*serving, *(worker for worker in benched if worker.leaving)):
             self._absent.pop(worker.member.id, None)
         placement, budget = self.catalogue.place(self.placement, self._epoch, serving, benched)
+        if self._inherited or placement.members != self.placement.members:
+            self._regrouped_at = self.ticks
         closing = serving[0].leaving and not (self._absent and self.catalogue.running())
         self.placement = replace(placement, rank_timeout_ticks=self._rank_timeout_ticks, closing=closing)
         ledger = self._ledger = self.catalogue.admission.install(self.placement, budget)

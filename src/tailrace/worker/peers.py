@@ -7,14 +7,23 @@ their own, so that no small message waits behind one.
 
 from collections.abc import Iterator, Set
 
-from tailrace.protocol.machine import BEAT_TICKS, STALL_TICKS, SUSPECT_TICKS, Link, Machine, Message, Payload
+from tailrace.protocol.machine import (
+    BEAT_TICKS,
+    DOUBT_TICKS,
+    STALL_TICKS,
+    SUSPECT_TICKS,
+    Link,
+    Machine,
+    Message,
+    Payload,
+)
 from tailrace.protocol.messages import Beat, Hello
 from tailrace.worker.view import View
 
 INSTALL_PATIENCE_TICKS = 50
 """How long a worker vouches for itself to a peer that has the next placement before it does."""
-DIAL_TICKS = 15
-"""Extra time for the first word of a peer that served before too. Each lost SYN costs a second."""
+DIAL_TICKS = 10
+"""Extra time for a new epoch's first word from a peer that was heard until then. A lost SYN costs this."""
 
 
 class Peers:
@@ -24,9 +33,10 @@ class Peers:
         self._view: View | None = None
         self._links: dict[tuple[int, bool], Link] = {}
         self._silent: dict[Link, int] = {}
-        self._unheard: dict[int, int] = {}
-        """By peer: the ticks since any of its links was heard."""
-        self._familiar: set[str] = set()
+        self._unheard: dict[str, int] = {}
+        """By member: the ticks since any link to it was heard. Frequent epochs must not hide a cut."""
+        self._graced: set[str] = set()
+        """Those that have not been heard since they got `DIAL_TICKS`."""
         self._broken: set[int] = set()
         self._early: dict[Link, tuple[int, list[tuple[Message, Payload]]]] = {}
 
@@ -34,11 +44,17 @@ class Peers:
         for link in self.workers:
             self._machine.hangup(link)
         self._view = None
-        self.workers, self._links, self._silent, self._unheard, self._broken = {}, {}, {}, {}, set()
+        self.workers, self._links, self._silent, self._broken = {}, {}, {}, set()
 
     def install(self, view: View, before: View) -> None:
         self._view = view
-        self._familiar = {member.id for member in before.placement.members if before.serving}
+        earlier = {member.id for member in before.placement.members if before.serving}
+        staying = earlier & {member.id for member in view.placement.members}
+        self._unheard = {name: min(DOUBT_TICKS, self._unheard.get(name, 0)) for name in staying}
+        for name in staying - self._graced:
+            if self._unheard[name] <= BEAT_TICKS:
+                self._unheard[name] = -DIAL_TICKS
+        self._graced = staying
 
     def early(self) -> Iterator[tuple[Link, Message, Payload]]:
         """What arrived ahead of the placement."""
@@ -77,8 +93,10 @@ class Peers:
         ticks = self._machine.ticks
         for link in self._silent:
             self._silent[link] = 0 if link in heard else self._silent[link] + 1
-        alive = {self.workers[link] for link in self.workers.keys() & heard}
-        self._unheard = {peer: 0 if peer in alive else count + 1 for peer, count in self._unheard.items()}
+        alive = {self._name(self.workers[link]) for link in self.workers.keys() & heard}
+        for name in map(self._name, set(self.workers.values())):
+            self._unheard[name] = 0 if name in alive else self._unheard.get(name, 0) + 1
+        self._graced -= alive
         if ticks % BEAT_TICKS == 0:
             recent = [link for link, (at, _) in self._early.items() if ticks - at < INSTALL_PATIENCE_TICKS]
             for link in (*self.workers, *recent):
@@ -90,15 +108,17 @@ class Peers:
         if self._view is None:
             return []
         found = {self.workers[link] for link, count in self._silent.items() if count >= STALL_TICKS}
-        found |= {peer for peer in self.workers.values() if self._unheard[peer] >= silent_ticks}
+        found |= {w for w in self.workers.values() if self._unheard.get(self._name(w), 0) >= silent_ticks}
         found |= self._broken if broken else set()
-        return [self._view.workers[worker].id for worker in sorted(found) if self._serves(worker)]
+        return [self._name(worker) for worker in sorted(found) if self._serves(worker)]
+
+    def _name(self, worker: int) -> str:
+        assert self._view
+        return self._view.workers[worker].id
 
     def _serves(self, worker: int) -> bool:
         return self._view is not None and worker < len(self._view.placement.members)
 
     def _add(self, link: Link, worker: int, bulk: bool) -> None:
-        assert self._view
-        self._unheard.setdefault(worker, -DIAL_TICKS * (self._view.workers[worker].id in self._familiar))
         self._links.setdefault((worker, bulk), link)
         self.workers[link], self._silent[link] = worker, 0
