@@ -15,80 +15,13 @@ from tailrace.scheduler.catalogue import RETAINED_JOBS
 from tailrace.scheduler.roster import FIRST_BENCH_TICKS
 from tailrace.worker import machine
 from tailrace.worker.keeper import Keeper
-from tests.checker.judge import USED, judge
+from tests.checker.judge import judge
 from tests.checker.records import Record
 from tests.simulated import users
-from tests.simulated.scenario import RANK_TIMEOUT_TICKS, Cluster
+from tests.simulated.scenario import Cluster
+from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Haltable, Story
 from tests.simulated.users import Canceller, Simulation
 from tests.simulated.world import CLOSE, Executor, World
-
-SIZE = 4
-RANK_TIMEOUT_S = RANK_TIMEOUT_TICKS * TICK_S
-
-
-class Haltable(Simulation):
-    """A halted rank puts nothing. When it goes on, it puts before it has read what came meanwhile."""
-
-    def __init__(self, *arguments, **options):
-        super().__init__(*arguments, **options)
-        self.halted, self._overdue = set(), []
-
-    def pause(self):
-        self.halted = set(range(self.size))
-        for node in self.nodes:
-            node.paused = True
-
-    def go_on(self):
-        self.halted, overdue, self._overdue = set(), self._overdue, []
-        for rank in overdue:
-            self.nodes[rank].paused = False
-            self._begin(rank, self.world.now)
-            self.world.after(0.01, self.world.heal, ())
-
-    def _begin(self, rank, due):
-        if rank in self.halted:
-            self._overdue.append(rank)
-        else:
-            super()._begin(rank, due)
-
-
-class Story:
-    """A run whose first results have come."""
-
-    def __init__(self, workers=2, analysis="total", machines=None):
-        self.world = World(random.Random(0))
-        self.cluster = Cluster(self.world, workers, machines)
-        self.simulation = Haltable(self.world, SIZE, 0.2)
-        self.scheduler = self.cluster.scheduler.machine
-        self.reader = self.submit(100, analysis)
-        self.simulation.start()
-        assert self.world.run(10, lambda: len(self.results) >= 3)
-
-    @property
-    def results(self):
-        return self.reader.reading.results
-
-    @property
-    def aborted(self):
-        return self.scheduler.catalogue.admission.ledger.notice.aborted
-
-    def submit(self, job, analysis):
-        submitter = self.cluster.submit(job, SIZE, (analysis,))
-        assert self.world.run(20, lambda: submitter.done)
-        assert not submitter.refusal
-        return self.cluster.read(job, (analysis,))[0]
-
-    def cut_off(self, rank):
-        """It still reaches the scheduler."""
-        self.world.cuts |= {(rank, worker)[::way] for worker in self.cluster.workers for way in (1, -1)}
-
-    def finish(self):
-        """Closes the ranks after a few more steps. Returns what the checker objects to."""
-        simulation = self.simulation
-        simulation.last_step = simulation.position + 3
-        assert self.world.run(60, lambda: self.reader.done and all(simulation.closed))
-        used = [got.step for got in self.results if got.status in USED]
-        return judge(Record(simulation.logs(), [self.reader.reading]), users.models(SIZE, used))
 
 
 @pytest.mark.parametrize("change", ["job", "worker"])
@@ -125,8 +58,7 @@ def test_a_rank_that_reaches_no_worker_ends_its_run_and_the_workers_are_left_in_
     story = Story(workers=4)
     story.cut_off(rank := story.simulation.nodes[3])
     for end in list(rank.ends.values()):
-        del end.other.node.ends[end.other.link]
-        end.other.node.machine.lose(end.other.link)
+        story.sever(end.other)
     story.world.run(20 * RANK_TIMEOUT_S)
     assert story.aborted == "rank 3 vanished"
     assert story.reader.done
@@ -295,63 +227,19 @@ def test_the_checker_sees_such_work_if_it_is_not_voided():
         assert any("changed to" in violation.what for violation in unpublished_result_returns())
 
 
-@pytest.mark.parametrize(("ways", "stall_s"), [((1,), 20), ((1, -1), 5)])
-def test_one_flow_that_backs_off_evicts_nobody(ways, stall_s):
-    story = Story()
-    cuts = {(story.simulation.nodes[2], worker)[::way] for worker in story.cluster.workers for way in ways}
-    story.world.cuts |= cuts
-    story.world.run(stall_s)
-    story.world.heal(cuts)
-    story.world.run(5)
-    assert story.scheduler.roster.evictions == 0
-    assert story.finish() == []
-
-
-@pytest.mark.parametrize("ways", [(1,), (-1,), (1, -1)])
-def test_one_rank_that_stays_cut_off_from_its_primary_gets_another(ways):
-    story = Story()
-    placement = story.scheduler.placement
-    pair = story.simulation.nodes[2], story.world.nodes[placement.members[placement.primaries[2]].address]
-    story.world.cuts |= {pair[::way] for way in ways}
-    story.world.run(1)
-    seen = story.simulation.position
-    assert story.world.run(45, lambda: any(got.status == "ok" and got.step > seen for got in story.results))
-
-
-def test_a_slow_dial_after_a_new_job_evicts_nobody():
-    story, dial, slowed = Story(), World._dial, []
-
-    def lose_two_tries(world, node, link, address):
-        dial(world, node, link, address)
-        if (end := node.ends[link]).other.node in story.cluster.workers and node in story.cluster.workers:
-            end.due = end.other.due = world.now + 2.2
-            slowed.append(end)
-
-    with mock.patch.object(World, "_dial", lose_two_tries):
-        story.submit(200, "corner")
-    assert slowed
-    assert story.scheduler.roster.evictions == 0
-    assert story.finish() == []
-
-
-def test_the_workers_of_a_machine_that_is_cut_off_from_the_ranks_are_benched_together():
-    story = Story(workers=4, machines=2)
-    cut_off = [node for node in story.cluster.workers if node.machine.member.machine == "machine0"]
-    story.world.cuts |= {pair[::way] for pair in product(cut_off, story.simulation.nodes) for way in (1, -1)}
-    assert story.world.run(3, lambda: story.scheduler.placement.benched)
-    assert [member.machine for member in story.scheduler.placement.benched] == ["machine0"] * 2
-
-
-@pytest.mark.parametrize("epoch_s", [0.3, 0.7, 2])
-@pytest.mark.parametrize("cut_from", ["workers", "ranks"])
-def test_frequent_epochs_do_not_hide_a_cut(cut_from, epoch_s):
-    story = Story(workers=3)
-    world, (victim, *others) = story.world, story.cluster.workers
-    others = others if cut_from == "workers" else story.simulation.nodes
-    world.cuts |= {(victim, other)[::way] for other in others for way in (1, -1)}
-    began = world.now
-    while not story.scheduler.placement.benched:
-        assert world.now - began < 4
-        story.scheduler._seal()
-        world.run(epoch_s, lambda: story.scheduler.placement.benched)
-    assert [member.id for member in story.scheduler.placement.benched] == [victim.name]
+def test_a_rank_that_is_behind_keeps_to_its_budget_when_a_larger_job_comes():
+    world, budget_bytes = World(random.Random(0)), 32_000
+    cluster = Cluster(world, 2)
+    with mock.patch.object(users, "length", lambda rank: 1000):
+        simulation = Haltable(world, 5, 0.02, budget_bytes)
+        submitter = cluster.submit(100, 5, ("corner",))
+        assert world.run(10, lambda: submitter.done)
+        simulation.start()
+        world.run(5)
+        simulation.halted = {2}
+        world.run(5)
+        submitter = cluster.submit(200, 5, ("total",))
+        world.run(12)
+    assert (submitter.done, submitter.refusal) == (True, "")
+    pool = simulation.nodes[2].machine.buffers.pool
+    assert len(pool) * pool.size_bytes <= budget_bytes

@@ -117,6 +117,17 @@ def test_a_rank_that_closes_at_once_still_sends_its_static_array():
     assert (sent.message.key, bytes(sent.payload)) == (m.Key(m.Kind.PIECE, -1, 1), VALUES.tobytes())
 
 
+def test_a_job_that_a_lost_placement_had_too_gets_its_static_array_again():
+    terms = [m.Term(-1, Steps(), [Read("mesh", ((4, 8, 1),))])]
+    driven = Driven(terms)
+    driven.rank.statics.keep({"mesh": VALUES})
+    assert len(driven.flush()) == 1
+    driven.hear("old", m.Route(2, "old", []))
+    assert driven.flush() == []
+    driven.hear("old", m.Route(3, "old", terms))
+    assert [bytes(sent.payload) for sent in driven.flush()] == [VALUES.tobytes()]
+
+
 def test_nobody_waits_for_a_step_whose_run_is_over(driven):
     receipt = driven.put()
     driven.hear("old", m.Route(2, ""))

@@ -34,10 +34,15 @@ class Buffers:
         self._blocks = blocks
         self._outdated: list[int] = []
 
+    @property
+    def is_current(self) -> bool:
+        """Whether the contract is that of the latest terms."""
+        return self.contract.terms is self.terms
+
     def reserve(self, step: int) -> bool:
         """Whether the step now has a buffer for the latest terms. If not, it keeps any that it had."""
         held = self.reserved.get(step)
-        if self.contract.terms is not self.terms:
+        if not self.is_current:
             return False
         if (cut := self.contract.known(step)) is None:
             self.chore = self.chore or partial(self.contract.at, step)
@@ -56,7 +61,7 @@ class Buffers:
 
     def renew(self) -> bool:
         """Brings the reservations up to the latest terms. Returns whether all of them are."""
-        if self.contract.terms is not self.terms:
+        if not self.is_current:
             self.chore = self._work_out
             return False
         self._outdated = [step for step in self._outdated if step in self.reserved and not self.reserve(step)]

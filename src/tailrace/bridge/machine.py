@@ -31,7 +31,7 @@ from tailrace.protocol.machine import (
 
 MAX_RETRY_TICKS = 5
 JOIN_PATIENCE_TICKS = 100
-FAREWELL_PATIENCE_TICKS = 50
+FAREWELL_PATIENCE_TICKS = STALL_TICKS + SUSPECT_TICKS
 
 
 class Rank(Machine):
@@ -56,8 +56,8 @@ class Rank(Machine):
         self.notice = Notice()
         self.buffers = Buffers(self.join.blocks)
         self.votes: set[int] = set()
-        self._static_settled: set[int] = set()
-        """The static steps of the jobs that have been given their piece, or have ended."""
+        self._static_added: set[int] = set()
+        """The static steps of the jobs that have been given their piece."""
         self._epoch = self._routed_in = self._silent = 0
         self._routed = self._doubt = self._said_farewell = False
         self._told: m.Standing | None = None
@@ -228,16 +228,18 @@ class Rank(Machine):
         cut_out, self.statics.pieces = self.statics.pieces, {}
         if self.statics.arrays is None or self._said_farewell:
             return True
+        if not self.buffers.is_current:
+            return False
         for step, cut in self.buffers.contract.static.items():
-            if step in self._static_settled:
+            if step in self._static_added:
                 continue
             if step not in cut_out:
                 self.delegate(partial(self.statics.cut, step, cut))
                 continue
             parts, piece = cut_out[step]
             self._add(m.Copy(m.Key(m.Kind.PIECE, step, self.join.rank), parts), piece)
-            self._static_settled.add(step)
-        return self.buffers.contract.static.keys() <= self._static_settled
+            self._static_added.add(step)
+        return self.buffers.contract.static.keys() <= self._static_added
 
     def _add(self, copy: m.Copy, payload: Payload) -> None:
         self.outbox.parcels[copy.key.step] = Parcel(admitted=True)
@@ -256,7 +258,7 @@ class Rank(Machine):
                 self.buffers.terms = route.terms
                 for step in {term.static_step for term in before} - {t.static_step for t in route.terms}:
                     self.outbox.parcels.pop(step, None)
-                    self._static_settled.add(step)
+                    self._static_added.discard(step)
             self._routed, self._doubt, self._told, self._silent = True, False, None, 0
             self._routed_in = route.epoch
             self.waiting = m.Wait("a job, and room for it on the workers")

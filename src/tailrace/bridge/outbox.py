@@ -56,7 +56,9 @@ class Outbox:
             parcel.admitted = parcel.admitted or step in notice.admitted
             if parcel.receipt is None or parcel.copies is None:
                 continue
-            if notice.is_spent(step) or (parcel.admitted and not parcel.copies):
+            if notice.is_spent(step) and notice.aborted and parcel.admitted and parcel.unconfirmed:
+                self.abandon([step])  # The run may have given up on this very piece.
+            elif notice.is_spent(step) or (parcel.admitted and not parcel.copies):
                 self._settle(parcel, "accepted" if parcel.admitted else "skipped")
                 del self.parcels[step]
 

@@ -110,6 +110,8 @@ class Tally(Message):
     settled: bool = True
     """All that had to move in this epoch has moved."""
     stall_s: float = 0.0
+    severed: bool = False
+    """Some rank's link has closed, and the run ends unless it is soon back or moved."""
 
     def merge(self, other: "Tally") -> "Tally":
         if self.yes is None or other.yes is None:
@@ -133,6 +135,7 @@ class Tally(Message):
             broken=self.broken | other.broken,
             settled=self.settled and other.settled,
             stall_s=max(self.stall_s, other.stall_s),
+            severed=self.severed or other.severed,
         )
 
     def adds_to(self, sent: "Tally") -> bool:
@@ -141,5 +144,5 @@ class Tally(Message):
         return bool(new_votes) or self._news() != sent._news()
 
     def _news(self) -> tuple[object, ...]:
-        ranks = (self.reached, self.present, self.active, self.left, self.gone)
+        ranks = (self.reached, self.present, self.active, self.left, self.gone, self.severed)
         return (*ranks, self.heads, self.loading, self.broken, self.settled)

@@ -93,7 +93,7 @@ class Admission:
         """From where on a larger contract fits the steps that have been promised already."""
         notice = self.ledger.notice
         future = sorted(step for step in (*notice.offers, *notice.admitted) if step >= notice.reached)
-        return future[-budget.room - 1] + 1 if len(future) > budget.room else 0
+        return future[-budget.room - 1] + 1 if len(future) > budget.room else notice.reached
 
     def absorb(self, tally: Tally, now: float) -> None:
         before, old = self.ledger, self.ledger.notice

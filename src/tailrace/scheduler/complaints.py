@@ -1,12 +1,11 @@
 """When ranks are believed that their primary is out of reach.
 
-One rank's word is not enough at first. On a full link a single TCP flow can back off for seconds while its
-neighbours carry on, and an eviction would only send more through that link.
+On a full link a single TCP flow can back off for seconds while its neighbours carry on, and an eviction
+would only send more through that link. So most of a worker's ranks have to agree, unless a link has
+closed, or has been silent for longer than TCP can explain.
 """
 
 from collections import defaultdict
-
-from tailrace.protocol.messages import Join
 
 FRESH_TICKS = 6
 """A rank repeats its complaint more often than this."""
@@ -21,17 +20,17 @@ class Complaints:
         self._upheld: dict[int, set[str]] = defaultdict(set)
         """By rank: the workers that were charged on its word since all ranks were last present."""
 
-    def uphold(self, join: Join, worker: str, its_ranks: int, ticks: int) -> bool:
-        """True if most of the worker's ranks now complain, or this one has for too long."""
-        if len(self._upheld[join.rank]) >= CREDIT:
+    def uphold(self, rank: int, worker: str, needed: int, ticks: int) -> bool:
+        """True once the needed number of ranks are complaining of the worker."""
+        if len(self._upheld[rank]) >= CREDIT:
             return False
-        self._latest[worker][join.rank] = ticks
-        ranks = [rank for rank, at in self._latest[worker].items() if ticks - at <= FRESH_TICKS]
-        if not join.stalled and 2 * len(ranks) <= its_ranks:
+        self._latest[worker][rank] = ticks
+        agreeing = [each for each, at in self._latest[worker].items() if ticks - at <= FRESH_TICKS]
+        if len(agreeing) < needed:
             return False
         del self._latest[worker]
-        for rank in ranks:
-            self._upheld[rank].add(worker)
+        for each in agreeing:
+            self._upheld[each].add(worker)
         return True
 
     def forgive(self) -> None:

@@ -188,9 +188,9 @@ class Scheduler(Machine):
         primary = placement.members[place]
         settled = self.ticks - self._regrouped_at > REPORT_TICKS
         complains = join.suspect == primary.address and settled and len(placement.members) > 1
-        if complains and self._complaints.uphold(
-            join, primary.id, placement.primaries.count(place), self.ticks
-        ):
+        tally = self.catalogue.admission.tally
+        needed = 1 if join.stalled or (tally and tally.severed) else placement.primaries.count(place) // 2 + 1
+        if complains and self._complaints.uphold(join.rank, primary.id, needed, self.ticks):
             self.roster.accuse(RANKS, [primary.id])
             self._seal()
         else:

@@ -91,7 +91,6 @@ class Ranks:
 
     def closed(self, link: Link) -> None:
         rank = self.attached.pop(link).rank
-        self._heard.discard(link)
         if (seat := self._seats.get(rank)) and seat.link == link:
             seat.link, seat.hung_up, seat.silent_ticks = None, True, 0
             for key in [key for key in self._replicas.items if key.home == rank]:
@@ -112,9 +111,9 @@ class Ranks:
                 self._answer(seat)
 
     def watch(self, heard: Set[Link], doubt: bool) -> None:
-        self._heard |= heard & self.attached.keys()
+        self._heard |= heard
         if self._machine.ticks % BEAT_TICKS == 0:
-            reachable = {self.attached[link].machine for link in self._heard}
+            reachable = {each.machine for link, each in self.attached.items() if link in self._heard}
             recent = {seat.link for seat in self._seats.values() if seat.silent_ticks < BACKOFF_TICKS}
             for link, attach in self.attached.items():
                 if link in self._heard or (link in recent and attach.machine in reachable):
@@ -171,6 +170,7 @@ class Ranks:
             left=active < len(self._seats),
             gone=frozenset(gone),
             stall_s=stall_s,
+            severed=any(seat.hung_up and seat.closed_at is None for seat in self._seats.values()),
         )
 
     def _outlives_run(self, message: Message) -> bool:

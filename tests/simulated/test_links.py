@@ -1,0 +1,127 @@
+"""Links that back off, close or are cut: who is evicted, how soon, and that nothing is lost."""
+
+from itertools import product
+from unittest import mock
+
+import pytest
+
+from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Story
+from tests.simulated.world import World
+
+
+@pytest.mark.parametrize(("ways", "stall_s"), [((1,), 20), ((1, -1), 5)])
+def test_one_flow_that_backs_off_evicts_nobody(ways, stall_s):
+    story = Story()
+    cuts = {(story.simulation.nodes[2], worker)[::way] for worker in story.cluster.workers for way in ways}
+    story.world.cuts |= cuts
+    story.world.run(stall_s)
+    story.world.heal(cuts)
+    story.world.run(5)
+    assert story.scheduler.roster.evictions == 0
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("ways", [(1,), (-1,), (1, -1)])
+def test_one_rank_that_stays_cut_off_from_its_primary_gets_another(ways):
+    story = Story()
+    pair = story.simulation.nodes[2], story.primary(2)
+    story.world.cuts |= {pair[::way] for way in ways}
+    story.world.run(1)
+    seen = story.simulation.position
+    assert story.world.run(45, lambda: any(got.status == "ok" and got.step > seen for got in story.results))
+
+
+def test_a_slow_dial_after_a_new_job_evicts_nobody():
+    story, dial, slowed = Story(), World._dial, []
+
+    def lose_two_tries(world, node, link, address):
+        dial(world, node, link, address)
+        if (end := node.ends[link]).other.node in story.cluster.workers and node in story.cluster.workers:
+            end.due = end.other.due = world.now + 2.2
+            slowed.append(end)
+
+    with mock.patch.object(World, "_dial", lose_two_tries):
+        story.submit(200, "corner")
+    assert slowed
+    assert story.scheduler.roster.evictions == 0
+    assert story.finish() == []
+
+
+def test_the_workers_of_a_machine_that_is_cut_off_from_the_ranks_are_benched_together():
+    story = Story(workers=4, machines=2)
+    cut_off = [node for node in story.cluster.workers if node.machine.member.machine == "machine0"]
+    story.world.cuts |= {pair[::way] for pair in product(cut_off, story.simulation.nodes) for way in (1, -1)}
+    assert story.world.run(3, lambda: story.scheduler.placement.benched)
+    assert [member.machine for member in story.scheduler.placement.benched] == ["machine0"] * 2
+
+
+@pytest.mark.parametrize("epoch_s", [0.3, 0.7, 2])
+@pytest.mark.parametrize("cut_from", ["workers", "ranks"])
+def test_frequent_epochs_do_not_hide_a_cut(cut_from, epoch_s):
+    story = Story(workers=3)
+    world, (victim, *others) = story.world, story.cluster.workers
+    others = others if cut_from == "workers" else story.simulation.nodes
+    world.cuts |= {(victim, other)[::way] for other in others for way in (1, -1)}
+    began = world.now
+    while not story.scheduler.placement.benched:
+        assert world.now - began < 4
+        story.scheduler._seal()
+        world.run(epoch_s, lambda: story.scheduler.placement.benched)
+    assert [member.id for member in story.scheduler.placement.benched] == [victim.name]
+
+
+@pytest.mark.parametrize("phase_s", [0, 0.1, 0.2, 0.3])
+def test_ranks_may_dial_again_before_their_primary_has_seen_a_link_close(phase_s):
+    story = Story()
+    story.world.run(phase_s)
+    for end in [end for rank in story.simulation.nodes for end in rank.ends.values()]:
+        story.sever(end)
+    story.world.run(3)
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("both_ends", [False, True])
+@pytest.mark.parametrize("barred_s", [4, 30])
+def test_a_rank_that_cannot_dial_its_primary_again_is_moved_before_its_run_ends(both_ends, barred_s):
+    story = Story()
+    rank, worker = story.simulation.nodes[2], story.primary(2)
+    (end,) = [end for end in worker.ends.values() if end.other.node is rank]
+    for side in (end, end.other)[: 1 + both_ends]:
+        story.sever(side)
+    story.world.cuts |= (cuts := {(rank, worker), (worker, rank)})
+    story.world.run(barred_s)
+    story.world.heal(cuts)
+    story.world.run(15)
+    assert not story.aborted
+    assert story.finish() == []
+
+
+def test_a_rank_that_closes_behind_a_cut_still_ends_the_run():
+    story = Story()
+    simulation, worker = story.simulation, story.primary(2)
+    simulation.halted = set(range(SIZE))
+    story.world.run(2)
+    story.world.cuts |= {(simulation.nodes[2], worker), (worker, simulation.nodes[2])}
+    simulation.last_step = 0
+    simulation.go_on()
+    assert story.world.run(15, lambda: story.reader.done)
+    assert not story.aborted
+
+
+def test_a_piece_that_the_run_gave_up_on_is_not_called_accepted():
+    story = Story()
+    rank = story.simulation.nodes[2]
+    for end in list(rank.ends.values()):
+        story.sever(end)
+        story.sever(end.other)
+    story.world.cuts |= (
+        cuts := {(rank, node)[::way] for node in story.world.nodes.values() for way in (1, -1)}
+    )
+    story.world.run(RANK_TIMEOUT_S + 1)
+    story.world.heal(cuts)
+    story.world.run(10)
+    lost = {got.step for got in story.results if got.status == "lost"}
+    assert {receipt.status for receipt, _ in story.simulation.receipts[2] if receipt.step in lost} == {
+        "pending"
+    }
+    assert lost <= set(rank.machine.outbox.undelivered())
