@@ -19,7 +19,7 @@ of a shared 2.3 GHz Xeon with AVX-512 and one BLAS thread.
 
 Native wins each, and is no less accurate: its scatter matrix is off by 2e-8 of the largest entry at 48 MB, the tiled
 one by 4e-8. It is the one path for float32 and float64. NumPy serves the other
-types, and derivatives of tiles that are not contiguous. The price is a C compiler at installation.
+types, and arithmetic on tiles that are not contiguous. The price is a C compiler at installation.
 
 - **Alert.** NumPy needs a pass each for the peak, for minus infinity and for the count. The native pass compares floats
   through integer keys, which puts NaN beyond infinity for free, and costs little more than reading the piece.
@@ -28,7 +28,8 @@ types, and derivatives of tiles that are not contiguous. The price is a C compil
   scaling, the lead on 48 MB was 2.8x at 3 features, 1.8x at 128, 1.4x at 512 and 1.1x at 1,024. It was not timed
   beyond that.
 - **Derivative.** Multiplying by `1 / dt` would be cheaper than dividing, but would not round as NumPy does. In one
-  native pass the division overlaps the wait for memory instead.
+  native pass the division overlaps the wait for memory instead. Its loop has since become one case of the
+  [native chains](tiled-kernels.md#float-arithmetic-runs-in-one-native-pass).
 
 The baseline variant was cross-compiled for aarch64 and run under QEMU on one input, where it agreed with x86-64 to six
 digits. Its speed there is not measured.

@@ -97,6 +97,8 @@ each. Touching reads are now merged first. CPU seconds to write and compile for 
 | Six shifted slices, which never used Dask | 35.9 | 8.0 |
 
 Stencils stay slow to compile because the shifts cut each piece into 27 regions, which is also why no piece is copied.
+Pausing Python's cycle collector while compiling, and looking each range's cell up once, then cut the `roll` form from
+10.5 to 7.0 s and the slices from 8.2 to 4.9 s (wall time, medians of three alternate runs against 87f33a3).
 Over a derived field these two compute whole cells, or each round of a smoothing loop would ask for regions of its own.
 
 ## An analyst's function runs later

@@ -22,6 +22,28 @@ The slow cells for small pieces look like the allocator's doing: glibc hands fre
 kernel and faults them in again. With its mmap and trim thresholds raised, the Dask form of the first column falls from
 13.8 to 5.8 ms. Tiles of 65,536 elements avoid the effect with no tuning, so that is the size.
 
+## Float arithmetic runs in one native pass
+
+In tiles, `abs(derivative(x)).max` still took four times as long as reading one piece. A native loop made the derivative,
+and then NumPy's `abs` and `max` went over it in the L2 cache while nothing was fetched from memory. A loop for that one
+expression would have helped no other. Instead a small interpreter runs any tree of `+`, `-`, `*`, `/`, squares, signs and
+`abs` on 256 bytes at a time, and can keep the extremes in place of the result. Each operation rounds as NumPy's does.
+NumPy takes over for operands that are not contiguous, and after an overflow.
+
+Microseconds for one float32 piece, all of the executor's tasks included, on one core of a shared EPYC (Zen 5). Medians of
+three alternate runs against 87f33a3. Each cell has a piece of 1 MiB, then one of 48 MB.
+
+| | Tiles of NumPy | Native chain |
+|---|---|---|
+| `x.max` | 69, 2,280 | 46, 1,340 |
+| `abs(x).max` | 89, 3,360 | 48, 1,410 |
+| `abs(derivative(x)).max` | 167, 6,380 | 98, 2,470 |
+| `abs(x - x.lag(1)).max` | 136, 4,940 | 97, 2,470 |
+| `alert(derivative(x))` | 172, 8,730 | 128, 6,640 |
+
+Interpreting was expected to want long stretches, but they leave memory idle between their bursts of prefetches. For the
+growth rate of 1 MiB the loop alone took 93 µs with stretches of 1,024 bytes, 65 with 512 and 55 with 256. Sums stay in NumPy.
+
 ## Float32 near 1e19
 
 For 4 million float32 values of 3e19 with fluctuations of 0.1%, NumPy's variance and its mean of `n * n` are both

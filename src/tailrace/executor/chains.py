@@ -31,14 +31,21 @@ class Chain:
     numbers: tuple[bool, ...]
 
     def __call__(self, *operands: Any) -> Array:
-        first = operands[self.numbers.index(False)]
-        if first.flags.forc and _native.chain(self._code, self._plain(operands), out := np.empty_like(first)):
-            return np.asarray(out)
+        if (result := self.natively(*operands)) is not None:
+            return result
         slots = list(operands)
         for ufunc, arguments in self.steps:
             spent = slots[max(arguments)] if max(arguments) >= len(operands) else None
             slots.append(ufunc(*[slots[n] for n in arguments], out=spent))
         return np.asarray(slots[-1])
+
+    def natively(self, *operands: Any) -> Array | None:
+        """None where NumPy would take over, or is as quick."""
+        first = operands[self.numbers.index(False)]
+        if len(self.steps) < 2 or not first.flags.forc:
+            return None
+        out: Array = np.empty_like(first)
+        return out if _native.chain(self._code, self._plain(operands), out) else None
 
     def extremes(self, *operands: Any) -> tuple[float, float] | None:
         """The result's `min` and `max`, without making it. None where NumPy would take over."""

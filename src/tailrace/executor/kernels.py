@@ -61,6 +61,10 @@ class Kernel:
         registers, shape = self._prepare(chunks)
         if prod(shape) <= TILE_ELEMENTS or not self.tiled:
             return self._run(registers, shape)
+        if self._chain:
+            chain, operands = self._chain
+            if (whole := chain.natively(*[registers[n] for n in operands])) is not None:
+                return whole
         largest = max(registers[: len(chunks)], key=np.size)
         tiles = _tiles(shape, largest.strides, (), TILE_ELEMENTS)
         result = np.empty_like(largest, self.dtype, shape=shape)

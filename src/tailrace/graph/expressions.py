@@ -315,8 +315,9 @@ def _fused(root: Expression) -> Expression:
         if x in inner:
             continue
         function, operands = x.function, x.operands
-        # One ufunc alone is as quick in NumPy, unless a reduction can take its result.
-        if x in slots and (slots[x] > 1 + len(x.operands) or x is root):
+        # A single ufunc gains from a chain only if it is all that stands before a `min` or `max`.
+        alone = x is root and all(isinstance(each, View) or _is_number(each) for each in x.operands)
+        if x in slots and (slots[x] > 1 + len(x.operands) or alone):
             function, operands = _chain(x, inner)
         operands = [done.get(each, each) if isinstance(each, Expression) else each for each in operands]
         done[x] = Elementwise(function, operands, x.dtype)
