@@ -15,6 +15,7 @@ from tailrace.protocol.placement import Member
 
 RANKS = "ranks"
 """Stands for any rank as an accuser."""
+NAMED = 3
 MEMORY_TICKS = 300
 FIRST_BENCH_TICKS = 30
 MAX_BENCH_TICKS = 450
@@ -82,7 +83,8 @@ class Roster:
                     self._bench[name] = (min(until, ticks), term)
             others = {party for pair in disputes if culprit in pair for party in pair} - {culprit}
             named = sorted(here[other].member.address if other in here else "its ranks" for other in others)
-            self._evict(culprit, ticks, f"it lost touch with {', '.join(named)}")
+            more = f" and {len(named) - NAMED} more" if len(named) > NAMED else ""
+            self._evict(culprit, ticks, f"it lost touch with {', '.join(named[:NAMED])}{more}")
             if RANKS in others and len(neighbours) < len(here):
                 for name in sorted(neighbours - {culprit}):
                     if (report := here[name].report) and report.deserted and name in self._serving:

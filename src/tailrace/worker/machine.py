@@ -210,7 +210,7 @@ class Store(Machine):
 
     def _tell(self, worker: int, message: Message, payload: Payload) -> None:
         if worker != self.view.me:
-            self.send(self._peers.link(worker), message, payload)
+            self.send(self._peers.link(worker, payload), message, payload)
             return
         match message:
             case m.Routed() if message.lane in self.feeders:

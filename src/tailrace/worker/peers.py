@@ -1,8 +1,8 @@
 """A worker's links to other workers, and its suspicions of them.
 
 A link belongs to one epoch, and nothing is ever resent within an epoch: a link that breaks or a
-peer that goes silent is a suspicion, and the next epoch repeats whatever was lost. Pieces use links of
-their own, so that no small message waits behind one.
+peer that goes silent is a suspicion, and the next epoch repeats whatever was lost. Large payloads use a
+second link, so that no heartbeat or small message waits behind one, or shares its TCP back-off.
 """
 
 from collections.abc import Iterator, Set
@@ -22,6 +22,7 @@ from tailrace.worker.view import View
 
 INSTALL_PATIENCE_TICKS = 50
 """How long a worker vouches for itself to a peer that has the next placement before it does."""
+BULK_BYTES = 256 << 10
 DIAL_TICKS = 10
 """Extra time for a new epoch's first word from a peer that was heard until then. A lost SYN costs this."""
 
@@ -61,9 +62,12 @@ class Peers:
         early, self._early = self._early, {}
         return ((link, *each) for link, (_, held) in early.items() for each in held)
 
-    def link(self, worker: int, bulk: bool = False) -> Link:
-        if (worker, bulk) not in self._links:
+    def link(self, worker: int, payload: Payload = b"") -> Link:
+        """The one that suits the payload."""
+        if (worker, bulk := len(payload) >= BULK_BYTES) not in self._links:
             assert self._view
+            if bulk:
+                self.link(worker)
             link = self._machine.dial(self._view.workers[worker].address)
             self._machine.send(link, Hello(self._view.epoch, self._view.me, bulk))
             self._add(link, worker, bulk)

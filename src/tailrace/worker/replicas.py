@@ -113,7 +113,7 @@ class Replicas:
         if not item.waiting:
             self._secured(key)
         elif not self._sealed:
-            link = self._link(next(iter(item.waiting)), key)
+            link = self._peers.link(next(iter(item.waiting)), item.payload)
             self._machine.send(link, *((item.copy, item.payload) if fresh else (Have([key]), b"")))
 
     def consider(self, link: Link, keys: Iterable[Key]) -> list[Key]:
@@ -174,12 +174,9 @@ class Replicas:
             item.waiting = set(self._view.holders(key)) - {self._view.me}
             for worker in sorted(item.waiting):
                 self._moving.add(key)
-                keys.setdefault(self._link(worker, key), []).append(key)
+                keys.setdefault(self._peers.link(worker, item.payload), []).append(key)
         for link, its_keys in keys.items():
             self._machine.send(link, Have(sorted(its_keys)))
-
-    def _link(self, worker: int, key: Key) -> Link:
-        return self._peers.link(worker, bulk=key.kind is Kind.PIECE)
 
     def _shelf(self, key: Key) -> dict[Key, Item]:
         return self.results if key.kind is Kind.RESULT else self.items
