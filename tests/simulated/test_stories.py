@@ -243,3 +243,19 @@ def test_a_rank_that_is_behind_keeps_to_its_budget_when_a_larger_job_comes():
     assert (submitter.done, submitter.refusal) == (True, "")
     pool = simulation.nodes[2].machine.buffers.pool
     assert len(pool) * pool.size_bytes <= budget_bytes
+
+
+def test_steps_accepted_everywhere_are_published_though_the_simulation_dies_between_two_schedulers():
+    story = Story(workers=3)
+    world, simulation = story.world, story.simulation
+    world.task_s = 1.0  # The analysis falls further behind than the ranks' timeout.
+    world.kill(story.cluster.scheduler)
+    world.run(1)
+    accepted = [
+        {receipt.step for receipt, _ in own if receipt.status == "accepted"} for own in simulation.receipts
+    ]
+    for node in simulation.nodes:
+        world.kill(node)
+    story.cluster.restart_scheduler()
+    assert world.run(900, lambda: story.reader.done)
+    assert set.intersection(*accepted) <= {got.step for got in story.results if got.status == "ok"}

@@ -24,6 +24,8 @@ class Seat:
     standing: m.Standing | None = None
     """From this epoch."""
     closed_at: int | None = None
+    reached: int = 0
+    """How many steps its copies here bear witness to. They outlive an epoch, and the rank."""
     gone: bool = False
     """The run may have been ended without it, so whatever it brings now comes too late."""
     beside: bool = False
@@ -99,6 +101,8 @@ class Ranks:
     def note(self, key: m.Key) -> None:
         if key.kind is m.Kind.FAREWELL and key.home in self._seats:
             self._seats[key.home].closed_at = key.step
+        elif key.kind in (m.Kind.PIECE, m.Kind.STAMP) and (seat := self._seats.get(key.home)):
+            seat.reached = max(seat.reached, key.step + 1)
 
     def secured(self, key: m.Key) -> None:
         if seat := self._seats.get(key.home):
@@ -143,7 +147,7 @@ class Ranks:
         yes, no, gone = offers, frozenset[int](), set()
         reached, low, stall_s, present, active = 0, FOREVER, 0.0, True, 0
         for rank, seat in self._seats.items():
-            standing = seat.standing
+            standing, reached = seat.standing, max(reached, seat.reached)
             if standing:
                 reached, stall_s = max(reached, standing.position), max(stall_s, standing.stall_s)
             if seat.closed_at is not None:
