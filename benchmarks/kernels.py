@@ -10,13 +10,14 @@ import time
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from tailrace.analyses import _native, sketch
+from tailrace.analyses import sketch
 from tailrace.analyses.basis import Layout
 from tailrace.analyses.moments import piece_moments
 from tailrace.analyses.pca import SPARE_DIRECTIONS
 from tailrace.analyses.peaks import Watch
 from tailrace.analyses.tiles import TILE_ELEMENTS, tiles
 from tailrace.executor.chains import Chain
+from tailrace.simd import _native
 
 PIECES = {"48 MB": ((500, 375, 64), 12), "1 MiB": ((64, 64, 64), 64)}
 ROUNDS = 5

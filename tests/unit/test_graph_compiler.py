@@ -294,7 +294,7 @@ REFUSALS = [
     (lambda x: x.map(lambda a, t: a / a.max() * t, x.time, elementwise=True), "not elementwise"),
     (lambda x: x.map(lambda a: 3), "does not depend on the step"),
     (lambda x: x.map(lambda a: {"a": a}) + 1, "Python object"),
-    (lambda x: x.map_blocks(lambda a: a + LOCK.locked()), "cannot be sent.*lock"),
+    (lambda x: x.map_blocks(lambda a: a + LOCK.locked()), "'<lambda>' cannot be sent.*lock"),
     (lambda x: scan(lambda s, a: s + a, 0, x), r"\(new_state, output\)"),
     (lambda x: scan(lambda s, a: (a, a), np.zeros(3), x), r"from \(3,\) to \(12, 10\)"),
     (lambda x: scan(lambda s, a: ({"b": a}, a), {"a": 0}, x), "items"),

@@ -6,7 +6,6 @@ import sys
 import numpy as np
 import pytest
 
-from tailrace.analyses import _native
 from tailrace.analyses.basis import Layout
 from tailrace.analyses.moments import merge_moments, piece_moments
 from tailrace.analyses.peaks import Watch
@@ -14,6 +13,7 @@ from tailrace.analyses.sketch import Turn, empty_tally
 from tailrace.analyses.spectrum import pivots
 from tailrace.analyses.tiles import tiles
 from tailrace.executor.chains import IDENTITY, Chain
+from tailrace.simd import _native
 
 pytestmark = pytest.mark.filterwarnings("error")
 

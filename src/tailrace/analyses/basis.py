@@ -14,12 +14,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.analyses import _native
 from tailrace.analyses.sketch import Turn
 from tailrace.analyses.spectrum import merge_pivots, pivots
+from tailrace.simd import _native
 
 TILE_FEATURES = 128
-"""As in `csrc/stack.h`."""
+"""As in `simd/stack.h`."""
 _BATCH_TILES = 64
 _TIMES_I = np.array([[0.0, -1.0], [1.0, 0.0]])
 

@@ -9,8 +9,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.analyses import _native
 from tailrace.analyses.tiles import TILE_ELEMENTS, tiles
+from tailrace.simd import _native
 
 MIN_TILE_SAMPLES = 1024
 """With fewer, adding a wide tile's product to the total costs more than computing it."""

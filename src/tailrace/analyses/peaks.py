@@ -13,8 +13,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.analyses import _native
 from tailrace.analyses.tiles import TILE_ELEMENTS, tiles
+from tailrace.simd import _native
 
 
 class Finding(NamedTuple):

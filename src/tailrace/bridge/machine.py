@@ -20,6 +20,7 @@ from tailrace.protocol.jobs import Part
 from tailrace.protocol.ledger import Notice
 from tailrace.protocol.machine import (
     BEAT_TICKS,
+    FAREWELL_TICKS,
     SCHEDULER,
     STALL_TICKS,
     SUSPECT_TICKS,
@@ -31,7 +32,6 @@ from tailrace.protocol.machine import (
 
 MAX_RETRY_TICKS = 5
 JOIN_PATIENCE_TICKS = 100
-FAREWELL_PATIENCE_TICKS = STALL_TICKS + SUSPECT_TICKS
 
 
 class Rank(Machine):
@@ -73,7 +73,7 @@ class Rank(Machine):
 
     @property
     def closed_cleanly(self) -> bool:
-        if self._silent > FAREWELL_PATIENCE_TICKS:  # Only steps are worth waiting for a dead cluster.
+        if self._silent > FAREWELL_TICKS:  # Only steps are worth waiting for a dead cluster.
             return self._closing and not self.outbox.steps()
         return self._closing and not self.outbox.parcels and (self._said_farewell or not self.run)
 
@@ -156,7 +156,7 @@ class Rank(Machine):
             self._stop_asking()
         if not self._address:
             return
-        # Only beats count as signs of life: the primary sends them while it hears this rank, so they
+        # Only beats count as signs of life: the primary sends them while it hears this machine, so they
         # show that both directions work.
         self._silent += 1
         if self.ticks % BEAT_TICKS == 0:

@@ -7,8 +7,8 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from tailrace.analyses import _native
 from tailrace.executor.reducers import Array
+from tailrace.simd import _native
 
 UFUNCS = (np.add, np.subtract, np.multiply, np.divide, np.square, np.negative, np.absolute)
 """In the order of the native loop's codes."""

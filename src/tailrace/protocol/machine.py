@@ -14,11 +14,17 @@ from msgspec import Struct
 
 TICK_S = 0.1
 BEAT_TICKS = 4
-SUSPECT_TICKS = 15
+
+# How long a silence is borne, shortest first.
 DOUBT_TICKS = 10
-"""Too short a silence to accuse anybody of, but long enough to bear out another's suspicion."""
+"""Too short to accuse anybody of, but long enough to bear out another's suspicion."""
+SUSPECT_TICKS = 15
 STALL_TICKS = 75
-"""For one link while others to the same worker are heard. It allows TCP five timeouts in a row."""
+"""Of one link, while others to the same worker are heard. It allows TCP five timeouts in a row."""
+FAREWELL_TICKS = STALL_TICKS + SUSPECT_TICKS
+"""A closing rank waits until even its lone complaint would have got it another primary."""
+BACKOFF_TICKS = 300
+"""A rank whose machine is heard is taken to be waiting for its turn on a full link."""
 
 SCHEDULER = "scheduler"
 EXECUTOR = "executor"

@@ -116,16 +116,15 @@ class Admission:
             skips, self.outdated = [(0, reached, UNKNOWN)], not tally.present
         self._pace.voted(admitted=len(won), late=bool(late) and self.tally is not None)
         self.tally = tally
-        self.ledger = Ledger(
-            notice,
-            self._tracks(tally, reached),
-            skips,
-            before.accepted + accepted,
-            before.skipped + len(passed) - accepted,
-            before.end if tally.active else reached,
-            before.complete,
-            before.contested,
-            tally.lingering,
+        self.ledger = replace(
+            before,
+            notice=notice,
+            tracks=self._tracks(tally, reached),
+            skips=skips,
+            accepted=before.accepted + accepted,
+            skipped=before.skipped + len(passed) - accepted,
+            end=before.end if tally.active else reached,
+            lingering=tally.lingering,
         )
         self._retire(min(tally.low, passed.stop))
 

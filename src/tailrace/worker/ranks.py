@@ -6,14 +6,12 @@ from dataclasses import dataclass, field
 from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.ledger import Tally
-from tailrace.protocol.machine import BEAT_TICKS, DOUBT_TICKS, Link, Machine, Message, Payload
+from tailrace.protocol.machine import BACKOFF_TICKS, BEAT_TICKS, DOUBT_TICKS, Link, Machine, Message, Payload
 from tailrace.worker.replicas import Replicas
 from tailrace.worker.view import View
 
 UNSEEN_FACTOR = 6
 """A rank that has not come at all may only be busy, so it gets longer than one that hung up."""
-BACKOFF_TICKS = 300
-"""So long, a silent rank whose machine is heard is taken to be waiting for its turn on a full link."""
 
 
 @dataclass(slots=True)

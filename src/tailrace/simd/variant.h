@@ -5,7 +5,7 @@
 #define KEY int32_t
 #define KEY_MAX INT32_MAX
 #include "moments.h"
-#include "rate.h"
+#include "chain.h"
 #include "survey.h"
 #undef TYPED
 #undef REAL
@@ -17,7 +17,7 @@
 #define KEY int64_t
 #define KEY_MAX INT64_MAX
 #include "moments.h"
-#include "rate.h"
+#include "chain.h"
 #include "survey.h"
 #undef TYPED
 #undef REAL
