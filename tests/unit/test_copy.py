@@ -27,8 +27,12 @@ def test_any_view_is_packed_in_its_own_order(data, dtype):
 @pytest.mark.parametrize("row", [16, 17, 61, 64, 1023])
 @pytest.mark.parametrize("offset", [0, 2, 4, 28])
 def test_a_large_array_among_ghost_cells_is_packed_at_any_alignment(dtype, row, offset):
-    rows = 300_000 // row
-    source = np.random.default_rng(row).integers(100, size=(rows, row + 3)).astype(dtype)[:, 1:-2]
+    whole = np.random.default_rng(row).integers(100, size=(900_000 // row, row + 3)).astype(dtype)
+    for source in (whole[:, 1:-2], whole[:, 1:-2:2], whole[::-1, ::-3], whole[:, 2:7], whole[:, 3]):
+        assert_packed(source, offset)
+
+
+def assert_packed(source, offset):
     piece = memoryview(bytearray(b"\xff" * (offset + source.nbytes + 64)))
     assert not _copy.gather(source, piece, 0, offset, True)
     assert bytes(piece) == bytes(offset) + source.tobytes() + b"\xff" * 64

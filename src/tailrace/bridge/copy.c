@@ -10,7 +10,8 @@
 #include <sys/timerfd.h>
 
 #define STREAM_BYTES (256 << 10) /* Less may well fit in the cache, and stay there until it is sent. */
-#define STREAM_RUN_BYTES 64
+#define SHORT_RUN_BYTES 64 /* Shorter runs are collected in the cache first. */
+#define STAGED_BYTES 512
 #define AHEAD_BYTES 2048
 
 typedef struct {
@@ -50,7 +51,15 @@ static void *stream(void *into, const void *source, size_t size) {
 #endif
 
 #define PICK(size) \
-    for (Py_ssize_t i = 0; i < axis.count; i++) memcpy(to + i * (size), from + i * axis.stride, size)
+    for (Py_ssize_t i = 0; i < count; i++) memcpy(to + i * (size), from + i * stride, size)
+
+static void pick(char *to, const char *from, Py_ssize_t count, Py_ssize_t stride, Py_ssize_t run) {
+    if (run == 4 && stride == 8) PICK(4); /* With the stride known, the compiler makes vectors of it. */
+    else if (run == 4) PICK(4);
+    else if (run == 8) PICK(8);
+    else if (run == 16) PICK(16);
+    else PICK(run);
+}
 
 /* Copies runs of `run` bytes along the axes, the slowest first. Returns the end of what it wrote. */
 static char *walk(char *to, const char *from, const Axis *axes, int depth, Py_ssize_t run, Move *move) {
@@ -59,11 +68,15 @@ static char *walk(char *to, const char *from, const Axis *axes, int depth, Py_ss
         return to + run;
     }
     Axis axis = axes[0];
-    if (depth == 1 && (run == 4 || run == 8 || run == 16)) {
-        if (run == 4) PICK(4);
-        else if (run == 8) PICK(8);
-        else PICK(16);
-        return to + axis.count * run;
+    if (depth == 1 && run < SHORT_RUN_BYTES) {
+        char staged[STAGED_BYTES];
+        for (Py_ssize_t left = axis.count, count; left; left -= count) {
+            count = Py_MIN(left, STAGED_BYTES / run);
+            pick(staged, from, count, axis.stride, run);
+            move(to, staged, count * run);
+            to += count * run, from += count * axis.stride;
+        }
+        return to;
     }
     for (Py_ssize_t i = 0; i < axis.count; i++)
         to = walk(to, from + i * axis.stride, axes + 1, depth - 1, run, move);
@@ -84,7 +97,7 @@ static int copy(char *to, const Py_buffer *source) {
     }
     Py_ssize_t run = source->itemsize;
     if (depth && axes[depth - 1].stride == run) run *= axes[--depth].count;
-    int streams = source->len >= STREAM_BYTES && run >= STREAM_RUN_BYTES && !(((uintptr_t)to | run) % 4);
+    int streams = source->len >= STREAM_BYTES && !(((uintptr_t)to | run) % 4);
     walk(to, source->buf, axes, depth, run, streams ? stream : memcpy);
     _mm_sfence(); /* Another thread sends the piece. */
     return fortran;
