@@ -15,6 +15,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [suspicion.md](suspicion.md) | Who is evicted when two processes cannot hear each other? |
 | [executors.md](executors.md) | What runs an analysis, and how is it kept from harming others? |
 | [stall.md](stall.md) | What does `put` cost beyond its copy? |
+| [reservations.md](reservations.md) | How does `put` keep its bound when the contract changes? |
 | [transport.md](transport.md) | How do 48 MB get from a rank to a worker? |
 | [task-batching.md](task-batching.md) | A task for each piece, or one batch for each worker? |
 | [kernels.md](kernels.md) | Tiled NumPy or native kernels? |

@@ -36,3 +36,12 @@ a worker, because every store decodes every job whole. On real processes, one fa
 through the scheduler, as each report and each install carries the whole placement. Both grow with workers times ranks:
 at 65,536 ranks and 4,096 workers that is some 4 GB a failover, which no longer fits in 2 s. Sending the placement down the
 tree, and reporting only its epoch, would be the cure. Next comes the scheduler's one descriptor for each joining rank.
+
+## Bytes that grew on separate machines
+
+At 4,096 ranks the scheduler counted under 1 kB a step on one machine, and 3 to 5 kB on separate ones, with the same number of
+messages. We suspected the measurement. Counting by message type showed that ledgers and tallies were flat, at 1.3 kB for 256 ranks and
+1.5 kB for 4,096. But a reader whose poll was 0.8 s late asked where its keeper was, and each answer was the whole placement: 34 kB,
+or 25 steps' worth. The question now names the epoch that the asker has.
+
+Changes still cost in proportion to the cluster. At that size an epoch moves 17 MB through the scheduler, and a `submit` 192 MB.

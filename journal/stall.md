@@ -28,7 +28,8 @@ once. The delay is a kernel timer, so `put` wakes no thread.
 
 ## Wrong guesses
 
-- **That the copy could be faster.** Hand-written streaming stores gained nothing over glibc's, and left the tree.
+- **That the copy could not be faster.** Streaming stores gained nothing in the run above, and left the tree. They
+  [came back](#past-the-cache-after-all).
 - **That a lower priority would keep the sender out of the way.** On S it doubled the stall, probably because a thread that
   is kept off its core may be holding the GIL.
 
@@ -54,8 +55,35 @@ returns `accepted`.
 
 The least hold-back is 2 ms. On S, in one run each, 1 ms gave 0.76 ms (bare copies 0.65) and 2 ms gave 0.65 (0.54).
 
-## Still open
+## Past the cache, after all
 
-In the last fault run, four puts of the rank with the largest piece took 0.23 to 0.52 s, all just after a job was submitted. A new
-contract replaces the rank's buffers and cuts its static arrays under the lock, so `put` is exposed to slow first touches of
-memory. We have not confirmed this. The cure would be to take a contract up only once its buffers exist.
+An ordinary store reads its line from memory before it writes it. That is a third of the copy's traffic, and a node's ranks all
+copy at the same moment. We had tried streaming stores once, on contiguous pieces and while ranks still sent at once, and assumed
+that glibc already did as well. A C probe with 13 threads on a Zen 5 said otherwise, in ms for 48 MB each:
+
+| Runs of | `memcpy` | SSE2 streaming | The same, prefetching 2 KiB ahead | AVX2 streaming |
+|---|---|---|---|---|
+| 48 MB | 7.4 | 5.4 | 5.2 | 5.1 |
+| 96 kB, as between ghost planes | 7.1 | 5.7 | 5.1 | 4.9 |
+| 256 B, as between ghost cells | 7.6 | 5.6 | 5.3 | 5.4 |
+
+With one thread the gain was only 1.05 to 1.3 times, so a probe of one rank would have hidden it. SSE2 with prefetching stays, since
+it needs no choice of instruction set. In the product, in three alternating runs on a quiet machine, medians in ms:
+
+| Stall, `wait=False` | `memcpy` (38425f6) | Streaming (19336e2) |
+|---|---|---|
+| L | 57, 48, 58 | **34, 32, 35** |
+| L with ghost cells | 46, 59, 58 | **38, 34, 31** |
+| S | 0.79, 0.95, 0.82 | 1.06, 0.97, 0.61 |
+| S with ghost cells | 1.0, 1.86, 1.25 | 0.96, 0.61, 0.98 |
+
+We never found out why the first try lost. Plain S is within its noise. Pieces under 256 KiB keep ordinary stores.
+
+Strided reads are collected in 512 bytes of cache and streamed from there (a61b50c). For `x[..., ::2]` on 13 ranks at once that
+took 8.2 and 9.2 ms to 5.0 and 3.7 ms, in two runs each on a busy machine.
+
+## No copy at all
+
+`put` could write-protect the caller's array and return, and copy in the background. We did not build it. A network card's writes
+pass page protection, so a halo exchange could silently change a step. And the cost would only move into the solver's page faults,
+where our measure of the stall would not see it.

@@ -60,3 +60,21 @@ Copying on every step stays, although it loses on CPU and delay for a state as l
 - It takes a second path through the keeper and the feeder, and a step that succeeded can fail when replayed.
 
 If analyses with field-sized state become the main load, `b0f3ed6` is the place to start, with k chosen for each analysis.
+
+## How many versions
+
+`submit` reserved three versions of the state, each on two workers. With a POD's state at 28 times its field, a field larger than
+one worker's memory then needed over 260 workers, before anything else was counted.
+
+The three was also wrong. The keeper starts the next step without waiting for the ledger, and only the ledger frees a version, so
+with the scheduler away a backlog made a version for every step. A large state now has one step under way, which makes two versions
+a true bound, and a small one has as many as it has room for (2508ce7). The cost is a ledger's round trip between a large state's
+steps. With the smaller basis of [pca.md](pca.md), the reserve went from 168 to 86 times the field.
+
+The same commit moves state less. The executor keeps the bytes that it last saved, so the store sends them back only after a failed
+step or a restart. It keeps those bytes, and not the live objects, which may be views of a piece or of each other. Stores receive
+state into reused memory. In one run each on a busy machine, the workers' CPU for a step of an 81 MB field went from 2.6 to 2.0 s for
+the POD, and from 0.53 to 0.34 s for the running mean.
+
+Saving straight into the store's shared memory would avoid two more copies, but add one back, since a task may overwrite its state.
+It would also give analysts' code a writable view of the store. We did not build it.

@@ -21,16 +21,47 @@ most others is benched. It keeps its copies and hands them over, so a wrong gues
 | Do not wait for the accused's report | A deaf worker accused all its peers, and they were evicted two at a time. | An accuser has to answer the seal itself, and the accused get 0.3 s. |
 | Believe every rank | One rank cut off from all workers caused 39 evictions in 60 s. | A rank is believed about two primaries, until all ranks are present again. |
 | A rank that does not come to its new primary is dead | A simulation stopped in a debugger was aborted because a worker joined. | Its former primary vouches for it. |
-| Bench one worker at a time | Two workers of one machine that was cut off from the ranks swapped places every 1.5 s, and a 25 s cut stopped results for 26 s. | A machine's workers may be benched together: 3.8 s. |
+| Bench one worker at a time | Two workers of one machine that was cut off from the ranks swapped places every 1.5 s, and a 25 s cut stopped results for 26 s. | A machine's workers may be benched together, which took 3.8 s. They now go in one epoch, if none hears its ranks. |
 | Back off for up to 120 s | After four short cuts the cluster was not whole for over a minute. | 45 s. |
 
 When the seal's grace of 0.3 s came in, recovery from a pause went from 1.5 s to 3.0 s, and we looked for a second epoch.
 There was none. The reader timed out on its paused keeper, asked the scheduler a moment too early, and sat out a second
 timeout on the same keeper. It now keeps asking while a poll is overdue.
 
+## Saturated links
+
+With more offered than the links carry, healthy workers were evicted: 17 times in 42 s with the ranks' links capped, and 9 times
+in 37 s with the workers'. Each eviction sent pieces again, through the same link. We suspected the store's holding back of large
+pieces. It was not that: the silent sockets were all being read.
+
+`TCP_INFO` gave the cause. Dozens of flows share a full queue, one loses a packet and then its retransmissions, and the kernel waits
+0.23, 0.46 and 0.92 s. The heartbeats are behind the piece. Of 67 silent rank links, 55 were in that state. Between workers, half
+were still waiting for a lost SYN, because every epoch dials afresh just as pieces are sent again.
+
+| Option | Evictions with 64 ranks behind one 400 Mbit/s queue |
+|---|---|
+| One rank's word is enough | 15 in 25 s |
+| A longer timeout | Not built. The back-off doubles without limit, and every true fault would wait longer too. |
+| Heartbeats over UDP | Not built. It needs its own authentication and open ports. |
+| Timeouts that grow after a near miss | Not built. A solver that holds the GIL has a near miss on every step. |
+| Most of a worker's ranks must agree, or one must be silent for 7.5 s | 7 in 25 s. One flow did starve that long, and its eviction set off the rest. |
+| **The same, and a worker answers every rank of a machine that it hears** (88069cc) | 0 in three runs of 40 s |
+
+Between workers, a peer now counts as heard on any link, large payloads have a link of their own, thin streams retransmit without
+back-off, and a new epoch allows for one lost SYN. On virtual machines 88069cc took the two cases above to 0 and 2 evictions, and the
+second from 10 to 24 accepted steps of 40.
+
+The price is a slow answer to a rare fault: a cut between a worker and a few of its ranks takes 7.5 s, or up to 38 s.
+
+Patience then broke three things that had relied on a quick verdict. None showed in 2,000 seeds; a review and the fault test found them.
+
+| What happened | Now |
+|---|---|
+| A rank whose link had closed was given up on after 5 s, before its complaint counted. The run ended, and ten accepted steps were lost. | One rank is believed while any link is known to be closed. |
+| A closing rank gave up after 5 s, so its run never ended. | Its patience follows from the same constant, and the timeouts stand in one list. |
+| Each epoch reset a peer's count of silence. With a job every 2 s, a 15 s cut stopped results for 15 s. The flaw was older, at 0.5 s. | The count outlives epochs: 1.7 s. |
+
 ## Still open
 
-Saturated links do set off evictions. With 4,096 ranks offering 384 MB/s a machine, over links that carry less, there were 19
-in 105 s, on 15 machines that had CPU to spare. Nothing was lost, but each sent pieces again. We could not tell who had
-accused whom, and the scheduler now logs that. If it is the ranks, the next thing to try is to believe them only when most
-of a worker's ranks agree.
+A POD that sends 23 GB of state a step between 256 workers had 9 evictions of healthy workers in 60 steps, and 2 in 45 steps once
+state had its own link. Those are single runs. In the second, no store's loop was ever 0.8 s late, so the silence was the network's.
