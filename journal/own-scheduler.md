@@ -44,4 +44,4 @@ messages. We suspected the measurement. Counting by message type showed that led
 1.5 kB for 4,096. But a reader whose poll was 0.8 s late asked where its keeper was, and each answer was the whole placement: 34 kB,
 or 25 steps' worth. The question now names the epoch that the asker has.
 
-Changes still cost in proportion to the cluster. At that size an epoch moves 17 MB through the scheduler, and a `submit` 192 MB.
+A `submit` still costs in proportion to the cluster: 192 MB at that size, since the scheduler sends each worker the whole job.

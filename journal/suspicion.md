@@ -31,8 +31,8 @@ timeout on the same keeper. It now keeps asking while a poll is overdue.
 ## Saturated links
 
 With more offered than the links carry, healthy workers were evicted: 17 times in 42 s with the ranks' links capped, and 9 times
-in 37 s with the workers'. Each eviction sent pieces again, through the same link. We suspected the store's holding back of large
-pieces. It was not that: the silent sockets were all being read.
+in 37 s with the workers'. Each eviction sent pieces again, through the same link. The store's holding back of large
+pieces was not to blame: the silent sockets were all being read.
 
 `TCP_INFO` gave the cause. Dozens of flows share a full queue, one loses a packet and then its retransmissions, and the kernel waits
 0.23, 0.46 and 0.92 s. The heartbeats are behind the piece. Of 67 silent rank links, 55 were in that state. Between workers, half
