@@ -5,3 +5,8 @@ import os
 from tailrace.protocol.placement import ONE_THREAD
 
 os.environ.update(ONE_THREAD)
+
+
+def pytest_xdist_auto_num_workers():
+    """By itself it counts the machine's cores, even those that this process may not use."""
+    return len(os.sched_getaffinity(0))

@@ -38,10 +38,8 @@ def test_four_times_the_ranks_and_workers_cost_the_scheduler_no_more(tmp_path):
     assert not judge_loads(loads)
 
 
-def test_a_client_that_asks_again_is_not_sent_the_placement_again(running):
-    cluster, run = running()
-    with tailrace.Client(cluster.address) as client:
+def test_a_client_that_asks_again_is_not_sent_the_placement_again():
+    with tailrace.LocalCluster(workers=3) as cluster, tailrace.Client(cluster.address) as client:
         before = client.scheduler_statistics()
-        assert all(client.jobs() for _ in range(200))
-        assert client.scheduler_statistics().bytes_out - before.bytes_out < 200 * 150
-    run.finish()
+        assert not any(client.jobs() for _ in range(200))
+        assert client.scheduler_statistics().bytes_out - before.bytes_out < 200 * 100

@@ -96,7 +96,9 @@ def test_a_bad_analysis_fails_alone_and_only_on_its_bad_steps(running, misdeed, 
 
     cluster, run = running(memory_limit=MEMORY_LIMIT_BYTES)
     with tailrace.Client(cluster.address) as client:
-        values = client.array("phi")[:, :1, :1].map_blocks(sometimes_misbehave)
+        phi = client.array("phi")
+        # It reads from both of the simulation's processes, since one may stop a step before the other.
+        values = phi[:, :1, :1].map_blocks(sometimes_misbehave) + 0 * phi[:, -1:, :1]
         total = tailrace.scan(lambda s, x: (s + x.sum(), s + x.sum()), 0.0, values)
         results = client.submit({"bad": total}, deadline=deadline_s).results("bad", timeout=PATIENCE_S)
         seen = []

@@ -8,6 +8,8 @@ import random
 from itertools import count
 from unittest import mock
 
+from msgspec.structs import replace
+
 from tailrace.protocol.placement import Member
 from tailrace.scheduler.machine import Scheduler
 from tailrace.worker import relay
@@ -224,6 +226,8 @@ class _Scenario:
         accepted = {put.step for log in record.ranks for put in log.puts if put.final == "accepted"}
         accepted |= {got.step for reader in readers for got in reader.reading.results if got.status in USED}
         excuses = Excuses(lost=self.storm, failed=frozenset(self.names if self.storm else ()))
+        if self.storm and any(node.machine.notice.unknown_before for node in simulation.nodes):
+            excuses = replace(excuses, undelivered=True)  # Nobody is left who knows those steps' verdicts.
         return judge(record, users.models(self.size, sorted(accepted)), excuses)
 
     def _recover_from_nothing(self):

@@ -128,6 +128,15 @@ def test_a_job_that_a_lost_placement_had_too_gets_its_static_array_again():
     assert [bytes(sent.payload) for sent in driven.flush()] == [VALUES.tobytes()]
 
 
+@pytest.mark.parametrize("put_first", [True, False])
+def test_a_step_whose_verdict_nobody_knows_is_not_called_skipped(driven, put_first):
+    receipt = put_first and driven.put()
+    driven.hear("old", Notice(epoch=2, reached=5, unknown_before=5))
+    assert (receipt or driven.put()).wait() == "pending"
+    assert driven.rank.outbox.undelivered() == [0]
+    assert driven.rank.begin()[0].status == "skipped", "it never voted for this one"
+
+
 def test_nobody_waits_for_a_step_whose_run_is_over(driven):
     receipt = driven.put()
     driven.hear("old", m.Route(2, ""))

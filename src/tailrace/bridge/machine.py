@@ -119,8 +119,9 @@ class Rank(Machine):
                 self.notice = message
                 self.outbox.judge(message)
                 for step in self.votes.difference(message.offers, message.admitted):
-                    self.votes.remove(step)
-                    self.buffers.reserved.pop(step, None)
+                    if not self.position <= step < message.unknown_before:
+                        self.votes.remove(step)
+                        self.buffers.reserved.pop(step, None)
             case m.Beat():
                 self._silent, self._doubt, self.intake_s = 0, message.doubt, message.intake_s
             case m.Want():

@@ -56,8 +56,12 @@ class Outbox:
             parcel.admitted = parcel.admitted or step in notice.admitted
             if parcel.receipt is None or parcel.copies is None:
                 continue
-            if notice.is_spent(step) and notice.aborted and parcel.admitted and parcel.unconfirmed:
-                self.abandon([step])  # The run may have given up on this very piece.
+            # An aborted run may have given up on this very piece.
+            unsure = (
+                notice.aborted and parcel.unconfirmed if parcel.admitted else step < notice.unknown_before
+            )
+            if notice.is_spent(step) and unsure:
+                self.abandon([step])
             elif notice.is_spent(step) or (parcel.admitted and not parcel.copies):
                 self._settle(parcel, "accepted" if parcel.admitted else "skipped")
                 del self.parcels[step]

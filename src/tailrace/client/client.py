@@ -102,7 +102,7 @@ class Client:
     def _placement(self) -> Placement:
         """A scheduler that has just started knows of no job until its workers have reported."""
         deadline, waiting = time.monotonic() + self._directory.timeout_s, Waiting()
-        while not (overview := loops.call(self._directory.describe())).epoch:
+        while (overview := loops.call(self._directory.describe())).placement and not overview.placement.epoch:
             if time.monotonic() >= deadline:
                 raise ClusterError(f"the cluster is still waiting for {overview.waiting_for}")
             waiting.note(overview.waiting_for)

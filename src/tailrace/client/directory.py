@@ -23,6 +23,10 @@ class Directory:
         self.timeout_s = timeout_s
         self._scheduler = scheduler
 
+    @property
+    def _question(self) -> m.Describe:
+        return m.Describe(self.placement.epoch or None)
+
     async def ask(
         self, question: Message, kind: type[M], payload: Payload = b"", patience_s: float = PATIENCE_S
     ) -> tuple[M, Payload]:
@@ -40,12 +44,10 @@ class Directory:
             await asyncio.sleep(TICK_S)
 
     async def describe(self) -> m.Overview:
-        return self._remember((await self.ask(m.Describe(self.placement.epoch), m.Overview))[0])
+        return self._remember((await self.ask(self._question, m.Overview))[0])
 
     async def describe_once(self) -> m.Overview:
-        return self._remember(
-            (await self.caller.ask(SCHEDULER, m.Describe(self.placement.epoch), m.Overview))[0]
-        )
+        return self._remember((await self.caller.ask(SCHEDULER, self._question, m.Overview))[0])
 
     async def fetch(self, name: str, kind: type[Document]) -> Document:
         _, packed = await self.ask(m.Fetch(name), m.Fetched)
@@ -54,7 +56,7 @@ class Directory:
         return documents.unpack(packed, kind)
 
     def _remember(self, overview: m.Overview) -> m.Overview:
-        if overview.placement.epoch > self.placement.epoch:
+        if overview.placement and overview.placement.epoch > self.placement.epoch:
             self.placement = overview.placement
             self.caller.forget({SCHEDULER, *(member.address for member in self.placement.members)})
         return overview

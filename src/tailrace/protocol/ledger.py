@@ -39,6 +39,8 @@ class Notice(Message):
     live: list[int] = []
     """The admitted steps whose pieces are still needed, lags included."""
     aborted: str = ""
+    unknown_before: int = 0
+    """All who knew the verdicts before this step are gone, so an unlisted one may have been admitted."""
 
     @property
     def version(self) -> tuple[int, int]:

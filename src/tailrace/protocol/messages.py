@@ -255,14 +255,13 @@ class Fetched(Message):
 
 
 class Describe(Message):
-    epoch: int = 0
+    epoch: int | None = None
     """Of the placement that the asker has."""
 
 
 class Overview(Message):
-    epoch: int
-    placement: Placement
-    """Left empty if the asker has it, since it grows with the cluster."""
+    placement: Placement | None
+    """None if the asker has it, since it grows with the cluster."""
     open_run: str
     """The run that takes new jobs, if there is one."""
     waiting_for: str

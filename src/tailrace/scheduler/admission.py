@@ -73,8 +73,15 @@ class Admission:
         self._budget = Budget()
         self._pace = Pace()
         self._starved = False
-        self.outdated = False
+
+    @property
+    def outdated(self) -> bool:
         """Other workers may have decided more steps under an earlier scheduler, and are gone."""
+        return self.ledger.notice.unknown_before == FOREVER
+
+    def outdate(self) -> None:
+        """Until every rank has said how far it has come."""
+        self.ledger = replace(self.ledger, notice=replace(self.ledger.notice, unknown_before=FOREVER))
 
     @property
     def serial(self) -> int:
@@ -113,7 +120,8 @@ class Admission:
             if sum(old.reached <= step < reached for step in notice.admitted) < reached - old.reached:
                 skips = self._explain(range(old.reached, reached), tally)
         if self.outdated:
-            skips, self.outdated = [(0, reached, UNKNOWN)], not tally.present
+            skips = [(0, reached, UNKNOWN)]
+            notice = replace(notice, unknown_before=reached if tally.present else FOREVER)
         self._pace.voted(admitted=len(won), late=bool(late) and self.tally is not None)
         self.tally = tally
         self.ledger = replace(

@@ -339,7 +339,7 @@ class Scheduler(Machine):
     def _install(self) -> None:
         assert self._sealed_at is not None
         if self._inherited and self._lacks_keepers():
-            self.catalogue.admission.outdated = True
+            self.catalogue.admission.outdate()
         serving, benched = self.roster.select(self.ticks)
         for worker in [worker for worker in self.roster.workers.values() if worker.report is None]:
             self._dismiss(worker)
@@ -364,7 +364,7 @@ class Scheduler(Machine):
         for link, join in list(self._lobby.joins.items()):
             self._direct(link, join)
 
-    def _overview(self, known_epoch: int) -> m.Overview:
+    def _overview(self, known_epoch: int | None) -> m.Overview:
         catalogue, tally = self.catalogue, self.catalogue.admission.tally
         over = catalogue.ended or catalogue.admission.ledger.notice.aborted
         # A restarted simulation is at the door before the old one has timed out: its arrays are meant.
@@ -373,7 +373,5 @@ class Scheduler(Machine):
         )
         is_open = catalogue.run and catalogue.run.id == self.placement.run and not (over or superseded)
         rejected = self._lobby.state.reason if self._lobby.state.fatal else ""
-        placement = self.placement if self.placement.epoch != known_epoch else Placement()
-        return m.Overview(
-            self.placement.epoch, placement, self.placement.run if is_open else "", self.waiting_for, rejected
-        )
+        placement = None if self.placement.epoch == known_epoch else self.placement
+        return m.Overview(placement, self.placement.run if is_open else "", self.waiting_for, rejected)
