@@ -185,6 +185,6 @@ class Pod:
         covariance = self.root @ (products - np.outer(sums, sums) / count) @ self.root.T / (count - 1)
         ratios, total = value["explained_variance_ratio"], covariance.trace()
         short = np.linalg.eigvalsh(covariance)[::-1][:COMPONENTS] / total - ratios
-        if short.min() < -TOLERANCE or short.max() > value["dropped"] + TOLERANCE:
+        if not -TOLERANCE <= short.min() <= short.max() <= value["dropped"] + TOLERANCE:
             return f"the ratios fall short by {short}, having dropped {value['dropped']}"
         return _differs("explained_variance", value["explained_variance"], ratios * total)

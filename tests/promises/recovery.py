@@ -16,25 +16,25 @@ from tests.promises.network import Network
 from tests.promises.run import Run
 from tests.promises.site import Site
 
-WORKERS = 4
+MACHINES = ["a", "b", "c", "d"]
 FAULT_S = 4
 
 
-def measure(fault: str, directory: Path) -> str:
+def measure(fault: str, machines: list[str], directory: Path) -> str:
     spans = []
     with (
         Network() as network,
-        Site(directory, [f"m{number}" for number in range(WORKERS)], network) as site,
+        Site(directory, machines, network) as site,
         Run(site.address, directory / "run", site.on) as run,
     ):
-        run.start(WORKERS)
-        for victim in range(WORKERS):
+        run.start(len(machines))
+        for victim in range(len(machines)):
             began_at = time.time()
             with WORKER_FAULTS[fault](site, victim):
                 time.sleep(FAULT_S)
                 run.flows()
                 spans.append((began_at, time.time()))
-            run.repaired(WORKERS)
+            run.repaired(len(machines))
         record = run.finish()
     gaps = [gap for reading in report.live(record).values() for gap in report.gaps(reading)]
     waits = [
@@ -48,8 +48,11 @@ def measure(fault: str, directory: Path) -> str:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--faults", nargs="+", choices=WORKER_FAULTS, default=WORKER_FAULTS)
-    chosen = parser.parse_args().faults
+    parser.add_argument(
+        "--machines", nargs="+", default=MACHINES, help="each worker's; a cut strikes a whole one"
+    )
+    options = parser.parse_args()
     print("| Fault | Median wait (s) | Worst wait (s) | Worst put (s) |\n|---|---|---|---|")
-    for name in chosen:
+    for name in options.faults:
         with tempfile.TemporaryDirectory() as scratch:
-            print(measure(name, Path(scratch)), flush=True)
+            print(measure(name, options.machines, Path(scratch)), flush=True)
