@@ -10,8 +10,10 @@ import os
 import secrets
 import socket
 import struct
+from bisect import bisect_right
 from collections.abc import Callable, Generator
 from dataclasses import dataclass
+from itertools import accumulate
 from typing import Protocol, TypeAlias, cast
 
 import msgspec
@@ -32,6 +34,8 @@ TCP_THIN_LINEAR_TIMEOUTS = 16
 READ_BYTES = 16 << 10
 JOIN_BYTES = 16 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
+WRITE_BYTES = 256 << 20
+"""The most in one write, and about the most that waits in the transport. At 2 GiB uvloop closes the link."""
 
 _Parser: TypeAlias = Generator[int | memoryview, Payload, None]
 """Yields a number of bytes to be given, or a buffer to be filled."""
@@ -73,7 +77,7 @@ class Connection(asyncio.BufferedProtocol):
         self._listener: Listener | None = listener
         self._allocate = allocate
         self._transport: asyncio.Transport | None = None
-        self._proven = False
+        self._proven = self._backed_up = False
         self._queue: list[Payload] = []
         self._ending = "the connection closed"
         self._inbox = memoryview(bytearray(READ_BYTES))
@@ -97,19 +101,29 @@ class Connection(asyncio.BufferedProtocol):
         """Queues a frame until `drain`. The payload must not change while anyone refers to it."""
         self.traffic.messages_out += 1
         self._queue.append(frames.head(message, len(payload), offset))
-        if payload and offset == frames.INLINE:
-            self._queue.append(payload)
+        if offset == frames.INLINE:
+            self._queue += (payload[at : at + WRITE_BYTES] for at in range(0, len(payload), WRITE_BYTES))
 
     def drain(self) -> None:
-        if not (self._proven and self._transport and self._queue) or self._transport.is_closing():
-            return
-        queue, self._queue = self._queue, []
-        sizes = list(map(len, queue))
-        self.traffic.bytes_out += sum(sizes)
-        if max(sizes) <= JOIN_BYTES:
-            self._transport.write(b"".join(queue))
-        else:
-            self._transport.writelines(queue)
+        transport = self._transport
+        while (
+            self._queue and self._proven and not self._backed_up and transport and not transport.is_closing()
+        ):
+            totals = list(accumulate(map(len, self._queue)))
+            count = max(1, bisect_right(totals, WRITE_BYTES))
+            batch, self._queue = self._queue[:count], self._queue[count:]
+            self.traffic.bytes_out += totals[count - 1]
+            if max(map(len, batch)) <= JOIN_BYTES:
+                transport.write(b"".join(batch))
+            else:
+                transport.writelines(batch)
+
+    def pause_writing(self) -> None:
+        self._backed_up = True
+
+    def resume_writing(self) -> None:
+        self._backed_up = False
+        self.drain()
 
     def hold(self, held: bool) -> None:
         """Stops reading for the time being, or goes on."""
@@ -131,6 +145,7 @@ class Connection(asyncio.BufferedProtocol):
         if self._listener is None:
             self._transport.abort()
             return
+        self._transport.set_write_buffer_limits(WRITE_BYTES)
         _sockets[transport] = transport.get_extra_info("socket").fileno()
         self._timer = asyncio.get_running_loop().call_later(
             HANDSHAKE_TIMEOUT_S, self._fail, "the peer did not finish the handshake"
