@@ -51,6 +51,8 @@ class Peers:
         self._view = view
         earlier = {member.id for member in before.placement.members if before.serving}
         staying = earlier & {member.id for member in view.placement.members}
+        if view.placement.members != before.placement.members:  # One eviction must not set off the next.
+            self._unheard, self._graced = {}, set()
         self._unheard = {name: min(DOUBT_TICKS, self._unheard.get(name, 0)) for name in staying}
         for name in staying - self._graced:
             if self._unheard[name] <= BEAT_TICKS:
