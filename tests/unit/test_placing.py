@@ -80,6 +80,10 @@ def test_on_one_machine_each_worker_stands_by_for_one_other():
     assert placing.standbys([None], "a") == [0]
 
 
+def test_a_worker_that_joins_takes_its_share_of_the_second_copies():
+    assert placing.standbys([1, 0, None], "aaa") == [1, 2, 0]
+
+
 def test_second_copies_move_to_a_second_machine_when_one_comes():
     assert placing.standbys([1, 0, None], "aab")[:2] == [2, 2]
 

@@ -84,6 +84,12 @@ def standbys(before: Sequence[int | None], machines: Sequence[str]) -> list[int]
             apart = (other for other in ring if places[other] != places[worker])
             chosen[worker] = min(apart, key=wards.__getitem__, default=worker)
             wards[chosen[worker]] += 1
+    # A worker that joins would otherwise stand by for nobody, while one ends up in every pair.
+    for idle in (worker for worker in range(count) if not wards[worker]):
+        movable = (w for w in range(count) if wards[chosen[w]] > 1 and places[w] != places[idle])
+        if (worker := next(movable, idle)) != idle:
+            wards[chosen[worker]] -= 1
+            chosen[worker], wards[idle] = idle, 1
     return [chosen[worker] for worker in range(count)]
 
 
