@@ -88,7 +88,8 @@ def check_drift(*command, steps=8, **options):
         corner = phi[:, 15:70:3, 5:40:2]
         job = client.submit({"corner": corner.map(lambda step: step), "blob": tailrace.alert(phi, above=0.1)})
         corners, blobs = (list(job.results(name, start=0, timeout=PATIENCE_S)) for name in ("corner", "blob"))
-        output = ranks.communicate(timeout=PATIENCE_S)[0]
+        output = ranks.stdout.read()  # mpiexec can fail if its input closes just as the ranks end.
+        ranks.wait(PATIENCE_S)
 
     used = [result.step for result in corners if result.status == "ok"]
     assert ranks.returncode == 0
