@@ -51,3 +51,11 @@ the state machines:
   for nothing. It showed only when another variant changed the timing. Now no machine hears from a link after hanging up.
 - A rank asked its new primary to release a piece before that had arrived, and `close` sat out its timeout. The simulator
   found the cause once it judged how long `close` took.
+
+A second review and the last fault tests found three more.
+
+| Defect | Now |
+|---|---|
+| How far a run had come was known only from the ranks' reports, which a new epoch forgets. A simulation that died in between ended before steps that it had been told were accepted. | The pieces that a worker holds count too. |
+| With all who knew a verdict gone, a rank took an unlisted step for a skipped one (seed 4934). | Such a step stays `pending`. |
+| Two workers stood by for each other, and a third joined one of them. That one was then in every pair, so a new scheduler could not rule out that it had gone on alone. | A newcomer takes over a share of the second copies. |

@@ -59,7 +59,7 @@ Patience then broke three things that had relied on a quick verdict. None showed
 |---|---|
 | A rank whose link had closed was given up on after 5 s, before its complaint counted. The run ended, and ten accepted steps were lost. | One rank is believed while any link is known to be closed. |
 | A closing rank gave up after 5 s, so its run never ended. | Its patience follows from the same constant, and the timeouts stand in one list. |
-| Each epoch reset a peer's count of silence. With a job every 2 s, a 15 s cut stopped results for 15 s. The flaw was older, at 0.5 s. | The count outlives epochs: 1.7 s. |
+| Each epoch reset a peer's count of silence. With a job every 2 s, a 15 s cut stopped results for 15 s. The flaw was older, at 0.5 s. | The count outlives epochs that keep the same workers: 1.7 s. |
 
 ## Still open
 

@@ -40,3 +40,16 @@ buffers when it learns of a job.
 Waiting puts on L are still mostly `pending`. A worker has to take 768 MB in the 130 ms that the copy leaves, and it manages
 about half that. We blamed its single receiving thread, but more threads changed little: its two cores are shared with the
 analyses. Holding those back until a step has arrived is what we would try next, at the price of a later alert.
+
+## A write of 2 GiB
+
+At a quarter of Halden, with the links overloaded, the ranks closed and the cluster went into a storm: about 30 epochs a second,
+and some 690 evictions in 45 s. Two accepted steps had no result when the run was stopped.
+
+We had just made a peer's silence outlive an epoch, and blamed that. But the simulator would not storm, and the log did not fit: the
+same primary and standby fell out again within 33 ms of meeting, which is too quick for any timeout. So their link was closing. At
+`close` every rank hands its steps over at once, and three steps of sixteen pieces are 2.3 GB. On loopback, 40 pieces in one write
+arrived, and 48 closed the link with no message. Each new epoch then tried the same write.
+
+A connection now gives the transport 256 MiB at a time. The flaw was there from the start. It needs a backlog of full-size pieces,
+which neither the simulator nor the runs at a sixteenth of Halden had.
