@@ -226,7 +226,9 @@ class _Scenario:
         accepted = {put.step for log in record.ranks for put in log.puts if put.final == "accepted"}
         accepted |= {got.step for reader in readers for got in reader.reading.results if got.status in USED}
         excuses = Excuses(lost=self.storm, failed=frozenset(self.names if self.storm else ()))
-        if self.storm and any(node.machine.notice.unknown_before for node in simulation.nodes):
+        unknown_before = max(node.machine.notice.unknown_before for node in simulation.nodes)
+        left = [step for closed in simulation.closed if closed for step in closed.undelivered]
+        if self.storm and all(step < unknown_before for step in left):
             excuses = replace(excuses, undelivered=True)  # Nobody is left who knows those steps' verdicts.
         return judge(record, users.models(self.size, sorted(accepted)), excuses)
 
