@@ -137,6 +137,24 @@ def test_a_step_whose_verdict_nobody_knows_is_not_called_skipped(driven, put_fir
     assert driven.rank.begin()[0].status == "skipped", "it never voted for this one"
 
 
+def test_a_closing_rank_hands_over_large_steps_one_at_a_time_and_no_spent_one(driven, monkeypatch):
+    monkeypatch.setattr("tailrace.bridge.outbox.HANDOVER_BYTES", VALUES.nbytes)
+    keys = [m.Key(m.Kind.PIECE, step, 1) for step in range(3)]
+    driven.hear("old", Notice(epoch=1, serial=2, offers=[0, 1, 2]))
+    driven.flush()
+    driven.hear("old", Notice(epoch=1, serial=3, admitted=[0, 1, 2], live=[0, 1, 2]))
+    for _ in keys:
+        driven.put()
+    driven.flush()
+    driven.hear("old", m.Got(keys))
+    driven.rank.close()
+    assert [sent.message.keys for sent in driven.flush(m.Release)] == [[keys[2]]]
+    driven.hear("old", Notice(epoch=1, serial=4, reached=3, admitted=[2], live=[1, 2]), m.Released([keys[2]]))
+    assert [sent.message.keys for sent in driven.flush(m.Release)] == [[keys[1]]]
+    driven.hear("old", m.Released([keys[1]]))
+    assert [sent.message.key.kind for sent in driven.flush()] == [m.Kind.FAREWELL]
+
+
 def test_nobody_waits_for_a_step_whose_run_is_over(driven):
     receipt = driven.put()
     driven.hear("old", m.Route(2, ""))

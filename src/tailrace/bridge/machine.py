@@ -192,7 +192,7 @@ class Rank(Machine):
         if static_sent:  # They go first, so that no step is accepted without them.
             self.outbox.push()
         if self._leaving:
-            self.outbox.release(list(self.outbox.parcels))
+            self.outbox.hand_over()
         elif crowded > 0:
             self.outbox.release(self.outbox.steps()[:crowded])
 

@@ -12,6 +12,9 @@ from tailrace.protocol.ledger import Notice
 from tailrace.protocol.machine import Message, Payload
 from tailrace.protocol.messages import Copy, Have, Key, Release
 
+HANDOVER_BYTES = 32 << 20
+"""A rank that leaves hands over no further step while this much is on its way."""
+
 
 @dataclass(slots=True)
 class Parcel:
@@ -98,6 +101,14 @@ class Outbox:
             if parcel.copies and parcel.sent and not (parcel.unconfirmed or parcel.releasing):
                 parcel.releasing = True
                 self._send(Release(list(parcel.copies)), b"")
+
+    def hand_over(self) -> None:
+        """Newest first: the older steps are mostly spent before their turn, and so never have to travel."""
+        moving_bytes = 0
+        for step, parcel in sorted(self.parcels.items(), reverse=True):
+            if parcel.sent and moving_bytes < HANDOVER_BYTES:
+                self.release([step])
+                moving_bytes += sum(len(payload) for _, payload in (parcel.copies or {}).values())
 
     def released(self, keys: list[Key]) -> None:
         for key in keys:
