@@ -93,3 +93,10 @@ redirect for an empty contract, and accepted a step without sending it. `6951348
 |---|---|
 | Two workers hold the piece | With 16 ranks of 48 MB each, a worker would have to take in 7.7 GB/s to answer within 0.2 s. Spread over a 5 s step, the same bytes need 0.3 GB/s. |
 | The rank has made its local copy | Nothing is quicker, but confirmed data would die with the rank. This is what `wait=False` does, and it answers `pending`. |
+
+## Leaving
+
+A closing rank first asked for all of its steps to be passed to the standby at once. At a quarter of Halden on overloaded links, that
+queued three steps on each worker's link, and 359 of 1,024 ranks ran out of their 30 s, although all results had been published 12 s
+earlier. A copy cannot be taken out of the queue once it is spent. So a rank now hands over its newest step first, and no other while
+32 MiB are on their way (f4e780b). The newest has to travel in any case, since a derivative keeps it until the run has ended.
