@@ -100,3 +100,7 @@ A closing rank first asked for all of its steps to be passed to the standby at o
 queued three steps on each worker's link, and 359 of 1,024 ranks ran out of their 30 s, although all results had been published 12 s
 earlier. A copy cannot be taken out of the queue once it is spent. So a rank now hands over its newest step first, and no other while
 32 MiB are on their way (f4e780b). The newest has to travel in any case, since a derivative keeps it until the run has ended.
+
+That helped less than we expected. With 12 ranks on capped links, in one run each, `close` took 20.9 s at the median against 24.8 s at
+180 Mbit/s, and half of the ranks timed out either way at 150 Mbit/s. The rest of the cure is probably for a closing rank to say at once
+how far it came. The run's end would then be known, and its last step spent as soon as it is published. That is not built.
