@@ -184,18 +184,22 @@ class Scheduler(Machine):
             or run.instances[join.rank : join.rank + 1] != [join.instance]
         ):
             return
-        place = placement.primaries[join.rank]
-        primary = placement.members[place]
-        settled = self.ticks - self._regrouped_at > REPORT_TICKS
-        complains = join.suspect == primary.address and settled and len(placement.members) > 1
-        tally = self.catalogue.admission.tally
-        needed = 1 if join.stalled or (tally and tally.severed) else placement.primaries.count(place) // 2 + 1
-        if complains and self._complaints.uphold(join.rank, primary.id, needed, self.ticks):
+        primary = placement.members[placement.primaries[join.rank]]
+        if join.suspect == primary.address and self._is_believed(join):
             self.roster.accuse(RANKS, [primary.id])
             self._seal()
         else:
             self._lobby.leave(link)
             self.send(link, m.Directions(run.id, placement.epoch, primary.address))
+
+    def _is_believed(self, complaint: m.Join) -> bool:
+        placement, tally = self.placement, self.catalogue.admission.tally
+        if self.ticks - self._regrouped_at <= REPORT_TICKS or len(placement.members) == 1:
+            return False
+        place = placement.primaries[complaint.rank]
+        alone = complaint.stalled or (tally and tally.severed)
+        needed = 1 if alone else placement.primaries.count(place) // 2 + 1
+        return self._complaints.uphold(complaint.rank, placement.members[place].id, needed, self.ticks)
 
     def _watch_root(self, heard: Set[Link]) -> None:
         admission = self.catalogue.admission
