@@ -30,7 +30,8 @@ class Use(NamedTuple):
 def pin(pids: Iterable[int], cores: Sequence[int]) -> None:
     for pid in pids:
         for thread in psutil.Process(pid).threads():
-            os.sched_setaffinity(thread.id, cores)
+            with suppress(ProcessLookupError):  # The thread has ended since it was listed.
+                os.sched_setaffinity(thread.id, cores)
 
 
 def cpu_seconds(roles: Roles) -> dict[str, float]:
