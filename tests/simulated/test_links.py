@@ -4,8 +4,12 @@ from itertools import product
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
+from tailrace.protocol.messages import Kind
+from tailrace.worker.replicas import Replicas
 from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Story
+from tests.simulated.users import Simulation
 from tests.simulated.world import World
 
 
@@ -125,3 +129,33 @@ def test_a_piece_that_the_run_gave_up_on_is_not_called_accepted():
         "pending"
     }
     assert lost <= set(rank.machine.outbox.undelivered())
+
+
+@pytest.mark.parametrize("analysis", ["change", "rare"])  # One keeps lagged steps, and one a static array.
+def test_close_needs_no_handover_of_what_has_been_analysed(analysis):
+    story, supply = Story(analysis=analysis), Replicas.supply
+
+    def too_full_for_pieces(replicas, link, keys):
+        supply(replicas, link, [key for key in keys if key.kind is not Kind.PIECE])
+
+    with mock.patch.object(Replicas, "supply", too_full_for_pieces):
+        assert story.finish() == []
+    assert max(closed.took_s for closed in story.simulation.closed) < 2
+
+
+def test_the_next_run_waits_for_a_closing_rank_that_has_yet_to_hear_of_its_last_step():
+    story = Story(analysis="corner")
+    world, simulation, worker = story.world, story.simulation, story.primary(0)
+    following = Simulation(world, SIZE, 0.2)
+    for node in following.nodes:
+        node.machine.join = replace(node.machine.join, instance=f"{node.name} again")
+    simulation.last_step = simulation.position + 2
+    world.cuts |= (cuts := {(worker, simulation.nodes[0])})
+    assert world.run(2, lambda: story.reader.done)
+    simulation.nodes[0].paused = True
+    world.run(1)
+    assert not any(node.machine.run for node in following.nodes)
+    world.heal(cuts)
+    world.resume(simulation.nodes[0])
+    assert world.run(2, lambda: all(simulation.closed) and all(node.machine.run for node in following.nodes))
+    assert [closed.undelivered for closed in simulation.closed] == [[]] * SIZE

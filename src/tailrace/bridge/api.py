@@ -115,8 +115,6 @@ class Bridge:
         """Hands over one step. The arrays are the caller's again as soon as this returns."""
         began = perf_counter()
         machine, shell = self._machine, self._shell
-        if self._summary is not None:
-            raise ValueError("the bridge is closed")
         checked = self._check(arrays, machine.position)
         label = float(machine.position if time is None else time)
         if machine.position == 0:
@@ -124,6 +122,8 @@ class Bridge:
         deadline = began + WAKE_MARGIN * self.put_timeout
         starved = shell.was_starved(began)
         with self._lock:
+            if machine.closing:
+                raise ValueError("the bridge is closed")
             receipt, cut, piece = machine.begin()
             try:
                 if cut:

@@ -44,8 +44,8 @@ class Rank(Machine):
         self.statics = Statics(join.blocks)
         self.stall_s = self.intake_s = 0.0
         self.waiting = m.Wait("the scheduler")
+        self.closing = False
         self._machine = machine
-        self._closing = False
         self._scheduler: Link | None = None
         self._primary: Link | None = None
         self._asked_at = self._ask_at = self._retry_ticks = 0
@@ -74,12 +74,12 @@ class Rank(Machine):
     @property
     def closed_cleanly(self) -> bool:
         if self._silent > FAREWELL_TICKS:  # Only steps are worth waiting for a dead cluster.
-            return self._closing and not self.outbox.steps()
-        return self._closing and not self.outbox.parcels and (self._said_farewell or not self.run)
+            return self.closing and not self.outbox.steps()
+        return self.closing and not self.outbox.parcels and (self._said_farewell or not self.run)
 
     @property
     def _leaving(self) -> bool:
-        return self._closing or bool(self.notice.aborted)
+        return self.closing or bool(self.notice.aborted)
 
     def begin(self) -> tuple[Receipt, Cut | None, memoryview]:
         """Starts a put. Unless the step is skipped, the caller cuts it into the piece and calls `finish`."""
@@ -109,7 +109,7 @@ class Rank(Machine):
         self._told = None
 
     def close(self) -> None:
-        self._closing = True
+        self.closing = True
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         match message:
@@ -169,7 +169,7 @@ class Rank(Machine):
                 self._tell_primary(m.Beat())
 
     def advance(self, now: float) -> None:
-        if self._said_farewell and not self.outbox.parcels and not self._closing:
+        if self._said_farewell and not self.outbox.parcels and not self.closing:
             self._start_over()
         silent = self._silent >= SUSPECT_TICKS
         lost = not self.run or self._doubt or silent
@@ -209,15 +209,15 @@ class Rank(Machine):
     def _report(self, ready: bool) -> None:
         no = frozenset(s for s in self.notice.offers if s < self.position and s not in self.votes)
         told = self._told
-        unmoved = told and (told.position, told.ready) == (self.position, ready)
+        unmoved = told and (told.position, told.ready, told.closing) == (self.position, ready, self.closing)
         if told and unmoved and self.votes <= told.yes and no <= told.no:
             low = told.low
             if low == self.position or not self._heard(low):
                 return
         low = min([self.position, *(step for step in self.outbox.parcels if not self._heard(step))])
-        holding = frozenset(self.outbox.parcels)
+        yes, holding = frozenset(self.votes), frozenset(self.outbox.parcels)
         self._told = m.Standing(
-            self._routed_in, self.position, low, frozenset(self.votes), no, holding, self.stall_s, ready
+            self._routed_in, self.position, low, yes, no, holding, self.stall_s, ready, self.closing
         )
         self._tell_primary(self._told)
 

@@ -67,6 +67,9 @@ class Ledger(Message):
     """How many steps before `reached` were admitted."""
     skipped: int = 0
     end: int = FOREVER
+    """Known as soon as no rank will put any more, so that the last steps are not kept for a later one."""
+    vacated: bool = False
+    """Every rank has left too, so another run may take this one's place."""
     complete: bool = False
     """Every copy that still exists is in its place, so a missing one is lost."""
     contested: bool = False
@@ -101,7 +104,9 @@ class Tally(Message):
     """Each rank has either taken up this epoch's contract or left."""
     lingering: bool = False
     """Some rank is still connected to a former primary, and has yet to read that it must move."""
+    putting: bool = False
     active: bool = False
+    """Some rank has yet to leave, though it may be closing."""
     left: bool = False
     gone: frozenset[int] = frozenset()
     """Some of the ranks that left without closing."""
@@ -129,6 +134,7 @@ class Tally(Message):
             no=self.no | other.no,
             present=self.present and other.present,
             lingering=self.lingering or other.lingering,
+            putting=self.putting or other.putting,
             active=self.active or other.active,
             left=self.left or other.left,
             gone=frozenset(sorted(self.gone | other.gone)[:8]),
@@ -146,5 +152,5 @@ class Tally(Message):
         return bool(new_votes) or self._news() != sent._news()
 
     def _news(self) -> tuple[object, ...]:
-        ranks = (self.reached, self.present, self.active, self.left, self.gone, self.severed)
+        ranks = (self.reached, self.present, self.putting, self.active, self.left, self.gone, self.severed)
         return (*ranks, self.heads, self.loading, self.broken, self.settled)

@@ -149,6 +149,8 @@ class Standing(Message):
     stall_s: float
     ready: bool
     """Every step from `position` on will be cut by the epoch's contract."""
+    closing: bool
+    """It will put no more. Its farewell follows once it has handed over what it holds."""
 
 
 class Release(Message):

@@ -131,7 +131,8 @@ class Admission:
             skips=skips,
             accepted=before.accepted + accepted,
             skipped=before.skipped + len(passed) - accepted,
-            end=before.end if tally.active else reached,
+            end=before.end if tally.putting else reached,
+            vacated=before.vacated or not tally.active,
             lingering=tally.lingering,
         )
         self._retire(min(tally.low, passed.stop))

@@ -101,7 +101,7 @@ class Scheduler(Machine):
         catalogue, obstacle = self.catalogue, ""
         if self._sealed_at is not None:
             obstacle = self.waiting_for
-        elif catalogue.run and (catalogue.running() or not catalogue.ended):
+        elif catalogue.run and (catalogue.running() or not catalogue.admission.ledger.vacated):
             obstacle = "the end of the run before it"
         if run := self._lobby.muster(f"{self._epoch:x}", obstacle):
             catalogue.open(run)

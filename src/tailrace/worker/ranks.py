@@ -143,7 +143,7 @@ class Ranks:
     def tally(self) -> Tally:
         offers = frozenset(self._view.ledger.notice.offers)
         yes, no, gone = offers, frozenset[int](), set()
-        reached, low, stall_s, present, active = 0, FOREVER, 0.0, True, 0
+        reached, low, stall_s, present, active, closing = 0, FOREVER, 0.0, True, 0, 0
         for rank, seat in self._seats.items():
             standing, reached = seat.standing, max(reached, seat.reached)
             if standing:
@@ -154,7 +154,7 @@ class Ranks:
                 gone.add(rank)
                 yes = frozenset()
             elif standing:
-                active, low = active + 1, min(low, standing.low)
+                active, closing, low = active + 1, closing + standing.closing, min(low, standing.low)
                 yes, no = yes & standing.yes, no | standing.no
                 present = present and standing.ready and seat.link is not None
             else:
@@ -168,6 +168,7 @@ class Ranks:
             no=no & offers,
             present=present,
             lingering=any(attach.rank not in self._seats for attach in self.attached.values()),
+            putting=active > closing,
             active=active > 0,
             left=active < len(self._seats),
             gone=frozenset(gone),
