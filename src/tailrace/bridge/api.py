@@ -22,8 +22,8 @@ from tailrace.protocol.arrays import Block
 from tailrace.protocol.documents import COPY_BYTES_PER_S
 from tailrace.protocol.messages import Join
 
-WAKE_MARGIN = 0.9
-"""The share of `put_timeout` that a put may use up: the rest is for the thread to be woken."""
+WAIT_SHARE = 0.75
+"""Of `put_timeout`. The rest is for the thread to get a core again, which has taken 30 ms on a busy node."""
 MIN_QUIET_S = 0.002
 MAX_QUIET_S = 0.05
 TURN_S = 0.005
@@ -119,7 +119,7 @@ class Bridge:
         label = float(machine.position if time is None else time)
         if machine.position == 0:
             machine.statics.keep(checked)
-        deadline = began + WAKE_MARGIN * self.put_timeout
+        deadline = began + WAIT_SHARE * self.put_timeout
         starved = shell.was_starved(began)
         with self._lock:
             if machine.closing:

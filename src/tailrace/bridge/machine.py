@@ -261,7 +261,7 @@ class Rank(Machine):
                     self.outbox.parcels.pop(step, None)
                     self._static_added.discard(step)
             self._routed, self._doubt, self._told, self._silent = True, False, None, 0
-            self._routed_in = route.epoch
+            self._routed_in, self.intake_s = route.epoch, route.intake_s
             self.waiting = m.Wait("a job, and room for it on the workers")
             self.outbox.offer_again()
 

@@ -73,7 +73,7 @@ class Beat(Message):
     doubt: bool = False
     """From a worker that may have been replaced without knowing: ask the scheduler."""
     intake_s: float = 0.0
-    """To a rank: the longest that this worker has lately taken to receive a large piece."""
+    """To a rank: how long this worker may take to receive a large piece."""
 
 
 # A rank and the scheduler.
@@ -135,6 +135,8 @@ class Route(Message):
     epoch: int
     address: str
     terms: list[Term] = []
+    intake_s: float = 0.0
+    """As in `Beat`, for the steps that come before the first."""
 
 
 class Standing(Message):

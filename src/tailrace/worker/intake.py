@@ -10,6 +10,8 @@ from tailrace.net.connection import Connection
 
 LARGE_BYTES = 4 << 20
 AT_ONCE = 3
+BEST_BYTES_PER_S = 4e9
+"""About the most that a store takes in while its executors work."""
 
 
 class Intake:
@@ -17,15 +19,17 @@ class Intake:
         self._queue: list[Connection] = []
         self._began: dict[Connection, float] = {}
         self._took_s: deque[float] = deque(maxlen=1)
+        self._least_s = 0.0
         self._flowing = False
 
     @property
     def slowest_s(self) -> float:
-        return max(self._took_s, default=0.0)
+        return max(self._took_s, default=self._least_s)
 
-    def expect(self, ranks: int) -> None:
+    def expect(self, sizes: list[int]) -> None:
         """A new placement brings other pieces. Times are kept for two steps' worth of them."""
-        self._took_s = deque(maxlen=2 * ranks)
+        self._took_s = deque(maxlen=2 * len(sizes))
+        self._least_s = sum(size for size in sizes if size >= LARGE_BYTES) / BEST_BYTES_PER_S
         self._began.clear()
 
     def begin(self, connection: Connection, size_bytes: int) -> None:

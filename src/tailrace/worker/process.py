@@ -19,7 +19,7 @@ from tailrace.net.connection import Connection
 from tailrace.net.shell import Shell
 from tailrace.protocol import memory, tasks
 from tailrace.protocol.machine import EXECUTOR, TICK_S, Link, Message, Payload
-from tailrace.protocol.messages import Beat, Copy, Install, Kind, Vitals, Wait
+from tailrace.protocol.messages import Beat, Copy, Install, Kind, Route, Vitals, Wait
 from tailrace.protocol.placement import ONE_THREAD, Member
 from tailrace.worker import executors
 from tailrace.worker.arena import Arena
@@ -147,15 +147,13 @@ class _StoreShell(Shell[Store]):
             self._intake.end(self.connections[link])
         serving = self.machine.view.serving
         super().received(link, message, payload)
-        if isinstance(message, Install) and serving != self.machine.view.serving:
-            logger.info("benched" if serving else "serving")
         if isinstance(message, Install):
-            self._intake.expect(len(self.machine.view.ranks))
-            self.spawn(
-                self._arena.prepare(
-                    self.machine.view.expected_pieces(), memory.divide(self._limit_bytes).data_bytes
-                )
-            )
+            view = self.machine.view
+            if serving != view.serving:
+                logger.info("benched" if serving else "serving")
+            sizes, room_bytes = view.piece_sizes(), memory.divide(self._limit_bytes).data_bytes
+            self._intake.expect(sizes)
+            self.spawn(self._arena.prepare(sizes * view.steps_kept, room_bytes))
 
     def dial(self, link: Link, address: str) -> None:
         if address != EXECUTOR:
@@ -170,7 +168,7 @@ class _StoreShell(Shell[Store]):
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         if isinstance(message, tasks.Arrived) and isinstance(payload, memoryview):
             to.send(message, payload, self._arena.offset(payload))
-        elif isinstance(message, Beat):
+        elif isinstance(message, Beat | Route):
             to.send(replace(message, intake_s=self._intake.slowest_s))
         elif isinstance(message, Vitals):
             self._cpu_s.update((link, executor.cpu_s()) for link, executor in self._executors.items())

@@ -45,11 +45,15 @@ class View:
     def primary(self, home: int, lane: Lane) -> int:
         return self.placement.holders(home, lane)[0]
 
-    def expected_pieces(self) -> list[int]:
-        """The sizes of the pieces that are here at once while the analyses keep up."""
+    @property
+    def steps_kept(self) -> int:
+        """How many are here at once while the analyses keep up."""
+        return 1 + max((analysis.spec.depth for analysis in self.analyses.values()), default=0)
+
+    def piece_sizes(self) -> list[int]:
+        """Of a step that every analysis asks for."""
         specs = [analysis.spec for analysis in self.analyses.values()]
-        sizes = bytes_by_rank(specs, self.run.layouts, self.ranks) if self.run else []
-        return [size for size in sizes if size] * (1 + max((spec.depth for spec in specs), default=0))
+        return list(filter(None, bytes_by_rank(specs, self.run.layouts, self.ranks))) if self.run else []
 
     def is_obsolete(self, key: Key) -> bool:
         """Once true it stays true, so a worker with an older ledger only errs towards keeping."""
