@@ -102,5 +102,15 @@ earlier. A copy cannot be taken out of the queue once it is spent. So a rank now
 32 MiB are on their way (f4e780b). The newest has to travel in any case, since a derivative keeps it until the run has ended.
 
 That helped less than we expected. With 12 ranks on capped links, in one run each, `close` took 20.9 s at the median against 24.8 s at
-180 Mbit/s, and half of the ranks timed out either way at 150 Mbit/s. The rest of the cure is probably for a closing rank to say at once
-how far it came. The run's end would then be known, and its last step spent as soon as it is published. That is not built.
+180 Mbit/s, and half of the ranks timed out either way at 150 Mbit/s. We had tuned a transfer that was not needed at all. The run's end
+was known only from the farewells, a rank says farewell only when its hands are empty, and until the end is known the last step may yet be
+some later step's lag. So each waited for the other, and only the handover broke the circle.
+
+A closing rank now says so in its next report (ca3d841). Once none is putting, the end is known, and the last step and the static arrays are
+spent with the last result. The handover stays, for a rank that closes long before the others and for an analysis that is far behind.
+
+| Option | Why not |
+|---|---|
+| Send the farewell first | It also means "I can supply nothing more". After a failover the new primary would call a step lost that the rank still holds. |
+| Tell only the rule for lagged steps | Static arrays are kept until their job ends, so they would still have to travel. |
+| Let the next run start at the early end too | A closing rank that had not heard of its last step lost its run, and kept the step `pending`. The ledger has a second flag for that. |

@@ -53,6 +53,14 @@ A worker's heartbeat now carries its slowest recent intake, and all of its ranks
 took the stall from 142 and 171 ms to 36 and 34 ms. With 4 ranks a worker, which it can take in time, every put still
 returns `accepted`.
 
+That left the first step, which waited in vain for 180 ms and was the whole of a large run's 99th percentile. Until a worker has timed a
+piece, it now assumes 4 GB/s for its ranks' sizes (074a92d). Never waiting on the first step would have been simpler, but a small run's first
+`put` should say `accepted`.
+
+A waiting `put` used to give up at nine tenths of its bound. Under faults on busy machines two ended at 201 and 203 ms, after up to 29 ms
+without a core. It now gives up at three quarters. No margin can cover every delay of the operating system, and a wider one only turns a few
+more late `accepted`s into `pending`.
+
 The least hold-back is 2 ms. On S, in one run each, 1 ms gave 0.76 ms (bare copies 0.65) and 2 ms gave 0.65 (0.54).
 
 ## Past the cache, after all
