@@ -50,6 +50,13 @@ def test_a_second_derivative_warms_up_for_two_steps():
     np.testing.assert_array_equal([r.value for r in results[2:]], 2)
 
 
+@pytest.mark.parametrize(("order", "expected"), [(2, 2), (3, 6)])
+def test_a_higher_order_is_exact_for_a_polynomial_on_uneven_times_and_skips(order, expected):
+    sim = Simulation({"x": (TIMES**order + TIMES)[:, None] * np.ones(4)}, times=TIMES)
+    values = sim.values(derivative(sim["x"], order=order), skipped={2})
+    np.testing.assert_allclose(values, np.full((5 - order, 4), expected))
+
+
 def test_time_that_does_not_advance_fails_that_step_alone(phi):
     sim = Simulation({"phi": phi}, times=[0, 1, 1, 0.5, 2, np.nan])
     results = sim.run(derivative(sim["phi"]))
@@ -83,6 +90,15 @@ def test_the_peak_is_placed_in_the_global_array(phi):
     for view in x[:, 5:, :, ::2], x[:, ::-1, 4], x[:, -2, 4, 6], x.transpose(0, 3, 1, 2)[:, None, 2:]:
         assert sim.values(alert(view, below=-20), fragment=True)[1] == Alert(True, 1, -50, (8, 4, 6))
     assert sim.values(alert(abs(derivative(x))[:, 5:], above=20))[0].index == (8, 4, 6)
+
+
+def test_the_peak_of_a_gradient_or_of_rolls_is_placed_in_the_global_array(phi):
+    phi[:, 8, 3, 6], phi[:, 8, 5, 6] = -50, 50
+    sim = Simulation({"phi": phi}, (3, 2))
+    edge = sim["phi"][:, 5:, :, ::2]
+    for slope in np.gradient(edge, axis=2), np.roll(edge, -1, 2) - np.roll(edge, 1, 2):
+        for view in slope, slope[:, ::-1, 2:, 3], slope.transpose(0, 3, 1, 2)[:, None]:
+            assert sim.values(alert(view, above=20))[0].index == (8, 4, 6)
 
 
 def test_a_reduced_array_has_its_own_indices(phi):

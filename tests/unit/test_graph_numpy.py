@@ -39,6 +39,8 @@ CASES = {
     "flip": lambda x: np.flip(x, (1, 3)),
     "squeeze": lambda x: np.expand_dims(x[:, 2:3].squeeze(1), (1, -1)),
     "reshape": lambda x: x.reshape(x.shape[0], -1)[:, 5:40],
+    "reshape across axes": lambda x: x.reshape(-1, 4, 7, 9),
+    "clip to a list": lambda x: np.clip(x, a_min=[-1, 0, 0, 1], a_max=None),
     "sum": lambda x: x.sum(axis=(1, 3)),
     "count": lambda x: (x > 0).sum(SPACE) + np.count_nonzero(x > 1, SPACE),
     "sum of integers": lambda x: (x * 3).sum(1, dtype=int),
@@ -190,6 +192,8 @@ DENSITY = (3e19 * (1 + 1e-3 * np.random.default_rng(1).normal(size=(2, 64, 64, 4
         lambda n: np.sqrt(n**2 + n[:, ::-1] ** 2).mean(3),
         lambda n: (n - n.mean(SPACE, keepdims=True)).max(SPACE),
         lambda n: np.linalg.norm(n, axis=(1, 2)),
+        lambda n: np.linalg.norm(n * n, axis=(1, 2)),
+        lambda n: np.real((z := n + 1j * n[:, ::-1]) * z.conj()).mean(SPACE) + (z * z).imag.sum(SPACE),
         lambda n: np.nanvar(n, axis=SPACE),
         lambda n: (n * n).max(SPACE) + np.nanmin(n**2, SPACE),
         lambda n: np.nanmean(np.where(n > 3e19, n * n, np.nan), axis=SPACE),
@@ -330,8 +334,21 @@ def test_an_elementwise_function_may_treat_one_number_as_a_whole():
     np.testing.assert_array_equal(sim.values(wave.min(SPACE)), np.sin([0, 1, 2]))
 
 
-@pytest.mark.parametrize("function", [np.sum, np.min, np.median])
-def test_a_reduction_is_not_taken_for_an_elementwise_function(function):
+@pytest.mark.parametrize(
+    "function",
+    [
+        np.sum,
+        np.min,
+        np.median,
+        np.sort,
+        np.flipud,
+        lambda a: a.cumsum(0),
+        lambda a: np.roll(a, 1, 1),
+        lambda a: 1e-20 * (a - a.mean(0)),
+        lambda a: np.where(a < 0, a.mean(), a),
+    ],
+)
+def test_a_function_that_looks_along_any_axis_is_not_taken_for_elementwise(function):
     with pytest.raises(ValueError, match="not elementwise"):
         Simulation({"x": DATA})["x"].map(function, elementwise=True)
 

@@ -5,20 +5,27 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.analyses.arguments import require_numbers
+from tailrace.analyses.arguments import require_numbers, whole_number
 from tailrace.graph import VirtualArray
 
 _HALF_WORD = 1 << 32
 
 
-def derivative(x: VirtualArray) -> VirtualArray:
+def derivative(x: VirtualArray, *, order: int = 1) -> VirtualArray:
     """The change since the previous used step, divided by the simulation time between the two.
 
     Integers and booleans give float64, and float16 gives float32. The first step is `warmup`, and a
-    step whose time is not later than the previous one is `failed`.
+    step whose time is not later than the previous one is `failed`. A higher `order` is that derivative of
+    the polynomial through the last `order + 1` used steps, however they are spaced.
     """
     require_numbers("derivative", x)
-    interval = (x.time - x.time.lag(1)).map(_forward, elementwise=True)
+    for span in range(1, whole_number("order", order, 1) + 1):
+        x = _rate(x, (x.time - x.time.lag(span)) / span)
+    return x
+
+
+def _rate(x: VirtualArray, interval: VirtualArray) -> VirtualArray:
+    interval = interval.map(_forward, elementwise=True)
     if x.dtype.kind not in "fc":
         change = x.map(_exact_difference, x.lag(1), elementwise=True)
     else:

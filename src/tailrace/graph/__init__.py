@@ -4,6 +4,6 @@ from tailrace.graph import functions
 from tailrace.graph.array import VirtualArray, scan, source
 from tailrace.graph.compiler import compile_job
 from tailrace.graph.contract import Contract
-from tailrace.graph.operations import Origin
+from tailrace.graph.origins import Origin
 
 __all__ = ["Contract", "Origin", "VirtualArray", "compile_job", "functions", "scan", "source"]

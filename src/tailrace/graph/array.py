@@ -17,10 +17,10 @@ from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.lib.mixins import NDArrayOperatorsMixin
 
 from tailrace.executor import guards, nested
-from tailrace.graph import foreign, operations
+from tailrace.graph import foreign, operations, trials
 from tailrace.graph.expressions import Expression
 from tailrace.graph.fields import TIME, Source
-from tailrace.graph.operations import Origin
+from tailrace.graph.origins import Origin
 from tailrace.graph.scans import trace_scan
 from tailrace.graph.timeline import USE_LAG, Timeline, combine
 from tailrace.graph.tracing import LAZY, trace_map
@@ -78,7 +78,7 @@ class VirtualArray(NDArrayOperatorsMixin):
     @property
     def origin(self) -> Origin | None:
         """The way back to global indices, if the elements are those of a simulation array."""
-        return None if self.opaque else operations.origin(self.expression)
+        return None if self.opaque else self.expression.origin
 
     @property
     def time(self) -> "VirtualArray":
@@ -108,7 +108,7 @@ class VirtualArray(NDArrayOperatorsMixin):
         if elementwise:
             safe = partial(guards.call_on_copies, foreign.frozen(f)) if foreign.is_foreign(f) else f
             result = apply_elementwise(safe, self, *others)
-            return result.derive(operations.checked(result.expression))
+            return result.derive(trials.checked(result.expression))
         steps, timeline = _unwrap([self, *others])
         return VirtualArray(trace_map(f, steps), timeline)
 

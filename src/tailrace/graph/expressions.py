@@ -23,6 +23,7 @@ from tailrace.executor.chains import Chain
 from tailrace.executor.kernels import Arrangement, Kernel, Operation
 from tailrace.executor.nested import Leaf
 from tailrace.executor.program import CALL
+from tailrace.graph.origins import Origin
 from tailrace.graph.tasks import Graph, Task
 
 Region: TypeAlias = tuple[range, ...]
@@ -62,6 +63,8 @@ class Field(ABC):
     opaque = False
     """Whether it is any Python object rather than an array."""
     stateful = False
+    derived = False
+    origin: Origin | None = None
 
     def chunk(self, graph: Graph, region: Region, lag: int) -> Task:
         """The task for an ascending region within one cell, as it was `lag` used steps ago."""
@@ -117,6 +120,14 @@ class Expression(Leaf, ABC):
     @property
     def opaque(self) -> bool:
         return self.views[0].field.opaque
+
+    @property
+    def origin(self) -> Origin | None:
+        """Of maths between different slices, that of the first. A changing array comes before a mesh."""
+        for view in sorted(self.views, key=lambda view: (view.field.static, view.field.derived)):
+            if view.field.origin and view.shape == self.shape:
+                return view.field.origin.part([*map(as_slice, view.ranges)], view.axes)
+        return None
 
     @abstractmethod
     def rewrite(self, change: Callable[["View"], "View"], done: dict[int, "Expression"]) -> "Expression": ...

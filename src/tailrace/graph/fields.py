@@ -14,6 +14,7 @@ from tailrace.executor import kernels
 from tailrace.executor.program import CALL, PIECE, STAMP
 from tailrace.executor.reducers import Array, Reducer
 from tailrace.graph.expressions import Elementwise, Expression, Field, Region, as_slice, cells, count
+from tailrace.graph.origins import Origin
 from tailrace.graph.tasks import ANYWHERE, Graph, Task
 from tailrace.protocol import boxes
 from tailrace.protocol.arrays import Layout, tiling
@@ -32,6 +33,7 @@ class Source(Field):
         edges, self._owner = tiling(layout.name, layout.shape, layout.blocks)
         self.layout, self.static = layout, layout.static
         self.edges, self.dtype = tuple(map(tuple, edges)), np.dtype(layout.dtype)
+        self.origin = Origin(tuple(map(range, layout.shape)), tuple(range(len(layout.shape))))
         self._finders = [cache(partial(_find, axis)) for axis in self.edges]
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
@@ -76,12 +78,14 @@ class Constant(Field):
 class Derived(Field):
     """A field that is computed from expressions."""
 
+    derived = True
+
     def __init__(self, arguments: Sequence[Expression]) -> None:
         fields = [view.field for argument in arguments for view in argument.views]
         self.depth = max((argument.depth for argument in arguments), default=0)
         self.static = all(field.static for field in fields)
         self.stateful = any(field.stateful for field in fields)
-        self.in_whole_cells = any(isinstance(field, Derived) for field in fields)
+        self.in_whole_cells = any(field.derived for field in fields)
         """For fields that shift their argument. Repeated shifts would each ask for regions of their own."""
 
 
@@ -145,9 +149,9 @@ def _factors(x: Expression) -> list[Expression]:
 class Joined(Derived):
     """Expressions of one type, end to end along an axis. No data moves."""
 
-    def __init__(self, parts: Sequence[Expression], axis: int) -> None:
+    def __init__(self, parts: Sequence[Expression], axis: int, origin: Origin | None) -> None:
         super().__init__(parts)
-        self._parts, self._axis, self.dtype = parts, axis, parts[0].dtype
+        self._parts, self._axis, self.dtype, self.origin = parts, axis, parts[0].dtype, origin
         self._starts = [0, *accumulate(part.shape[axis] for part in parts)]
         placed = list(zip(parts, self._starts, strict=False))
         self.edges = tuple(
@@ -172,6 +176,7 @@ class Gradient(Derived):
         self._argument, self._spacing, self._axis, self._order = argument, np.array(spacing), axis, edge_order
         line = np.ones(argument.shape[axis], argument.dtype)
         self.edges, self.dtype = argument.edges, np.gradient(line, spacing, edge_order=edge_order).dtype
+        self.origin = argument.origin
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         if self.in_whole_cells and region != (whole := self.cell(self.locate(region))):

@@ -1,19 +1,15 @@
 """NumPy's rules for indexing, broadcasting and reducing, applied to the expression of one step."""
 
 from collections.abc import Callable, Sequence
-from contextlib import suppress
-from dataclasses import dataclass
-from functools import partial
 from math import prod
 from operator import index, methodcaller
 from typing import Any, TypeGuard
 
 import numpy as np
 
-from tailrace.executor import guards
 from tailrace.executor.reducers import Fold, Variance
 from tailrace.graph.expressions import Elementwise, Expression, in_order
-from tailrace.graph.fields import Constant, Contraction, Reduction, Source, is_outer_product
+from tailrace.graph.fields import Constant, Contraction, Reduction, is_outer_product
 
 FOLDS: dict[str, np.ufunc] = {
     "sum": np.add,
@@ -28,30 +24,9 @@ FOLDS: dict[str, np.ufunc] = {
 }
 _EXTREMES = ("min", "max", "nanmin", "nanmax")
 _PRODUCTS = (np.multiply, np.square, np.power)
-_ARITHMETIC = (*_PRODUCTS, np.add, np.subtract, np.divide, np.negative, np.absolute, np.sqrt, np.conjugate)
+_PARTS = (np.absolute, np.conjugate, np.real, np.imag)
+_ARITHMETIC = (*_PRODUCTS, *_PARTS, np.add, np.subtract, np.divide, np.negative, np.sqrt, np.where)
 _ITEM = methodcaller("item")
-
-
-@dataclass(frozen=True)
-class Origin:
-    """Where the elements of a virtual array lie in the simulation's array."""
-
-    ranges: tuple[range, ...]
-    """The indices taken, on each axis of the global array."""
-    axes: tuple[int | None, ...]
-    """The global axis behind each spatial axis of the virtual array. None for an added one."""
-
-    def locate(self, position: Sequence[int]) -> tuple[int, ...]:
-        """The global index of an element. Neither has a time axis."""
-        along = dict(zip(self.axes, position, strict=True))
-        return tuple(indices[along.get(axis, 0)] for axis, indices in enumerate(self.ranges))
-
-
-def origin(x: Expression) -> Origin | None:
-    """Of maths between different slices, that of the first."""
-    sources = [view for view in x.views if isinstance(view.field, Source) and view.shape == x.shape]
-    changing = [view for view in sources if not view.field.static]
-    return next((Origin(view.ranges, view.axes) for view in changing or sources), None)
 
 
 def spell_out(key: Any, ndim: int) -> list[Any]:
@@ -133,54 +108,23 @@ def elementwise(function: Callable[..., Any], operands: Sequence[Any]) -> Expres
                 x = Elementwise(_ITEM, [x], x.dtype)
         aligned.append(x)
     with np.errstate(all="ignore"):
-        trial = np.asarray(function(*_samples(aligned, np.ones((1,) * ndim))))
+        trial = np.asarray(function(*samples(aligned, lambda x: np.ones((1,) * ndim, x.dtype))))
     if trial.size != 1 or trial.dtype.kind not in "biufc":
         raise TypeError("an elementwise function must return one number for each element; use x.map(f)")
     return Elementwise(function, aligned, trial.dtype, weak)
 
 
-def checked(x: Expression) -> Expression:
-    """The same call of an analyst's function, whose type may depend on the data as no trial can show."""
-    assert isinstance(x, Elementwise)
-    if isinstance(x.function, np.ufunc):
-        return x
-    if _looks_sideways(x):
-        raise ValueError(
-            "this function is not elementwise, so its answer would depend on how the array is divided: "
-            "drop elementwise=True and write it with dask.array functions"
-        )
-    return Elementwise(partial(guards.call_checked, x.function, x.dtype), x.operands, x.dtype, x.weak)
-
-
-def _samples(operands: Sequence[Any], values: Any) -> list[Any]:
+def samples(operands: Sequence[Any], values: Callable[[Expression], Any]) -> list[Any]:
     """Times differ from each other, or the trial of a function that divides by a time step would raise."""
 
     def sample(n: int, x: Expression) -> Any:
-        if _is_item(x):
-            return x.dtype.type(n + 1).item()
-        return values.astype(x.dtype) if prod(x.shape) > 1 else np.ones(x.shape, x.dtype)
+        return x.dtype.type(n + 1).item() if _is_item(x) else values(x)
 
     return [sample(n, x) if isinstance(x, Expression) else x for n, x in enumerate(operands)]
 
 
 def _is_item(x: Any) -> TypeGuard[Elementwise]:
     return isinstance(x, Elementwise) and x.function is _ITEM
-
-
-def _looks_sideways(x: Elementwise) -> bool:
-    """Whether one element's result changes with its neighbours, other than by chance."""
-
-    def second(*line: int) -> Any:
-        values = np.array(line, ndmin=len(x.shape))
-        return np.broadcast_to(np.ravel(x.function(*_samples(x.operands, values))), len(line))[1]
-
-    def trial() -> tuple[Any, Any]:
-        return second(1, 1, 1, 1, 1), second(0, 1, 3, 4, 4)
-
-    with suppress(Exception), np.errstate(all="ignore"):
-        first = trial()
-        return not np.isclose(*first, 1e-3) and all(trial() == first for _ in range(20))
-    return False
 
 
 def cast(x: Expression, dtype: Any) -> Expression:
@@ -240,7 +184,7 @@ def widen_products(x: Expression) -> Expression:
 
 
 def _is_arithmetic(x: Elementwise) -> bool:
-    return x.function in (*_ARITHMETIC, np.where) and x.dtype.kind in "fc"
+    return x.function in _ARITHMETIC and x.dtype.kind in "fc"
 
 
 def _multiplies(x: Any, seen: set[int]) -> bool:

@@ -15,19 +15,20 @@ from tailrace.graph.array import (
 from tailrace.graph.expressions import as_slice
 from tailrace.graph.fields import Along, Joined
 from tailrace.graph.functions.registry import implements
+from tailrace.graph.origins import Origin
 
 
 def along(x: VirtualArray, axis: int, key: slice | int) -> VirtualArray:
     return x[(*[slice(None)] * normalize_axis_index(axis, x.ndim), key)]
 
 
-def _end_to_end(arrays: Sequence[VirtualArray], axis: int) -> VirtualArray:
+def _end_to_end(arrays: Sequence[VirtualArray], axis: int, origin: Origin | None = None) -> VirtualArray:
     (spatial,) = arrays[0].spatial_axes(axis, "joining arrays")
     if len({(*x.shape[:axis], *x.shape[axis:][1:]) for x in arrays}) > 1 or len({x.ndim for x in arrays}) > 1:
         raise ValueError(f"the shapes {[x.shape for x in arrays]} must be equal except on axis {axis}")
     dtype = np.result_type(*{x.dtype for x in arrays})
     parts = [x.astype(dtype).expression for x in arrays]
-    return VirtualArray(Joined(parts, spatial).view(), common_timeline(arrays))
+    return VirtualArray(Joined(parts, spatial, origin).view(), common_timeline(arrays))
 
 
 @implements(np.take)
@@ -66,7 +67,7 @@ def _roll(_: Any, x: VirtualArray, shift: Any, axis: Axes = None) -> Any:
     for distance, n in np.broadcast(shift, 0 if axis is None else axis):
         x.spatial_axes(n, "roll")
         if cut := -int(distance) % x.shape[n]:
-            x = _end_to_end([along(x, n, slice(cut, None)), along(x, n, slice(cut))], n)
+            x = _end_to_end([along(x, n, slice(cut, None)), along(x, n, slice(cut))], n, x.origin)
     return x
 
 
@@ -106,7 +107,14 @@ def _reshape(_: Any, x: VirtualArray, *shape: Any) -> VirtualArray:
         if lengths[0] not in (-1, x.shape[0]) or (lengths[0] == -1 and -1 in lengths[1:]):
             raise ValueError("time must stay the first axis, as in x.reshape(x.shape[0], -1)")
         lengths = lengths[1:]
-    return x.map(lambda step: step.reshape(lengths))
+    return x.map(_reshaped, lengths)
+
+
+def _reshaped(step: Any, lengths: Sequence[int]) -> Any:
+    try:
+        return step.reshape(lengths)
+    except NotImplementedError:  # Dask only merges axes or splits them.
+        return step.ravel().reshape(lengths)
 
 
 @implements(np.transpose)

@@ -16,7 +16,7 @@ from tailrace.graph.array import (
 from tailrace.graph.functions.registry import by_name, implements
 
 
-@implements(np.shape, np.ndim)
+@implements(np.shape, np.ndim, np.real, np.imag)
 def _attribute(function: Any, x: VirtualArray) -> Any:
     return getattr(x, function.__name__)
 
@@ -55,14 +55,18 @@ def _call(function: Any, skeleton: Any, *arrays: Any) -> Any:
     return function(*args, **options)
 
 
-@implements(np.clip, np.real, np.imag, np.angle, np.round, np.around, np.nan_to_num, np.isclose)
+@implements(np.clip, np.angle, np.round, np.around, np.nan_to_num, np.isclose)
 @implements(np.sinc, np.i0, np.isposinf, np.isneginf, np.zeros_like, np.ones_like, np.full_like)
 def _elementwise(function: Any, *args: Any, **options: Any) -> VirtualArray:
     named = signature(function).bind(*args, **options).arguments
     refuse_writing(named.get("out") if named.get("copy", True) else "in place")
-    arguments = [np.asarray(arg) if isinstance(arg, list | tuple) else arg for arg in args]
-    skeleton, arrays = nested.split((arguments, options), (VirtualArray, np.ndarray))
+    given = [*map(_as_array, args)], {name: _as_array(option) for name, option in options.items()}
+    skeleton, arrays = nested.split(given, (VirtualArray, np.ndarray))
     return apply_elementwise(partial(_call, function, skeleton), *arrays)
+
+
+def _as_array(value: Any) -> Any:
+    return np.asarray(value) if isinstance(value, list | tuple) else value
 
 
 @implements(np.interp, np.digitize, np.isin)

@@ -49,7 +49,7 @@ def _norm(_: Any, x: VirtualArray, ord: None = None, axis: Axes = None, keepdims
         raise TypeError(
             "only the default norm takes virtual arrays: write others out, as in abs(x).sum(axis)"
         )
-    size = abs(x.astype(operations.double(x.dtype)))
+    size = abs(_in_double(x))
     return np.sqrt((size * size).sum(axis, keepdims=keepdims))
 
 
@@ -104,5 +104,9 @@ def _through_dask(function: Any, *args: Any, **options: Any) -> Any:
         return flat.reshape([1] * x.ndim) if named.get("keepdims") else flat
     named["axis"] = axes[0] if len(axes) == 1 else axes
     if x.dtype.kind in "fc" and "dtype" in signature(function).parameters:
-        x = x.derive(operations.widen_products(x.expression)).astype(operations.double(x.dtype))
+        x = _in_double(x)
     return x.map(partial(getattr(da, name), **named))
+
+
+def _in_double(x: VirtualArray) -> VirtualArray:
+    return x.derive(operations.widen_products(x.expression)).astype(operations.double(x.dtype))
