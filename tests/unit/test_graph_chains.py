@@ -1,10 +1,12 @@
 """Random chains of operations, on random blocks and across skipped steps, against NumPy."""
 
 import numpy as np
+import pytest
 from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
 from tailrace import scan
+from tailrace.graph import expressions, patchwork
 from tests.unit.harness import Simulation, tilings
 
 SHAPE = (7, 6, 5)
@@ -62,6 +64,16 @@ OPERATIONS = {
 LINKS = st.tuples(st.sampled_from(list(OPERATIONS)), st.integers(1, 3), st.integers(1, 9))
 
 
+@pytest.fixture(scope="module")
+def as_if_large():
+    """Cells this narrow would have no slivers, and fit in one slab."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(expressions, "SLIVER", 0.5)
+        patch.setattr(patchwork, "SLAB_ELEMENTS", 20)
+        yield
+
+
+@pytest.mark.usefixtures("as_if_large")
 @settings(max_examples=120, deadline=None)
 @given(tilings(SHAPE), tilings(SHAPE), st.lists(LINKS, min_size=1, max_size=4), st.booleans())
 def test_a_chain_means_what_it_means_in_numpy(blocks, mesh_blocks, chain, on_mesh):

@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import basic_indices
 
 from tailrace.executor import chains, kernels
-from tailrace.graph import fields
+from tailrace.graph import expressions, fields, patchwork
 from tests.unit.harness import Simulation, tilings
 
 SHAPE = (7, 9, 4)
@@ -18,6 +18,11 @@ DATA = np.random.default_rng(0).normal(size=(3, *SHAPE))
 SPLITS = ([1, 4], [5], [3])
 WEIGHTS = np.linspace(1, 2, 4)
 SPACE = (1, 2, 3)
+
+
+def laplacian(x):
+    return sum(np.roll(x, shift, axis) for shift in (1, -1) for axis in SPACE) - 6 * x
+
 
 CASES = {
     "arithmetic": lambda x: (2 - x) * x / (1 + x**2) - abs(-x) % 0.3,
@@ -28,6 +33,8 @@ CASES = {
     "constant": lambda x: WEIGHTS * x + [1, 2, 3, 4] + DATA[:1] + np.float64(2),
     "outer product": lambda x: x[:, :, None, 0, 0] * x[:, None, 1, :, 2],
     "neighbours": lambda x: x[:, 1:] - x[:, :-1],
+    "stencil": lambda x: (y := laplacian(x)) + y.var(1)[:, None] + y.max(3)[..., None] + laplacian(y),
+    "stencil times a matrix": lambda x: laplacian(x)[:, ::-1] @ np.outer(WEIGHTS, range(5)),
     "mirror": lambda x: x + x[:, ::-1, ::-1],
     "complex": lambda x: ((z := x + 1j * x[:, ::-1]).conj() * z).real + z.imag + np.angle(z),
     "astype": lambda x: (x * 10).astype("int16") // 3,
@@ -114,6 +121,8 @@ def test_functions_in_small_tiles_of_fortran_pieces(name, monkeypatch):
     monkeypatch.setattr(kernels, "TILE_ELEMENTS", 5)
     monkeypatch.setattr(kernels, "MERGE_ELEMENTS", 6)
     monkeypatch.setattr(fields, "JOIN_BYTES", 64)
+    monkeypatch.setattr(expressions, "SLIVER", 1)
+    monkeypatch.setattr(patchwork, "SLAB_ELEMENTS", 12)
     check(Simulation({"x": DATA}, (2, 2), order="F"), CASES[name], fragment=True)
 
 
@@ -279,6 +288,13 @@ def test_a_transform_of_every_axis_is_not_gathered_on_one_worker():
     sim = Simulation({"x": np.broadcast_to(np.float32(0), (1, 512, 512, 512))}, (4, 4, 2))
     peak = abs(np.fft.fftn(sim["x"], axes=SPACE)).max(SPACE)
     assert max(sim.compile(peak).scratch_bytes.values()) < 8 * 512**3 / 4
+
+
+@pytest.mark.parametrize(("f", "pieces"), [(laplacian, 0.2), (lambda x: laplacian(laplacian(x)), 1.4)])
+def test_a_stencil_keeps_each_piece_in_one_chunk_and_moves_only_borders(f, pieces):
+    sim = Simulation({"x": np.broadcast_to(np.float32(0), (1, 96, 96, 96))}, (3, 3, 3))
+    assert "chunks: 27>" in repr(f(sim["x"]))
+    assert max(sim.compile(f(sim["x"]).max(SPACE)).scratch_bytes.values()) < pieces * 4 * 32**3
 
 
 def test_automatic_chunks_stay_near_the_size_of_a_piece():

@@ -14,6 +14,7 @@ from tailrace.executor.program import CALL, PIECE, PUBLISH, RECALL, SAVE, Record
 from tailrace.graph import foreign
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, View
+from tailrace.graph.lowering import gather
 from tailrace.graph.tasks import ANYWHERE, Graph, Task
 from tailrace.graph.timeline import one_run
 from tailrace.protocol import boxes, documents
@@ -64,7 +65,7 @@ def _compile(name: str, array: VirtualArray, dtypes: dict[str, str]) -> Analysis
         raise ValueError(f"analysis {name!r}: {program.too_large(nbytes)}")
     depth = max((x.depth for x in expressions), default=0)
     graph = Graph()
-    values = [_published(x).gather(graph, tuple(map(range, x.shape)), 0, KEEPER) for x in expressions]
+    values = [gather(graph, _published(x), tuple(map(range, x.shape)), 0, KEEPER) for x in expressions]
     result = graph.add(CALL, (nested.fill, skeleton), values, 0, KEEPER)
     saved = graph.narrow(kernels.nothing, _save_state(graph), 0)
     graph.end_trees_at_keeper()
@@ -80,7 +81,7 @@ def _compile(name: str, array: VirtualArray, dtypes: dict[str, str]) -> Analysis
 
 def _published(x: Expression) -> Expression:
     """A lag keeps its field, whose carried values other expressions may share."""
-    if isinstance(x, View) and x.arrangement is None and not x.lag:
+    if isinstance(x, View) and x.plain and not x.lag:
         return replace(x, field=x.field.published())
     return x
 
@@ -136,7 +137,9 @@ def _union(read: set[Box]) -> list[Box]:
     """One box if the reads fill one, so that each of them is a view of one part."""
     if len(read) == 1:
         return list(read)
-    union, hull = boxes.disjoint(fewer := boxes.coalesce(read)), boxes.hull(fewer)
+    if (hull := boxes.hull(read)) in read:
+        return [hull]
+    union = boxes.disjoint(boxes.coalesce(read))
     return [hull] if sum(map(boxes.size, union)) == boxes.size(hull) else union
 
 
@@ -159,8 +162,11 @@ def _scratch(tasks: list[Task]) -> dict[int, int]:
             default=task.kind == RECALL,
         )
         for source in sources:
-            if source.home != task.home or (source.kind == CALL and exchanges[source] < latest):
+            if source.home != task.home:
                 waiting.add((_home(task), source))
+            elif source.kind == CALL and exchanges[source] < latest:
+                shares_memory = source.details[0] is kernels.pick
+                waiting.add((_home(task), source.inputs[0] if shares_memory else source))
     scratch: dict[int, int] = defaultdict(int)
     for home, source in waiting:
         scratch[home] += source.nbytes or 0

@@ -9,33 +9,39 @@ grid, so only what is asked for is ever read.
 from abc import ABC, abstractmethod
 from bisect import bisect_left, bisect_right
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property, lru_cache
-from itertools import pairwise, product
+from functools import cache, cached_property, lru_cache, partial
+from itertools import pairwise
 from math import prod
-from typing import Any, TypeAlias
+from operator import call
+from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
 
-from tailrace.executor import chains, kernels
-from tailrace.executor.chains import Chain
-from tailrace.executor.kernels import Arrangement, Kernel, Operation
+from tailrace.executor import kernels
 from tailrace.executor.nested import Leaf
 from tailrace.executor.program import CALL
 from tailrace.graph.origins import Origin
 from tailrace.graph.tasks import Graph, Task
 
+T = TypeVar("T")
 Region: TypeAlias = tuple[range, ...]
 Edges: TypeAlias = tuple[tuple[int, ...], ...]
 """A grid: where its cells start on each axis, and then the axis' length."""
 
 LONGEST_CHAIN = 300
 """Expressions are rewritten recursively, within Python's limit of 1,000 frames."""
+SLIVER = 0.25
+"""A share of a cell's width."""
 
 
 def cells(edges: Sequence[int]) -> list[range]:
     return [range(start, stop) for start, stop in pairwise(edges)]
+
+
+def widest(edges: Sequence[int]) -> int:
+    return max(map(len, cells(edges)))
 
 
 def as_slice(indices: range, origin: int = 0) -> slice:
@@ -46,6 +52,10 @@ def as_slice(indices: range, origin: int = 0) -> slice:
 @lru_cache(1 << 12)
 def _within(indices: range, positions: range) -> range:
     return indices[as_slice(positions)]
+
+
+def with_axis(items: Sequence[T], axis: int, item: T) -> tuple[T, ...]:
+    return (*items[:axis], item, *items[axis + 1 :])
 
 
 def count(region: Region) -> int:
@@ -64,6 +74,8 @@ class Field(ABC):
     """Whether it is any Python object rather than an array."""
     stateful = False
     derived = False
+    shifted = False
+    """Whether the regions that it asks of other fields can be shifted against its own."""
     origin: Origin | None = None
 
     def chunk(self, graph: Graph, region: Region, lag: int) -> Task:
@@ -76,6 +88,10 @@ class Field(ABC):
 
     @abstractmethod
     def build(self, graph: Graph, region: Region, lag: int) -> Task: ...
+
+    @cached_property
+    def cutters(self) -> list[Callable[[range], tuple[range, ...]]]:
+        return [cache(partial(cut, edges)) for edges in self.edges]
 
     def locate(self, region: Region) -> tuple[int, ...]:
         return tuple(
@@ -144,61 +160,6 @@ class Expression(Leaf, ABC):
     def lagged(self, lag: int) -> "Expression":
         return self.rewrite(lambda view: view if view.field.static else replace(view, lag=view.lag + lag), {})
 
-    def inputs(self, graph: Graph, region: Region, lag: int) -> list[Task]:
-        """The chunks that the kernel takes, for a region within one cell."""
-        return [view.chunk(graph, region, lag) for view in self.views]
-
-    def compute(self, graph: Graph, region: Region, lag: int) -> Task:
-        if isinstance(self, View) and self.arrangement is None:
-            return self.chunk(graph, region, lag)
-        key = (self, region, lag)
-        if key not in graph.known:
-            nbytes = count(region) * self.dtype.itemsize
-            graph.known[key] = graph.add(CALL, self._call, self.inputs(graph, region, lag), nbytes)
-        return graph.known[key]
-
-    def gather(self, graph: Graph, region: Region, lag: int, home: int | None = None, turn: int = 0) -> Task:
-        """One array for an ascending region that may span several cells."""
-        axes = [
-            [(axis[at], at) for at in map(as_slice, cells(_edges_along(axis, edges)))]
-            for axis, edges in zip(region, self.edges, strict=True)
-        ]
-        parts = list(product(*axes))
-        chunks = [self.compute(graph, tuple(cell for cell, _ in part), lag) for part in parts]
-        if len(chunks) == 1:
-            return chunks[0]
-        details = (kernels.join, tuple(map(len, region)), [tuple(at for _, at in part) for part in parts])
-        return graph.add(CALL, details, chunks, count(region) * self.dtype.itemsize, home, turn)
-
-    @cached_property
-    def _call(self) -> tuple[Any, ...]:
-        return (self.kernel.compute,)
-
-    @cached_property
-    def kernel(self) -> Kernel:
-        order = in_order(output := _fused(self))
-        users = _users(order)
-        numbers: dict[Expression, int] = {view: number for number, view in enumerate(self.views)}
-        registers: list[Any] = []
-        once: list[Operation] = []
-        tiled: list[Operation] = []
-
-        def register(value: Any) -> int:
-            registers.append(value)
-            return len(self.views) + len(registers) - 1
-
-        for operation in order:
-            operands = tuple(
-                numbers[x] if isinstance(x, Expression) else register(x) for x in operation.operands
-            )
-            spent = [x for x in operation.operands if operation.can_overwrite(x) and users[x] == 1]
-            numbers[operation] = numbers[spent[0]] if spent else register(None)
-            (tiled if prod(operation.shape) > 1 else once).append(
-                Operation(operation.function, operands, numbers[operation])
-            )
-        arrangements = tuple(view.arrangement for view in self.views)
-        return Kernel(arrangements, tuple(registers), tuple(once), tuple(tiled), numbers[output], self.dtype)
-
 
 @dataclass(unsafe_hash=True)
 class View(Expression):
@@ -216,7 +177,7 @@ class View(Expression):
             (0, 1) if axis is None else _edges_along(self.ranges[axis], self.field.edges[axis])
             for axis in self.axes
         )
-        self._varying = [
+        self.varying = [
             (n, axis) for n, axis in enumerate(self.axes) if axis is not None and self.shape[n] > 1
         ]
 
@@ -226,26 +187,28 @@ class View(Expression):
     def ranges_of(self, region: Region) -> Region:
         """An axis of length 1 is broadcast, so the region has no say there."""
         ranges = list(self.ranges)
-        for n, axis in self._varying:
+        for n, axis in self.varying:
             ranges[axis] = _within(ranges[axis], region[n])
         return tuple(ranges)
 
-    def chunk(self, graph: Graph, region: Region, lag: int) -> Task:
-        ascending = tuple([axis if axis.step > 0 else axis[::-1] for axis in self.ranges_of(region)])
-        return self.field.chunk(graph, ascending, 0 if self.field.static else self.lag + lag)
+    def parts(self, region: Region) -> list[tuple[range, ...]]:
+        """For each of the field's axes, the region's indices there, cut at the field's edges."""
+        return [*map(call, self.field.cutters, self.ranges_of(region))]
+
+    def chunk(self, graph: Graph, part: Region, lag: int) -> Task:
+        """`part` is a region of the field, within one of its cells."""
+        return self.field.chunk(graph, part, 0 if self.field.static else self.lag + lag)
 
     @cached_property
-    def arrangement(self) -> Arrangement | None:
-        if self.axes == tuple(range(len(self.ranges))) and all(axis.step > 0 for axis in self.ranges):
-            return None
-        key = [
-            slice(None, None, 1 if indices.step > 0 else -1) if axis in self.axes else 0
-            for axis, indices in enumerate(self.ranges)
-        ]
-        kept = sorted(axis for axis in self.axes if axis is not None)
-        added = iter(range(len(kept), len(self.axes)))
-        order = tuple(next(added) if axis is None else kept.index(axis) for axis in self.axes)
-        return Arrangement((*key, ..., *[None] * (len(self.axes) - len(kept))), order)
+    def plain(self) -> bool:
+        """Whether it has the field's own axes, in their order and direction."""
+        return self.axes == tuple(range(len(self.ranges))) and all(axis.step > 0 for axis in self.ranges)
+
+
+def cut(edges: Sequence[int], indices: range) -> tuple[range, ...]:
+    """The indices in ascending order, as one range for each cell that holds any."""
+    ascending = indices if indices.step > 0 else indices[::-1]
+    return tuple(ascending[start:stop] for start, stop in pairwise(_edges_along(ascending, edges)))
 
 
 def _edges_along(indices: range, edges: Sequence[int]) -> tuple[int, ...]:
@@ -272,8 +235,11 @@ class Elementwise(Expression):
             )
         self.views = tuple(dict.fromkeys(view for array in arrays for view in array.views))
         self.shape = np.broadcast_shapes(*(array.shape for array in arrays))
-        self.edges = tuple(
-            tuple(sorted({edge for array in arrays if array.shape[n] == length for edge in array.edges[n]}))
+
+    @cached_property
+    def edges(self) -> Edges:  # type: ignore[override]
+        return tuple(
+            _shared_edges([view.edges[n] for view in self.views if view.shape[n] == length])
             for n, length in enumerate(self.shape)
         )
 
@@ -283,15 +249,19 @@ class Elementwise(Expression):
             done[id(self)] = Elementwise(self.function, operands, self.dtype, self.weak)
         return done[id(self)]
 
-    def can_overwrite(self, operand: Any) -> bool:
-        """Whether the operand is a temporary array that could take this operation's result."""
-        return (
-            isinstance(operand, Elementwise)
-            and isinstance(self.function, np.ufunc)
-            and isinstance(operand.function, np.ufunc | Chain)
-            and (operand.shape, operand.dtype) == (self.shape, self.dtype)
-            and prod(self.shape) > 1
-        )
+
+def _shared_edges(grids: Sequence[tuple[int, ...]]) -> tuple[int, ...]:
+    """All the edges, except those that would only cut a sliver off a cell of the commonest grid.
+
+    A stencil's shifts would otherwise cut each rank's piece into 27 cells, or 125.
+    """
+    votes = Counter(grids)
+    lead = max(votes, key=lambda edges: (len(edges) > 2, votes[edges]))
+    shared = set(lead)
+    for edges in votes.keys() - {lead}:
+        reach = SLIVER * min(widest(lead), widest(edges))
+        shared.update(e for e in edges if bisect_left(lead, e - reach) == bisect_right(lead, e + reach))
+    return tuple(sorted(shared))
 
 
 def in_order(x: Any, found: dict[Elementwise, None] | None = None) -> dict[Elementwise, None]:
@@ -302,75 +272,3 @@ def in_order(x: Any, found: dict[Elementwise, None] | None = None) -> dict[Eleme
             in_order(operand, found)
         found[x] = None
     return found
-
-
-def _users(operations: Iterable[Elementwise]) -> Counter[Expression]:
-    return Counter(x for operation in operations for x in operation.operands if isinstance(x, Expression))
-
-
-def _fused(root: Expression) -> Expression:
-    """The same values, with each tree of float arithmetic as one `Chain`."""
-    order = in_order(root)
-    users = _users(order)
-    slots: dict[Expression, int] = {}
-    inner: set[Expression] = set()
-    for x in filter(_fits_a_chain, order):
-        slots[x] = 1 + len(x.operands)
-        for operand in x.operands:
-            chained = isinstance(operand, Elementwise) and operand in slots and users[operand] == 1
-            if chained and slots[x] + slots[operand] - 1 <= chains.SLOTS:
-                slots[x] += slots[operand] - 1
-                inner.add(operand)
-    done: dict[Expression, Expression] = {}
-    for x in order:
-        if x in inner:
-            continue
-        function, operands = x.function, x.operands
-        # A single ufunc gains from a chain only if it is all that stands before a `min` or `max`.
-        alone = x is root and all(isinstance(each, View) or _is_number(each) for each in x.operands)
-        if x in slots and (slots[x] > 1 + len(x.operands) or alone):
-            function, operands = _chain(x, inner)
-        operands = [done.get(each, each) if isinstance(each, Expression) else each for each in operands]
-        done[x] = Elementwise(function, operands, x.dtype)
-    return done.get(root, root)
-
-
-def _is_number(x: Any) -> bool:
-    if isinstance(x, Expression):
-        return prod(x.shape) == 1 and x.dtype.kind == "f"
-    return isinstance(x, int | float | np.floating)
-
-
-def _fits_a_chain(x: Elementwise) -> bool:
-    return (
-        x.function in (*chains.UFUNCS, np.positive)
-        and x.dtype in chains.DTYPES
-        and prod(x.shape) > 1
-        and all(
-            _is_number(each)
-            or (isinstance(each, Expression) and (each.shape, each.dtype) == (x.shape, x.dtype))
-            for each in x.operands
-        )
-    )
-
-
-def _chain(root: Elementwise, inner: set[Expression]) -> tuple[Callable[..., Any], Sequence[Any]]:
-    operands: list[Any] = []
-    steps: list[tuple[Any, list[int]]] = []
-
-    def visit(x: Any) -> int:
-        """An operand's number, or the complement of a step's."""
-        if x is not root and not (isinstance(x, Elementwise) and x in inner):
-            operands.append(x)
-            return len(operands) - 1
-        if x.function is np.positive:
-            return visit(x.operands[0])
-        steps.append((x.function, [visit(each) for each in x.operands]))
-        return ~(len(steps) - 1)
-
-    if visit(root) >= 0:
-        return np.positive, operands
-    numbered = [
-        (ufunc, tuple(n if n >= 0 else len(operands) + ~n for n in places)) for ufunc, places in steps
-    ]
-    return Chain(tuple(numbered), tuple(map(_is_number, operands))), operands

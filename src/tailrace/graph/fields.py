@@ -1,5 +1,6 @@
 """The fields that the compiler has its own tasks for."""
 
+from abc import abstractmethod
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from functools import cache, partial
@@ -12,8 +13,20 @@ import numpy as np
 
 from tailrace.executor import kernels
 from tailrace.executor.program import CALL, PIECE, STAMP
-from tailrace.executor.reducers import Array, Reducer
-from tailrace.graph.expressions import Elementwise, Expression, Field, Region, as_slice, cells, count
+from tailrace.executor.reducers import Array, Fold, Reducer
+from tailrace.graph.expressions import (
+    Elementwise,
+    Expression,
+    Field,
+    Region,
+    as_slice,
+    cells,
+    count,
+    widest,
+    with_axis,
+)
+from tailrace.graph.fusing import kernel
+from tailrace.graph.lowering import Call, compute, gather
 from tailrace.graph.origins import Origin
 from tailrace.graph.tasks import ANYWHERE, Graph, Task
 from tailrace.protocol import boxes
@@ -85,8 +98,40 @@ class Derived(Field):
         self.depth = max((argument.depth for argument in arguments), default=0)
         self.static = all(field.static for field in fields)
         self.stateful = any(field.stateful for field in fields)
-        self.in_whole_cells = any(field.derived for field in fields)
-        """For fields that shift their argument. Repeated shifts would each ask for regions of their own."""
+        self.shifted = any(field.shifted for field in fields)
+
+
+class Shifting(Derived):
+    """A field that reads its arguments at other places than its own.
+
+    After an earlier shift it computes whole cells, or each round of a loop would ask for regions of its own.
+    """
+
+    def __init__(self, arguments: Sequence[Expression]) -> None:
+        super().__init__(arguments)
+        self._in_whole_cells, self.shifted = self.shifted, True
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        if self._in_whole_cells and region != (whole := self.cell(self.locate(region))):
+            return self.part_of(graph, whole, region, lag)
+        return self.shift(graph, region, lag)
+
+    @abstractmethod
+    def shift(self, graph: Graph, region: Region, lag: int) -> Task: ...
+
+
+class Stored(Derived):
+    """An expression that is computed once for each cell, however many parts of it are asked for."""
+
+    def __init__(self, argument: Expression) -> None:
+        super().__init__([argument])
+        self._argument, self.shifted = argument, False
+        self.edges, self.dtype, self.origin = argument.edges, argument.dtype, argument.origin
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        if region != (whole := self.cell(self.locate(region))):
+            return self.part_of(graph, whole, region, lag)
+        return compute(graph, self._argument, region, lag)
 
 
 class Reduction(Derived):
@@ -97,39 +142,28 @@ class Reduction(Derived):
     ) -> None:
         super().__init__([argument])
         self._argument, self._axes, self.dtype = argument, reducer.axes, dtype
-        self._start: tuple[Any, ...] = (argument.kernel.reduce, reducer)
-        if wide is not None:
-            self._start = (kernels.reduce_or_widen, argument.kernel, wide.kernel, reducer)
         self._merge, self._finish = reducer.merge, reducer.finish
         self.edges = tuple((0, 1) if n in reducer.axes else edges for n, edges in enumerate(argument.edges))
+        views, factors = argument.views, _factors(argument)
+        if wide is not None:
+            start = partial(kernels.reduce_or_widen, kernel(argument), kernel(wide), reducer)
+        elif isinstance(reducer, Fold) and reducer.ufunc is np.add and _is_outer(argument, factors):
+            views = tuple(view for x in factors for view in x.views)
+            start = partial(kernels.contract, [*map(kernel, factors)], reducer.axes, dtype)
+        else:
+            start = partial(kernel(argument).reduce, reducer)
+        self._start = Call(start, views, reducer)
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        argument = self._argument
         nbytes = count(region) * self.dtype.itemsize
-        axes = [cells(argument.edges[n]) if n in self._axes else [axis] for n, axis in enumerate(region)]
-        partials = [
-            graph.add(CALL, self._start, self._inputs(graph, cell, lag), nbytes) for cell in product(*axes)
-        ]
+        axes = [cells(self._argument.edges[n]) if n in self._axes else [x] for n, x in enumerate(region)]
+        partials = [self._start.task(graph, cell, lag, nbytes) for cell in product(*axes)]
         return graph.add(CALL, (self._finish,), graph.narrow(self._merge, partials, nbytes), nbytes)
 
-    def _inputs(self, graph: Graph, cell: Region, lag: int) -> list[Task]:
-        return self._argument.inputs(graph, cell, lag)
 
-
-class Contraction(Reduction):
-    """The sum of an outer product, as in `x @ matrix`. The product itself is never made."""
-
-    def __init__(self, argument: Expression, reducer: Reducer, dtype: np.dtype[Any]) -> None:
-        super().__init__(argument, reducer, dtype)
-        self._factors = _factors(argument)
-        self._start = (kernels.contract, [x.kernel for x in self._factors], reducer.axes, dtype)
-
-    def _inputs(self, graph: Graph, cell: Region, lag: int) -> list[Task]:
-        return [chunk for x in self._factors for chunk in x.inputs(graph, cell, lag)]
-
-
-def is_outer_product(x: Expression) -> bool:
-    return prod(x.shape) >= OUTER_RATIO * max(prod(f.shape) for f in _factors(x))
+def _is_outer(x: Expression, factors: Sequence[Expression]) -> bool:
+    """Such a product, as in `x @ matrix`, is summed without ever being made."""
+    return prod(x.shape) >= OUTER_RATIO * max(prod(factor.shape) for factor in factors)
 
 
 def _factors(x: Expression) -> list[Expression]:
@@ -146,7 +180,7 @@ def _factors(x: Expression) -> list[Expression]:
     return [x]
 
 
-class Joined(Derived):
+class Joined(Shifting):
     """Expressions of one type, end to end along an axis. No data moves."""
 
     def __init__(self, parts: Sequence[Expression], axis: int, origin: Origin | None) -> None:
@@ -159,16 +193,14 @@ class Joined(Derived):
             for n in range(len(parts[0].shape))
         )
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        if self.in_whole_cells and region != (whole := self.cell(self.locate(region))):
-            return self.part_of(graph, whole, region, lag)
+    def shift(self, graph: Graph, region: Region, lag: int) -> Task:
         along = region[self._axis]
         start = self._starts[number := bisect_right(self._starts, along.start) - 1]
         inner = range(along.start - start, along.stop - start, along.step)
-        return self._parts[number].compute(graph, _with_axis(region, self._axis, inner), lag)
+        return compute(graph, self._parts[number], with_axis(region, self._axis, inner), lag)
 
 
-class Gradient(Derived):
+class Gradient(Shifting):
     """`np.gradient` along one axis, on each region and the planes beside it."""
 
     def __init__(self, argument: Expression, spacing: Any, axis: int, edge_order: Any) -> None:
@@ -178,19 +210,13 @@ class Gradient(Derived):
         self.edges, self.dtype = argument.edges, np.gradient(line, spacing, edge_order=edge_order).dtype
         self.origin = argument.origin
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        if self.in_whole_cells and region != (whole := self.cell(self.locate(region))):
-            return self.part_of(graph, whole, region, lag)
+    def shift(self, graph: Graph, region: Region, lag: int) -> Task:
         along, length = region[self._axis], self.edges[self._axis][-1]
         start = max(0, min(along[0] - 1, length - self._order - 1))
         stop = min(length, max(along[-1] + 2, self._order + 1))
-        wider = self._argument.gather(graph, _with_axis(region, self._axis, range(start, stop)), lag)
+        wider = gather(graph, self._argument, with_axis(region, self._axis, range(start, stop)), lag)
         details = (self._spacing, self._axis, self._order, start, as_slice(along, start))
         return graph.add(CALL, (kernels.gradient, *details), [wider], self.nbytes(region))
-
-
-def _with_axis(region: Region, axis: int, indices: range) -> Region:
-    return (*region[:axis], indices, *region[axis + 1 :])
 
 
 class Along(Derived):
@@ -228,7 +254,7 @@ class Along(Derived):
         if region != whole:
             return self.part_of(graph, whole, region, lag)
         lines = tuple(range(self._argument.shape[n]) if n in self._axes else x for n, x in enumerate(region))
-        joined = self._argument.gather(graph, lines, lag, turn=sum(self.locate(region)))
+        joined = gather(graph, self._argument, lines, lag, turn=sum(self.locate(region)))
         return graph.add(CALL, (self._function,), [joined], self.nbytes(region))
 
 
@@ -242,13 +268,13 @@ def joins_at_once(argument: Expression, axes: Sequence[int]) -> bool:
 def _spread(argument: Expression, axes: Sequence[int], later: Sequence[int]) -> list[tuple[int, ...]]:
     """Cuts the grid across the lines, so that the ranks along them share the work of joining them."""
     edges = list(argument.edges)
-    widths = {n: max(map(len, cells(axis))) for n, axis in enumerate(edges) if n not in axes}
+    widths = {n: widest(axis) for n, axis in enumerate(edges) if n not in axes}
     nbytes = prod(widths.values()) * prod(argument.shape[n] for n in axes) * argument.dtype.itemsize
     parts = min(prod(len(edges[n]) - 1 for n in axes), ceil(nbytes / JOIN_BYTES))
     if widths:
-        widest = max(widths, key=lambda n: (n not in later and widths[n] >= parts, widths[n]))
+        across = max(widths, key=lambda n: (n not in later and widths[n] >= parts, widths[n]))
         cuts = {
-            cell.start + len(cell) * n // parts for cell in cells(edges[widest]) for n in range(parts + 1)
+            cell.start + len(cell) * n // parts for cell in cells(edges[across]) for n in range(parts + 1)
         }
-        edges[widest] = tuple(sorted(cuts))
+        edges[across] = tuple(sorted(cuts))
     return edges

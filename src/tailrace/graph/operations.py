@@ -9,7 +9,7 @@ import numpy as np
 
 from tailrace.executor.reducers import Fold, Variance
 from tailrace.graph.expressions import Elementwise, Expression, in_order
-from tailrace.graph.fields import Constant, Contraction, Reduction, is_outer_product
+from tailrace.graph.fields import Constant, Reduction
 
 FOLDS: dict[str, np.ufunc] = {
     "sum": np.add,
@@ -160,9 +160,7 @@ def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, d
     if name in ("sum", "mean", "prod", "var"):
         x = wide
     if name == "var":
-        result: Reduction = Reduction(
-            x, Variance(axes, double(x.dtype), ddof), np.finfo(double(x.dtype)).dtype
-        )
+        result = Reduction(x, Variance(axes, double(x.dtype), ddof), np.finfo(double(x.dtype)).dtype)
     elif name in _EXTREMES and wide is not x:
         # While nothing overflows, the extreme must equal one of the elements that NumPy would compute.
         result = Reduction(x, Fold(axes, FOLDS[name], x.dtype), wide.dtype, wide)
@@ -172,8 +170,7 @@ def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, d
         else:
             total = FOLDS[name].reduce(np.ones(1, x.dtype)).dtype
         count = prod(x.shape[axis] for axis in axes) if name == "mean" else None
-        kind = Contraction if FOLDS[name] is np.add and is_outer_product(x) else Reduction
-        result = kind(x, Fold(axes, FOLDS[name], total, count), total)
+        result = Reduction(x, Fold(axes, FOLDS[name], total, count), total)
     return result.view() if dtype is None else cast(result.view(), dtype)
 
 

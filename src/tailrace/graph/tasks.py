@@ -84,6 +84,8 @@ class Graph:
         self.tasks: list[Task] = []
         self.slots: list[Slot] = []
         self.known: dict[Hashable, Task] = {}
+        self.calls: dict[Hashable, Callable[..., Task]] = {}
+        """What makes each expression's tasks."""
 
     def add(
         self,

@@ -24,8 +24,9 @@ from dask.highlevelgraph import HighLevelGraph
 from tailrace.executor import guards, nested
 from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula, evaluate
 from tailrace.graph import foreign
-from tailrace.graph.expressions import Expression, Field, Region, cells
+from tailrace.graph.expressions import Expression, Field, Region, cells, widest
 from tailrace.graph.fields import Derived
+from tailrace.graph.lowering import compute
 from tailrace.graph.tasks import Graph, Task
 
 LAZY = (da.Array, Delayed)
@@ -81,7 +82,7 @@ def tracing(arguments: Sequence[Expression] = ()) -> Iterator[None]:
     Its fusion would bury the stand-ins in other tasks. Its automatic chunks, of 128 MiB, would gather
     many ranks' pieces on one worker.
     """
-    pieces = [prod(max(map(len, cells(axis))) for axis in x.edges) * x.dtype.itemsize for x in arguments]
+    pieces = [prod(map(widest, x.edges)) * x.dtype.itemsize for x in arguments]
     settings = {"array.chunk-size": max([MIN_AUTO_CHUNK_BYTES, *pieces])}
     with _CONFIG_LOCK, dask.config.set(settings, array_optimize=_as_it_is, delayed_optimize=_as_it_is):
         yield
@@ -135,7 +136,7 @@ class Trace:
                 continue
             call = self._calls[key]
             if isinstance(call, _StandIn):
-                known[self, key, lag] = call.expression.compute(graph, call.region, lag)
+                known[self, key, lag] = compute(graph, call.expression, call.region, lag)
             elif missing := [source for source in call.sources if (self, source, lag) not in known]:
                 stack += [key, *reversed(missing)]
             elif call.formula[0] == INPUT:

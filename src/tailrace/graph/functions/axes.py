@@ -1,6 +1,6 @@
 """Functions that move, choose, join or pad the elements along axes."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Any
 
@@ -13,7 +13,7 @@ from tailrace.graph.array import (
     common_timeline,
 )
 from tailrace.graph.expressions import as_slice
-from tailrace.graph.fields import Along, Joined
+from tailrace.graph.fields import Along, Joined, Stored
 from tailrace.graph.functions.registry import implements
 from tailrace.graph.origins import Origin
 
@@ -64,7 +64,13 @@ def _join(function: Any, arrays: Sequence[Any], axis: int = 0) -> VirtualArray:
 def _roll(_: Any, x: VirtualArray, shift: Any, axis: Axes = None) -> Any:
     if axis is None and x.static:
         return np.roll(x.reshape(-1), shift, 0).reshape(x.shape)
-    for distance, n in np.broadcast(shift, 0 if axis is None else axis):
+    if any(view.field.derived for view in x.expression.views):
+        x = x.derive(Stored(x.expression).view())  # A stencil would compute it again for each shift.
+    return _rolled(x, np.broadcast(shift, 0 if axis is None else axis))
+
+
+def _rolled(x: VirtualArray, shifts: Iterable[tuple[Any, Any]]) -> VirtualArray:
+    for distance, n in shifts:
         x.spatial_axes(n, "roll")
         if cut := -int(distance) % x.shape[n]:
             x = _end_to_end([along(x, n, slice(cut, None)), along(x, n, slice(cut))], n, x.origin)
@@ -75,7 +81,7 @@ def _roll(_: Any, x: VirtualArray, shift: Any, axis: Axes = None) -> Any:
 def _shift(function: Any, x: VirtualArray, axes: Axes = None) -> Any:
     chosen = [n + (not x.static) for n in x.spatial_axes(axes, function.__name__)]
     sign = 1 if function is np.fft.fftshift else -1
-    return np.roll(x, [sign * (x.shape[n] // 2) for n in chosen], chosen)
+    return _rolled(x, [(sign * (x.shape[n] // 2), n) for n in chosen])
 
 
 @implements(np.pad)

@@ -1,0 +1,60 @@
+"""The tasks that compute a region of an expression."""
+
+from collections.abc import Callable, Sequence
+from itertools import accumulate, pairwise, product
+from typing import Any
+
+from tailrace.executor import kernels
+from tailrace.executor.program import CALL
+from tailrace.executor.reducers import Reducer
+from tailrace.graph.expressions import Expression, Region, View, count, cut
+from tailrace.graph.fusing import kernel
+from tailrace.graph.patchwork import Patchwork
+from tailrace.graph.tasks import Graph, Task
+
+
+class Call:
+    """Makes the tasks that run a kernel on regions of its views, for values or for a reducer's partials."""
+
+    def __init__(
+        self, function: Callable[..., Any], views: Sequence[View], reducer: Reducer | None = None
+    ) -> None:
+        self._views, self._details = views, (function,)
+        axes = [{n: (axis, view.ranges[axis].step < 0) for n, axis in view.varying} for view in views]
+        self._patched = Patchwork(function, axes, len(views[0].shape), reducer).run
+
+    def task(self, graph: Graph, region: Region, lag: int, nbytes: int) -> Task:
+        parts = [view.parts(region) for view in self._views]
+        inputs = [
+            view.chunk(graph, part, lag)
+            for view, axes in zip(self._views, parts, strict=True)
+            for part in product(*axes)
+        ]
+        if len(inputs) == len(parts):
+            return graph.add(CALL, self._details, inputs, nbytes)
+        counts = tuple([tuple(map(len, axes)) for axes in parts])
+        return graph.add(CALL, (self._patched, counts), inputs, nbytes)
+
+
+def compute(graph: Graph, x: Expression, region: Region, lag: int) -> Task:
+    """For an ascending region within one cell."""
+    if isinstance(x, View) and x.plain:
+        return x.chunk(graph, x.ranges_of(region), lag)
+    if (x, region, lag) not in graph.known:
+        if x not in graph.calls:
+            graph.calls[x] = Call(kernel(x).compute, x.views).task
+        graph.known[x, region, lag] = graph.calls[x](graph, region, lag, count(region) * x.dtype.itemsize)
+    return graph.known[x, region, lag]
+
+
+def gather(
+    graph: Graph, x: Expression, region: Region, lag: int, home: int | None = None, turn: int = 0
+) -> Task:
+    """One array for an ascending region that may span several cells."""
+    axes = [*map(cut, x.edges, region)]
+    chunks = [compute(graph, x, part, lag) for part in product(*axes)]
+    if len(chunks) == 1:
+        return chunks[0]
+    places = [[slice(*ends) for ends in pairwise(accumulate(map(len, axis), initial=0))] for axis in axes]
+    details = (kernels.join, tuple(map(len, region)), [*product(*places)])
+    return graph.add(CALL, details, chunks, count(region) * x.dtype.itemsize, home, turn)
