@@ -10,6 +10,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.placement import Member
 from tailrace.scheduler.machine import Scheduler
 from tailrace.worker import relay
@@ -226,9 +227,11 @@ class _Scenario:
         accepted = {put.step for log in record.ranks for put in log.puts if put.final == "accepted"}
         accepted |= {got.step for reader in readers for got in reader.reading.results if got.status in USED}
         excuses = Excuses(lost=self.storm, failed=frozenset(self.names if self.storm else ()))
-        unknown_before = max(node.machine.notice.unknown_before for node in simulation.nodes)
-        left = [step for closed in simulation.closed if closed for step in closed.undelivered]
-        if self.storm and all(step < unknown_before for step in left):
+        if self.storm and all(
+            step < node.machine.notice.unknown_before < FOREVER
+            for node, closed in zip(simulation.nodes, simulation.closed, strict=True)
+            for step in (closed.undelivered if closed else ())
+        ):
             excuses = replace(excuses, undelivered=True)  # Nobody is left who knows those steps' verdicts.
         return judge(record, users.models(self.size, sorted(accepted)), excuses)
 
