@@ -10,7 +10,7 @@ import pytest
 
 import tailrace
 from tailrace.demo import analyses, solver
-from tests.cluster.commands import Command
+from tests.cluster.commands import Command, run
 from tests.system import eventually
 from tests.unit.test_solver import run as solve
 
@@ -35,6 +35,12 @@ def test_the_demo_analyses_a_real_run_and_leaves_nothing_behind():
     assert "ALERT blobs" in output and "stall" in output
     assert "\x1b" not in output and "failed" not in output
     assert not os.path.exists(os.path.dirname(address))
+
+
+def test_the_demo_runs_on_a_python_like_condas(tmp_path):
+    (tmp_path / "sitecustomize.py").write_text("import os; vars(os).pop('memfd_create', None)")
+    code, out, _ = run("demo", "--ranks", 1, "--workers", 1, "--steps", 1, env={"PYTHONPATH": str(tmp_path)})
+    assert code == 0 and "1 steps accepted" in out
 
 
 def test_ctrl_c_in_a_terminal_leaves_nothing_behind():

@@ -11,6 +11,7 @@ from typing import Self
 import msgspec
 
 from tailrace.demo.solver import SHARED_BYTES
+from tailrace.net.memfd import memfd
 
 STOP_TIMEOUT_S = 15
 
@@ -37,7 +38,7 @@ class Simulation:
     def __init__(self, address: str, ranks: int, steps: int) -> None:
         self._ranks: list[subprocess.Popen[bytes]] = []
         with ExitStack() as inherited:
-            memory = os.memfd_create("tailrace-demo")
+            memory = memfd("tailrace-demo")
             inherited.callback(os.close, memory)
             os.ftruncate(memory, SHARED_BYTES)
             pairs = [

@@ -6,6 +6,8 @@ import weakref
 from collections import deque
 from statistics import median_low
 
+from tailrace.net.memfd import memfd
+
 IDLE = -1
 LOADING = -2
 SETTLED_STEPS = 3
@@ -14,7 +16,7 @@ SETTLED_STEPS = 3
 class Progress:
     def __init__(self, fd: int | None = None) -> None:
         """Without `fd`, makes the words."""
-        self.fd = os.memfd_create("tailrace-progress") if fd is None else fd
+        self.fd = memfd("tailrace-progress") if fd is None else fd
         weakref.finalize(self, os.close, self.fd)
         os.ftruncate(self.fd, 24)
         self._words = memoryview(mmap.mmap(self.fd, 24)).cast("q")

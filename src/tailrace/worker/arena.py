@@ -9,6 +9,7 @@ from collections import Counter
 import numpy as np
 
 from tailrace.errors import ClusterError
+from tailrace.net.memfd import memfd
 from tailrace.net.pool import Buffer, Pool
 
 SPAN_BYTES = 1 << 40
@@ -18,7 +19,7 @@ IDLE_TICKS = 300
 
 class Arena:
     def __init__(self) -> None:
-        self.fd = os.memfd_create("tailrace-pieces")
+        self.fd = memfd("tailrace-pieces")
         try:
             os.ftruncate(self.fd, SPAN_BYTES)
             self._map = mmap.mmap(self.fd, SPAN_BYTES)
