@@ -59,13 +59,14 @@ class Layout:
         return gram[::2, ::2] + gram[1::2, 1::2] + 1j * (gram[1::2, ::2] - gram[::2, 1::2])
 
     def turned(self, basis: NDArray[Any], offsets: NDArray[Any], turn: Turn) -> NDArray[Any]:
+        """Overwrites the basis: it is this step's own, and its only other reader has led to `turn`."""
         if (mix := turn.mix) is None:
             return basis
         if self._parts == 2:
             mix = np.kron(mix.real, np.eye(2)) + np.kron(mix.imag, _TIMES_I)
-        turned = np.empty(len(basis), self.tile)
-        _native.turn(*self._stack(basis, offsets), np.ascontiguousarray(mix), turn.fill, turned)
-        return turned
+        basis = np.require(basis, requirements=["C", "A", "W"])
+        _native.turn(*self._stack(basis, offsets), np.ascontiguousarray(mix), turn.fill, basis)
+        return basis
 
     def pivots(self, basis: NDArray[Any]) -> NDArray[Any]:
         """Each leading row's entry of the largest magnitude. The units tell which tiles can hold it."""

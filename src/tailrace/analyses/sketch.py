@@ -106,8 +106,10 @@ def _centring(directions: int, new: int, pull: float) -> tuple[NDArray[np.float6
 
 
 def next_mean(mean: NDArray[Any], offsets: NDArray[Any], turn: Turn) -> NDArray[Any]:
+    """Overwrites the mean, whose only other reader made the offsets."""
     if turn.mix is None:
         return mean
     shift = offsets[0] + offsets[1:].sum(axis=0) / len(offsets) if len(offsets) > 1 else offsets[0]
-    moved: NDArray[Any] = shift * turn.weight + mean
-    return moved
+    mean = np.require(mean, requirements="W")
+    mean += shift * turn.weight
+    return mean
