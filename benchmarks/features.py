@@ -2,6 +2,7 @@
 
 Twelve uneven blocks divide every axis of a float32 field. One analysis runs at a time, and a step is put
 only when the one before is published. Each answer is checked against NumPy on the whole field.
+With --compile, nothing runs: the time is that to write and compile each analysis for 4,096 ranks.
 """
 
 import argparse
@@ -26,9 +27,13 @@ from examples.analyses.moment import parallel_flow
 from examples.analyses.picture import picture
 from examples.analyses.running import running_statistics
 from examples.analyses.spectrum import toroidal_spectrum
+from tailrace.graph import compile_job, source
+from tailrace.protocol.arrays import Layout
+from tailrace.protocol.boxes import dense
 
 SHAPES = {"tiny": (20, 24, 18), "small": (130, 170, 90), "large": (280, 360, 200)}
 CUTS = ((0.3, 0.68), (0.45,), (0.52,))
+RANKS, PIECE = (16, 16, 16), (28, 28, 28)
 WARMUP_STEPS = 5
 EDGES = np.linspace(-4, 4, 41)
 SPACE = (1, 2, 3)
@@ -110,6 +115,7 @@ FEATURES = {
     "skewness": on_last_step(lambda x, y: (x**3).mean(axis=(2, 3)) / x.std(axis=(2, 3)) ** 3),
     "spread": on_last_step(lambda x, y: x.std(axis=1)),
     "stencil": on_last_step(lambda x, y: abs(laplacian(x)).max(axis=SPACE)),
+    "stencil_twice": on_last_step(lambda x, y: abs(laplacian(laplacian(x))).max(axis=SPACE)),
     "dask_rechunk": in_dask(transposed_spectrum),
     "dask_arithmetic": in_dask(lambda x, y: (0.5 * x**2 + abs(x * y - 1) / (1 + y)).mean(axis=(1, 2))),
     "dask_stencil": in_dask(largest_laplacian),
@@ -154,13 +160,27 @@ def measure(cluster, client, feature, xs, ys):
     return submit_s, statistics.median(delays_s[WARMUP_STEPS:]), cpu_s, numpy_s
 
 
+def compile_seconds(feature):
+    shape, places = [side * ranks for side, ranks in zip(PIECE, RANKS, strict=True)], np.ndindex(RANKS)
+    boxes = {rank: dense(np.multiply(place, PIECE).tolist(), PIECE) for rank, place in enumerate(places)}
+    x, y = (source("run", Layout(name, tuple(shape), "float32", boxes)) for name in "xy")
+    began = time.perf_counter()
+    compile_job("job", {"it": feature.analysis(x, y)}, deadline_s=1)
+    return time.perf_counter() - began
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("features", nargs="*", metavar="FEATURE", help=", ".join(FEATURES))
     parser.add_argument("--sizes", nargs="+", choices=SHAPES, default=["small", "large"])
     parser.add_argument("--steps", type=int, default=12, help="after the warm-up")
     parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--compile", action="store_true")
     options = parser.parse_args()
+    if options.compile:
+        for name in options.features or FEATURES:
+            print(f"{name:18}{compile_seconds(FEATURES[name]):8.2f} s", flush=True)
+        return
     rng = np.random.default_rng(0)
     with tailrace.LocalCluster(options.workers) as cluster, tailrace.Client(cluster.address) as client:
         for size in options.sizes:

@@ -1,7 +1,8 @@
 """The truncated PCA against a batch PCA, on several spectra: `python -m benchmarks.pod_accuracy`.
 
 Each field has 4,096 float32 features, made of 400 orthogonal modes with Gaussian amplitudes. A row is the
-median, over 8 such fields, of the worst of 8 components.
+median, over 8 such fields, of the worst of 8 components. The last line compares `error` with the truth,
+over the fields where truncation outweighs rounding.
 """
 
 import argparse
@@ -14,6 +15,7 @@ from tailrace.analyses.pca import SPARE_DIRECTIONS
 from tests.unit.harness import Simulation
 
 FEATURES, MODES, COMPONENTS, FIELDS = 4096, 400, 8, 8
+ROUNDING = 1e-5
 ORDER = np.arange(1, MODES + 1)
 
 
@@ -61,9 +63,13 @@ def main():
     parser.add_argument("--spare", type=int, default=SPARE_DIRECTIONS)
     options = parser.parse_args()
     print(f"{'':14}   degrees  variance     error   dropped")
+    ratios = []
     for name, spectrum in SPECTRA.items():
         figures = [measure(spectrum, options.steps, options.spare, seed) for seed in range(FIELDS)]
         print(f"{name:14}" + "".join(f"{figure:10.2g}" for figure in np.median(figures, axis=0)), flush=True)
+        ratios += [estimate / error for _, error, estimate, _ in figures if error > ROUNDING]
+    near = sum(0.2 <= ratio <= 5 for ratio in ratios)
+    print(f"error was within a factor of five of the truth in {near} of {len(ratios)} runs")
 
 
 if __name__ == "__main__":

@@ -17,7 +17,7 @@ from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.lib.mixins import NDArrayOperatorsMixin
 
 from tailrace.executor import guards, nested
-from tailrace.graph import foreign, operations, trials
+from tailrace.graph import foreign, indexing, operations, precision, trials
 from tailrace.graph.expressions import Expression
 from tailrace.graph.fields import TIME, Source
 from tailrace.graph.origins import Origin
@@ -133,15 +133,15 @@ class VirtualArray(NDArrayOperatorsMixin):
             return self.derive(items[key])
         if self.opaque and isinstance(key, str):
             return self.map(delayed(partial(nested.item, key)))
-        if listed := operations.take_out_list(key, self.shape):
+        if listed := indexing.take_out_list(key, self.shape):
             basic, axis, indices = listed
             taken: VirtualArray = FUNCTIONS[np.take](self[basic], indices, axis)
             return taken
-        spatial = operations.spell_out(key, self.ndim)
+        spatial = indexing.spell_out(key, self.ndim)
         timeline = self.timeline if self.static else self._slice_time(spatial.pop(0))
         if self.opaque and not spatial:
             return VirtualArray(self.step, timeline)
-        return VirtualArray(operations.take(self.expression, spatial, not self.static), timeline)
+        return VirtualArray(indexing.take(self.expression, spatial, not self.static), timeline)
 
     def _slice_time(self, key: Any) -> Timeline:
         if key is None:
@@ -221,7 +221,7 @@ class VirtualArray(NDArrayOperatorsMixin):
         return root if dtype is None else root.astype(dtype)
 
     def astype(self, dtype: Any, *, copy: bool = True) -> "VirtualArray":
-        return self.derive(operations.cast(self.expression, dtype))
+        return self.derive(precision.cast(self.expression, dtype))
 
     @property
     def real(self) -> "VirtualArray":

@@ -1,9 +1,7 @@
 """Turns virtual arrays into a job: each home's tasks, and the elements that they read."""
 
-import gc
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Mapping
 from dataclasses import replace
 from math import prod
 
@@ -15,23 +13,11 @@ from tailrace.graph import foreign
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, View
 from tailrace.graph.lowering import gather
-from tailrace.graph.tasks import ANYWHERE, Graph, Task
+from tailrace.graph.tasks import ANYWHERE, Graph, Task, without_collecting
 from tailrace.graph.timeline import one_run
 from tailrace.protocol import boxes, documents
 from tailrace.protocol.boxes import Box
 from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read
-
-
-@contextmanager
-def _without_collecting() -> Iterator[None]:
-    """The collector would walk a growing graph again and again, and find nothing to free."""
-    enabled = gc.isenabled()
-    gc.disable()
-    try:
-        yield
-    finally:
-        if enabled:
-            gc.enable()
 
 
 def compile_job(name: str, analyses: Mapping[str, VirtualArray], deadline_s: float) -> JobSpec:
@@ -56,7 +42,7 @@ def compile_job(name: str, analyses: Mapping[str, VirtualArray], deadline_s: flo
     return JobSpec(name, run, deadline_s, specs, read_bytes)
 
 
-@_without_collecting()
+@without_collecting()
 def _compile(name: str, array: VirtualArray, dtypes: dict[str, str]) -> AnalysisSpec:
     """Notes in `dtypes` those of the arrays that it reads."""
     skeleton, expressions = nested.split(array.step, Expression)

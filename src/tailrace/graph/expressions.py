@@ -74,6 +74,7 @@ class Field(ABC):
     """Whether it is any Python object rather than an array."""
     stateful = False
     derived = False
+    in_whole_cells = False
     shifted = False
     """Whether the regions that it asks of other fields can be shifted against its own."""
     origin: Origin | None = None
@@ -83,8 +84,18 @@ class Field(ABC):
         key = (self, region, lag)
         task = graph.known.get(key)
         if task is None:
-            task = graph.known[key] = self.build(graph, region, lag)
+            whole = self.enclosing(region, lag)
+            task = (
+                self.build(graph, region, lag) if whole == region else self._part(graph, whole, region, lag)
+            )
+            graph.known[key] = task
         return task
+
+    def enclosing(self, region: Region, lag: int) -> Region:
+        """The smallest region around this one that `build` takes."""
+        if not self.in_whole_cells:
+            return region
+        return tuple([range(e[n], e[n + 1]) for e, n in zip(self.edges, self.locate(region), strict=True)])
 
     @abstractmethod
     def build(self, graph: Graph, region: Region, lag: int) -> Task: ...
@@ -98,14 +109,10 @@ class Field(ABC):
             [bisect_right(edges, axis.start) - 1 for edges, axis in zip(self.edges, region, strict=True)]
         )
 
-    def cell(self, position: Sequence[int]) -> Region:
-        return tuple([range(edges[n], edges[n + 1]) for edges, n in zip(self.edges, position, strict=True)])
-
     def nbytes(self, region: Region) -> int | None:
         return None if self.opaque else count(region) * self.dtype.itemsize
 
-    def part_of(self, graph: Graph, whole: Region, region: Region, lag: int) -> Task:
-        """Cuts `region` out of a chunk that can only be computed whole."""
+    def _part(self, graph: Graph, whole: Region, region: Region, lag: int) -> Task:
         index = tuple(
             slice(None) if inner == outer else as_slice(inner, outer.start)
             for inner, outer in zip(region, whole, strict=True)

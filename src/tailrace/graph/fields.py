@@ -1,6 +1,5 @@
 """The fields that the compiler has its own tasks for."""
 
-from abc import abstractmethod
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from functools import cache, partial
@@ -26,7 +25,7 @@ from tailrace.graph.expressions import (
     with_axis,
 )
 from tailrace.graph.fusing import kernel
-from tailrace.graph.lowering import Call, compute, gather
+from tailrace.graph.lowering import KernelCall, compute, gather
 from tailrace.graph.origins import Origin
 from tailrace.graph.tasks import ANYWHERE, Graph, Task
 from tailrace.protocol import boxes
@@ -109,19 +108,13 @@ class Shifting(Derived):
 
     def __init__(self, arguments: Sequence[Expression]) -> None:
         super().__init__(arguments)
-        self._in_whole_cells, self.shifted = self.shifted, True
-
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        if self._in_whole_cells and region != (whole := self.cell(self.locate(region))):
-            return self.part_of(graph, whole, region, lag)
-        return self.shift(graph, region, lag)
-
-    @abstractmethod
-    def shift(self, graph: Graph, region: Region, lag: int) -> Task: ...
+        self.in_whole_cells, self.shifted = self.shifted, True
 
 
 class Stored(Derived):
     """An expression that is computed once for each cell, however many parts of it are asked for."""
+
+    in_whole_cells = True
 
     def __init__(self, argument: Expression) -> None:
         super().__init__([argument])
@@ -129,8 +122,6 @@ class Stored(Derived):
         self.edges, self.dtype, self.origin = argument.edges, argument.dtype, argument.origin
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        if region != (whole := self.cell(self.locate(region))):
-            return self.part_of(graph, whole, region, lag)
         return compute(graph, self._argument, region, lag)
 
 
@@ -152,7 +143,7 @@ class Reduction(Derived):
             start = partial(kernels.contract, [*map(kernel, factors)], reducer.axes, dtype)
         else:
             start = partial(kernel(argument).reduce, reducer)
-        self._start = Call(start, views, reducer)
+        self._start = KernelCall(start, views, reducer)
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         nbytes = count(region) * self.dtype.itemsize
@@ -193,7 +184,7 @@ class Joined(Shifting):
             for n in range(len(parts[0].shape))
         )
 
-    def shift(self, graph: Graph, region: Region, lag: int) -> Task:
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
         along = region[self._axis]
         start = self._starts[number := bisect_right(self._starts, along.start) - 1]
         inner = range(along.start - start, along.stop - start, along.step)
@@ -210,7 +201,7 @@ class Gradient(Shifting):
         self.edges, self.dtype = argument.edges, np.gradient(line, spacing, edge_order=edge_order).dtype
         self.origin = argument.origin
 
-    def shift(self, graph: Graph, region: Region, lag: int) -> Task:
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
         along, length = region[self._axis], self.edges[self._axis][-1]
         start = max(0, min(along[0] - 1, length - self._order - 1))
         stop = min(length, max(along[-1] + 2, self._order + 1))
@@ -249,10 +240,10 @@ class Along(Derived):
             for n, edges in enumerate(_spread(argument, axes, later))
         )
 
+    def enclosing(self, region: Region, lag: int) -> Region:
+        return tuple(range(self.edges[n][-1]) if n in self._axes else axis for n, axis in enumerate(region))
+
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        whole = tuple(range(self.edges[n][-1]) if n in self._axes else axis for n, axis in enumerate(region))
-        if region != whole:
-            return self.part_of(graph, whole, region, lag)
         lines = tuple(range(self._argument.shape[n]) if n in self._axes else x for n, x in enumerate(region))
         joined = gather(graph, self._argument, lines, lag, turn=sum(self.locate(region)))
         return graph.add(CALL, (self._function,), [joined], self.nbytes(region))

@@ -13,7 +13,7 @@ from tailrace.graph.patchwork import Patchwork
 from tailrace.graph.tasks import Graph, Task
 
 
-class Call:
+class KernelCall:
     """Makes the tasks that run a kernel on regions of its views, for values or for a reducer's partials."""
 
     def __init__(
@@ -42,7 +42,7 @@ def compute(graph: Graph, x: Expression, region: Region, lag: int) -> Task:
         return x.chunk(graph, x.ranges_of(region), lag)
     if (x, region, lag) not in graph.known:
         if x not in graph.calls:
-            graph.calls[x] = Call(kernel(x).compute, x.views).task
+            graph.calls[x] = KernelCall(kernel(x).compute, x.views).task
         graph.known[x, region, lag] = graph.calls[x](graph, region, lag, count(region) * x.dtype.itemsize)
     return graph.known[x, region, lag]
 

@@ -56,6 +56,9 @@ class Scanned(Traced):
         super().__init__(arguments, trace, number)
         self.static, self.stateful = False, True
 
+    def enclosing(self, region: Region, lag: int) -> Region:
+        return region if lag else super().enclosing(region, 0)
+
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         if not lag:
             return super().build(graph, region, 0)

@@ -1,7 +1,9 @@
 """The tasks of one step, and the homes that they run at."""
 
+import gc
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,6 +18,18 @@ SMALL_BYTES = 1 << 20
 KEEPER_BYTES = 4 << 20
 """How much input the tasks that move to the keeper may have in all."""
 NEAR_TIE = 0.75
+
+
+@contextmanager
+def without_collecting() -> Iterator[None]:
+    """The collector would walk a growing graph again and again, and find nothing to free."""
+    enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if enabled:
+            gc.enable()
 
 
 class Task:

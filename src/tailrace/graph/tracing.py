@@ -27,7 +27,7 @@ from tailrace.graph import foreign
 from tailrace.graph.expressions import Expression, Field, Region, cells, widest
 from tailrace.graph.fields import Derived
 from tailrace.graph.lowering import compute
-from tailrace.graph.tasks import Graph, Task
+from tailrace.graph.tasks import Graph, Task, without_collecting
 
 LAZY = (da.Array, Delayed)
 MIN_AUTO_CHUNK_BYTES = 4 << 20
@@ -106,6 +106,7 @@ class _Call(NamedTuple):
 class Trace:
     """The Dask graph behind some collections, as it is now."""
 
+    @without_collecting()
     def __init__(self, collections: Sequence[Any]) -> None:
         with tracing():
             self.collections = [c.copy() if is_sized(c) else delayed(c) for c in collections]
@@ -236,6 +237,7 @@ class Shaped(Field):
 class Traced(Shaped, Derived):
     """One collection that an analyst's function returned."""
 
+    in_whole_cells = True
     _typed = True
     """Whether its chunks must have the type that Dask expected, as any further maths assumes."""
 
@@ -250,10 +252,7 @@ class Traced(Shaped, Derived):
         return twin
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        position = self.locate(region)
-        if region != (whole := self.cell(position)):
-            return self.part_of(graph, whole, region, lag)
-        task = self._trace.task(graph, self._number, position, lag)
+        task = self._trace.task(graph, self._number, self.locate(region), lag)
         if self.opaque:
             return task
         details = (guards.as_promised, tuple(map(len, region)), self.dtype if self._typed else None)

@@ -7,11 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
-from tailrace.graph.array import (
-    Axes,
-    VirtualArray,
-    common_timeline,
-)
+from tailrace.graph.array import Axes, VirtualArray, common_timeline
 from tailrace.graph.expressions import as_slice
 from tailrace.graph.fields import Along, Joined, Stored
 from tailrace.graph.functions.registry import implements

@@ -5,10 +5,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import nested
-from tailrace.graph.array import (
-    Axes,
-    VirtualArray,
-)
+from tailrace.graph.array import Axes, VirtualArray
 from tailrace.graph.fields import Gradient
 from tailrace.graph.functions.axes import along
 from tailrace.graph.functions.registry import implements

@@ -8,11 +8,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import nested
-from tailrace.graph.array import (
-    VirtualArray,
-    apply_elementwise,
-    refuse_writing,
-)
+from tailrace.graph.array import VirtualArray, apply_elementwise, refuse_writing
 from tailrace.graph.functions.registry import by_name, implements
 
 

@@ -7,9 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.graph.array import (
-    VirtualArray,
-)
+from tailrace.graph.array import VirtualArray
 from tailrace.graph.fields import Along, joins_at_once
 from tailrace.graph.functions.registry import by_name, implements
 

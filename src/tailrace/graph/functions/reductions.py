@@ -8,12 +8,8 @@ from typing import Any
 import dask.array as da
 import numpy as np
 
-from tailrace.graph import operations
-from tailrace.graph.array import (
-    Axes,
-    VirtualArray,
-    apply_elementwise,
-)
+from tailrace.graph import operations, precision
+from tailrace.graph.array import Axes, VirtualArray, apply_elementwise
 from tailrace.graph.functions.registry import by_name, implements
 
 
@@ -64,7 +60,7 @@ def _average(
     weights = weights if isinstance(weights, VirtualArray) else np.asarray(weights)
     if getattr(weights, "static", True) and weights.ndim == len(axes):
         copies = prod(x.expression.shape[n] for n in axes) // prod(weights.shape)
-        total = copies * weights.astype(operations.double(weights.dtype)).sum()
+        total = copies * weights.astype(precision.double(weights.dtype)).sum()
         others = [n for n in range(len(x.expression.shape)) if n not in axes]
         weights = np.expand_dims(np.transpose(weights, np.argsort(axes)), others)
     else:
@@ -79,7 +75,7 @@ def _without_nan(function: Any, *args: Any, **options: Any) -> Any:
     x.spatial_axes(named.get("axis"), function.__name__)
     if x.dtype.kind not in "fc":
         return getattr(x, name)(**named)
-    x = x.derive(operations.widen_products(x.expression))
+    x = x.derive(precision.widen_products(x.expression))
     if name in ("sum", "prod"):
         return apply_elementwise(np.where, x == x, x, int(name == "prod")).reduce(name, **named)
     dtype, ddof = named.pop("dtype", None), named.pop("ddof", 0)
@@ -109,4 +105,4 @@ def _through_dask(function: Any, *args: Any, **options: Any) -> Any:
 
 
 def _in_double(x: VirtualArray) -> VirtualArray:
-    return x.derive(operations.widen_products(x.expression)).astype(operations.double(x.dtype))
+    return x.derive(precision.widen_products(x.expression)).astype(precision.double(x.dtype))

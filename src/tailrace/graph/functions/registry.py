@@ -7,11 +7,7 @@ from inspect import signature
 from typing import Any
 
 from tailrace.executor import nested
-from tailrace.graph.array import (
-    FUNCTIONS,
-    VirtualArray,
-    refuse_writing,
-)
+from tailrace.graph.array import FUNCTIONS, VirtualArray, refuse_writing
 
 
 def implements(*functions: Any) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
