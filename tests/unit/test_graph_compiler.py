@@ -2,6 +2,7 @@
 
 import re
 import threading
+from functools import reduce
 from pathlib import Path
 
 import dask
@@ -139,6 +140,14 @@ def test_what_is_read(sim, f, read):
     expected = np.zeros(DATA.shape[1:], int)
     expected[read] = 1
     np.testing.assert_array_equal(sim.mask(f(sim["x"]), "x"), expected)
+
+
+def test_a_long_loop_of_shifts_compiles():
+    sim = Simulation({"x": DATA[:1]}, (1,))
+    x, expected = sim["x"], DATA[:1]
+    for _ in range(300):
+        x, expected = (np.gradient(each, axis=1) for each in (x, expected))
+    np.testing.assert_array_equal(sim.values(x), expected)
 
 
 def test_reads_that_fill_a_box_are_one_read(sim):
@@ -284,6 +293,7 @@ REFUSALS = [
     (lambda x: x + np.ones((3, 12, 10)), "line time up"),
     (lambda x: x + x[:, 1:], "broadcast"),
     (lambda x: sum(x.lag(k) for k in range(1000)), "in a row.*scan"),
+    (lambda x: reduce(lambda y, _: y.max(1, keepdims=True), range(2001), x), "2,000.*in a row"),
     (lambda x: x.lag(-1), "future"),
     (lambda x: 1 if x.max((1, 2)) > 3 else 0, "holds no data"),
     (lambda x: np.asarray(x), "holds no data"),

@@ -290,7 +290,14 @@ def test_a_transform_of_every_axis_is_not_gathered_on_one_worker():
     assert max(sim.compile(peak).scratch_bytes.values()) < 8 * 512**3 / 4
 
 
-@pytest.mark.parametrize(("f", "pieces"), [(laplacian, 0.2), (lambda x: laplacian(laplacian(x)), 1.4)])
+@pytest.mark.parametrize(
+    ("f", "pieces"),
+    [
+        (laplacian, 0.2),
+        (lambda x: laplacian(laplacian(x)), 1.4),
+        (lambda x: x + np.roll(x, 1, SPACE), 0.2),
+    ],
+)
 def test_a_stencil_keeps_each_piece_in_one_chunk_and_moves_only_borders(f, pieces):
     sim = Simulation({"x": np.broadcast_to(np.float32(0), (1, 96, 96, 96))}, (3, 3, 3))
     assert "chunks: 27>" in repr(f(sim["x"]))

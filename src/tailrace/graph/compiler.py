@@ -1,9 +1,12 @@
 """Turns virtual arrays into a job: each home's tasks, and the elements that they read."""
 
+import sys
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import replace
 from math import prod
+from threading import Lock
 
 import numpy as np
 
@@ -12,12 +15,16 @@ from tailrace.executor.program import CALL, PIECE, PUBLISH, RECALL, SAVE, Record
 from tailrace.graph import foreign
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, View
+from tailrace.graph.fields import MOST_STAGES
 from tailrace.graph.lowering import gather
 from tailrace.graph.tasks import ANYWHERE, Graph, Task, without_collecting
 from tailrace.graph.timeline import one_run
 from tailrace.protocol import boxes, documents
 from tailrace.protocol.boxes import Box
 from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read
+
+FRAMES_A_STAGE = 12
+_RECURSION_LOCK = Lock()
 
 
 def compile_job(name: str, analyses: Mapping[str, VirtualArray], deadline_s: float) -> JobSpec:
@@ -51,9 +58,10 @@ def _compile(name: str, array: VirtualArray, dtypes: dict[str, str]) -> Analysis
         raise ValueError(f"analysis {name!r}: {program.too_large(nbytes)}")
     depth = max((x.depth for x in expressions), default=0)
     graph = Graph()
-    values = [gather(graph, _published(x), tuple(map(range, x.shape)), 0, KEEPER) for x in expressions]
-    result = graph.add(CALL, (nested.fill, skeleton), values, 0, KEEPER)
-    saved = graph.narrow(kernels.nothing, _save_state(graph), 0)
+    with _room_to_recurse():
+        values = [gather(graph, _published(x), tuple(map(range, x.shape)), 0, KEEPER) for x in expressions]
+        result = graph.add(CALL, (nested.fill, skeleton), values, 0, KEEPER)
+        saved = graph.narrow(kernels.nothing, _save_state(graph), 0)
     graph.end_trees_at_keeper()
     tasks = graph.needed_by(graph.add(PUBLISH, (depth,), [result, *saved], 0, KEEPER))
     dtypes.update(task.details[:2] for task in tasks if task.kind == PIECE)
@@ -63,6 +71,18 @@ def _compile(name: str, array: VirtualArray, dtypes: dict[str, str]) -> Analysis
     return AnalysisSpec(
         name, steps, depth, _reads(tasks), sorted(records), _state(tasks), _scratch(tasks), pickled
     )
+
+
+@contextmanager
+def _room_to_recurse() -> Iterator[None]:
+    """Each field asks the one before it for its tasks. Such calls use none of the C stack."""
+    with _RECURSION_LOCK:
+        limit = sys.getrecursionlimit()
+        sys.setrecursionlimit(limit + MOST_STAGES * FRAMES_A_STAGE)
+        try:
+            yield
+        finally:
+            sys.setrecursionlimit(limit)
 
 
 def _published(x: Expression) -> Expression:
@@ -150,10 +170,14 @@ def _scratch(tasks: list[Task]) -> dict[int, int]:
         for source in sources:
             if source.home != task.home:
                 waiting.add((_home(task), source))
-            elif source.kind == CALL and exchanges[source] < latest:
-                shares_memory = source.details[0] is kernels.pick
-                waiting.add((_home(task), source.inputs[0] if shares_memory else source))
+            elif exchanges[source] < latest and (owner := _owner(source)).kind == CALL:
+                waiting.add((_home(task), owner))
     scratch: dict[int, int] = defaultdict(int)
     for home, source in waiting:
         scratch[home] += source.nbytes or 0
     return dict(sorted(scratch.items()))
+
+
+def _owner(task: Task) -> Task:
+    """The task whose memory holds the value."""
+    return _owner(task.inputs[0]) if task.kind == CALL and task.details[0] is kernels.pick else task

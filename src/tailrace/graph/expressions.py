@@ -8,13 +8,13 @@ grid, so only what is asked for is ever read.
 
 from abc import ABC, abstractmethod
 from bisect import bisect_left, bisect_right
-from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import cache, cached_property, lru_cache, partial
 from itertools import pairwise
 from math import prod
 from operator import call
+from statistics import multimode
 from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
@@ -73,7 +73,8 @@ class Field(ABC):
     opaque = False
     """Whether it is any Python object rather than an array."""
     stateful = False
-    derived = False
+    stage = 0
+    """How many fields in a row it is computed from."""
     in_whole_cells = False
     shifted = False
     """Whether the regions that it asks of other fields can be shifted against its own."""
@@ -147,7 +148,7 @@ class Expression(Leaf, ABC):
     @property
     def origin(self) -> Origin | None:
         """Of maths between different slices, that of the first. A changing array comes before a mesh."""
-        for view in sorted(self.views, key=lambda view: (view.field.static, view.field.derived)):
+        for view in sorted(self.views, key=lambda view: (view.field.static, view.field.stage > 0)):
             if view.field.origin and view.shape == self.shape:
                 return view.field.origin.part([*map(as_slice, view.ranges)], view.axes)
         return None
@@ -262,10 +263,10 @@ def _shared_edges(grids: Sequence[tuple[int, ...]]) -> tuple[int, ...]:
 
     A stencil's shifts would otherwise cut each rank's piece into 27 cells, or 125.
     """
-    votes = Counter(grids)
-    lead = max(votes, key=lambda edges: (len(edges) > 2, votes[edges]))
+    commonest = sorted(multimode([edges for edges in grids if len(edges) > 2] or grids))
+    lead = commonest[len(commonest) // 2]
     shared = set(lead)
-    for edges in votes.keys() - {lead}:
+    for edges in set(grids) - {lead}:
         reach = SLIVER * min(widest(lead), widest(edges))
         shared.update(e for e in edges if bisect_left(lead, e - reach) == bisect_right(lead, e + reach))
     return tuple(sorted(shared))

@@ -31,6 +31,7 @@ from tailrace.graph.tasks import ANYWHERE, Graph, Task
 from tailrace.protocol import boxes
 from tailrace.protocol.arrays import Layout, tiling
 
+MOST_STAGES = 2000
 JOIN_BYTES = 32 << 20
 JOIN_CHUNKS = 64
 """Sharing out a join takes a task for each pair of its chunks."""
@@ -90,14 +91,18 @@ class Constant(Field):
 class Derived(Field):
     """A field that is computed from expressions."""
 
-    derived = True
-
     def __init__(self, arguments: Sequence[Expression]) -> None:
         fields = [view.field for argument in arguments for view in argument.views]
         self.depth = max((argument.depth for argument in arguments), default=0)
         self.static = all(field.static for field in fields)
         self.stateful = any(field.stateful for field in fields)
         self.shifted = any(field.shifted for field in fields)
+        self.stage = 1 + max((field.stage for field in fields), default=0)
+        if self.stage > MOST_STAGES:
+            raise ValueError(
+                f"more than {MOST_STAGES:,} reductions, shifts and maps in a row: "
+                "put the loop in a NumPy function for x.map(dask.delayed(f))"
+            )
 
 
 class Shifting(Derived):

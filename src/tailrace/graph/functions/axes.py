@@ -60,7 +60,7 @@ def _join(function: Any, arrays: Sequence[Any], axis: int = 0) -> VirtualArray:
 def _roll(_: Any, x: VirtualArray, shift: Any, axis: Axes = None) -> Any:
     if axis is None and x.static:
         return np.roll(x.reshape(-1), shift, 0).reshape(x.shape)
-    if any(view.field.derived for view in x.expression.views):
+    if any(view.field.stage for view in x.expression.views):
         x = x.derive(Stored(x.expression).view())  # A stencil would compute it again for each shift.
     return _rolled(x, np.broadcast(shift, 0 if axis is None else axis))
 
