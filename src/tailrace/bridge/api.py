@@ -1,5 +1,7 @@
 """The bridge as a simulation calls it."""
 
+import atexit
+import os
 import secrets
 import socket
 import threading
@@ -102,9 +104,12 @@ class Bridge:
         self._worst_stall_s = 0.0
         self._loop = loops.background()
         self._loop.call_soon_threadsafe(self._shell.start)
+        self._pid = os.getpid()
+        atexit.register(self._leave)
 
     def wait_for_analysis(self, timeout: float | None = 60) -> bool:
         """True once the next step is admitted. Raises ValueError if the ranks' declarations clash."""
+        self._check_process()
         machine = self._machine
         self._shell.wait(lambda: machine.admitted or machine.waiting.fatal, timeout)
         if machine.waiting.fatal:
@@ -115,6 +120,7 @@ class Bridge:
         """Hands over one step. The arrays are the caller's again as soon as this returns."""
         began = perf_counter()
         machine, shell = self._machine, self._shell
+        self._check_process()
         checked = self._check(arrays, machine.position)
         label = float(machine.position if time is None else time)
         if machine.position == 0:
@@ -148,6 +154,7 @@ class Bridge:
         return receipt
 
     def statistics(self) -> Statistics:
+        self._check_process()
         outbox, pool = self._machine.outbox, self._machine.buffers.pool
         with self._lock:
             return Statistics(
@@ -162,6 +169,7 @@ class Bridge:
 
     def close(self, timeout: float | None = 30) -> Summary:
         """Hands over what is in flight. Waits for the cluster, and never for another rank."""
+        self._check_process()
         if self._summary is None:
             machine, outbox = self._machine, self._machine.outbox
             with self._lock:
@@ -174,13 +182,23 @@ class Bridge:
                 )
                 outbox.abandon()
             self._loop.call_soon_threadsafe(self._shell.stop)
+            atexit.unregister(self._leave)
         return self._summary
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception: object) -> None:
-        self.close()
+        self._leave()
+
+    def _leave(self) -> None:
+        """A forked child passes here too, on its way out."""
+        if os.getpid() == self._pid:
+            self.close()
+
+    def _check_process(self) -> None:
+        if os.getpid() != self._pid:
+            raise RuntimeError("this bridge belongs to the process that made it, and not to a forked child")
 
     def _check(self, arrays: Mapping[str, ArrayLike], step: int) -> Arrays:
         if not isinstance(arrays, Mapping):

@@ -371,11 +371,10 @@ class Scheduler(Machine):
     def _overview(self, known_epoch: int | None) -> m.Overview:
         catalogue, tally = self.catalogue, self.catalogue.admission.tally
         over = catalogue.ended or catalogue.admission.ledger.notice.aborted
-        # A restarted simulation is at the door before the old one has timed out: its arrays are meant.
-        superseded = (
-            tally and not tally.present and any(not join.cohort for join in self._lobby.joins.values())
-        )
-        is_open = catalogue.run and catalogue.run.id == self.placement.run and not (over or superseded)
+        # A simulation may be restarted before the old one has timed out, and then the new arrays are meant.
+        restarted = any(not join.cohort for join in self._lobby.joins.values())
+        dying = tally and (tally.severed or (restarted and not tally.present))
+        is_open = catalogue.run and catalogue.run.id == self.placement.run and not (over or dying)
         rejected = self._lobby.state.reason if self._lobby.state.fatal else ""
         placement = None if self.placement.epoch == known_epoch else self.placement
         return m.Overview(placement, self.placement.run if is_open else "", self.waiting_for, rejected)

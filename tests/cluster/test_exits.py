@@ -1,0 +1,70 @@
+"""Ranks that end untidily: with no `close`, through a forked child, or by a signal."""
+
+import subprocess
+import sys
+import time
+
+import pytest
+
+import tailrace
+
+START = """
+import os, sys, time, numpy as np, tailrace
+size = int(sys.argv[2])
+block = tailrace.Block((size,), (0,), (size,), "f8")
+bridge = tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"x": block})
+assert bridge.wait_for_analysis()
+"""
+FORKS = """
+with bridge:
+    if os.fork() == 0:
+        for call in (lambda: bridge.put({"x": np.zeros(size)}), bridge.close):
+            try:
+                call()
+            except RuntimeError as error:
+                print(error)
+        sys.exit()
+    assert os.wait()[1] == 0
+    bridge.put({"x": np.ones(size)})
+"""
+
+
+@pytest.fixture
+def client():
+    with tailrace.LocalCluster(1, rank_timeout=60) as cluster, tailrace.Client(cluster.address) as client:
+        client.start = lambda rest, size: subprocess.Popen(
+            [sys.executable, "-c", START + rest, cluster.address, str(size)],
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        yield client
+
+
+def sums(client):
+    job = client.submit({"sum": client.array("x").sum(axis=1)})
+    return [(result.status, result.value) for result in job.results("sum", timeout=40)]
+
+
+@pytest.mark.parametrize(("ending", "code"), [("", 0), ("raise SystemExit(3)", 3), ("1 / 0", 1)])
+def test_a_rank_that_never_closes_still_hands_over_its_last_step(client, ending, code):
+    with client.start(f"bridge.put({{'x': np.ones(size)}}, wait=False)\n{ending}", 1000) as rank:
+        assert sums(client) == [("ok", 1000)]
+    assert rank.returncode == code
+    assert client.status().run.state == "ended"
+
+
+def test_a_forked_child_is_refused_the_bridge_and_leaves_it_open(client):
+    with client.start(FORKS, 5) as rank:
+        assert sums(client) == [("ok", 5)]
+        assert rank.stdout.read().count("forked child") == 2
+    assert rank.returncode == 0
+
+
+def test_an_analyst_is_not_given_the_arrays_of_a_simulation_that_has_just_been_killed(client):
+    with client.start("", 5) as rank:
+        client.array("x")
+        rank.kill()
+    with pytest.raises(TimeoutError):
+        for _ in range(200):  # Until the scheduler has heard of it, long before the run times out.
+            client.array("x", timeout=1)
+            time.sleep(0.05)
