@@ -11,7 +11,7 @@ import pytest
 import tailrace
 from tailrace import native
 from tailrace.cli.json_lines import to_json
-from tailrace.cli.options import parse_size
+from tailrace.protocol.memory import parse_limit
 from tests.cluster.commands import Command, one_rank, run
 from tests.system import eventually
 
@@ -58,7 +58,7 @@ def test_a_busy_port_is_named(tmp_path):
 
 def test_sizes_are_read_as_people_write_them():
     sizes = {"4GB": 4e9, "4 gb": 4e9, "1.5GiB": 1.5 * 2**30, "4G": 4 * 2**30, "512Mi": 2**29, "2e9": 2e9}
-    assert {text: parse_size(text) for text in sizes} == sizes
+    assert {text: parse_limit(text) for text in sizes} == sizes
 
 
 def test_a_local_cluster_takes_a_size_in_words():

@@ -8,29 +8,17 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Annotated
 
-import typer
-from typer import Argument, BadParameter, Option
+import click
 
 import tailrace
-from tailrace.cli.options import (
-    Address,
-    Host,
-    Interface,
-    MemoryLimit,
-    Port,
-    Timeout,
-    Workers,
-    listen_on,
-    seconds_option,
-)
+from tailrace.cli import options
+from tailrace.cli.options import flag, listen_on, number, seconds
 from tailrace.cli.text import log_as, note, say
 from tailrace.errors import ClusterError
 
 LOOPBACK = "127.0.0.1"
-
-app = typer.Typer(add_completion=False, rich_markup_mode=None, pretty_exceptions_enable=False)
+ADDRESS = "ADDRESS is the scheduler's contact file, or tcp://host:port with the token in TAILRACE_TOKEN."
 
 
 def main() -> None:
@@ -41,7 +29,9 @@ def report_errors(command: Callable[[], int | None]) -> int:
     """The command's exit code. What a user can cause ends in one line; a bug keeps its traceback."""
     try:
         return command() or 0
-    except typer.TyperException as error:
+    except click.Abort:
+        return 128 + signal.SIGINT
+    except click.ClickException as error:
         note(f"tailrace: {error.format_message()}")
         return error.exit_code
     except (ClusterError, OSError, ValueError, KeyError) as error:
@@ -85,24 +75,21 @@ def _stay_up(address: str, remark: str) -> None:
             time.sleep(1)  # A signal that lands on another thread is handled only when this one wakes.
 
 
-@app.callback(invoke_without_command=True)
-def options(
-    context: typer.Context,
-    version: Annotated[bool, Option("--version", help="Print the version and exit.")] = False,
-) -> None:
+@click.group(invoke_without_command=True, context_settings={"show_default": True})
+@click.version_option(tailrace.__version__, message="tailrace %(version)s")
+@click.pass_context
+def app(context: click.Context) -> None:
     """Live analysis of a running parallel simulation. Start with `tailrace demo`."""
-    if version or context.invoked_subcommand is None:
-        print(f"tailrace {tailrace.__version__}" if version else context.get_help())
-        raise typer.Exit
+    if context.invoked_subcommand is None:
+        print(context.get_help())
 
 
 @app.command()
-def demo(
-    ranks: Annotated[int, Option(min=1, max=64, help="How many processes the solver runs on.")] = 4,
-    workers: Workers = 2,
-    steps: Annotated[int, Option(min=0, help="How many steps to run; 0 runs until Ctrl-C.")] = 300,
-    port: Annotated[int, Option(min=0, max=65535, help="The dashboard's port; 0 takes a free one.")] = 0,
-) -> None:
+@number("--ranks", type=click.IntRange(1, 64), default=4, help="How many processes the solver runs on.")
+@options.workers(default=2)
+@number("--steps", type=click.IntRange(0), default=300, help="How many steps to run; 0 runs until Ctrl-C.")
+@options.port(default=0, help="The dashboard's port; 0 takes a free one.")
+def demo(ranks: int, workers: int, steps: int, port: int) -> None:
     """Run a small turbulence simulation and analyse it live."""
     _interrupt_once()
     log_as("demo", logging.WARNING)
@@ -113,7 +100,9 @@ def demo(
 
 
 @app.command()
-def cluster(workers: Workers = 4, memory_limit: MemoryLimit = None) -> None:
+@options.workers(default=4)
+@options.memory_limit
+def cluster(workers: int, memory_limit: int | None) -> None:
     """Run a scheduler and workers on this machine, on loopback."""
     _interrupt_once()
     log_as("cluster", logging.WARNING)
@@ -123,15 +112,24 @@ def cluster(workers: Workers = 4, memory_limit: MemoryLimit = None) -> None:
 
 
 @app.command()
+@click.option(
+    "--contact-file",
+    type=click.Path(dir_okay=False, readable=False, path_type=Path),
+    default="tailrace.json",
+    help="Where to write the address and the token.",
+)
+@options.host
+@options.interface
+@options.port(default=0)
+@seconds("--lost-timeout", default=30, help="How long to wait for the last copy of a step.")
+@seconds("--rank-timeout", default=5, help="How long a rank may be gone before its run ends.")
 def scheduler(
-    contact_file: Annotated[
-        Path, Option(dir_okay=False, readable=False, help="Where to write the address and the token.")
-    ] = Path("tailrace.json"),
-    host: Host = None,
-    interface: Interface = None,
-    port: Port = 0,
-    lost_timeout: Annotated[float, seconds_option("How long to wait for the last copy of a step.")] = 30,
-    rank_timeout: Annotated[float, seconds_option("How long a rank may be gone before its run ends.")] = 5,
+    contact_file: Path,
+    host: str | None,
+    interface: str | None,
+    port: int,
+    lost_timeout: float,
+    rank_timeout: float,
 ) -> None:
     """Run the scheduler. It listens on loopback unless told otherwise."""
     host = listen_on(host, interface) or LOOPBACK
@@ -147,23 +145,29 @@ def scheduler(
     )
 
 
-@app.command()
+@app.command(epilog=ADDRESS)
+@click.argument("address")
+@number("--count", default=1, help="How many workers to run. From --port on, if it is given.")
+@options.memory_limit
+@click.option(
+    "--machine", metavar="NAME", help="Workers with one name may fail together. Default: the host's name."
+)
+@options.host
+@options.interface
+@options.port(default=0)
 def worker(
-    address: Address,
-    count: Annotated[int, Option(min=1, help="How many workers to run. From --port on, if it is given.")] = 1,
-    memory_limit: MemoryLimit = None,
-    machine: Annotated[
-        str | None,
-        Option(metavar="NAME", help="Workers with one name may fail together. Default: the host's name."),
-    ] = None,
-    host: Host = None,
-    interface: Interface = None,
-    port: Port = 0,
+    address: str,
+    count: int,
+    memory_limit: int | None,
+    machine: str | None,
+    host: str | None,
+    interface: str | None,
+    port: int,
 ) -> int:
     """Run workers. They listen where they reach the scheduler from, unless told otherwise."""
     host = listen_on(host, interface)
     if port + count - 1 > 65535:
-        raise BadParameter(f"{count} ports from {port} on do not exist", param_hint="'--port'")
+        raise click.BadParameter(f"{count} ports from {port} on do not exist", param_hint="'--port'")
 
     def work(index: int) -> None:
         log_as(f"worker {index}" if count > 1 else "worker")
@@ -181,12 +185,11 @@ def worker(
     return run_group([partial(report_errors, partial(work, index)) for index in range(count)])
 
 
-@app.command()
-def status(
-    address: Address,
-    json: Annotated[bool, Option("--json", help="Print one JSON object.")] = False,
-    timeout: Timeout = 10,
-) -> None:
+@app.command(epilog=ADDRESS)
+@click.argument("address")
+@flag("--json", help="Print one JSON object.")
+@options.timeout(default=10)
+def status(address: str, json: bool, timeout: float) -> None:
     """Show the cluster, the run, the jobs and the workers."""
     log_as("status")
     from tailrace.cli.status import show
@@ -195,18 +198,17 @@ def status(
         show(client.status(), json)
 
 
-@app.command()
+@app.command(epilog=f"{ADDRESS} JOB is the name that the job was submitted under.")
+@click.argument("address")
+@click.argument("job")
+@click.option("--analysis", multiple=True, metavar="NAME", help="Only this analysis. May be repeated.")
+@click.option(
+    "--start", type=int, metavar="STEP", help="The first step; a negative one counts back from the latest."
+)
+@flag("--json", help="Print a JSON object on each line.")
+@options.timeout(default=60)
 def watch(
-    address: Address,
-    job: Annotated[str, Argument(metavar="JOB", help="The name that the job was submitted under.")],
-    analysis: Annotated[
-        list[str] | None, Option(metavar="NAME", help="Only this analysis. May be repeated.")
-    ] = None,
-    start: Annotated[
-        int | None, Option(metavar="STEP", help="The first step; a negative one counts back from the latest.")
-    ] = None,
-    json: Annotated[bool, Option("--json", help="Print a JSON object on each line.")] = False,
-    timeout: Timeout = 60,
+    address: str, job: str, analysis: tuple[str, ...], start: int | None, json: bool, timeout: float
 ) -> None:
     """Print a line for each result of a job, until the job ends."""
     _interrupt_once()
@@ -214,13 +216,16 @@ def watch(
     from tailrace.cli.watch import print_results
 
     with _connect(address, timeout) as client:
-        print_results(client, job, analysis or [], start, json)
+        print_results(client, job, list(analysis), start, json)
 
 
-@app.command()
-def dashboard(
-    address: Address, host: Host = None, interface: Interface = None, port: Port = 8750, timeout: Timeout = 60
-) -> None:
+@app.command(epilog=ADDRESS)
+@click.argument("address")
+@options.host
+@options.interface
+@options.port(default=8750)
+@options.timeout(default=60)
+def dashboard(address: str, host: str | None, interface: str | None, port: int, timeout: float) -> None:
     """Serve the live page and Prometheus metrics. It listens on loopback unless told otherwise."""
     host = listen_on(host, interface) or LOOPBACK
     _interrupt_once()
@@ -237,12 +242,11 @@ def dashboard(
 
 
 @app.command()
-def config(
-    cflags: Annotated[bool, Option("--cflags", help="The compiler's flags.")] = False,
-    libs: Annotated[bool, Option("--libs", help="The linker's flags.")] = False,
-    fortran_module: Annotated[bool, Option("--fortran-module", help="The Fortran module's source.")] = False,
-    cmake_dir: Annotated[bool, Option("--cmake-dir", help="Where CMake finds the package.")] = False,
-) -> None:
+@flag("--cflags", help="The compiler's flags.")
+@flag("--libs", help="The linker's flags.")
+@flag("--fortran-module", help="The Fortran module's source.")
+@flag("--cmake-dir", help="Where CMake finds the package.")
+def config(cflags: bool, libs: bool, fortran_module: bool, cmake_dir: bool) -> None:
     """Print what a C, C++ or Fortran build needs."""
     from tailrace import native
 
@@ -253,5 +257,5 @@ def config(
         native.cmake_dir: cmake_dir,
     }
     if not any(wanted.values()):
-        raise BadParameter("choose from --cflags, --libs, --fortran-module and --cmake-dir")
+        raise click.UsageError("choose from --cflags, --libs, --fortran-module and --cmake-dir")
     print(*(answer() for answer, asked in wanted.items() if asked))

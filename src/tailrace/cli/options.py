@@ -2,25 +2,19 @@
 
 import re
 import socket
+from functools import partial
 from ipaddress import ip_address
-from typing import Annotated
 
-from typer import Argument, BadParameter, Option
+import click
+from click import BadParameter, IntRange, UsageError
 
 from tailrace.protocol import memory
 
 
-def parse_size(text: str) -> int:
-    try:
-        return memory.parse_limit(text)
-    except ValueError as error:
-        raise BadParameter(str(error)) from None
-
-
 def parse_seconds(text: str) -> float:
-    if not re.fullmatch(r"(\d+\.?\d*|\.\d+)s?", str(text)) or not (seconds := float(str(text).rstrip("s"))):
-        raise BadParameter(f"{text!r} is not a positive number of seconds")
-    return seconds
+    if not re.fullmatch(r"(\d+\.?\d*|\.\d+)s?", str(text)) or not (value := float(str(text).rstrip("s"))):
+        raise ValueError(f"{text!r} is not a positive number of seconds")
+    return value
 
 
 def listen_on(host: str | None, interface: str | None) -> str | None:
@@ -28,7 +22,7 @@ def listen_on(host: str | None, interface: str | None) -> str | None:
     if interface is None:
         return host
     if host is not None:
-        raise BadParameter("give either --host or --interface, not both")
+        raise UsageError("give either --host or --interface, not both")
     import psutil
 
     usable = {
@@ -47,24 +41,17 @@ def listen_on(host: str | None, interface: str | None) -> str | None:
     return usable[interface][0]
 
 
-def seconds_option(meaning: str) -> object:
-    return Option(parser=parse_seconds, metavar="SECONDS", help=meaning)
+flag = partial(click.option, is_flag=True)
+seconds = partial(click.option, type=parse_seconds, metavar="SECONDS")
+number = partial(click.option, type=IntRange(min=1), metavar="N")
 
-
-Address = Annotated[
-    str,
-    Argument(
-        metavar="ADDRESS",
-        help="The scheduler's contact file, or tcp://host:port with the token in TAILRACE_TOKEN.",
-    ),
-]
-Host = Annotated[str | None, Option(metavar="ADDRESS", help="The name or IP address to listen on.")]
-Interface = Annotated[
-    str | None, Option(metavar="NAME", help="Listen on the address of this network interface, such as ib0.")
-]
-Port = Annotated[int, Option(min=0, max=65535, help="The port to listen on; 0 takes a free one.")]
-Workers = Annotated[int, Option(min=1, help="How many workers to start.")]
-MemoryLimit = Annotated[
-    int | None, Option(parser=parse_size, metavar="SIZE", help="Each worker's memory, such as 4GB.")
-]
-Timeout = Annotated[float, seconds_option("How long to wait for the cluster to answer.")]
+host = click.option("--host", metavar="ADDRESS", help="The name or IP address to listen on.")
+interface = click.option(
+    "--interface", metavar="NAME", help="Listen on the address of this network interface, such as ib0."
+)
+memory_limit = click.option(
+    "--memory-limit", type=memory.parse_limit, metavar="SIZE", help="Each worker's memory, such as 4GB."
+)
+port = partial(number, "--port", type=IntRange(0, 65535), help="The port to listen on; 0 takes a free one.")
+workers = partial(number, "--workers", help="How many workers to start.")
+timeout = partial(seconds, "--timeout", help="How long to wait for the cluster to answer.")
