@@ -95,6 +95,15 @@ def test_fortran_sections_arrive_with_their_axes_in_order_and_are_not_copied(clu
     assert seen["ghosts"].startswith("-1") and "(9, 8, 5)" in seen["ghosts"]
 
 
+def test_exit_closes_the_bridge_and_a_forked_child_leaves_it_alone(cluster, client, tmp_path):
+    with running(build(HERE / "careless.c", tmp_path, *STRICT), cluster.address, env=BARE) as host:
+        job = client.submit({"sum": client.array("phi", timeout=PATIENCE_S).sum(axis=1)})
+        results = [(each.status, each.value) for each in job.results("sum", timeout=PATIENCE_S)]
+        seen = facts(host.communicate(timeout=PATIENCE_S)[0])
+    assert (host.returncode, results, client.status().run.state) == (0, [("ok", 7)], "ended")
+    assert seen["child"].startswith("-1 ") and "forked" in seen["child"]
+
+
 def test_mistakes_are_named_and_use_up_no_step(tmp_path):
     seen = facts(run(build(HERE / "mistakes.c", tmp_path, *STRICT), tmp_path / "late.json", env=BARE))
     assert seen.pop("first") == "step 0 skipped 1"

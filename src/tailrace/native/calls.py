@@ -26,6 +26,7 @@ SIGNATURES: dict[str, tuple[Any, ...]] = {
     "wait_for_receipt": (c_void_p, POINTER(CReceipt), c_double),
     "statistics": (c_void_p, POINTER(CTotals)),
     "close": (c_void_p, c_double, POINTER(CTotals)),
+    "close_all": (c_double,),
 }
 """The members of `struct tailrace_calls`, in order. Each returns an int."""
 
@@ -117,6 +118,9 @@ class Calls:
         if undelivered:
             self._report(f"tailrace_close: steps {list(undelivered)} were not delivered in {timeout_s:g} s")
         return len(undelivered)
+
+    def close_all(self, timeout_s: float) -> int:
+        return sum(self.close(handle, timeout_s, None) for handle in list(self._open))
 
     def _find(self, handle: int) -> OpenBridge:
         if handle not in self._open:

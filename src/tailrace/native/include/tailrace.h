@@ -3,7 +3,7 @@
  * No function aborts, exits or makes an MPI call. One that fails returns TAILRACE_ERROR (or NULL),
  * prints the cause on stderr and keeps it for tailrace_error(). Trouble in the analysis cluster is
  * no failure: it shows as skipped steps. Any thread may call, one at a time for each bridge.
- * A timeout may be INFINITY.
+ * A timeout may be INFINITY. In a process forked after tailrace_open, every call fails.
  */
 #ifndef TAILRACE_H
 #define TAILRACE_H
@@ -113,7 +113,8 @@ int tailrace_wait_for_receipt(tailrace_bridge *bridge, tailrace_receipt *receipt
 int tailrace_statistics(tailrace_bridge *bridge, tailrace_totals *totals);
 
 /* Hands over what is in flight and frees the bridge. Returns the number of steps that it could not
- * deliver, which tailrace_error() then names. `totals` may be NULL. */
+ * deliver, which tailrace_error() then names. `totals` may be NULL. A bridge that is still open
+ * when the program exits is closed then, with a timeout of 30 s. */
 int tailrace_close(tailrace_bridge *bridge, double timeout_s, tailrace_totals *totals);
 
 /* The calling thread's latest failure, or "". */

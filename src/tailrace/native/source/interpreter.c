@@ -34,10 +34,15 @@ static const char *initialize(void *library) {
     return NULL;
 }
 
+int tailrace_interpreter_runs(void) {
+    void *library = RTLD_DEFAULT;
+    return PYTHON(Py_IsInitialized) && PYTHON(Py_IsInitialized)();
+}
+
 static const char *install(struct tailrace_calls *calls, void (*report)(const char *)) {
     /* A process has room for one Python, so a host that already runs one shares it. */
     void *library = RTLD_DEFAULT;
-    if (!PYTHON(Py_IsInitialized) || !PYTHON(Py_IsInitialized)()) {
+    if (!tailrace_interpreter_runs()) {
         library = dlopen(TAILRACE_LIBPYTHON, RTLD_NOW | RTLD_GLOBAL);
         if (!library) return dlerror();
         const char *failure = initialize(library);

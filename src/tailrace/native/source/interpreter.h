@@ -13,9 +13,13 @@ struct tailrace_calls {
     int (*wait_for_receipt)(tailrace_bridge *, tailrace_receipt *, double);
     int (*statistics)(tailrace_bridge *, tailrace_totals *);
     int (*close)(tailrace_bridge *, double, tailrace_totals *);
+    int (*close_all)(double);
 };
 
 /* Leaves `calls` as it is on failure, and passes the cause to `report`. */
 void tailrace_start_interpreter(struct tailrace_calls *calls, void (*report)(const char *));
+
+/* False once a host that shares its own Python has finalized it. */
+int tailrace_interpreter_runs(void);
 
 #endif

@@ -2,13 +2,20 @@
 #include <fenv.h>
 #include <pthread.h>
 #include <signal.h>
+#include <stdatomic.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 #include "interpreter.h"
 
+#define EXIT_TIMEOUT_S 30
+
 static struct tailrace_calls calls;
 static pthread_once_t started = PTHREAD_ONCE_INIT;
+static _Atomic pid_t owner;
+static atomic_int calls_under_way;
 static _Thread_local char error[2048];
 
 /* Python and NumPy expect no traps, rounding to nearest and no flushing to zero. Threads that start
@@ -18,13 +25,16 @@ static _Thread_local char error[2048];
         fenv_t host;                                                                                   \
         fegetenv(&host);                                                                               \
         fesetenv(FE_DFL_ENV);                                                                          \
+        calls_under_way++;                                                                             \
         statement;                                                                                     \
+        calls_under_way--;                                                                             \
         fesetenv(&host);                                                                               \
     } while (0)
 
 #define FORWARD(function, bridge, ...)                                                                 \
     do {                                                                                               \
         int result = TAILRACE_ERROR;                                                                   \
+        if (is_forked()) return result;                                                                \
         if (bridge && calls.function)                                                                  \
             SHIELDED(result = calls.function(bridge, __VA_ARGS__));                                    \
         else if (!error[0]) /* A failed open has already said more. */                                 \
@@ -39,10 +49,29 @@ static void report(const char *message) {
     fprintf(stderr, "tailrace: %s\n", error);
 }
 
-static void start(void) { tailrace_start_interpreter(&calls, report); }
+/* A forked child has no sending thread, and the GIL may be held by that thread for ever. */
+static int is_forked(void) {
+    if (!owner || owner == getpid()) return 0;
+    report("a process that was forked after tailrace_open cannot use Tailrace");
+    return 1;
+}
+
+/* As exit flushes files. A signal handler may exit in the middle of a call, which then holds locks. */
+static void close_at_exit(void) {
+    if (owner == getpid() && !calls_under_way && tailrace_interpreter_runs())
+        SHIELDED(calls.close_all(EXIT_TIMEOUT_S));
+}
+
+static void start(void) {
+    owner = getpid();
+    tailrace_start_interpreter(&calls, report);
+    if (calls.close_all) atexit(close_at_exit);
+}
 
 tailrace_bridge *tailrace_open(const char *address, int rank, int size, const tailrace_block *blocks,
                                int count, const tailrace_options *options) {
+    if (is_forked()) return NULL;
+
     /* Signals wait until the host has its SIGINT handler back, and the bridge's thread starts with
      * them blocked. */
     sigset_t blocked, host_mask;
