@@ -4,7 +4,8 @@ import asyncio
 import pickle
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Coroutine, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, Self
@@ -13,7 +14,7 @@ from tailrace.client import tables
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.net import loops
-from tailrace.net.waiting import Waiting
+from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol import messages as m
 from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import JobSpec, ResultStatus
@@ -46,6 +47,7 @@ class Job:
         self.name = entry.name
         self.analyses = [lane.name for lane in entry.lanes]
         self._directory, self._entry = directory, entry
+        self._end_explained = False
 
     @cached_property
     def contract(self) -> "Contract":
@@ -62,7 +64,8 @@ class Job:
         """
         if analysis not in self.analyses:
             raise KeyError(f"job {self.name!r} has no analysis {analysis!r}; it has {self.analyses}")
-        return Results(self._directory, self._entry.lanes[self.analyses.index(analysis)], start or 0, timeout)
+        lane = self._entry.lanes[self.analyses.index(analysis)]
+        return Results(self._directory, lane, start or 0, timeout, self._explain_end)
 
     def cancel(self) -> None:
         """Ends the job. What it has published stays readable."""
@@ -72,13 +75,36 @@ class Job:
     def __repr__(self) -> str:
         return f"Job({self.name!r}, analyses={self.analyses})"
 
+    async def _explain_end(self, keeper: str) -> None:
+        """The results of a simulation that crashed would otherwise pass for those of a whole run."""
+        if self._end_explained:
+            return
+        self._end_explained = True
+        with suppress(ClusterError):
+            notice = (await self._directory.caller.ask(keeper, m.Probe(), m.Vitals))[0].ledger.notice
+            if notice.aborted:
+                await self._directory.describe_once()
+                if self._directory.placement.run == self._entry.run:
+                    logger.warning("The run of job %r was aborted: %s", self.name, notice.aborted)
+
 
 class Results:
-    """An iterator that can go on after a TimeoutError or a ResultsMissed."""
+    """An iterator that can go on after a TimeoutError, a ResultsMissed or a KeyboardInterrupt.
 
-    def __init__(self, directory: Directory, lane: Lane, step: int, timeout_s: float | None) -> None:
+    `_step` alone says how far it has come, and moves last, so an interrupt anywhere loses no result.
+    """
+
+    def __init__(
+        self,
+        directory: Directory,
+        lane: Lane,
+        step: int,
+        timeout_s: float | None,
+        at_end: Callable[[str], Coroutine[Any, Any, None]],
+    ) -> None:
         self._directory, self._lane, self._step, self._timeout_s = directory, lane, int(step), timeout_s
-        self._ready: deque[tuple[Iterator[int], m.Record, Payload]] = deque()
+        self._at_end = at_end
+        self._ready: deque[tuple[m.Record, Payload]] = deque()
         self._tabulated: list[Result] = []
         self._ended = False
         self._waiting = Waiting()
@@ -92,14 +118,10 @@ class Results:
         self._last_contact = time.monotonic()
         while True:
             while self._ready:
-                steps, record, value = self._ready[0]
-                if record.status is None:
-                    if missed := list(steps):
-                        gap = self._lane.steps.between(missed[0], missed[-1] + 1)
-                        raise ResultsMissed(self._lane.name, gap)
-                elif (step := next(steps, None)) is not None:
-                    loaded = pickle.loads(value) if record.status == "ok" else None
-                    return Result(step, record.time, record.status, loaded, record.reason)
+                record, value = self._ready[0]
+                if steps := self._lane.steps.between(max(self._step, record.start), record.head.step):
+                    return self._give(steps, record, value)
+                self._step = max(self._step, record.head.step)
                 self._ready.popleft()
             if self._ended:
                 raise StopIteration
@@ -117,17 +139,31 @@ class Results:
         self._tabulated.extend(self)
         yield from self._tabulated
 
+    def _give(self, steps: range, record: m.Record, value: Payload) -> Result:
+        if record.status is None:
+            self._step = record.head.step
+            raise ResultsMissed(self._lane.name, steps)
+        try:
+            loaded = pickle.loads(value) if record.status == "ok" else None
+        except Exception:  # A value that cannot be loaded here must not bar the way to later ones.
+            self._step = steps[0] + 1
+            raise
+        result = Result(steps[0], record.time, record.status, loaded, record.reason)
+        self._step = steps[0] + 1
+        return result
+
     def _take(self, answer: m.Records, values: Payload) -> None:
-        steps, self._step, self._ended = self._lane.steps, answer.step, answer.ended
         if 0 <= answer.step < answer.oldest:
+            missed = self._lane.steps.between(answer.step, answer.oldest)
             self._step = answer.oldest
-            if missed := steps.between(answer.step, answer.oldest):
+            if missed:
                 raise ResultsMissed(self._lane.name, missed)
-        used = 0
+            return
+        self._step, used = answer.step, 0
         for record, size in zip(answer.records, answer.sizes, strict=True):
-            covered = steps.between(max(self._step, record.start), record.head.step)
-            self._ready.append((iter(covered), record, values[used : used + size]))
-            self._step, used = record.head.step, used + size
+            self._ready.append((record, values[used : used + size]))
+            used += size
+        self._ended = answer.ended
 
     async def _poll(self, deadline: float | None) -> tuple[m.Records, Payload]:
         """Follows the analysis' keeper from worker to worker, until there is news."""
@@ -146,6 +182,8 @@ class Results:
                     self._last_contact, doubt = time.monotonic(), answer.doubt
                     if not doubt:
                         self._waiting.note("")
+                    if answer.ended:
+                        await self._at_end(keeper)
                     if answer.is_news(self._step):
                         return answer, values
             finally:
