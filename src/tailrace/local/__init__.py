@@ -1,7 +1,9 @@
 """A cluster of real processes on this machine, listening on loopback only."""
 
+import atexit
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -30,7 +32,7 @@ class Process:
         # With the caller's import path, executors find the analyst's own modules.
         path = os.pathsep.join(os.path.abspath(entry) for entry in sys.path)
         self._popen = subprocess.Popen(
-            [sys.executable, "-P", "-m", __name__, role, json.dumps(options)],
+            [sys.executable, "-P", "-m", __name__, role, json.dumps(options), folder],
             stdin=subprocess.PIPE,
             env={**os.environ, **ONE_THREAD, "PYTHONPATH": path, "TMPDIR": folder},
             start_new_session=True,
@@ -84,13 +86,12 @@ class LocalCluster:
         if workers < 0:
             raise ValueError(f"a cluster cannot have {workers} workers")
         self._memory_limit = None if memory_limit is None else parse_limit(str(memory_limit))
-        self._folder = tempfile.TemporaryDirectory(prefix="tailrace-")
-        self.address = str(Path(self._folder.name, "contact.json"))
+        self._folder, self._owner = tempfile.mkdtemp(prefix="tailrace-"), os.getpid()
+        self.address = str(Path(self._folder, "contact.json"))
         self._options: dict[str, object] = {"lost_timeout_s": lost_timeout, "rank_timeout_s": rank_timeout}
         self.workers: list[Process] = []
-        self.scheduler = Process(
-            "scheduler", {**self._options, "contact_file": self.address}, self._folder.name
-        )
+        self.scheduler = self._start_scheduler(0)
+        atexit.register(self.close)
         try:
             self._await([self._start_worker(None) for _ in range(workers)])
         except BaseException:
@@ -107,16 +108,16 @@ class LocalCluster:
     def restart_scheduler(self) -> None:
         """Kills the scheduler, and starts an empty one at the same address."""
         self.scheduler.kill()
-        port = contact.read(self.address).port
-        self.scheduler = Process(
-            "scheduler", {**self._options, "contact_file": self.address, "port": port}, self._folder.name
-        )
+        self.scheduler = self._start_scheduler(contact.read(self.address).port)
         self._await([])
 
     def close(self) -> None:
+        if os.getpid() != self._owner:  # A forked child is leaving, and its parent goes on.
+            return
+        atexit.unregister(self.close)
         for process in (*self.workers, self.scheduler):
             process.kill()
-        self._folder.cleanup()
+        shutil.rmtree(self._folder, ignore_errors=True)
 
     def __enter__(self) -> Self:
         return self
@@ -124,9 +125,17 @@ class LocalCluster:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    def __repr__(self) -> str:
+        return f"LocalCluster({self.address!r}, workers={len(self.workers)})"
+
+    def _start_scheduler(self, port: int) -> Process:
+        return Process(
+            "scheduler", {**self._options, "contact_file": self.address, "port": port}, self._folder
+        )
+
     def _start_worker(self, machine: str | None) -> Process:
         options = {"address": self.address, "memory_limit_bytes": self._memory_limit, "machine": machine}
-        self.workers.append(Process("worker", dict(options), self._folder.name))
+        self.workers.append(Process("worker", dict(options), self._folder))
         return self.workers[-1]
 
     def _await(self, workers: list[Process]) -> None:

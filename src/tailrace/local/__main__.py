@@ -3,6 +3,7 @@
 import json
 import logging
 import os
+import shutil
 import sys
 import threading
 from importlib import import_module
@@ -14,10 +15,11 @@ from tailrace.errors import ClusterError
 def _end_with_parent() -> None:
     while os.read(0, 1):
         pass
+    shutil.rmtree(folder, ignore_errors=True)
     os._exit(1)
 
 
-role, options = sys.argv[1], json.loads(sys.argv[2])
+role, options, folder = sys.argv[1], json.loads(sys.argv[2]), sys.argv[3]
 if "contact_file" in options:
     options["contact_file"] = Path(options["contact_file"])
 logging.basicConfig(
