@@ -69,6 +69,20 @@ def test_a_local_cluster_takes_a_size_in_words():
         assert client.status().workers[0].memory_limit_bytes == 1.5e9
 
 
+def test_a_local_cluster_lasts_as_long_as_the_process_that_started_it():
+    script = """import gc, os, sys, tailrace
+address = tailrace.LocalCluster(1).address
+gc.collect()
+if not os.fork():
+    sys.exit()
+os.wait()
+print(address, tailrace.Client(address, timeout=5).status().workers[0].state, flush=True)
+os._exit(0)"""
+    address, state = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    assert state == "serving"
+    eventually(lambda: not os.path.exists(os.path.dirname(address)))
+
+
 def test_version_and_build_flags():
     assert run("--version") == (0, f"tailrace {tailrace.__version__}\n", "")
     assert (
@@ -86,6 +100,7 @@ def test_any_value_becomes_strict_json():
     value = {
         1: np.array([[1, np.nan], [np.inf, -np.inf]], np.float32),
         "z": np.array([1 + 2j]),
+        "wide": np.array([[np.nan, 1]] * 200, ">f2").T,
         "exact": (
             np.array([2**64 - 1], np.uint64),
             np.array([0.1, 1e-300]),
@@ -95,9 +110,10 @@ def test_any_value_becomes_strict_json():
         "\x85": np.array(["null"]),
         "more": (np.int8(3), np.bool_(True), complex(np.nan, 1), np.array(2.5), range(2), None),
     }
-    assert strict(to_json(value)) == {
+    assert strict(b"".join(to_json(value))) == {
         "1": [[1, "NaN"], ["Infinity", "-Infinity"]],
         "z": {"real": [1], "imag": [2]},
+        "wide": [["NaN"] * 200, [1] * 200],
         "exact": [[2**64 - 1], [0.1, 1e-300], [[]], "Infinity"],
         "\x85": ["null"],
         "more": [3, True, {"real": "NaN", "imag": 1}, 2.5, "range(0, 2)", None],

@@ -3,49 +3,73 @@
 import dataclasses
 import json
 import math
-from collections.abc import Mapping, Set
+import sys
+from collections.abc import Iterable, Iterator, Mapping, Set
+from itertools import chain
 from typing import Any
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+LONG_ROW = 128
+"""Longer rows become Python floats one at a time, which keeps those in the cache."""
+
 
 def print_json(value: object) -> None:
-    print(to_json(value), flush=True)
+    sys.stdout.buffer.writelines([*to_json(value), b"\n"])
+    sys.stdout.buffer.flush()
 
 
-def to_json(value: object) -> str:
-    """JSON has no NaN or infinity, so they become the strings that Python's `float` and NumPy read back."""
+def to_json(value: object) -> Iterator[bytes]:
+    """In pieces, since a picture takes megabytes.
+
+    JSON has no NaN or infinity, so they become the strings that Python's `float` and NumPy read back.
+    """
     match value:
         case None | bool() | int() | str():
-            return json.dumps(value)
+            yield json.dumps(value).encode()
         case float() | np.floating():
-            return json.dumps(float(value) if math.isfinite(value) else json.dumps(float(value)))
+            yield json.dumps(float(value) if math.isfinite(value) else json.dumps(float(value))).encode()
         case complex() | np.ndarray() | np.generic() if np.iscomplexobj(value):
-            return to_json({"real": np.real(value), "imag": np.imag(value)})
+            yield from to_json({"real": np.real(value), "imag": np.imag(value)})
         case np.ndarray() if type(value) is np.ndarray and np.can_cast(value.dtype, np.float64):
-            return _numbers(value)
+            yield from _numbers(value)
         case np.ndarray() | np.generic():
-            return to_json(value.tolist())
+            yield from to_json(value.tolist())
         case Mapping():
-            members = (f"{json.dumps(str(key))}: {to_json(item)}" for key, item in value.items())
-            return f"{{{', '.join(members)}}}"
+            members = (chain(to_json(str(key)), [b": "], to_json(item)) for key, item in value.items())
+            yield from _listed(b"{", members, b"}")
         case list() | tuple() | Set():
-            return f"[{', '.join(map(to_json, value))}]"
+            yield from _listed(b"[", map(to_json, value), b"]")
         case msgspec.Struct():
-            return to_json(msgspec.structs.asdict(value))
-    if dataclasses.is_dataclass(value):
-        return to_json({field.name: getattr(value, field.name) for field in dataclasses.fields(value)})
-    return json.dumps(repr(value))
+            yield from to_json(msgspec.structs.asdict(value))
+        case _ if dataclasses.is_dataclass(value):
+            yield from to_json(
+                {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
+            )
+        case _:
+            yield from to_json(repr(value))
 
 
-def _numbers(array: NDArray[Any]) -> str:
+def _listed(opening: bytes, members: Iterable[Iterable[bytes]], closing: bytes) -> Iterator[bytes]:
+    yield opening
+    for place, member in enumerate(members):
+        if place:
+            yield b", "
+        yield from member
+    yield closing
+
+
+def _numbers(array: NDArray[Any]) -> Iterator[bytes]:
     """msgspec writes floats several times faster than `json` does, but would turn NaN into null."""
+    if array.ndim > 1 and array.size > len(array) * LONG_ROW:
+        yield from _listed(b"[", map(_numbers, array), b"]")
+        return
     cells = array
     if not np.isfinite(array).all():
         cells = array.astype(object)
         cells[np.isnan(array)] = "NaN"
         cells[np.isposinf(array)] = "Infinity"
         cells[np.isneginf(array)] = "-Infinity"
-    return msgspec.json.encode(cells.tolist()).decode()
+    yield msgspec.json.encode(cells.tolist())
