@@ -13,6 +13,7 @@ from tailrace import native
 from tailrace.cli.json_lines import to_json
 from tailrace.protocol.memory import parse_limit
 from tests.cluster.commands import Command, one_rank, run
+from tests.cluster.test_docs import blocks
 from tests.system import eventually
 
 ODD_NAME = "[bold]é\x1b[2J\n[/red]"
@@ -164,6 +165,9 @@ def test_cluster_status_and_watch():
             assert for_scripts.wait() == for_people.wait() == 0
 
         results = {(line["analysis"], line["step"]): line for line in map(strict, for_scripts.out)}
+        documented = strict(blocks("docs/commands.md", "json")[0])
+        assert list(results["hot", calm]) == list(documented)
+        assert list(results["hot", calm]["value"]) == list(documented["value"])
         assert results["row", calm]["value"] == {"real": [0, 0], "imag": [1, 1]}
         assert results["hot", blown]["value"] == {"fired": True, "count": 128, "peak": "NaN", "index": [0, 0]}
         assert results[ODD_NAME, calm]["status"] == "failed"

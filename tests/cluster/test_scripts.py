@@ -11,7 +11,7 @@ import pytest
 
 from tests.cluster.native import EXAMPLES, need_to_link
 from tests.cluster.test_docs import blocks
-from tests.system import BIN, ROOT
+from tests.system import BIN, ROOT, SYSTEM_PATH
 
 SRUN = """#!/bin/bash
 [[ $* == *job-name=workers* ]] && echo $$ > workers.pid
@@ -57,6 +57,17 @@ def test_the_simulation_developers_first_run(folder):
     accepted, skipped = map(int, re.search(r"(\d+) steps accepted, (\d+) skipped", output).groups())
     assert (code, accepted + skipped, output.count("peak")) == (0, 100, accepted)
     assert accepted
+
+
+def test_the_three_ways_to_build(folder):
+    need_to_link("mpicc", "mpifort", "cmake", "make")
+    for language in ("c", "f90"):
+        shutil.copy(folder / f"drift.{language}", folder / f"sim.{language}")
+    project = "cmake_minimum_required(VERSION 3.20)\nproject(sim C)\nadd_executable(sim sim.c)\n"
+    (folder / "CMakeLists.txt").write_text(project + blocks("docs/simulations.md", "cmake")[0])
+    # The system's MPI comes first, as only it has a Fortran module.
+    session = f"PATH={SYSTEM_PATH}:$PATH\n{blocks('docs/simulations.md', 'sh')[1]}cmake --build build"
+    assert bash(folder, "-ec", session, CC="mpicc")[0] == 0
 
 
 def test_the_operators_drill(folder):
