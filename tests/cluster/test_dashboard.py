@@ -147,7 +147,7 @@ def test_metrics_need_the_token_match_the_status_and_spare_the_scheduler(live):
 
         port = live.url.rstrip("/").rpartition(":")[2]
         code, _, err = run("dashboard", live.cluster.address, "--port", port)
-        assert code == 1 and err.startswith(f"tailrace: the dashboard cannot listen on 127.0.0.1 port {port}")
+        assert code == 1 and err.startswith(f"tailrace: cannot listen on 127.0.0.1 port {port}")
 
         before, started = live.client.scheduler_statistics().messages_in, time.monotonic()
         for _ in range(200):

@@ -13,7 +13,6 @@ from tailrace.net import contact, loops
 from tailrace.net.waiting import Waiting
 from tailrace.protocol import documents
 from tailrace.protocol import messages as m
-from tailrace.protocol.documents import Run
 from tailrace.protocol.machine import TICK_S
 from tailrace.protocol.placement import Placement
 from tailrace.protocol.status import SchedulerStatistics, Status
@@ -29,7 +28,6 @@ class Client:
         """`timeout` is how long any call goes on trying while the scheduler is out of reach."""
         self._directory = Directory(contact.check(address), timeout)
         self._survey = Survey(self._directory)
-        self._run: Run | None = None
         loops.call(self._directory.describe())
 
     def array(self, name: str, timeout: float | None = None) -> "VirtualArray":
@@ -52,9 +50,7 @@ class Client:
                 )
             waiting.note(overview.waiting_for or "the next run")
             time.sleep(TICK_S)
-        run = self._run
-        if run is None or run.id != overview.open_run:
-            run = self._run = loops.call(self._directory.fetch(overview.open_run, Run))
+        run = loops.call(self._directory.run(overview.open_run))
         return {name: source(run.id, layout) for name, layout in run.layouts.items()}
 
     def submit(

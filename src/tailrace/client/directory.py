@@ -9,7 +9,7 @@ from tailrace.net.calls import PATIENCE_S, Caller
 from tailrace.net.waiting import Waiting
 from tailrace.protocol import documents
 from tailrace.protocol import messages as m
-from tailrace.protocol.documents import Document
+from tailrace.protocol.documents import Document, Run
 from tailrace.protocol.machine import SCHEDULER, TICK_S, Message, Payload
 from tailrace.protocol.placement import Placement
 
@@ -22,6 +22,7 @@ class Directory:
         self.placement = Placement()
         self.timeout_s = timeout_s
         self._scheduler = scheduler
+        self._run: Run | None = None
 
     @property
     def _question(self) -> m.Describe:
@@ -54,6 +55,12 @@ class Directory:
         if not packed:
             raise ClusterError("the cluster no longer retains this job or its run")
         return documents.unpack(packed, kind)
+
+    async def run(self, run_id: str) -> Run:
+        """The latest is kept, since it has a block for every rank."""
+        if self._run is None or self._run.id != run_id:
+            self._run = await self.fetch(run_id, Run)
+        return self._run
 
     def _remember(self, overview: m.Overview) -> m.Overview:
         if overview.placement and overview.placement.epoch > self.placement.epoch:

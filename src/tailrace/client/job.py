@@ -16,7 +16,6 @@ from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol import messages as m
-from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import JobSpec, ResultStatus
 from tailrace.protocol.machine import BEAT_TICKS, TICK_S, Payload
 from tailrace.protocol.placement import JobEntry, Lane
@@ -55,7 +54,7 @@ class Job:
         from tailrace.graph import Contract  # Reading results needs no Dask.
 
         spec = loops.call(self._directory.fetch(self._entry.document, JobSpec))
-        return Contract(spec, loops.call(self._directory.fetch(spec.run, Run)).layouts)
+        return Contract(spec, loops.call(self._directory.run(spec.run)).layouts)
 
     def results(self, analysis: str, start: int | None = None, timeout: float | None = None) -> "Results":
         """Each step that the analysis asked for, in order, until the run or the job ends.

@@ -18,7 +18,6 @@ from tailrace.protocol.status import AnalysisStatus, ArrayStatus, JobStatus, Run
 class Survey:
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
-        self._run: Run | None = None
 
     async def status(self) -> Status:
         placement, waiting_for = self._directory.placement, ""
@@ -33,15 +32,13 @@ class Survey:
             if self._directory.placement is not placement:
                 placement = self._directory.placement
                 vitals = await self._probe(placement)
-        if placement.run and (self._run is None or self._run.id != placement.run):
-            self._run = await self._directory.fetch(placement.run, Run)
         current = [each for each in vitals if each and each.ledger.notice.epoch == placement.epoch]
         ledger = max((each.ledger for each in current), key=lambda each: each.notice.serial, default=Ledger())
         state: Literal["healthy", "degraded", "recovering"] = "recovering"
         if _is_current(placement, vitals):
             state = "healthy" if len(placement.members) > 1 else "degraded"
         stall_s = max((each.stall_s for each in current), default=0.0)
-        run = _run(self._run, ledger, stall_s) if self._run and placement.run else None
+        run = _run(await self._directory.run(placement.run), ledger, stall_s) if placement.run else None
         jobs = [_job(job, ledger) for job in placement.jobs]
         return Status(state, placement.epoch, waiting_for, run, jobs, _workers(placement, vitals))
 

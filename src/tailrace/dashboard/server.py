@@ -1,9 +1,7 @@
 """The web server. The page itself is public; everything about the run needs a token."""
 
-import asyncio
 import hmac
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -14,6 +12,7 @@ from yarl import URL
 
 from tailrace.dashboard.metrics import StatusCollector
 from tailrace.dashboard.monitor import Monitor
+from tailrace.net import loops
 
 STATIC = Path(__file__).with_name("static")
 HEADERS = {
@@ -74,21 +73,12 @@ def application(monitor: Monitor, token: str) -> web.Application:
 
 @contextmanager
 def serving(monitor: Monitor, token: str, host: str, port: int) -> Iterator[str]:
-    """Serves from a background thread, and yields the page's URL."""
+    """Serves from the process's background loop, and yields the page's URL."""
     runner = web.AppRunner(application(monitor, token), access_log=None, shutdown_timeout=1)
-    with asyncio.Runner(loop_factory=asyncio.new_event_loop) as driver, ThreadPoolExecutor(1) as thread:
-        loop = driver.get_loop()
-        loop.run_until_complete(runner.setup())
+    with loops.listen(host, port) as listener:
+        loops.call(runner.setup())
         try:
-            loop.run_until_complete(web.TCPSite(runner, host, port).start())
-        except OSError as error:
-            raise OSError(f"the dashboard cannot listen on {host} port {port}: {error.strerror}") from error
-        url = str(URL.build(scheme="http", host=host, port=runner.addresses[0][1], path="/"))
-        stop = asyncio.Event()
-        served = thread.submit(loop.run_until_complete, stop.wait())
-        try:
-            yield url
+            loops.call(web.SockSite(runner, listener).start())
+            yield str(URL.build(scheme="http", host=host, port=listener.getsockname()[1], path="/"))
         finally:
-            loop.call_soon_threadsafe(stop.set)
-            served.result()
-            loop.run_until_complete(runner.cleanup())
+            loops.call(runner.cleanup())

@@ -12,6 +12,7 @@ import msgspec
 
 from tailrace.demo.solver import SHARED_BYTES
 from tailrace.net.memfd import memfd
+from tailrace.protocol.placement import ONE_THREAD
 
 STOP_TIMEOUT_S = 15
 
@@ -53,7 +54,7 @@ class Simulation:
                     stdin=subprocess.PIPE,
                     stdout=subprocess.PIPE,
                     pass_fds=[memory, *peers],
-                    env=os.environ | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"},
+                    env=os.environ | ONE_THREAD,
                     process_group=0,  # Ctrl-C reaches the demo alone, which ends the run in good order.
                 )
                 self._ranks.append(process)
