@@ -8,8 +8,10 @@ With --compile, nothing runs: the time is that to write and compile each analysi
 import argparse
 import statistics
 import time
+import timeit
 from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from itertools import pairwise, product
 from typing import Any, NamedTuple
 
@@ -45,6 +47,8 @@ class Feature(NamedTuple):
     reference: Callable[..., Any]
     """The last value, from the lists of all steps of `x` and `y`."""
     pick: Callable[[Any], Any] = np.asarray
+    batch: bool = False
+    """Whether the reference works through all steps, so that its time says nothing about one."""
 
 
 def grid(length):
@@ -102,6 +106,7 @@ FEATURES = {
     "running": Feature(
         lambda x, y: running_statistics(x)["variance"].max(axis=SPACE),
         lambda xs, _: np.var(xs, axis=0, ddof=1, dtype=float).max(),
+        batch=True,
     ),
     "five_point": Feature(lambda x, y: abs(five_point_derivative(x)).max(axis=SPACE), five_points),
     "picture": Feature(lambda x, y: picture(x, zeta=3, factor=4), pixels),
@@ -109,6 +114,7 @@ FEATURES = {
         lambda x, y: tailrace.incremental_pca(x, 8, thin=4),
         batch_variances,
         lambda modes: modes.explained_variance,
+        batch=True,
     ),
     "fft2": on_last_step(lambda x, y: (abs(np.fft.fft2(x, axes=(1, 2))) ** 2).mean(axis=3)),
     "projection": on_last_step(lambda x, y: (x @ np.vander(grid(x.shape[-1]) / 2, 32)).max(axis=SPACE)),
@@ -153,11 +159,10 @@ def measure(cluster, client, feature, xs, ys):
             delays_s.append(time.perf_counter() - began)
             assert result.status in ("ok", "warmup"), result.reason
         cpu_s = (cpu_seconds(workers)["workers"] - cpu_s) / (len(xs) - WARMUP_STEPS)
-    began = time.perf_counter()
-    expected = feature.reference(xs, ys)
-    numpy_s = time.perf_counter() - began
-    np.testing.assert_allclose(feature.pick(result.value), expected, rtol=2e-3, atol=1e-4)
-    return submit_s, statistics.median(delays_s[WARMUP_STEPS:]), cpu_s, numpy_s
+    reference = partial(feature.reference, xs, ys)
+    np.testing.assert_allclose(feature.pick(result.value), reference(), rtol=2e-3, atol=1e-4)
+    numpy_s = [] if feature.batch else [min(timeit.repeat(reference, number=1, repeat=3))]
+    return submit_s, statistics.median(delays_s[WARMUP_STEPS:]), cpu_s, *numpy_s
 
 
 def compile_seconds(feature):

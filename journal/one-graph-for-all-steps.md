@@ -96,10 +96,44 @@ each. Touching reads are now merged first. CPU seconds to write and compile for 
 | A Laplacian of six `roll` calls | 23.7 | 11.4 |
 | Six shifted slices, which never used Dask | 35.9 | 8.0 |
 
-Stencils stay slow to compile because the shifts cut each piece into 27 regions, which is also why no piece is copied.
 Pausing Python's cycle collector while compiling, and looking each range's cell up once, then cut the `roll` form from
 10.5 to 7.0 s and the slices from 8.2 to 4.9 s (wall time, medians of three alternate runs against 87f33a3).
-Over a derived field these two compute whole cells, or each round of a smoothing loop would ask for regions of its own.
+
+## A stencil keeps its piece whole
+
+That was tuning. The cause was that an expression's grid had the edges of all its views, so a shift by one on three axes cut each
+piece into 27 cells, each with its own tasks. A Laplacian of a Laplacian made 125, and a program of 337 MB for 4,096 ranks. Whatever
+came next inherited the slivers: an alert on a Laplacian took 13 s to compile.
+
+The grid now leaves out an edge that lies within a quarter of a cell of the commonest grid's. A task then gets each view in several
+chunks, the rank's own and its neighbours' borders, and there were three ways to run it:
+
+| Way | Outcome |
+|---|---|
+| Join each view whole | Not built: six more copies of the piece in memory. |
+| Walk the 27 cells at run time | Not built: it keeps the cost of 27 kernel calls, on strided arrays that the native chain cannot take. |
+| Join the views one slab at a time | Built. The copies stay in the cache, and are contiguous. |
+
+Slabs of 2^15, 2^16 and 2^17 elements took 6.5, 5.8 and 10 ms for the Laplacian's maximum on eight pieces of 1 MiB, and 12, 28 and 25 ms
+for its mean square. On pieces of 16 MB the smallest was up to 15% slower than the largest. It stays, as the most even.
+
+A `roll` of anything but elementwise maths computes its argument once for each cell, where each of six rolls used to compute it anew.
+Lists, joins and gradients compute whole cells only after an earlier shift, or each round of a smoothing loop would ask for regions of its own.
+
+Three alternate runs of `benchmarks.features` at 0c71b9f and 6d4fe03, on a loaded EPYC (Zen 5):
+
+| | Before | After |
+|---|---|---|
+| `stencil`, seconds to compile for 4,096 ranks | 8.3, 8.4, 8.2 | 0.64, 0.68, 0.64 |
+| `stencil_twice` | 107, 107, 107 | 1.8, 1.9, 1.9 |
+| `dask_stencil`, from pausing the collector while its graph is read | 8.4, 9.0, 8.6 | 4.5, 4.7, 4.7 |
+| `stencil`, CPU ms for a step of 8 MB | 56, 52, 57 | 25, 34, 29 |
+| The same, 81 MB | 147, 123, 116 | 86, 113, 90 |
+| `stencil_twice`, 8 MB | 259, 256, 286 | 39, 56, 49 |
+| The same, 81 MB | 635, 611, 638 | 181, 198, 190 |
+
+Two things got worse. One `diff` along the slowest axis had no slivers to speak of, and went from 7.7 to 10 ms on 131 MB, in one process.
+And each shift now fetches its own border, so a stencil of radius r moves r(r + 1) planes on an axis where it moved 2r.
 
 ## An analyst's function runs later
 
@@ -108,6 +142,12 @@ squared twice, and a function that wrote to its argument changed what other task
 Tailrace is copied when it is written, and gets copies of writable arguments. Read-only views would cost nothing, but
 would break state that is updated in place. The copies raise the CPU time of `dask_stencil` in `benchmarks.features` from
 102 to 127 ms on 81 MB.
+
+## Trying a function that claims to be elementwise
+
+The first trial changed the neighbours of one element in a row of five. A comparison with NumPy showed that it passed `roll`, `cumsum` and
+a mean along any axis but the last, and `sort` along that one too, whose answers then depended on the blocks. The trial now tests the
+claim itself: it cuts a small random block in two on each axis, and compares the halves' results with the whole's.
 
 ## The largest of a product
 

@@ -120,6 +120,13 @@ reads the basis once a step, by turning it in the next step's pass, would save l
 products for the 16-bit rows should save about a fifth of the kernels' time, for a second copy of each loop. That is not
 built either.
 
+The native turn first wrote to a new array. It decodes a tile before it writes it, so it now overwrites the basis, and the mean is moved in
+place too (82089bc). I expected a fifth, since zeroing fresh pages was the largest entry in the profile. Over six alternate runs on the 81 MB
+field the CPU fell by 26, 14, 9, 3, 2 and 1%, the larger gains on a busier machine, and on the 8 MB field not at all.
+
+What remains is mostly the copy of all state on every step. Turning the basis only on every few steps, with the lagged pieces as a log in between,
+would avoid it. That needs state that a worker can keep unsent and lags without warm-up, and is not built.
+
 ## Ranks that divide a feature axis
 
 Cross terms need whole samples, so such pieces must meet. The table has the ranks whose workers receive merged chunks,
