@@ -86,9 +86,8 @@ def parser() -> argparse.ArgumentParser:
     ranks.add_argument("--close-timeout", type=float, default=30)
 
     analyst.add_argument("--job", default="checker", help="the job's name")
-    analyst.add_argument(
-        "--only", nargs="+", default=[], choices=["total", "carried", "rate", "alert", "modes", "pod"]
-    )
+    names = ["total", "carried", "rate", "alert", "modes", "pod", "slow"]
+    analyst.add_argument("--only", nargs="+", default=[], choices=names, help="by default, all but slow")
     analyst.add_argument("--status-period", type=float, default=0, help="also log the status this often")
     analyst.add_argument(
         "--visitors", type=int, default=0, help="jobs that come and go at a time; the ranks need --extras"

@@ -24,6 +24,8 @@ FIELDS = {
 }
 LONGEST_VISIT = 12
 """A passing job is cancelled after up to this many results."""
+DAWDLE_S = 0.06
+"""What the slow analysis spends on each piece."""
 
 
 def accumulate(values):
@@ -53,9 +55,23 @@ def running_sum(spec: sums.Sum, arrays: dict):
     return accumulate(values.map(weigh))
 
 
+def total(phi):
+    return accumulate(phi.map(lambda x: x.sum(dtype="float64").astype("int64")))
+
+
+def slow_total(phi):
+    """Falls behind a quick simulation, so that a fault finds accepted steps still unused."""
+
+    def dawdle(block):
+        time.sleep(DAWDLE_S)
+        return block
+
+    return total(phi.map_blocks(dawdle))
+
+
 def analyses_of(phi) -> dict:
     return {
-        "total": accumulate(phi.map(lambda x: x.sum(dtype="float64").astype("int64"))),
+        "total": total(phi),
         "carried": running_sum(carried(phi.shape[1]), {"phi": phi}),
         "rate": tailrace.derivative(phi).map(lambda x: abs(x).sum(dtype="float64")),
         "alert": tailrace.alert(phi, above=THRESHOLD),
@@ -138,6 +154,8 @@ def analyse(
         if "mesh" in arrays:
             sample = phi[:, slice(*carried(phi.shape[1]).rows)]
             analyses["pod"] = tailrace.incremental_pca(sample, COMPONENTS, thin=(POD_THIN, 1))
+        if "slow" in only:
+            analyses["slow"] = slow_total(phi)
         job = client.submit({key: analyses[key] for key in only or analyses}, name=name)
         lasting = pool.submit(follow_all, job, "live", out, patience_s)
         lasting.add_done_callback(lambda _: over.set())

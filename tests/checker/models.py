@@ -27,8 +27,10 @@ def models_of(field: Field, visits: Iterable[Visit] = ()) -> dict[str, Model]:
     extras = {visit.name: _running_sum(field, visit.sum) for visit in visits}
     if field.extras:
         extras["pod"] = Pod(field)
+    total = RunningSum(cache(lambda step: int((chunks.levels(step) * chunks.counts).sum())))
     return extras | {
-        "total": RunningSum(cache(lambda step: int((chunks.levels(step) * chunks.counts).sum()))),
+        "total": total,
+        "slow": total,
         "carried": _running_sum(field, carried(field.shape[0])),
         "rate": Rate(chunks),
         "alert": Alert(chunks),

@@ -53,6 +53,7 @@ def figures(record: Record, gap_s: float | None = None) -> Iterator[str]:
     last_put_at: dict[int, float] = {}
     for put in puts:
         last_put_at[put.step] = max(put.started_at, last_put_at.get(put.step, 0.0))
+    yield from _ending(record, max(last_put_at.values(), default=0.0))
     gone = sum(len(reading.missed) for reading in record.readings)
     yield f"results that were no longer retained when a reader came for them: {gone}"
     if record.visits:
@@ -68,6 +69,14 @@ def figures(record: Record, gap_s: float | None = None) -> Iterator[str]:
         for began_at, length_s, after_step, next_step in found:
             if length_s > least_s:
                 yield f"  gap of {length_s:.2f} s at {began_at:.2f}, from step {after_step} to {next_step}"
+
+
+def _ending(record: Record, last_put_at: float) -> Iterator[str]:
+    endings = [log.closed for log in record.ranks if log.closed]
+    late = sum(closed.took_s >= closed.timeout_s for closed in endings)
+    yield f"close: {_spread([closed.took_s for closed in endings])}; {late} ranks timed out"
+    if used := [got.at for each in live(record).values() for got in each.results if got.status in USED]:
+        yield f"the last computed result came {max(used) - last_put_at:.2f} s after the last put"
 
 
 def _visits(record: Record) -> Iterator[str]:

@@ -44,6 +44,12 @@ class Network(ExitStack):
             _run(f"ip -n {name} link set lo up")
         return ["ip", "netns", "exec", name]
 
+    def cap(self, host: str, mbit_s: float) -> None:
+        """Limits what `host` sends, and what it receives, each to this rate."""
+        bucket = f"root tbf rate {mbit_s}mbit burst 256kb latency 50ms"
+        _run(f"tc -n {self._name}-{host} qdisc replace dev eth0 {bucket}")
+        _run(f"tc -n {self._name} qdisc replace dev port{list(self.ips).index(host) + 1} {bucket}")
+
     @contextmanager
     def cut(self, links: Iterable[tuple[str, str]]):
         """Drops what the first host of each pair sends to the second."""

@@ -88,7 +88,7 @@ class Run(ExitStack):
 
         return eventually(latest, f"the status to show {what}")
 
-    def repaired(self, workers: int) -> None:
+    def serving(self, workers: int) -> None:
         state = "healthy" if workers > 1 else "degraded"
         self.shows(
             lambda status: (
@@ -96,6 +96,9 @@ class Run(ExitStack):
             ),
             f"a {state} cluster of {workers}",
         )
+
+    def repaired(self, workers: int) -> None:
+        self.serving(workers)
         self.flows()
 
     def stop_ranks(self) -> None:
@@ -110,6 +113,9 @@ class Run(ExitStack):
     def finish(self, **excuses) -> Record:
         """Ends the run, and holds it to the promises."""
         self.stop()
+        return self.judge(**excuses)
+
+    def judge(self, **excuses) -> Record:
         field, record = logs.load([self.out])
         assert_kept(record, models_of(field, record.visits), **excuses)
         endings = [] if excuses.get("undelivered") else [log.closed for log in record.ranks if log.closed]

@@ -1,0 +1,148 @@
+"""Ends one run after another on one cluster, amid faults: python -m tests.promises.endings DIRECTORY.
+
+Each run ends with a backlog of accepted steps, in one of several ways, while one fault strikes just before
+or after. The next simulation starts as soon as the last has gone. One worker shares the ranks' machine.
+The cuts need root. A broken promise exits with 1.
+"""
+
+import argparse
+import itertools
+import random
+import signal
+import socket
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+from tests.checker.field import Field
+from tests.promises.faults import CUTS, FAULTS
+from tests.promises.network import Network
+from tests.promises.processes import paused, send
+from tests.promises.run import Run
+from tests.promises.site import Site
+from tests.promises.soak import FAULT_S
+
+MACHINES = [socket.gethostname(), "b", "b", "c"]
+ANALYSES = ("carried", "rate", "alert", "slow")
+OFFSET_S = (-1.0, 0.6)
+"""From the ending to the fault."""
+HARMLESS = {
+    "scheduler-paused",
+    "scheduler-restarted",
+    "cut-scheduler",
+    "executors-killed",
+    "executors-stopped",
+}
+"""These put no copy out of reach, so they excuse no loss even when ranks die too."""
+
+
+def close(site: Site, run: Run) -> None:
+    run.stop_ranks()
+
+
+def close_one_early(site: Site, run: Run) -> None:
+    run.simulation[0].process.terminate()
+    run.simulation[0].wait()
+    run.stop_ranks()
+
+
+def close_beside_a_paused_rank(site: Site, run: Run) -> None:
+    sleeper, *others = run.simulation
+    with paused(sleeper.pids):
+        send(signal.SIGTERM, [pid for process in others for pid in process.pids])
+        assert not any(process.wait() for process in others), "a rank raised"
+    run.stop_ranks()
+
+
+def kill_one(site: Site, run: Run) -> None:
+    run.simulation[-1].kill()
+    run.stop_ranks()
+
+
+def kill_all(site: Site, run: Run) -> None:
+    for process in run.simulation:
+        process.kill()
+
+
+def lose_the_machine(site: Site, run: Run) -> None:
+    """The ranks' buffers go together with the first worker's memory."""
+    send(signal.SIGKILL, [pid for process in (site.workers[0], *run.simulation) for pid in process.pids])
+    kill_all(site, run)
+    site.replace_worker(0)
+
+
+ENDINGS = {
+    "close": close,
+    "close-one-early": close_one_early,
+    "close-beside-a-paused-rank": close_beside_a_paused_rank,
+    "kill-one": kill_one,
+    "kill-all": kill_all,
+    "lose-the-machine": lose_the_machine,
+}
+
+
+def strike(site: Site, fault: str, victim: int, delay_s: float, length_s: float) -> None:
+    time.sleep(delay_s)
+    with FAULTS[fault](site, victim):
+        time.sleep(length_s)
+
+
+def play(site: Site, directory: Path, options: argparse.Namespace) -> int:
+    """Returns how many runs broke a promise."""
+    chance, until, broken = random.Random(options.seed), time.time() + options.seconds, 0
+    pairs = list(itertools.product(options.endings, options.faults))
+
+    def simulation(number: int) -> Run:
+        run = site.enter_context(Run(site.address, directory / f"run{number}", site.on))
+        field = Field(8, chance.choice([4096, 1_000_000]), seed=number)
+        run.start_ranks(*chance.choice([[], ["--no-wait"]]), field=field, period_s=0.08, processes=3)
+        return run
+
+    run = simulation(0)
+    for number, (ending, fault) in enumerate(chance.sample(pairs, len(pairs))):
+        if time.time() > until:
+            break
+        run.start_analyst("--only", *ANALYSES)
+        run.repaired(len(MACHINES))
+        victim, offset_s = chance.randrange(len(MACHINES)), chance.uniform(*OFFSET_S)
+        if ending == "lose-the-machine" and fault not in HARMLESS:
+            fault = chance.choice(sorted(HARMLESS & {*options.faults}) or ["scheduler-restarted"])
+        print(f"{time.time():.3f} run {number}: {ending}; {fault}, worker {victim}, at {offset_s:+.2f} s")
+        with ThreadPoolExecutor(1) as pool:
+            striking = pool.submit(strike, site, fault, victim, max(0, offset_s), chance.uniform(*FAULT_S))
+            time.sleep(max(0, -offset_s))
+            ENDINGS[ending](site, run)
+            ended, run = run, simulation(number + 1)
+            striking.result()
+        assert ended.analyst.wait() == 0, "the analyst raised"
+        died = not ending.startswith("close")
+        try:
+            ended.judge(lost=died and fault not in HARMLESS)
+        except AssertionError as verdict:
+            print(f"run {number} is broken: {verdict}")
+            broken += 1
+    return broken
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="a new one, for the records")
+    parser.add_argument("--seconds", type=float, default=300, help="no new run starts after this")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--endings", nargs="+", choices=ENDINGS, default=list(ENDINGS))
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS), help="each pair once")
+    options = parser.parse_args()
+    directory = options.directory.absolute()
+    directory.mkdir(parents=True)
+    sys.stdout.reconfigure(line_buffering=True)
+    with ExitStack() as stack:
+        network = stack.enter_context(Network()) if CUTS.keys() & options.faults else None
+        broken = play(stack.enter_context(Site(directory, MACHINES, network)), directory, options)
+    print(f"{broken} runs broke a promise")
+    sys.exit(bool(broken))
+
+
+if __name__ == "__main__":
+    main()
