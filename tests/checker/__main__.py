@@ -16,11 +16,15 @@ from tests.checker.records import Excuses
 
 
 def play(args: argparse.Namespace) -> None:
-    """Puts a step every period, catching up when late. SIGTERM closes the ranks after the current step."""
+    """Puts a step every period, catching up when late.
+
+    After the current step, SIGTERM closes the ranks, and SIGUSR1 stops the process until SIGCONT.
+    """
     if args.small_pages:
         use_small_pages()
-    stopping = []
-    signal.signal(signal.SIGTERM, lambda number, _: stopping.append(number))
+    signals = set()
+    for number in (signal.SIGTERM, signal.SIGUSR1):
+        signal.signal(number, lambda number, _: signals.add(number))
     mine = range(args.first, args.first + args.count if args.count else args.size)
     field = Field(args.size, args.chunk_bytes, args.heavy, args.seed, args.extras)
     ranks = Ranks(args.address, field, mine, args.out)
@@ -30,7 +34,10 @@ def play(args: argparse.Namespace) -> None:
     steps = args.steps or (args.seconds and round(args.seconds / args.period))
     for step in range(steps) if steps else itertools.count():
         time.sleep(max(0.0, start_at + step * args.period - time.time()))
-        if stopping:
+        if signal.SIGUSR1 in signals:
+            signals.remove(signal.SIGUSR1)
+            signal.raise_signal(signal.SIGSTOP)
+        if signal.SIGTERM in signals:
             break
         ranks.put(step, mine, wait=not args.no_wait)
     ranks.close(args.close_timeout)

@@ -33,5 +33,5 @@ def network(stack):
     need("unshare")
     if subprocess.run(["unshare", "--net", "--mount", "true"], capture_output=True).returncode:
         lacking("root, to make network namespaces")
-    need("ip", "nft")
+    need("ip", "nft", "tc")
     return stack.enter_context(Network())

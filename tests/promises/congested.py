@@ -40,7 +40,7 @@ def main() -> None:
         Run(site.address, directory, site.on) as run,
     ):
         for machine in machines:
-            network.cap(machine, options.mbit)
+            site.enter_context(network.capped(machine, options.mbit))
         run.start_analyst("--only", *options.only)
         run.serving(len(machines))
         run.start_ranks("--steps", options.steps, field=field, period_s=options.period, processes=field.size)

@@ -17,9 +17,9 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from tests.checker.field import Field
-from tests.promises.faults import CUTS, FAULTS
+from tests.promises.faults import FAULTS, NETWORKED
 from tests.promises.network import Network
-from tests.promises.processes import paused, send
+from tests.promises.processes import send
 from tests.promises.run import Run
 from tests.promises.site import Site
 from tests.promises.soak import FAULT_S
@@ -28,13 +28,9 @@ MACHINES = [socket.gethostname(), "b", "b", "c"]
 ANALYSES = ("carried", "rate", "alert", "slow")
 OFFSET_S = (-1.0, 0.6)
 """From the ending to the fault."""
-HARMLESS = {
-    "scheduler-paused",
-    "scheduler-restarted",
-    "cut-scheduler",
-    "executors-killed",
-    "executors-stopped",
-}
+KINDS = [kind for kind in FAULTS if not kind.startswith("executors-")]
+"""Executors end with their run."""
+HARMLESS = {"scheduler-paused", "scheduler-restarted", "slow-link"}
 """These put no copy out of reach, so they excuse no loss even when ranks die too."""
 
 
@@ -49,8 +45,8 @@ def close_one_early(site: Site, run: Run) -> None:
 
 
 def close_beside_a_paused_rank(site: Site, run: Run) -> None:
-    sleeper, *others = run.simulation
-    with paused(sleeper.pids):
+    others = run.simulation[1:]
+    with run.asleep(0):
         send(signal.SIGTERM, [pid for process in others for pid in process.pids])
         assert not any(process.wait() for process in others), "a rank raised"
     run.stop_ranks()
@@ -92,7 +88,11 @@ def strike(site: Site, fault: str, victim: int, delay_s: float, length_s: float)
 def play(site: Site, directory: Path, options: argparse.Namespace) -> int:
     """Returns how many runs broke a promise."""
     chance, until, broken = random.Random(options.seed), time.time() + options.seconds, 0
-    pairs = list(itertools.product(options.endings, options.faults))
+    pairs = [
+        (ending, fault)
+        for ending, fault in itertools.product(options.endings, options.faults)
+        if ending != "lose-the-machine" or fault in HARMLESS
+    ]
 
     def simulation(number: int) -> Run:
         run = site.enter_context(Run(site.address, directory / f"run{number}", site.on))
@@ -107,8 +107,6 @@ def play(site: Site, directory: Path, options: argparse.Namespace) -> int:
         run.start_analyst("--only", *ANALYSES)
         run.repaired(len(MACHINES))
         victim, offset_s = chance.randrange(len(MACHINES)), chance.uniform(*OFFSET_S)
-        if ending == "lose-the-machine" and fault not in HARMLESS:
-            fault = chance.choice(sorted(HARMLESS & {*options.faults}) or ["scheduler-restarted"])
         print(f"{time.time():.3f} run {number}: {ending}; {fault}, worker {victim}, at {offset_s:+.2f} s")
         with ThreadPoolExecutor(1) as pool:
             striking = pool.submit(strike, site, fault, victim, max(0, offset_s), chance.uniform(*FAULT_S))
@@ -132,13 +130,13 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=300, help="no new run starts after this")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--endings", nargs="+", choices=ENDINGS, default=list(ENDINGS))
-    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS), help="each pair once")
+    parser.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS, help="each pair once")
     options = parser.parse_args()
     directory = options.directory.absolute()
     directory.mkdir(parents=True)
     sys.stdout.reconfigure(line_buffering=True)
     with ExitStack() as stack:
-        network = stack.enter_context(Network()) if CUTS.keys() & options.faults else None
+        network = stack.enter_context(Network()) if NETWORKED & {*options.faults} else None
         broken = play(stack.enter_context(Site(directory, MACHINES, network)), directory, options)
     print(f"{broken} runs broke a promise")
     sys.exit(bool(broken))

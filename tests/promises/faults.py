@@ -7,6 +7,8 @@ from functools import partial
 from tests.promises.processes import paused, send
 from tests.promises.site import Site
 
+SLOW_MBIT_S = 100
+
 
 def pause(cluster, victim: int):
     return paused(cluster.workers[victim].pids)
@@ -73,6 +75,9 @@ WORKER_FAULTS = {"kill": kill} | SIGNALS | CUTS
 FAULTS = WORKER_FAULTS | {
     "kill-machine": kill_machine,
     "retire": retire,
+    "slow-link": lambda site, victim: site.network.capped(site.machines[victim], SLOW_MBIT_S),
     "scheduler-paused": lambda site, _: paused(site.scheduler.pids),
     "scheduler-restarted": restart_scheduler,
 }
+NETWORKED = {*CUTS, "slow-link"}
+"""These need a `Network`."""

@@ -44,11 +44,17 @@ class Network(ExitStack):
             _run(f"ip -n {name} link set lo up")
         return ["ip", "netns", "exec", name]
 
-    def cap(self, host: str, mbit_s: float) -> None:
+    @contextmanager
+    def capped(self, host: str, mbit_s: float):
         """Limits what `host` sends, and what it receives, each to this rate."""
-        bucket = f"root tbf rate {mbit_s}mbit burst 256kb latency 50ms"
-        _run(f"tc -n {self._name}-{host} qdisc replace dev eth0 {bucket}")
-        _run(f"tc -n {self._name} qdisc replace dev port{list(self.ips).index(host) + 1} {bucket}")
+        ends = {f"{self._name}-{host}": "eth0", self._name: f"port{list(self.ips).index(host) + 1}"}
+        for name, device in ends.items():
+            _run(f"tc -n {name} qdisc add dev {device} root tbf rate {mbit_s}mbit burst 256kb latency 50ms")
+        try:
+            yield
+        finally:
+            for name, device in ends.items():
+                _run(f"tc -n {name} qdisc delete dev {device} root")
 
     @contextmanager
     def cut(self, links: Iterable[tuple[str, str]]):

@@ -3,10 +3,11 @@
 import signal
 import time
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from itertools import pairwise
 from pathlib import Path
 
+import psutil
 from msgspec.structs import replace
 
 from tailrace.worker.results import RETAINED_RECORDS
@@ -100,6 +101,17 @@ class Run(ExitStack):
     def repaired(self, workers: int) -> None:
         self.serving(workers)
         self.flows()
+
+    @contextmanager
+    def asleep(self, number: int):
+        """Pauses one of the simulation's processes between two puts, whose times thus stay meaningful."""
+        process = psutil.Process(self.simulation[number].process.pid)
+        process.send_signal(signal.SIGUSR1)
+        eventually(lambda: process.status() == psutil.STATUS_STOPPED, "the ranks to pause")
+        try:
+            yield
+        finally:
+            process.resume()
 
     def stop_ranks(self) -> None:
         running = [process for process in self.simulation if process.pids]

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from tests.checker.__main__ import parser as checker_parser
 from tests.checker.field import Field
-from tests.promises.faults import CUTS, FAULTS
+from tests.promises.faults import FAULTS, NETWORKED
 from tests.promises.network import Network
 from tests.promises.run import Run
 from tests.promises.site import Site
@@ -22,6 +22,7 @@ MACHINES = ["a", "a", "b", "c", "d"]
 FAULT_S = (0.2, 5.0)
 """From too short to be noticed to well past an eviction."""
 CALM_S = (0.0, 2.0)
+KINDS = [*FAULTS, "rank-paused"]
 
 
 def strike(site: Site, run: Run, kinds: list[str], seconds: float, chance: random.Random) -> None:
@@ -33,7 +34,7 @@ def strike(site: Site, run: Run, kinds: list[str], seconds: float, chance: rando
         time.sleep(chance.uniform(*CALM_S))
         began_at = time.time()
         print(f"{began_at:.3f} fault {len(struck) + 1}: {kind}, worker {victim}", flush=True)
-        with FAULTS[kind](site, victim):
+        with FAULTS[kind](site, victim) if kind in FAULTS else run.asleep(victim % len(run.simulation)):
             time.sleep(chance.uniform(*FAULT_S))
         struck.append((kind, began_at, time.time()))
         (run.out / "faults.json").write_text(json.dumps(struck))
@@ -45,7 +46,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="a new one, for the record")
     parser.add_argument("--seconds", type=float, default=300, help="no new round of faults starts after this")
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    parser.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS)
     parser.add_argument("--ranks", type=int, default=10)
     parser.add_argument("--chunk-bytes", type=int, default=1_000_000)
     parser.add_argument(
@@ -59,7 +60,7 @@ def main() -> None:
     directory.mkdir(parents=True)
     field = Field(options.ranks, options.chunk_bytes, options.heavy, options.seed, extras=True)
     with ExitStack() as stack:
-        network = stack.enter_context(Network()) if CUTS.keys() & options.faults else None
+        network = stack.enter_context(Network()) if NETWORKED & {*options.faults} else None
         site = stack.enter_context(Site(directory, MACHINES, network))
         run = stack.enter_context(Run(site.address, directory, site.on))
         run.start_analyst("--visitors", options.visitors)
