@@ -30,7 +30,7 @@ OFFSET_S = (-1.0, 0.6)
 """From the ending to the fault."""
 KINDS = [kind for kind in FAULTS if not kind.startswith("executors-")]
 """Executors end with their run."""
-HARMLESS = {"scheduler-paused", "scheduler-restarted", "slow-link"}
+HARMLESS = {"scheduler-paused", "scheduler-restarted", "slow-link", "cut-analyst"}
 """These put no copy out of reach, so they excuse no loss even when ranks die too."""
 
 
@@ -96,7 +96,7 @@ def play(site: Site, directory: Path, options: argparse.Namespace) -> int:
 
     def simulation(number: int) -> Run:
         run = site.enter_context(Run(site.address, directory / f"run{number}", site.on))
-        field = Field(8, chance.choice([4096, 1_000_000]), seed=number)
+        field = Field(8, chance.choice([4096, 1_000_000]), seed=number, extras=True)
         run.start_ranks(*chance.choice([[], ["--no-wait"]]), field=field, period_s=0.08, processes=3)
         return run
 
@@ -104,7 +104,7 @@ def play(site: Site, directory: Path, options: argparse.Namespace) -> int:
     for number, (ending, fault) in enumerate(chance.sample(pairs, len(pairs))):
         if time.time() > until:
             break
-        run.start_analyst("--only", *ANALYSES)
+        run.start_analyst("--only", *ANALYSES, "--visitors", 1)
         run.repaired(len(MACHINES))
         victim, offset_s = chance.randrange(len(MACHINES)), chance.uniform(*OFFSET_S)
         print(f"{time.time():.3f} run {number}: {ending}; {fault}, worker {victim}, at {offset_s:+.2f} s")

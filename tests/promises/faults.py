@@ -58,6 +58,7 @@ def cut(kind: str, site: Site, victim: int):
         "ranks": ["ranks"],
         "peer": [site.machines[victim - 1]],
         "scheduler": ["scheduler"],
+        "analyst": ["analyst"],
     }.get(kind, site.network.ips.keys() - {host})
     outward = [(host, other) for other in others if kind != "deaf"]
     inward = [(other, host) for other in others if kind != "mute"]
@@ -75,9 +76,10 @@ WORKER_FAULTS = {"kill": kill} | SIGNALS | CUTS
 FAULTS = WORKER_FAULTS | {
     "kill-machine": kill_machine,
     "retire": retire,
+    "cut-analyst": partial(cut, "analyst"),
     "slow-link": lambda site, victim: site.network.capped(site.machines[victim], SLOW_MBIT_S),
     "scheduler-paused": lambda site, _: paused(site.scheduler.pids),
     "scheduler-restarted": restart_scheduler,
 }
-NETWORKED = {*CUTS, "slow-link"}
+NETWORKED = {*CUTS, "cut-analyst", "slow-link"}
 """These need a `Network`."""

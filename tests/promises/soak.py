@@ -25,9 +25,10 @@ CALM_S = (0.0, 2.0)
 KINDS = [*FAULTS, "rank-paused"]
 
 
-def strike(site: Site, run: Run, kinds: list[str], seconds: float, chance: random.Random) -> None:
+def strike(site: Site, run: Run, options: argparse.Namespace) -> None:
     """Deals the kinds like a deck of cards. `benchmarks.machines.figures --faults` reads their list."""
-    until, deck, struck = time.time() + seconds, [], []
+    chance, kinds = random.Random(options.seed), options.faults
+    until, deck, struck = time.time() + options.seconds, [], []
     while deck or time.time() < until:
         deck = deck or chance.sample(kinds, len(kinds))
         kind, victim = deck.pop(), chance.randrange(len(MACHINES))
@@ -35,7 +36,7 @@ def strike(site: Site, run: Run, kinds: list[str], seconds: float, chance: rando
         began_at = time.time()
         print(f"{began_at:.3f} fault {len(struck) + 1}: {kind}, worker {victim}", flush=True)
         with FAULTS[kind](site, victim) if kind in FAULTS else run.asleep(victim % len(run.simulation)):
-            time.sleep(chance.uniform(*FAULT_S))
+            time.sleep(chance.uniform(*options.lasting))
         struck.append((kind, began_at, time.time()))
         (run.out / "faults.json").write_text(json.dumps(struck))
         run.repaired(len(MACHINES))
@@ -47,6 +48,9 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=300, help="no new round of faults starts after this")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS)
+    parser.add_argument(
+        "--lasting", type=float, nargs=2, default=FAULT_S, help="a fault's least and most seconds"
+    )
     parser.add_argument("--ranks", type=int, default=10)
     parser.add_argument("--chunk-bytes", type=int, default=1_000_000)
     parser.add_argument(
@@ -66,7 +70,7 @@ def main() -> None:
         run.start_analyst("--visitors", options.visitors)
         run.start_ranks("--small-pages", field=field, period_s=options.period, processes=field.size)
         run.repaired(len(MACHINES))
-        strike(site, run, options.faults, options.seconds, random.Random(options.seed))
+        strike(site, run, options)
         run.stop()
     judging.run(judging)
 
