@@ -15,6 +15,8 @@ from tests.promises.run import Run
 from tests.promises.site import Site
 from tests.system import eventually
 
+PROCESSES = 12
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to the checker's judge.")
@@ -43,7 +45,8 @@ def main() -> None:
             site.enter_context(network.capped(machine, options.mbit))
         run.start_analyst("--only", *options.only)
         run.serving(len(machines))
-        run.start_ranks("--steps", options.steps, field=field, period_s=options.period, processes=field.size)
+        processes = min(field.size, PROCESSES)
+        run.start_ranks("--steps", options.steps, field=field, period_s=options.period, processes=processes)
         eventually(run.steps_put, "the first put")
         time.sleep(options.kill_after)
         site.workers[options.victim].kill()

@@ -45,9 +45,11 @@ class Network(ExitStack):
         return ["ip", "netns", "exec", name]
 
     @contextmanager
-    def capped(self, host: str, mbit_s: float):
-        """Limits what `host` sends, and what it receives, each to this rate."""
-        ends = {f"{self._name}-{host}": "eth0", self._name: f"port{list(self.ips).index(host) + 1}"}
+    def capped(self, host: str, mbit_s: float, *, inward: bool = True):
+        """Limits what `host` sends to this rate, and by default what it receives too."""
+        ends = {f"{self._name}-{host}": "eth0"}
+        if inward:
+            ends[self._name] = f"port{list(self.ips).index(host) + 1}"
         for name, device in ends.items():
             _run(f"tc -n {name} qdisc add dev {device} root tbf rate {mbit_s}mbit burst 256kb latency 50ms")
         try:
