@@ -159,3 +159,17 @@ def test_the_next_run_waits_for_a_closing_rank_that_has_yet_to_hear_of_its_last_
     world.resume(simulation.nodes[0])
     assert world.run(2, lambda: all(simulation.closed) and all(node.machine.run for node in following.nodes))
     assert [closed.undelivered for closed in simulation.closed] == [[]] * SIZE
+
+
+def test_two_workers_that_reach_no_peer_do_not_free_each_other_from_the_bench():
+    story = Story(workers=6)
+    world, workers = story.world, story.cluster.workers
+    cuts = {pair[::way] for pair in product(workers[:2], workers) for way in (1, -1)}
+    world.cuts |= cuts
+    world.run(20)
+    before = story.simulation.position
+    world.run(60)
+    used = [got for got in story.results if got.status == "ok" and got.step >= before]
+    assert len(used) > 0.7 * (story.simulation.position - before)
+    world.heal(cuts)
+    assert story.finish() == []

@@ -1,8 +1,8 @@
 """Which workers there are, and which of them are fit to serve.
 
 One that does not answer a seal is left out. Of those that answer but cannot reach each other, or their
-ranks, those of one machine at a time are benched (one worker, if there is no other machine), for longer
-on each occasion.
+ranks, one is benched in each epoch, for longer on each occasion. Unless the evidence against it is strong,
+it returns as soon as a worker of another machine is benched.
 """
 
 from collections import defaultdict
@@ -74,12 +74,15 @@ class Roster:
         disputes = sorted(pair for pair in self._charges if pair[0] in {RANKS, *here} and pair[1] in here)
         self._history |= dict.fromkeys(disputes, ticks)
         if disputes and len(here) > 1:
-            culprit = self._culprit(disputes, here)
-            # Workers on one machine share its links, so the culprit's neighbours are not cleared by it.
+            opponents = self._opponents(here)
+            culprit = self._culprit(disputes, opponents)
+            # A new culprit may have been to blame before as well. That clears neither its neighbours, which
+            # share its links, nor a worker that was at odds with several others.
             machine = here[culprit].member.machine
             neighbours = {name for name, worker in here.items() if worker.member.machine == machine}
             for name, (until, term) in self._bench.items():
-                if name not in neighbours or len(neighbours) == len(here):
+                apart = name not in neighbours or len(neighbours) == len(here)
+                if apart and len(opponents[name] - {culprit, machine, RANKS}) < 2:
                     self._bench[name] = (min(until, ticks), term)
             others = {party for pair in disputes if culprit in pair for party in pair} - {culprit}
             named = sorted(here[other].member.address if other in here else "its ranks" for other in others)
@@ -101,17 +104,18 @@ class Roster:
         self.departed.clear()
         return serving, [worker for name, worker in here.items() if name not in chosen]
 
-    def _culprit(self, disputes: list[tuple[str, str]], here: dict[str, Worker]) -> str:
-        """The one at odds with the most others. In a tie a newcomer, who holds least, or the accused.
-
-        The workers of another machine share its links, so they count as one.
-        """
+    def _opponents(self, here: dict[str, Worker]) -> dict[str, set[str]]:
+        """In recent disputes. The workers of another machine share its links, so they count as one."""
         machines = {name: worker.member.machine for name, worker in here.items()}
         opponents: dict[str, set[str]] = defaultdict(set)
         for accuser, suspect in self._history:
             for one, other in ((accuser, suspect), (suspect, accuser)):
                 apart = machines.get(other) != machines.get(one)
                 opponents[one].add(machines.get(other, other) if apart else other)
+        return opponents
+
+    def _culprit(self, disputes: list[tuple[str, str]], opponents: dict[str, set[str]]) -> str:
+        """The one at odds with the most others. In a tie a newcomer, who holds least, or the accused."""
         accused = {suspect for _, suspect in disputes}
         parties = sorted({party for pair in disputes for party in pair} - {RANKS})
         return max(parties, key=lambda name: (len(opponents[name]), name in self._newcomers, name in accused))
