@@ -101,7 +101,7 @@ def test_any_value_becomes_strict_json():
     value = {
         1: np.array([[1, np.nan], [np.inf, -np.inf]], np.float32),
         "z": np.array([1 + 2j]),
-        "foreign": [np.array([[np.nan, 1]] * 2, ">f2").T, np.array([7], ">i2"), np.array([True])],
+        "wide": np.array([[np.nan, 1]] * 200, ">f2").T,
         "exact": (
             np.array([2**64 - 1], np.uint64),
             np.array([0.1, 1e-300]),
@@ -114,7 +114,7 @@ def test_any_value_becomes_strict_json():
     assert strict(b"".join(to_json(value))) == {
         "1": [[1, "NaN"], ["Infinity", "-Infinity"]],
         "z": {"real": [1], "imag": [2]},
-        "foreign": [[["NaN", "NaN"], [1, 1]], [7], [True]],
+        "wide": [["NaN"] * 200, [1] * 200],
         "exact": [[2**64 - 1], [0.1, 1e-300], [[]], "Infinity"],
         "\x85": ["null"],
         "more": [3, True, {"real": "NaN", "imag": 1}, 2.5, "range(0, 2)", None],

@@ -10,8 +10,10 @@ from typing import Any
 
 import msgspec
 import numpy as np
-import orjson
 from numpy.typing import NDArray
+
+LONG_ROW = 128
+"""Longer rows become Python floats one at a time, which keeps those in the cache."""
 
 
 def print_json(value: object) -> None:
@@ -31,10 +33,8 @@ def to_json(value: object) -> Iterator[bytes]:
             yield json.dumps(float(value) if math.isfinite(value) else json.dumps(float(value))).encode()
         case complex() | np.ndarray() | np.generic() if np.iscomplexobj(value):
             yield from to_json({"real": np.real(value), "imag": np.imag(value)})
-        case np.ndarray() if (
-            type(value) is np.ndarray and value.ndim and np.can_cast(value.dtype, np.float64)
-        ):
-            yield _numbers(value)
+        case np.ndarray() if type(value) is np.ndarray and np.can_cast(value.dtype, np.float64):
+            yield from _numbers(value)
         case np.ndarray() | np.generic():
             yield from to_json(value.tolist())
         case Mapping():
@@ -61,13 +61,15 @@ def _listed(opening: bytes, members: Iterable[Iterable[bytes]], closing: bytes) 
     yield closing
 
 
-def _numbers(array: NDArray[Any]) -> bytes:
-    """orjson reads the array's memory, with no Python object for each number, and writes null for NaN."""
-    native = np.ascontiguousarray(
-        array, np.float64 if array.dtype.kind == "f" else array.dtype.newbyteorder("=")
-    )
-    text, odd = orjson.dumps(native, option=orjson.OPT_SERIALIZE_NUMPY), native[~np.isfinite(native)]
-    if odd.size:
-        names = np.select([odd > 0, odd < 0], [b'"Infinity"', b'"-Infinity"'], b'"NaN"')
-        text = text.replace(b"null", b"%b") % tuple(names.tolist())
-    return text
+def _numbers(array: NDArray[Any]) -> Iterator[bytes]:
+    """msgspec writes floats several times faster than `json` does, but would turn NaN into null."""
+    if array.ndim > 1 and array.size > len(array) * LONG_ROW:
+        yield from _listed(b"[", map(_numbers, array), b"]")
+        return
+    cells = array
+    if not np.isfinite(array).all():
+        cells = array.astype(object)
+        cells[np.isnan(array)] = "NaN"
+        cells[np.isposinf(array)] = "Infinity"
+        cells[np.isneginf(array)] = "-Infinity"
+    yield msgspec.json.encode(cells.tolist())
