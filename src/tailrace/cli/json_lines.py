@@ -17,12 +17,12 @@ LONG_ROW = 128
 
 
 def print_json(value: object) -> None:
-    sys.stdout.buffer.writelines([*to_json(value), b"\n"])
+    sys.stdout.buffer.write(b"".join([*to_json(value), b"\n"]))
     sys.stdout.buffer.flush()
 
 
 def to_json(value: object) -> Iterator[bytes]:
-    """In pieces, since a picture takes megabytes.
+    """In pieces, so that a picture's megabytes are not copied at each level of nesting.
 
     JSON has no NaN or infinity, so they become the strings that Python's `float` and NumPy read back.
     """
