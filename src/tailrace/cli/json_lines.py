@@ -17,8 +17,8 @@ LONG_ROW = 128
 
 
 def print_json(value: object) -> None:
-    sys.stdout.buffer.write(b"".join([*to_json(value), b"\n"]))
-    sys.stdout.buffer.flush()
+    with open(sys.stdout.fileno(), "wb", closefd=False) as output:  # Buffered, even under `python -u`.
+        output.writelines([*to_json(value), b"\n"])
 
 
 def to_json(value: object) -> Iterator[bytes]:

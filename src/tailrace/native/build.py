@@ -71,7 +71,7 @@ def libpython() -> Path:
         if not needed.exists():
             raise OSError(
                 f"C and Fortran ranks embed Python, but {needed} is missing. Install your system's "
-                "python3-dev package, or use a Python from conda or one built with --enable-shared"
+                "python3-dev package or conda's libpython, or use a Python built with --enable-shared"
             )
     return library
 
