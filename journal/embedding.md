@@ -38,3 +38,14 @@ Each guard in the C was removed in turn, and `tests/cluster/native/host.c` was r
 NumPy's BLAS was the largest cost. On 32 cores, `import numpy` and a pause of 0.3 s used 3.7 s of CPU on
 32 threads, which spin before they sleep. With `OPENBLAS_NUM_THREADS=1` they used 0.074 s on one (five runs
 each). Every rank on a node would pay that, so the variable is set for the import and then put back.
+
+## Exit and fork
+
+A Fortran program that ended without `tailrace_close` left an `aborted` run 5 s later, and could not deliver its pending
+steps. The library now closes open bridges from C's `atexit`, since the embedded interpreter is never finalized and so
+never runs Python's handlers.
+
+glibc's `on_exit` would give the exit status, so that only a clean end closed the bridge. It was not used: a code that
+stops because its fields blew up has just put the steps that matter most, and an `on_exit` handler outlives a plug-in
+that is unloaded. The handler stands back in a forked child, while a call is under way (a signal handler may have called
+`exit`), and once a host has finalized its own Python.
