@@ -61,6 +61,22 @@ Patience then broke three things that had relied on a quick verdict. None showed
 | A closing rank gave up after 5 s, so its run never ended. | Its patience follows from the same constant, and the timeouts stand in one list. |
 | Each epoch reset a peer's count of silence. With a job every 2 s, a 15 s cut stopped results for 15 s. The flaw was older, at 0.5 s. | The count outlives epochs that keep the same workers: 1.7 s. |
 
+## Storms
+
+A fault test with 20 workers on 6.3 Mbit/s links, behind queues of 0.37 s, had 38 evictions in 70 s and no result meanwhile. Two workers
+took turns. We had let each eviction free whoever was on the bench, since the earlier one might have been the wrong party to the same
+dispute. The simulator then showed that it needs no slow link: two workers cut off from their peers stopped all results for good.
+
+| Option | Two workers cut off, simulated | The slow links, one run each |
+|---|---|---|
+| Each eviction frees the bench | No result in 60 s | 38 evictions, until the ranks left |
+| It does not free one that was at odds with several others | Over 70% of the steps | 84 evictions, and no result in 300 s |
+| **The same, and timeouts double from the third eviction that follows another within 4 s** | The same | 4 evictions, and the run ended by itself |
+
+We expected the second row to cure both. It spread the storm over more workers, because each eviction moves a backlog through links that are
+already full. Longer timeouts had been set aside above for slowing every true fault. Tied to a storm they slow none but those of the next
+minute. That run still had a gap of 116 s, and `close` timed out: its links carry three quarters of what the ranks put.
+
 ## Still open
 
 A POD that sends 23 GB of state a step between 256 workers had 9 evictions of healthy workers in 60 steps, and 2 in 45 steps once

@@ -173,3 +173,25 @@ def test_two_workers_that_reach_no_peer_do_not_free_each_other_from_the_bench():
     assert len(used) > 0.7 * (story.simulation.position - before)
     world.heal(cuts)
     assert story.finish() == []
+
+
+def test_a_network_that_is_slower_than_the_timeouts_ends_in_patience_and_later_in_prompt_failovers():
+    story = Story(workers=4)
+    world, workers, roster = story.world, story.cluster.workers, story.scheduler.roster
+    post = World._post
+
+    def in_bursts(world, end, item):
+        if end.node in workers and end.other.node in workers:
+            end.due = max(end.due, 4 * (world.now // 4 + 1))
+        post(world, end, item)
+
+    with mock.patch.object(World, "_post", in_bursts):
+        world.run(25)
+        evictions, seen = roster.evictions, len(story.results)
+        world.run(35)
+    assert roster.evictions == evictions
+    assert any(got.status == "ok" for got in story.results[seen:])
+    assert world.run(120, lambda: story.scheduler.placement.patience == 1 and story.cluster.is_repaired())
+    workers[0].paused = True
+    assert world.run(3, lambda: len(story.scheduler.placement.members) == 3)
+    assert story.finish() == []

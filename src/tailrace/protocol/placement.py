@@ -83,6 +83,8 @@ class Placement(Struct, frozen=True):
     """By worker: who holds its second copies. A lone worker is its own standby."""
     jobs: list[JobEntry] = []
     rank_timeout_ticks: int = 0
+    patience: int = 1
+    """Every silence of a worker is borne this many times longer."""
     closing: bool = False
     """Every worker wants to leave, and none is expected back, so there is nobody to hand over to."""
 

@@ -94,7 +94,8 @@ class Scheduler(Machine):
         if self._sealed_at is None:
             self._watch_root(heard)
             due_back = any(self.roster.is_due_back(member, self.ticks) for member in self.placement.benched)
-            if due_back or (self._change_at is not None and self.ticks >= self._change_at):
+            calmed = self.roster.patience.factor(self.ticks) < self.placement.patience
+            if due_back or calmed or (self._change_at is not None and self.ticks >= self._change_at):
                 self._seal()
         elif self._fetching:
             self._watch_fetches(heard)
@@ -198,6 +199,8 @@ class Scheduler(Machine):
             return False
         place = placement.primaries[complaint.rank]
         alone = complaint.stalled or (tally and tally.severed)
+        if placement.patience > 1 and not alone:
+            return False
         needed = 1 if alone else placement.primaries.count(place) // 2 + 1
         return self._complaints.uphold(complaint.rank, placement.members[place].id, needed, self.ticks)
 
@@ -207,7 +210,7 @@ class Scheduler(Machine):
         if admission.tally is None or admission.tally.serial == admission.serial:
             self._root_deaf = 0
         self._root_deaf += 1
-        if max(self._root_silent, self._root_deaf) > SUSPECT_TICKS:
+        if max(self._root_silent, self._root_deaf) > SUSPECT_TICKS * self.placement.patience:
             self.roster.accuse("", [self.placement.members[self.placement.root].id])
             self._seal()
 
@@ -296,7 +299,7 @@ class Scheduler(Machine):
         reports = {link: worker.report for link, worker in self.roster.workers.items() if worker.report}
         if not reports or not self._catch_up(reports):
             return False
-        quiet_ticks = self.ticks - self._reported_at
+        quiet_ticks = (self.ticks - self._reported_at) // self.placement.patience
         awaited = self.roster.awaited(
             self.placement.members, even_suspects=quiet_ticks < SUSPECT_REPORT_TICKS
         )
@@ -354,7 +357,10 @@ class Scheduler(Machine):
         if self._inherited or placement.members != self.placement.members:
             self._regrouped_at = self.ticks
         closing = serving[0].leaving and not (self._absent and self.catalogue.running())
-        self.placement = replace(placement, rank_timeout_ticks=self._rank_timeout_ticks, closing=closing)
+        patience = self.roster.patience.factor(self.ticks)
+        self.placement = replace(
+            placement, rank_timeout_ticks=self._rank_timeout_ticks, patience=patience, closing=closing
+        )
         ledger = self._ledger = self.catalogue.admission.install(self.placement, budget)
         for worker in (*serving, *benched):
             assert worker.report

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from tailrace.protocol.machine import Link
 from tailrace.protocol.messages import Report
 from tailrace.protocol.placement import Member
+from tailrace.scheduler.patience import Patience
 
 RANKS = "ranks"
 """Stands for any rank as an accuser."""
@@ -35,6 +36,7 @@ class Roster:
         self.departed: set[str] = set()
         """Their links closed, so there is no point in waiting for them."""
         self.evictions = 0
+        self.patience = Patience()
         self.news: list[str] = []
         """Evictions in words, for the shell to log and clear."""
         self._charges: set[tuple[str, str]] = set()
@@ -74,6 +76,7 @@ class Roster:
         disputes = sorted(pair for pair in self._charges if pair[0] in {RANKS, *here} and pair[1] in here)
         self._history |= dict.fromkeys(disputes, ticks)
         if disputes and len(here) > 1:
+            self.patience.evicted(ticks)
             opponents = self._opponents(here)
             culprit = self._culprit(disputes, opponents)
             # A new culprit may have been to blame before as well. That clears neither its neighbours, which

@@ -107,16 +107,20 @@ class Peers:
             recent = [link for link, (at, _) in self._early.items() if ticks - at < INSTALL_PATIENCE_TICKS]
             for link in (*self.workers, *recent):
                 self._machine.send(link, Beat())
-        silent = (link for link, count in self._silent.items() if count >= SUSPECT_TICKS)
-        return [link for link in silent if not self._serves(self.workers[link])]
+        return [link for link in self._silent_for(SUSPECT_TICKS) if not self._serves(self.workers[link])]
 
     def suspects(self, silent_ticks: int = SUSPECT_TICKS, *, broken: bool = True) -> list[str]:
         if self._view is None:
             return []
-        found = {self.workers[link] for link, count in self._silent.items() if count >= STALL_TICKS}
+        found = {self.workers[link] for link in self._silent_for(STALL_TICKS)}
+        silent_ticks *= self._view.placement.patience
         found |= {w for w in self.workers.values() if self._unheard.get(self._name(w), 0) >= silent_ticks}
         found |= self._broken if broken else set()
         return [self._name(worker) for worker in sorted(found) if self._serves(worker)]
+
+    def _silent_for(self, ticks: int) -> list[Link]:
+        ticks *= self._view.placement.patience if self._view else 1
+        return [link for link, count in self._silent.items() if count >= ticks]
 
     def _name(self, worker: int) -> str:
         assert self._view
