@@ -59,3 +59,8 @@ A second review and the last fault tests found three more.
 | How far a run had come was known only from the ranks' reports, which a new epoch forgets. A simulation that died in between ended before steps that it had been told were accepted. | The pieces that a worker holds count too. |
 | With all who knew a verdict gone, a rank took an unlisted step for a skipped one (seed 4934). | Such a step stays `pending`. |
 | Two workers stood by for each other, and a third joined one of them. That one was then in every pair, so a new scheduler could not rule out that it had gone on alone. | A newcomer takes over a share of the second copies. |
+
+Seeds that we had never run found one more, about once in 60,000. A worker with no rank has no votes to pass on, so steps can be admitted
+while its ledger is stale. With the scheduler and all the other workers gone, the new scheduler took that ledger for the last, and published
+accepted steps as `skipped`. It now needs one worker that had ranks, or else treats those verdicts as unknown. Running the same 20,000 seeds
+after each change had felt like more cover than it was.

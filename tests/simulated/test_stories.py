@@ -259,3 +259,23 @@ def test_steps_accepted_everywhere_are_published_though_the_simulation_dies_betw
     story.cluster.restart_scheduler()
     assert world.run(900, lambda: story.reader.done)
     assert set.intersection(*accepted) <= {got.step for got in story.results if got.status == "ok"}
+
+
+def test_steps_admitted_behind_the_backs_of_workers_without_ranks_are_not_called_skipped():
+    story = Story(workers=SIZE + 2)
+    world, cluster, reader = story.world, story.cluster, story.submit(200, "corner")
+    world.run(1)
+    primaries = [story.primary(rank) for rank in range(SIZE)]
+    placement = story.scheduler.placement
+    assert set(placement.lanes()[200].keepers).isdisjoint(placement.primaries)
+    world.cuts |= set(product(primaries, set(cluster.workers) - set(primaries)))
+    world.run(1)
+    world.kill(cluster.scheduler)
+    world.run(3)
+    for node in primaries:
+        world.kill(node)
+    cluster.restart_scheduler()
+    world.run(30)
+    accepted = {receipt.step for receipt, _ in story.simulation.receipts[0] if receipt.status == "accepted"}
+    assert accepted.isdisjoint(got.step for got in reader.reading.results if got.status == "skipped")
+    assert reader.reading.results[-1].status == "ok"

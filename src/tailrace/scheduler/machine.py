@@ -63,7 +63,7 @@ class Scheduler(Machine):
         if not self.roster.workers:
             return "a worker"
         if self._sealed_at is not None:
-            stuck = self.ticks - self._reported_at > REPORT_TICKS and self._lacks_keepers()
+            stuck = self.ticks - self._reported_at > REPORT_TICKS and self._lacks_witnesses()
             return "a worker that holds the latest results" if stuck else "the next placement"
         if self.catalogue.run is None or self.catalogue.ended:
             return self._lobby.state.awaited
@@ -305,7 +305,7 @@ class Scheduler(Machine):
         )
         if awaited and quiet_ticks < REPORT_TICKS:
             return False
-        if self._lacks_keepers():
+        if self._lacks_witnesses():
             return self.ticks - self._sealed_at >= self._lost_timeout_ticks
         return self.ticks >= START_TICKS or bool(self.placement.run)
 
@@ -330,22 +330,25 @@ class Scheduler(Machine):
             self.catalogue.restore(newest.placement, newest.ledger)
         return not missing
 
-    def _lacks_keepers(self) -> bool:
-        """Whether some analysis may have published results that no reporting worker knows of."""
+    def _lacks_witnesses(self) -> bool:
+        """Whether there may be results or verdicts that no reporting worker knows of."""
         reported = {worker.member.id for worker in self.roster.workers.values() if worker.report}
         members, lanes = (
             self.placement.members,
             [lane for job in self.placement.running() for lane in job.lanes],
         )
         here = [[members[keeper].id in reported for keeper in lane.keepers] for lane in lanes]
-        # The missing workers could have gone on by themselves under an earlier scheduler.
-        if self._inherited and lanes and not any(map(all, here)):
-            return True
+        if self._inherited and lanes:
+            # Under an earlier scheduler the missing workers could have gone on by themselves. And steps can
+            # be admitted without a worker that has no rank, since it has no votes to pass on.
+            voters = {members[primary].id for primary in self.placement.primaries}
+            if not any(map(all, here)) or voters.isdisjoint(reported):
+                return True
         return not all(map(any, here))
 
     def _install(self) -> None:
         assert self._sealed_at is not None
-        if self._inherited and self._lacks_keepers():
+        if self._inherited and self._lacks_witnesses():
             self.catalogue.admission.outdate()
         serving, benched = self.roster.select(self.ticks)
         for worker in [worker for worker in self.roster.workers.values() if worker.report is None]:
