@@ -64,3 +64,7 @@ Seeds that we had never run found one more, about once in 60,000. A worker with 
 while its ledger is stale. With the scheduler and all the other workers gone, the new scheduler took that ledger for the last, and published
 accepted steps as `skipped`. It now needs one worker that had ranks, or else treats those verdicts as unknown. Running the same 20,000 seeds
 after each change had felt like more cover than it was.
+
+Another new seed (715173, at 2003322) needed only a rank's death. Offers can be decided out of order, and a rank sent each step as soon as it was
+admitted. So step 223 was accepted everywhere while 221 awaited its verdict, and died with the rank. The lag of 223 was then gone. A rank now
+sends its steps in order, and on a new link it sends the unconfirmed ones again before any other.

@@ -184,6 +184,7 @@ def test_a_limit_that_leaves_no_room_for_the_arena_is_named(limit, cause):
     assert code == 1 and f"`ulimit {cause}`" in said and "Traceback" not in said
 
 
+@pytest.mark.skipif(sys.version_info >= (3, 15), reason="there a worker starts with such a folder")
 def test_a_temporary_folder_too_long_for_a_socket_is_named(tmp_path):
     (folder := tmp_path / ("long" * 30)).mkdir()
     code, _, said = commands.run("worker", tmp_path / "absent", env={"TMPDIR": str(folder)})

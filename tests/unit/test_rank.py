@@ -155,6 +155,31 @@ def test_a_closing_rank_hands_over_large_steps_one_at_a_time_and_no_spent_one(dr
     assert [sent.message.key.kind for sent in driven.flush()] == [m.Kind.FAREWELL]
 
 
+@pytest.mark.parametrize(("admitted", "sent"), [([0, 1], [0, 1]), ([1], [1])])
+def test_a_step_is_not_sent_before_an_earlier_one_has_its_verdict(driven, admitted, sent):
+    """Or it could be accepted everywhere, and lose its lagged step when this rank dies."""
+    driven.hear("old", Notice(epoch=1, serial=2, offers=[0, 1]))
+    driven.flush()
+    driven.hear("old", Notice(epoch=1, serial=3, offers=[0], admitted=[1], live=[1]))
+    driven.put(), driven.put()
+    assert driven.flush() == []
+    driven.hear("old", Notice(epoch=1, serial=4, reached=2, admitted=admitted, live=admitted))
+    assert [each.message.key.step for each in driven.flush()] == sent
+
+
+def test_a_step_that_a_former_primary_never_confirmed_goes_again_before_later_ones(driven):
+    driven.hear("old", Notice(epoch=1, serial=2, offers=[0, 1]))
+    driven.flush()
+    driven.hear("old", Notice(epoch=1, serial=3, admitted=[0, 1], live=[0, 1]))
+    driven.put()
+    assert driven.flush()
+    driven.hear("old", m.Route(2, "new"))
+    driven.put()
+    driven.flush()
+    driven.hear("new", m.Route(2, "new", TERMS))
+    assert [each.message.key.step for each in driven.flush()] == [0, 1]
+
+
 def test_nobody_waits_for_a_step_whose_run_is_over(driven):
     receipt = driven.put()
     driven.hear("old", m.Route(2, ""))

@@ -272,6 +272,7 @@ class Rank(Machine):
             self.waiting = m.Wait(f"the worker at {address}")
         if self._primary is None:
             self._primary = self.dial(address)
+            self.outbox.rewind()
             self._tell_primary(m.Attach(self.run, self._epoch, self.join.rank, self._machine))
 
     def _start_over(self) -> None:

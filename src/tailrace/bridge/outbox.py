@@ -70,10 +70,18 @@ class Outbox:
                 del self.parcels[step]
 
     def push(self) -> None:
+        """In order, so that no step is accepted while one that it may lag to could die with the rank."""
         for _, parcel in sorted(self.parcels.items()):  # Static arrays have the lowest numbers.
-            if parcel.admitted and parcel.copies and not parcel.sent:
+            if parcel.copies and not parcel.admitted:
+                break
+            if parcel.copies and not parcel.sent:
                 parcel.sent = True
                 self.supply(list(parcel.copies))
+
+    def rewind(self) -> None:
+        """What a former link may have dropped goes again, ahead of any later step."""
+        for parcel in self.parcels.values():
+            parcel.sent = parcel.sent and not parcel.unconfirmed
 
     def supply(self, keys: list[Key]) -> None:
         for key in keys:
