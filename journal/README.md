@@ -12,6 +12,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [second-copy.md](second-copy.md) | Where is a piece's second copy? |
 | [state-copies.md](state-copies.md) | How often is carried state copied? |
 | [recovery.md](recovery.md) | Where does an analysis resume after a fault? |
+| [half-put-steps.md](half-put-steps.md) | What becomes of a step that only some ranks put? |
 | [suspicion.md](suspicion.md) | Who is evicted when two processes cannot hear each other? |
 | [executors.md](executors.md) | What runs an analysis, and how is it kept from harming others? |
 | [stall.md](stall.md) | What does `put` cost beyond its copy? |
@@ -24,4 +25,5 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [embedding.md](embedding.md) | How do C and Fortran reach the Python bridge? |
 | [fortran-arrays.md](fortran-arrays.md) | How do Fortran's axes appear to the analyst? |
 | [live-view.md](live-view.md) | How does the dashboard get its data? |
+| [command-line.md](command-line.md) | What parses the commands, and what writes their JSON? |
 | [demo-solver.md](demo-solver.md) | What stands in for the simulation? |
