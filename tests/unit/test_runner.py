@@ -14,7 +14,7 @@ import pytest
 from tailrace import scan
 from tailrace.executor import parcels, pieces, runner
 from tailrace.executor.runner import Runner
-from tailrace.protocol.jobs import KEEPER
+from tailrace.protocol.jobs import KEEPER, Read
 from tailrace.protocol.tasks import (
     Arrived,
     Begin,
@@ -143,10 +143,19 @@ def test_a_piece_is_read_in_place_unless_it_is_in_several_parts():
     for fragment in (False, True):
         parts, payload = SIM.piece([read], 1, fragment)
         memory = bytearray(payload)
-        leaf = pieces.cut(parts, memoryview(memory), "x", "float64", ((4, 6, 1),))
+        leaf = pieces.Reader("x", "float64", ((4, 6, 1),)).read(parts, memoryview(memory))
         assert leaf.tolist() == DATA[1, 4:].tolist()
         assert not leaf.flags.writeable
         assert np.shares_memory(leaf, np.frombuffer(memory, "uint8")) != fragment
+
+
+def test_a_reader_follows_a_change_of_the_contract():
+    reader = pieces.Reader("x", "float64", ((4, 6, 1),))
+    narrow, wide, apart = ([Read("x", (span,))] for span in ((4, 6, 1), (0, 6, 1), (0, 5, 1)))
+    for reads, fragment in ((narrow, False), (wide, False), (wide, True), (narrow, False)):
+        assert reader.read(*SIM.piece(reads, 1, fragment)).tolist() == DATA[1, 4:].tolist()
+    with pytest.raises(LookupError, match="lacks elements"):
+        reader.read(*SIM.piece(apart, 1))
 
 
 def test_one_pieces_intermediates_are_gone_before_the_next_is_begun():

@@ -5,6 +5,10 @@ from copy import copy
 from dataclasses import dataclass, fields, is_dataclass
 from typing import Any
 
+import numpy as np
+
+_COMMON_LEAVES = frozenset({int, float, np.ndarray})
+
 
 class Leaf:
     """A base for dataclasses that count as one value."""
@@ -16,8 +20,6 @@ class Hole(Leaf):
 
 
 def children(value: Any) -> dict[Any, Any] | None:
-    if type(value) in (int, float):
-        return None
     if type(value) is dict:
         return value
     if type(value) in (list, tuple) or (isinstance(value, tuple) and hasattr(value, "_make")):
@@ -44,7 +46,7 @@ def rebuild(like: Any, items: dict[Any, Any]) -> Any:
 
 def apply(f: Callable[[Any], Any], value: Any) -> Any:
     """The same structure, with `f` of each leaf."""
-    items = children(value)
+    items = None if type(value) in _COMMON_LEAVES else children(value)
     return f(value) if items is None else rebuild(value, {k: apply(f, item) for k, item in items.items()})
 
 

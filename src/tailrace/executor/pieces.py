@@ -1,6 +1,6 @@
 """Finds the elements that a task reads in the bytes that a rank sent."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -8,25 +8,52 @@ from numpy.typing import NDArray
 from tailrace.protocol import boxes
 from tailrace.protocol.boxes import Box
 from tailrace.protocol.jobs import Part
+from tailrace.protocol.machine import Payload
 
 
-def cut(parts: list[Part], payload: bytes | memoryview, array: str, dtype: str, box: Box) -> NDArray[Any]:
-    """A read-only array of `box`: a view if one part holds all of it, and otherwise a copy."""
-    found = []
-    for part in parts:
-        if part.array != array:
-            continue
-        shared = box if part.box == box else boxes.intersect(box, part.box)
-        if shared is not None:
-            held = np.ndarray(boxes.shape(part.box), dtype, payload, part.offset, order=part.order)
-            found.append((shared, held if shared == part.box else held[boxes.locate(shared, part.box)], part))
-    if len(found) == 1 and found[0][0] == box:
-        whole = found[0][1]
-    elif sum(values.size for _, values, _ in found) == boxes.size(box):
-        whole = np.empty(boxes.shape(box), dtype, found[0][2].order)
-        for shared, values, _ in found:
-            whole[boxes.locate(shared, box)] = values
-    else:
-        raise LookupError(f"the piece lacks elements of {array!r} in {box}")
-    whole.flags.writeable = False
-    return whole
+class _Overlap(NamedTuple):
+    part: Part
+    part_shape: tuple[int, ...]
+    box: Box
+    key: tuple[slice, ...] | None
+    """None for the whole part."""
+
+
+class Reader:
+    """Reads one box, step after step. The parts change only with the contract, so their overlaps are kept."""
+
+    def __init__(self, array: str, dtype: str, box: Box) -> None:
+        self._array, self._dtype, self._box = array, np.dtype(dtype), box
+        self._parts: list[Part] = []
+        self._overlaps: list[_Overlap] = []
+
+    def view(self, parts: list[Part], payload: Payload) -> NDArray[Any] | None:
+        """A read-only view, if one part holds all of the box."""
+        if parts != self._parts:
+            self._parts, self._overlaps = parts, [*filter(None, map(self._overlap, parts))]
+        if len(self._overlaps) == 1 and self._overlaps[0].box == self._box:
+            return self._values(self._overlaps[0], payload)
+        return None
+
+    def read(self, parts: list[Part], payload: Payload) -> NDArray[Any]:
+        """That view, or else a read-only copy."""
+        if (whole := self.view(parts, payload)) is not None:
+            return whole
+        if sum(boxes.size(overlap.box) for overlap in self._overlaps) != boxes.size(self._box):
+            raise LookupError(f"the piece lacks elements of {self._array!r} in {self._box}")
+        whole = np.empty(boxes.shape(self._box), self._dtype, self._overlaps[0].part.order)
+        for overlap in self._overlaps:
+            whole[boxes.locate(overlap.box, self._box)] = self._values(overlap, payload)
+        whole.flags.writeable = False
+        return whole
+
+    def _overlap(self, part: Part) -> _Overlap | None:
+        if part.array != self._array or (shared := boxes.intersect(self._box, part.box)) is None:
+            return None
+        key = None if shared == part.box else boxes.locate(shared, part.box)
+        return _Overlap(part, boxes.shape(part.box), shared, key)
+
+    def _values(self, overlap: _Overlap, payload: Payload) -> NDArray[Any]:
+        part, shape, _, key = overlap
+        held = np.ndarray(shape, self._dtype, memoryview(payload).toreadonly(), part.offset, None, part.order)
+        return held if key is None else held[key]

@@ -1,6 +1,7 @@
 """An executor's process: runs one analysis' tasks on the store's shared memory."""
 
 import fcntl
+import gc
 import mmap
 import multiprocessing
 import os
@@ -42,22 +43,24 @@ def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int
     resource.setrlimit(resource.RLIMIT_DATA, (allowed, allowed))
     progress, runner = Progress(progress_fd), Runner()
     inbox = _Inbox(store, arena)
+    gc.freeze()  # A full collection would walk all of Dask, and copy the pages that it shares.
     cpu_ns = 0
     while True:
-        if runner.next_step() is None:
+        if idle := runner.next_step() is None:
             progress.mark(IDLE)
-            inbox.wait()
-        for message, payload in inbox.take():
-            if isinstance(message, tasks.Load):
+        for message, payload in inbox.take(wait=idle):
+            if type(message) is tasks.Load:
                 progress.mark(LOADING)
-            runner.receive(cast(tasks.Input, message), payload)
-        _send(store, runner.take())
+            runner.receive(message, payload)
+        if outputs := runner.take():
+            _send(store, outputs)
         if (step := runner.next_step()) is not None:
             progress.mark(step)
-            _send(store, outputs := runner.work())
-            if outputs and isinstance(outputs[-1][0], tasks.Finished):
-                before, cpu_ns = cpu_ns, time.process_time_ns()
-                progress.charge(cpu_ns - before)
+            if outputs := runner.work():
+                _send(store, outputs)
+                if type(outputs[-1][0]) is tasks.Finished:
+                    before, cpu_ns = cpu_ns, time.process_time_ns()
+                    progress.charge(cpu_ns - before)
 
 
 class _Inbox:
@@ -68,15 +71,12 @@ class _Inbox:
         self._chunk = memoryview(bytearray(1 << 18))
         self._unread = self._chunk[:0]
 
-    def wait(self) -> None:
-        self._poll.poll()
-
-    def take(self) -> list[tuple[Message, Payload]]:
+    def take(self, *, wait: bool) -> list[tuple[tasks.Input, Payload]]:
         """The frames that have begun to arrive. The store never leaves one unfinished for long."""
-        taken: list[tuple[Message, Payload]] = []
-        while self._unread or self._poll.poll(0):
+        taken: list[tuple[tasks.Input, Payload]] = []
+        while self._unread or self._poll.poll(None if wait and not taken else 0):
             message_bytes, payload_bytes, offset = frames.PREFIX.unpack(self._read(frames.PREFIX.size))
-            message = frames.decode(self._read(message_bytes))
+            message = cast(tasks.Input, frames.decode(self._read(message_bytes)))
             shared = offset != frames.INLINE
             payload = self._arena[offset : offset + payload_bytes] if shared else self._read(payload_bytes)
             taken.append((message, payload))

@@ -49,10 +49,10 @@ def evaluate(formula: Formula, *inputs: Any) -> Any:
     if formula[0] == LITERAL:
         return formula[1]
     _, function, args, keywords = formula
-    return function(
-        *[evaluate(arg, *inputs) for arg in args],
-        **{name: evaluate(arg, *inputs) for name, arg in keywords.items()},
-    )
+    values = [inputs[arg[1]] if arg[0] == INPUT else evaluate(arg, *inputs) for arg in args]
+    if not keywords:
+        return function(*values)
+    return function(*values, **{name: evaluate(arg, *inputs) for name, arg in keywords.items()})
 
 
 def too_large(nbytes: int) -> str:

@@ -3,7 +3,7 @@
 `Load` installs the tasks of the homes that this worker is the primary of. Each step then has a
 countdown for each task: of its inputs, and of the one arrival (a piece, a stamp or a carry) that it may
 need. Ready tasks run last in, first out, so one piece's intermediate values are gone before the next
-piece is begun.
+piece is begun. A piece that can be read in place needs no turn of its own: its view is made on arrival.
 """
 
 import linecache
@@ -56,6 +56,7 @@ class _Task:
     details: tuple[Any, ...]
     inputs: tuple[int, ...]
     nbytes: int
+    """Of its value, and of the pieces that it reads."""
     leaves_home: bool
     workers: set[int]
 
@@ -84,8 +85,8 @@ class Runner:
     def receive(self, message: Input, payload: Payload = b"") -> None:
         """The payload of a `Carry` or a `Value` is the runner's to keep, and to overwrite if it can."""
         match message:
-            case Arrived(step, rank, parts):
-                self._arrive((PIECE, step, rank), (parts, payload))
+            case Arrived():
+                self._arrive((PIECE, message.step, message.rank), (message.parts, payload))
             case Stamped(step, time):
                 self._arrive((STAMP, step, 0), np.float64(time))
             case Carry(step, home, again):
@@ -95,6 +96,7 @@ class Runner:
             case Value(epoch, step):
                 if epoch == self._load.epoch and (running := self._step(step)):
                     running.inbox.append(payload)
+                    self._wake(running)
             case Begin(step, window):
                 if (running := self._step(step)) and running.window is None:
                     self._begin(running, window)
@@ -109,12 +111,7 @@ class Runner:
 
     def next_step(self) -> int | None:
         """The step that `work` would run tasks of."""
-        runnable = (
-            step.number
-            for step in self._steps.values()
-            if step.window is not None and (step.ready or step.inbox or not step.unfinished)
-        )
-        return min(runnable, default=None)
+        return min(self._runnable, default=None)
 
     def work(self) -> Emitted:
         """Runs a small batch of one step's tasks, and returns what to emit."""
@@ -128,6 +125,8 @@ class Runner:
         except (Exception, SystemExit) as error:
             self._emit(Outcome(self._load.epoch, number, "failed", _explain(error)))
             step.unfinished = 0
+        if not (step.ready and step.unfinished):
+            self._runnable.remove(number)
         if not step.unfinished:
             del self._steps[number]
             self._finished.add(number)
@@ -149,6 +148,7 @@ class Runner:
         self._last_state: dict[int, tuple[int, Payload]] = {}
         """By home: the latest step that saved, and what it saved."""
         self._steps: dict[int, _Step] = {}
+        self._runnable: set[int] = set()
         self._finished: set[int] = set()
         self._arrivals: dict[_Arrival, Any] = {}
         self._waiting: dict[_Arrival, list[tuple[int, _Task]]] = {}
@@ -163,6 +163,8 @@ class Runner:
             for home, record in program.load(payload, (h for h in homes if primaries[h] == load.worker)):
                 number, kind, details, inputs, targets, nbytes = record
                 workers = {primaries[target] for target in targets} - {load.worker}
+                if kind == PIECE:
+                    details = pieces.Reader(*details[:-1]), details[-1]
                 tasks[number] = _Task(number, home, kind, details, inputs, nbytes, bool(targets), workers)
         except (Exception, SystemExit) as error:
             self._emit(Loaded(load.epoch, _explain(error)))
@@ -170,6 +172,8 @@ class Runner:
         for task in tasks.values():
             for number in task.inputs:
                 self._users[number].append(task)
+                if number in tasks and tasks[number].kind == PIECE:
+                    task.nbytes += tasks[number].nbytes
             external = task.kind not in (CALL, PUBLISH)
             self._missing[task.number] = len(task.inputs) + external
             if external:
@@ -193,6 +197,7 @@ class Runner:
     def _retain(self, first: int, lagged: list[int]) -> None:
         self._retained = Retain(first, lagged)
         self._steps = {number: step for number, step in self._steps.items() if number >= first}
+        self._runnable &= self._steps.keys()
         self._finished = {number for number in self._finished if number >= first}
         self._arrivals = {key: value for key, value in self._arrivals.items() if self._is_kept(key)}
         self._waiting = {key: tasks for key, tasks in self._waiting.items() if self._is_kept(key)}
@@ -207,18 +212,34 @@ class Runner:
         if arrival not in self._arrivals and self._is_kept(arrival):
             self._arrivals[arrival] = value
             for number, task in self._waiting.pop(arrival, ()):
-                if number in self._steps:
-                    _count_down(self._steps[number], task)
+                if step := self._steps.get(number):
+                    self._supply(step, task, value)
+                    self._wake(step)
 
     def _begin(self, step: _Step, window: list[int]) -> None:
         step.window = window
         step.ready += self._sources
         for task in reversed(self._external):
             arrival = self._needs(step, task)
-            if arrival is None or arrival in self._arrivals:
+            if arrival is None:
                 _count_down(step, task)
+            elif arrival in self._arrivals:
+                self._supply(step, task, self._arrivals[arrival])
             else:
                 self._waiting.setdefault(arrival, []).append((step.number, task))
+        self._wake(step)
+
+    def _supply(self, step: _Step, task: _Task, arrived: Any) -> None:
+        view = task.details[0].view(*arrived) if task.kind == PIECE and not task.leaves_home else None
+        if view is None:
+            _count_down(step, task)
+        else:
+            self._provide(step, task.number, view)
+            step.unfinished -= 1
+
+    def _wake(self, step: _Step) -> None:
+        if step.window is not None and (step.ready or step.inbox or not step.unfinished):
+            self._runnable.add(step.number)
 
     def _needs(self, step: _Step, task: _Task) -> _Arrival | None:
         """None for a lag that reaches back too far."""
@@ -284,8 +305,7 @@ class Runner:
             return ABSENT
         arrived = self._arrivals[arrival]
         if task.kind == PIECE:
-            array, dtype, box, _ = task.details
-            return pieces.cut(arrived[0], arrived[1], array, dtype, box)
+            return task.details[0].read(*arrived)
         if task.kind == STAMP:
             return arrived
         if task.home not in step.states:
