@@ -15,6 +15,10 @@ from tailrace.net.pool import Buffer, Pool
 SPAN_BYTES = 1 << 40
 """Address space only. A page costs memory from when it is written until it is given back."""
 IDLE_TICKS = 300
+RESERVE_STEPS = 6
+RESERVE_BYTES = 96 << 20
+"""Short steps outlast their analysis by several more, until the ledger says that they are spent. A store
+that had to find fresh pages for those would fall behind, and so need still more."""
 
 
 class Arena:
@@ -35,6 +39,7 @@ class Arena:
         self._holes: dict[int, list[Buffer]] = {}
         self._spare: dict[int, int] = {}
         """By size: the fewest idle buffers that there have been lately, which nobody needs."""
+        self._wanted: Counter[Pool] = Counter()
         self._ticks = 0
 
     @property
@@ -47,10 +52,12 @@ class Arena:
         self._spare[pool.size_bytes] = min(self._spare.get(pool.size_bytes, 0), len(pool.idle))
         return taken
 
-    async def prepare(self, sizes: list[int], budget_bytes: int) -> None:
-        """Faults buffers in ahead of their pieces: a fresh page takes four times as long to fill."""
-        for pool, count in Counter(map(self._pool, sizes)).items():
-            while len(pool) < count and self.resident_bytes + pool.size_bytes <= budget_bytes:
+    async def prepare(self, sizes: list[int], steps: int, budget_bytes: int) -> None:
+        """Faults in buffers for these steps and a reserve: a fresh page takes four times as long to fill."""
+        steps += min(RESERVE_STEPS, RESERVE_BYTES // max(1, sum(sizes)))
+        self._wanted = Counter([*map(self._pool, sizes)] * steps)
+        for pool in list(self._wanted):
+            while len(pool) < self._wanted[pool] and self.resident_bytes + pool.size_bytes <= budget_bytes:
                 buffer = self._make(pool.size_bytes)
                 await asyncio.to_thread(buffer.fill, 0)
                 pool.idle.appendleft(buffer)
@@ -59,12 +66,13 @@ class Arena:
         return ctypes.addressof(ctypes.c_char.from_buffer(piece)) - self._origin
 
     def tick(self, budget_bytes: int) -> None:
-        """Gives idle buffers back to the system: those not needed lately, and all if over budget."""
+        """Gives idle buffers back to the system: those not needed or wanted, and all if over budget."""
         self._ticks += 1
         over = self.resident_bytes > budget_bytes
         if over or self._ticks % IDLE_TICKS == 0:
             for size_bytes, pool in self._pools.items():
-                for _ in range(len(pool.idle) if over else self._spare.get(size_bytes, 0)):
+                needless = min(self._spare.get(size_bytes, 0), len(pool) - self._wanted[pool])
+                for _ in range(len(pool.idle) if over else needless):
                     buffer = pool.idle.popleft()
                     self._map.madvise(mmap.MADV_REMOVE, self.offset(buffer.data), size_bytes)
                     self._holes.setdefault(size_bytes, []).append(buffer)

@@ -122,6 +122,10 @@ class _StoreShell(Shell[Store]):
         view, member = self.machine.view, self.machine.member
         return (view.workers[view.me].memory_limit_bytes if view.workers else None) or member.machine_bytes
 
+    @property
+    def _shares(self) -> memory.Shares:
+        return memory.divide(self._limit_bytes)
+
     async def hand_over(self) -> None:
         self.machine.leave()
         with suppress(TimeoutError):
@@ -151,16 +155,15 @@ class _StoreShell(Shell[Store]):
             view = self.machine.view
             if serving != view.serving:
                 logger.info("benched" if serving else "serving")
-            sizes, room_bytes = view.piece_sizes(), memory.divide(self._limit_bytes).data_bytes
-            self._intake.expect(sizes)
-            self.spawn(self._arena.prepare(sizes * view.steps_kept, room_bytes))
+            self._intake.expect(sizes := view.piece_sizes())
+            self.spawn(self._arena.prepare(sizes, view.steps_kept, self._shares.data_bytes))
 
     def dial(self, link: Link, address: str) -> None:
         if address != EXECUTOR:
             super().dial(link, address)
         elif feeder := next((each for each in self.machine.feeders.values() if each.link == link), None):
             executor = self._executors[link] = Executor(
-                self._arena.fd, memory.divide(self._limit_bytes).task_bytes, feeder.analysis.deadline_s
+                self._arena.fd, self._shares.task_bytes, feeder.analysis.deadline_s
             )
             self.spawn(self.connect(link, None, dialled=True).adopt(executor.socket))
             self.spawn(executor.start())
@@ -192,7 +195,7 @@ class _StoreShell(Shell[Store]):
     def tick(self) -> None:
         self._intake.tick()
         super().tick()
-        self._arena.tick(memory.divide(self._limit_bytes).data_bytes)
+        self._arena.tick(self._shares.data_bytes)
         for link, executor in list(self._executors.items()):
             executor.watch()
             if executor.is_dead:
@@ -201,10 +204,7 @@ class _StoreShell(Shell[Store]):
         if self.machine.ticks % MEMORY_CHECK_TICKS == 0 and self._executors:
             executors.prefer_cheapest(self._executors.values())
             sizes = {executor: executor.own_bytes() for executor in self._executors.values()}
-            if (
-                sum(sizes.values()) > memory.divide(self._limit_bytes).task_bytes
-                and self._memory_bytes() > self._limit_bytes
-            ):
+            if sum(sizes.values()) > self._shares.task_bytes and self._memory_bytes() > self._limit_bytes:
                 largest = max(sizes, key=sizes.__getitem__)
                 largest.kill(f"ran out of memory at {sizes[largest] >> 20} MiB")
 

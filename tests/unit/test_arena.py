@@ -1,0 +1,53 @@
+import asyncio
+import os
+
+import pytest
+
+from tailrace.worker.arena import IDLE_TICKS, RESERVE_BYTES, RESERVE_STEPS, Arena
+
+PIECE_BYTES = 64 << 10
+PLENTY_BYTES = 1 << 30
+
+
+@pytest.fixture
+def arena():
+    made = Arena()
+    yield made
+    os.close(made.fd)
+
+
+def rest(arena):
+    for _ in range(2 * IDLE_TICKS):
+        arena.tick(PLENTY_BYTES)
+
+
+def fill(arena, count):
+    pieces = [arena.take(PIECE_BYTES) for _ in range(count)]
+    for piece in pieces:
+        piece[:] = bytes(PIECE_BYTES)
+
+
+def test_a_job_keeps_its_reserve_through_a_rest_and_gives_back_the_rest(arena):
+    asyncio.run(arena.prepare([PIECE_BYTES] * 3, 2, PLENTY_BYTES))
+    wanted = 3 * (2 + RESERVE_STEPS)
+    assert arena.resident_bytes == wanted * PIECE_BYTES
+    fill(arena, wanted)
+    assert arena.resident_bytes == wanted * PIECE_BYTES
+    fill(arena, 2 * wanted)
+    rest(arena)
+    assert arena.resident_bytes == wanted * PIECE_BYTES
+    asyncio.run(arena.prepare([], 1, PLENTY_BYTES))
+    rest(arena)
+    assert arena.resident_bytes == 0
+
+
+def test_the_reserve_gives_way_to_the_budget(arena):
+    asyncio.run(arena.prepare([PIECE_BYTES], 1, 3 * PIECE_BYTES))
+    assert arena.resident_bytes == 3 * PIECE_BYTES
+    arena.tick(2 * PIECE_BYTES)
+    assert arena.resident_bytes == 0
+
+
+def test_large_steps_have_no_reserve(arena):
+    asyncio.run(arena.prepare([RESERVE_BYTES + 1], 0, PLENTY_BYTES))
+    assert arena.resident_bytes == 0
