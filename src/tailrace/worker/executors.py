@@ -23,7 +23,7 @@ LOAD_DEADLINE_S = 120.0
 KEEP_FREED_MEMORY = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(64 << 20)}
 """Otherwise glibc gives each task's temporaries back, and faulting them in again takes most of the time."""
 SIGNALS = {each.value: each.name for each in signal.Signals}
-COSTLY_FACTOR = 1.5
+COSTLY_FACTOR = 1.25
 COSTLY_NICENESS = 12
 MODULE = "tailrace.executor.process"
 """Named, and not imported, because the store itself never loads Dask."""
@@ -107,9 +107,11 @@ class Executor:
         return 0.0
 
     def yield_to_others(self) -> None:
-        with suppress(psutil.Error):
+        """A batch process does not take the core from the store that wakes it."""
+        with suppress(psutil.Error, OSError):
             if self._gauge and self._gauge.nice() < COSTLY_NICENESS:
                 self._gauge.nice(COSTLY_NICENESS)
+                os.sched_setscheduler(self._gauge.pid, os.SCHED_BATCH, os.sched_param(0))
 
     def watch(self) -> None:
         mark = self._progress.read()
