@@ -11,7 +11,7 @@ import dask
 import numpy as np
 import pytest
 
-from tailrace import scan
+from tailrace import incremental_pca, scan
 from tailrace.executor import parcels, pieces, runner
 from tailrace.executor.runner import Runner
 from tailrace.protocol.jobs import KEEPER, Read
@@ -245,3 +245,42 @@ def test_a_parcel_gives_back_writable_arrays_and_copies_only_a_read_only_payload
     np.testing.assert_equal(opened, value)
     assert opened["f"].flags.f_contiguous and opened["f"].flags.aligned and opened["c"].flags.writeable
     assert np.shares_memory(opened["c"], np.frombuffer(payload, "u1")) == (received is bytearray)
+
+
+@pytest.mark.parametrize(
+    ("update", "is_reused"),
+    [
+        (lambda a, b: [np.add(a, 1, out=a), b, 2], True),
+        (lambda a, b: [a + 1, b, 2], False),
+        (lambda a, b: [b, a, 2], False),
+        (lambda a, b: [a[8:], b, 2], False),
+        (lambda a, b: [a, b, "a longer pickle"], False),
+    ],
+    ids=["in place", "a new array", "swapped", "a view", "another layout"],
+)
+def test_a_parcel_is_used_again_only_if_its_arrays_are_still_in_their_places(update, is_reused):
+    first, second = np.random.default_rng(0).random((2, 10_000))
+    old = parcels.pack([first, second, 1], "it")
+    new = parcels.pack(update(*parcels.unpack(old)[:2]), "it", old)
+    assert (new is old) == is_reused
+    np.testing.assert_equal(parcels.unpack(bytes(new)), update(first, second))
+
+
+def test_a_large_state_that_stays_with_its_executor_gives_the_same_modes_as_one_that_is_sent_back():
+    sim = Simulation({"x": np.random.default_rng(0).random((4, 20_000))}, (1,))
+    analysis = incremental_pca(sim["x"], 2, feature_axes=(1,))
+    spec, kept, saved, answers = sim.compile(analysis), Runner(), [], []
+    kept.receive(Load(0, 0, [0, 0], STATIC_STEP), spec.program)
+    for step in range(4):
+        parts, payload = sim.piece(spec.reads[0], step)
+        kept.receive(Arrived(step, 0, parts), payload)
+        for message in (Begin(step, []), *(Carry(step, home, step > 0) for home in spec.state_bytes)):
+            kept.receive(message)
+        while kept.next_step() is not None:
+            for message, payload in kept.work():
+                if isinstance(message, Carried) and message.home == 0:
+                    saved.append(payload)
+                elif isinstance(message, Outcome) and message.status == "ok":
+                    answers.append(pickle.loads(payload).components)
+    assert saved[-1] is saved[-2]
+    np.testing.assert_equal(answers, [value.components for value in sim.values(analysis)])

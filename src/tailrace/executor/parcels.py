@@ -1,6 +1,6 @@
 """Values on their way out of an executor and into one: state, and intermediate results.
 
-A parcel is a pickle with its large arrays behind it. Packing copies them once, and unpacking not at all.
+A parcel is a pickle with its large arrays behind it. Packing copies them once at most, and unpacking never.
 """
 
 import pickle
@@ -28,8 +28,11 @@ def pickled(value: Any, what: str, keep_inside: Callable[[pickle.PickleBuffer], 
         raise TypeError(f"{what} cannot be pickled: {error}") from None
 
 
-def pack(value: Any, what: str) -> Payload:
-    """The number of arrays apart, the size of the pickle and of each of them, and then all of those."""
+def pack(value: Any, what: str, old: Payload = b"") -> Payload:
+    """The number of arrays apart, the size of the pickle and of each of them, and then all of those.
+
+    If the arrays came out of `old` and still lie there, it becomes the new parcel, and they are not copied.
+    """
     apart: list[memoryview] = []
 
     def keep_inside(buffer: pickle.PickleBuffer) -> bool:
@@ -41,6 +44,11 @@ def pack(value: Any, what: str) -> Payload:
     if not apart:
         return _NUMBER.pack(0) + inside
     head = b"".join(map(_NUMBER.pack, map(len, [apart, inside, *apart])))
+    if old[: len(head)] == head and not memoryview(old).readonly:
+        pickle_place, *places = _places(memoryview(old))
+        if [*map(_address, places)] == [*map(_address, apart)]:
+            pickle_place[:] = inside
+            return old
     parts: list[Payload] = [head, inside, *apart]
     padded = [each for part in parts for each in (part, bytes(-len(part) % ALIGNMENT))]
     # NumPy asks for huge pages, which `bytes.join` does not.
@@ -50,12 +58,19 @@ def pack(value: Any, what: str) -> Payload:
 def unpack(payload: Payload) -> Any:
     """The arrays can be written to. They take over the payload's memory if that can, too."""
     parcel = memoryview(payload)
-    (count,) = _NUMBER.unpack_from(parcel)
-    if not count:
+    if _NUMBER.unpack_from(parcel) == (0,):
         return pickle.loads(parcel[_NUMBER.size :])
-    if parcel.readonly:
-        parcel = np.array(parcel).data
+    inside, *apart = _places(np.array(parcel).data if parcel.readonly else parcel)
+    return pickle.loads(inside, buffers=apart)
+
+
+def _places(parcel: memoryview) -> list[memoryview]:
+    """Of the pickle and of each array apart."""
+    (count,) = _NUMBER.unpack_from(parcel)
     sizes = struct.unpack_from(f"<{count + 1}Q", parcel, _NUMBER.size)
     starts = accumulate(size + -size % ALIGNMENT for size in (_NUMBER.size * (count + 2), *sizes))
-    inside, *apart = [parcel[start : start + size] for start, size in zip(starts, sizes, strict=False)]
-    return pickle.loads(inside, buffers=apart)
+    return [parcel[start : start + size] for start, size in zip(starts, sizes, strict=False)]
+
+
+def _address(place: memoryview) -> int:
+    return np.frombuffer(place, np.uint8).ctypes.data

@@ -75,6 +75,8 @@ class _Step:
     received: set[int] = field(default_factory=set)
     outbox: dict[int, dict[int, Any]] = field(default_factory=dict)
     states: dict[int, dict[int, Any]] = field(default_factory=dict)
+    opened: dict[int, Payload] = field(default_factory=dict)
+    """By home: the parcel that its state came in, until the new state is packed."""
 
 
 class Runner:
@@ -310,7 +312,7 @@ class Runner:
             return arrived
         if task.home not in step.states:
             step.states[task.home] = parcels.unpack(arrived) if arrived else {}
-            self._arrivals[arrival] = b""  # The step now owns it, and its last use frees it.
+            step.opened[task.home], self._arrivals[arrival] = arrived, b""
         step.state_uses[task.home] -= 1
         state = step.states[task.home] if step.state_uses[task.home] else step.states.pop(task.home)
         if task.kind == RECALL:
@@ -323,7 +325,7 @@ class Runner:
             for (slot, depth), value in zip(task.details, inputs, strict=True)
             if history >= depth and value is not ABSENT
         }
-        carried = parcels.pack(state | updates, "the state of a scan")
+        carried = parcels.pack(state | updates, "the state of a scan", step.opened.pop(task.home))
         if step.number > self._last_state.get(task.home, (-1,))[0]:
             self._last_state[task.home] = step.number, carried
         return self._emit(Carried(self._load.epoch, step.number, task.home), carried)
