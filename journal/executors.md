@@ -14,11 +14,19 @@ process, and in 850 ms with it in the same one.
 | A process for each analysis, forked from one that has Dask loaded | Chosen. Blame is exact, and the kernel provides the lanes. Each costs about 6 MiB. |
 
 The cost is that each analysis reads each piece from memory by itself. A peer's hand-fused kernel reads it once. On shape S
-the three kernels are bound by memory and take 55 to 70% of the executors' time, which is the main reason why the top rate
-is near SST's and not twice it.
+the three kernels take 55 to 70% of the executors' time, and each process has its own Python to run for every piece. So the
+top rate is near SST's and not twice it. [small-pieces.md](small-pieces.md) has the split.
 
 The store gives the costlier lanes a lower priority once it has seen three steps' CPU times. On shape S the alert came
 after 13.9 ms against 15.7 ms, in one run each.
+
+## State that is updated in place
+
+An executor saves its state as a parcel, and the next step's arrays are views of that parcel. The POD overwrites them, yet saving
+copied them into a new one. A parcel whose arrays are all still in their places is now used again. For an 81 MB field on a Zen 5 the
+workers' CPU fell from 2,198, 2,298 and 2,192 ms a step to 1,878, 1,888 and 1,850, in alternate runs.
+
+This is safe because the store has its own copy before the next step can start, and after a failed step it sends that copy back.
 
 ## What failed
 
