@@ -68,3 +68,19 @@ def test_an_analyst_is_not_given_the_arrays_of_a_simulation_that_has_just_been_k
         for _ in range(200):  # Until the scheduler has heard of it, long before the run times out.
             client.array("x", timeout=1)
             time.sleep(0.05)
+
+
+def test_a_rank_that_never_closes_does_not_wait_out_a_cluster_that_is_gone():
+    script = f"""{START}
+bridge.put({{"x": np.ones(size)}}).wait()
+tailrace.bridge.api.CLOSE_TIMEOUT_S = 3600
+print("accepted", flush=True)
+sys.stdin.read()
+"""
+    with tailrace.LocalCluster(1) as cluster, tailrace.Client(cluster.address) as client:
+        command = [sys.executable, "-c", script, cluster.address, "5"]
+        rank = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        client.submit({"rate": tailrace.derivative(client.array("x")).sum(axis=1)})  # It keeps the step.
+        assert rank.stdout.readline() == "accepted\n"
+    rank.communicate(timeout=60)
+    assert rank.returncode == 0

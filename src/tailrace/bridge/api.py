@@ -26,6 +26,7 @@ from tailrace.protocol.messages import Join
 
 WAIT_SHARE = 0.75
 """Of `put_timeout`. The rest is for the thread to get a core again, which has taken 30 ms on a busy node."""
+CLOSE_TIMEOUT_S = 30
 MIN_QUIET_S = 0.002
 MAX_QUIET_S = 0.05
 TURN_S = 0.005
@@ -105,7 +106,7 @@ class Bridge:
         self._loop = loops.background()
         self._loop.call_soon_threadsafe(self._shell.start)
         self._pid = os.getpid()
-        atexit.register(self._leave)
+        atexit.register(self._leave, patient=False)
 
     def wait_for_analysis(self, timeout: float | None = 60) -> bool:
         """True once the next step is admitted. Raises ValueError if the ranks' declarations clash."""
@@ -167,34 +168,40 @@ class Bridge:
                 waiting_for=self._shell.waiting_for,
             )
 
-    def close(self, timeout: float | None = 30) -> Summary:
+    def close(self, timeout: float | None = CLOSE_TIMEOUT_S) -> Summary:
         """Hands over what is in flight. Waits for the cluster, and never for another rank."""
         self._check_process()
-        if self._summary is None:
-            machine, outbox = self._machine, self._machine.outbox
-            with self._lock:
-                machine.close()
-            self._loop.call_soon_threadsafe(self._shell.flush)
-            self._shell.wait(lambda: machine.closed_cleanly, timeout)
-            with self._lock:
-                self._summary = Summary(
-                    outbox.totals["accepted"], outbox.totals["skipped"], outbox.undelivered()
-                )
-                outbox.abandon()
-            self._loop.call_soon_threadsafe(self._shell.stop)
-            atexit.unregister(self._leave)
-        return self._summary
+        return self._summary or self._close(timeout, patient=True)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception: object) -> None:
-        self._leave()
+        self._leave(patient=True)
 
-    def _leave(self) -> None:
+    def _leave(self, *, patient: bool) -> None:
         """A forked child passes here too, on its way out."""
-        if os.getpid() == self._pid:
-            self.close()
+        if os.getpid() == self._pid and self._summary is None:
+            self._close(CLOSE_TIMEOUT_S, patient=patient)
+
+    def _close(self, timeout: float | None, *, patient: bool) -> Summary:
+        """Only a `patient` close waits for a cluster that is gone, and only for the sake of steps."""
+        machine, shell, outbox = self._machine, self._shell, self._machine.outbox
+
+        def is_over() -> bool:
+            gone = bool(shell.trouble) and machine.forsaken
+            return machine.closed_cleanly or (gone and not (patient and outbox.steps()))
+
+        with self._lock:
+            machine.close()
+        self._loop.call_soon_threadsafe(shell.flush)
+        shell.wait(is_over, timeout)
+        with self._lock:
+            self._summary = Summary(outbox.totals["accepted"], outbox.totals["skipped"], outbox.undelivered())
+            outbox.abandon()
+        self._loop.call_soon_threadsafe(shell.stop)
+        atexit.unregister(self._leave)
+        return self._summary
 
     def _check_process(self) -> None:
         if os.getpid() != self._pid:

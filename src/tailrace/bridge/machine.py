@@ -67,6 +67,11 @@ class Rank(Machine):
         return self._routed and self._silent < SUSPECT_TICKS
 
     @property
+    def forsaken(self) -> bool:
+        """Whether a live scheduler would have been asked for another primary by now."""
+        return self._silent >= 2 * SUSPECT_TICKS
+
+    @property
     def admitted(self) -> bool:
         """Whether the next step is."""
         return self.position in self.notice.admitted and not self._leaving
