@@ -7,8 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from tailrace.protocol.messages import Kind
+from tailrace.scheduler.patience import Patience
 from tailrace.worker.replicas import Replicas
-from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Story
+from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Story, both_ways
 from tests.simulated.users import Simulation
 from tests.simulated.world import World
 
@@ -195,3 +196,30 @@ def test_a_network_that_is_slower_than_the_timeouts_ends_in_patience_and_later_i
     workers[0].paused = True
     assert world.run(3, lambda: len(story.scheduler.placement.members) == 3)
     assert story.finish() == []
+
+
+@pytest.mark.parametrize(("workers", "machines"), [(4, 2), (9, 3)])
+def test_results_go_on_while_a_machine_with_several_workers_reaches_no_other_worker(workers, machines):
+    story = Story(workers=workers, machines=machines)
+    cut_off = [node for node in story.cluster.workers if node.machine.member.machine == "machine1"]
+    story.world.cuts |= both_ways(cut_off, set(story.cluster.workers) - set(cut_off))
+    before = story.simulation.position
+    story.world.run(30)
+    used = [got for got in story.results if got.status == "ok" and got.step >= before]
+    assert len(used) > 0.9 * (story.simulation.position - before)
+
+
+@pytest.mark.parametrize("factor", [1, 8, 16])
+def test_a_patient_primary_that_is_cut_off_does_not_give_up_on_its_rank(factor):
+    with mock.patch.object(Patience, "factor", lambda *_: factor):
+        story = Story(workers=4)
+        world, rank, worker = story.world, story.simulation.nodes[2], story.primary(2)
+        (end,) = [end for end in worker.ends.values() if end.other.node is rank]
+        story.sever(end)
+        story.sever(end.other)
+        world.cuts |= (cuts := both_ways([worker], world.nodes.values()))
+        world.run(RANK_TIMEOUT_S + 1)
+        world.heal(cuts)
+        world.run(10)
+        assert not story.reader.done
+        assert story.finish() == []

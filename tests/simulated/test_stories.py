@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tailrace.protocol import tasks
+from tailrace.protocol.ledger import Ledger
 from tailrace.protocol.machine import TICK_S
 from tailrace.protocol.messages import Died, Got, Hello, Key, Kind
 from tailrace.scheduler.admission import RECOVERY, Pace
@@ -19,7 +20,7 @@ from tests.checker.judge import judge
 from tests.checker.records import Record
 from tests.simulated import users
 from tests.simulated.scenario import Cluster
-from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Haltable, Story
+from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Haltable, Story, both_ways
 from tests.simulated.users import Canceller, Simulation
 from tests.simulated.world import CLOSE, Executor, World
 
@@ -279,3 +280,34 @@ def test_steps_admitted_behind_the_backs_of_workers_without_ranks_are_not_called
     accepted = {receipt.step for receipt, _ in story.simulation.receipts[0] if receipt.status == "accepted"}
     assert accepted.isdisjoint(got.step for got in reader.reading.results if got.status == "skipped")
     assert reader.reading.results[-1].status == "ok"
+
+
+def test_a_verdict_that_only_the_root_passed_on_is_not_turned_into_a_skip():
+    story = Story(workers=4)
+    world, cluster, simulation = story.world, story.cluster, story.simulation
+    readers = [story.submit(job, "total") for job in (200, 300)]  # One has both keepers off the root.
+    world.run(1)
+    placement = story.scheduler.placement
+    root = world.nodes[placement.members[placement.root].address]
+    heard = []
+
+    def cut_as_a_verdict_reaches_the_root(now, end, item):
+        if heard or end.node is not root or not item or not isinstance(item[0], Ledger):
+            return
+        if new := set(item[0].notice.admitted) - set(root.machine.view.ledger.notice.admitted):
+            heard.append(max(new))
+            world.cuts |= both_ways([root], cluster.workers)
+            world.kill(cluster.scheduler)
+
+    world.trace = cut_as_a_verdict_reaches_the_root
+    assert world.run(5, lambda: heard)
+    (step,) = heard
+    assert world.run(
+        5, lambda: any(r.step == step and r.status == "accepted" for r, _ in simulation.receipts[0])
+    )
+    world.kill(root)
+    world.kill(simulation.nodes[3])
+    cluster.restart_scheduler()
+    world.run(60)
+    got = [(g.step, g.status, g.reason) for g in readers[0].reading.results if g.step == step]
+    assert step in readers[0].reading.missed or (got and got[0][1] != "skipped")

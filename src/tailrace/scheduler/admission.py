@@ -73,6 +73,7 @@ class Admission:
         self._budget = Budget()
         self._pace = Pace()
         self._starved = False
+        self._doubted: set[int] = set()
 
     @property
     def outdated(self) -> bool:
@@ -82,6 +83,10 @@ class Admission:
     def outdate(self) -> None:
         """Until every rank has said how far it has come."""
         self.ledger = replace(self.ledger, notice=replace(self.ledger.notice, unknown_before=FOREVER))
+
+    def doubt_offers(self) -> None:
+        """An earlier scheduler may have admitted them, and told only workers that are gone."""
+        self._doubted = set(self.ledger.notice.offers)
 
     @property
     def serial(self) -> int:
@@ -119,6 +124,10 @@ class Admission:
             self._pace.passed(reached, now)
             if sum(old.reached <= step < reached for step in notice.admitted) < reached - old.reached:
                 skips = self._explain(range(old.reached, reached), tally)
+        if tally.left and (unknown := self._doubted.intersection(old.offers).difference(won, late)):
+            start, stop = min(unknown), max(unknown) + 1
+            skips = [*((a, min(b, start), why) for a, b, why in skips if a < start), (start, stop, UNKNOWN)]
+            notice = replace(notice, unknown_before=max(stop, notice.unknown_before))
         if self.outdated:
             skips = [(0, reached, UNKNOWN)]
             notice = replace(notice, unknown_before=reached if tally.present else FOREVER)

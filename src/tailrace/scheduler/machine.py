@@ -350,6 +350,10 @@ class Scheduler(Machine):
         assert self._sealed_at is not None
         if self._inherited and self._lacks_witnesses():
             self.catalogue.admission.outdate()
+        elif self._inherited and self.placement.run:
+            root = self.roster.find(self.placement.members[self.placement.root].id)
+            if not (root and root.report):
+                self.catalogue.admission.doubt_offers()
         serving, benched = self.roster.select(self.ticks)
         for worker in [worker for worker in self.roster.workers.values() if worker.report is None]:
             self._dismiss(worker)
@@ -361,9 +365,9 @@ class Scheduler(Machine):
             self._regrouped_at = self.ticks
         closing = serving[0].leaving and not (self._absent and self.catalogue.running())
         patience = self.roster.patience.factor(self.ticks)
-        self.placement = replace(
-            placement, rank_timeout_ticks=self._rank_timeout_ticks, patience=patience, closing=closing
-        )
+        # A worker must doubt its own links before it gives up on a rank, so both waits grow together.
+        timeout = patience * self._rank_timeout_ticks
+        self.placement = replace(placement, rank_timeout_ticks=timeout, patience=patience, closing=closing)
         ledger = self._ledger = self.catalogue.admission.install(self.placement, budget)
         for worker in (*serving, *benched):
             assert worker.report

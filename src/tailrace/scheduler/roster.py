@@ -78,7 +78,7 @@ class Roster:
         if disputes and len(here) > 1:
             self.patience.evicted(ticks)
             opponents = self._opponents(here)
-            culprit = self._culprit(disputes, opponents)
+            culprit = self._culprit(disputes, opponents, here)
             # A new culprit may have been to blame before as well. That clears neither its neighbours, which
             # share its links, nor a worker that was at odds with several others.
             machine = here[culprit].member.machine
@@ -95,6 +95,12 @@ class Roster:
                 for name in sorted(neighbours - {culprit}):
                     if (report := here[name].report) and report.deserted and name in self._serving:
                         self._evict(name, ticks, "its machine lost touch with the ranks")
+            outside = here.keys() - neighbours
+            if others & outside:
+                also = {party for pair in disputes if outside & {*pair} for party in pair}
+                for name in sorted(also & neighbours):
+                    if not self._is_benched(name, ticks):
+                        self._evict(name, ticks, "its machine lost touch with others")
         for name in self._serving:
             if name not in here and name not in self.departed:
                 self._evict(name, ticks, "it did not answer the scheduler")
@@ -117,11 +123,23 @@ class Roster:
                 opponents[one].add(machines.get(other, other) if apart else other)
         return opponents
 
-    def _culprit(self, disputes: list[tuple[str, str]], opponents: dict[str, set[str]]) -> str:
-        """The one at odds with the most others. In a tie a newcomer, who holds least, or the accused."""
+    def _culprit(
+        self, disputes: list[tuple[str, str]], opponents: dict[str, set[str]], here: dict[str, Worker]
+    ) -> str:
+        """The one at odds with the most others.
+
+        Then one whose machine is, one beside a benched worker, a newcomer (who holds least), the accused.
+        """
         accused = {suspect for _, suspect in disputes}
-        parties = sorted({party for pair in disputes for party in pair} - {RANKS})
-        return max(parties, key=lambda name: (len(opponents[name]), name in self._newcomers, name in accused))
+
+        def guilt(name: str) -> tuple[int, ...]:
+            machine = here[name].member.machine
+            beside = {other for other, worker in here.items() if worker.member.machine == machine}
+            shared = set().union(*(opponents[other] for other in beside))
+            benched = not (beside - {name}) <= set(self._serving)
+            return len(opponents[name]), len(shared), benched, name in self._newcomers, name in accused
+
+        return max(sorted({party for pair in disputes for party in pair} - {RANKS}), key=guilt)
 
     def _evict(self, name: str, ticks: int, reason: str) -> None:
         term = min(MAX_BENCH_TICKS, 3 * self._bench[name][1]) if name in self._bench else FIRST_BENCH_TICKS
