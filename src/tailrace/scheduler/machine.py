@@ -14,10 +14,11 @@ from tailrace.protocol.ledger import Ledger, Tally
 from tailrace.protocol.machine import SUSPECT_TICKS, Link, Machine, Message, Payload
 from tailrace.protocol.placement import Placement
 from tailrace.protocol.status import SchedulerStatistics
+from tailrace.scheduler.blame import RANKS
 from tailrace.scheduler.catalogue import Catalogue
 from tailrace.scheduler.complaints import Complaints
 from tailrace.scheduler.lobby import Lobby
-from tailrace.scheduler.roster import RANKS, Roster, Worker
+from tailrace.scheduler.roster import Roster, Worker
 
 REPORT_TICKS = 8
 """A seal stops waiting once no report has come for this long."""

@@ -1,21 +1,18 @@
 """Which workers there are, and which of them are fit to serve.
 
 One that does not answer a seal is left out. Of those that answer but cannot reach each other, or their
-ranks, one is benched in each epoch, for longer on each occasion. Unless the evidence against it is strong,
-it returns as soon as a worker of another machine is benched.
+ranks, the one to blame is benched, for longer on each occasion.
 """
 
-from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
 from tailrace.protocol.machine import Link
 from tailrace.protocol.messages import Report
 from tailrace.protocol.placement import Member
+from tailrace.scheduler.blame import RANKS, Blame, Dispute
 from tailrace.scheduler.patience import Patience
 
-RANKS = "ranks"
-"""Stands for any rank as an accuser."""
 NAMED = 3
 MEMORY_TICKS = 300
 FIRST_BENCH_TICKS = 30
@@ -39,8 +36,8 @@ class Roster:
         self.patience = Patience()
         self.news: list[str] = []
         """Evictions in words, for the shell to log and clear."""
-        self._charges: set[tuple[str, str]] = set()
-        self._history: dict[tuple[str, str], int] = {}
+        self._charges: set[Dispute] = set()
+        self._history: dict[Dispute, int] = {}
         self._bench: dict[str, tuple[int, int]] = {}
         """The tick until which a worker is benched, and for how long it was."""
         self._serving: list[str] = []
@@ -77,30 +74,7 @@ class Roster:
         self._history |= dict.fromkeys(disputes, ticks)
         if disputes and len(here) > 1:
             self.patience.evicted(ticks)
-            opponents = self._opponents(here)
-            culprit = self._culprit(disputes, opponents, here)
-            # A new culprit may have been to blame before as well. That clears neither its neighbours, which
-            # share its links, nor a worker that was at odds with several others.
-            machine = here[culprit].member.machine
-            neighbours = {name for name, worker in here.items() if worker.member.machine == machine}
-            for name, (until, term) in self._bench.items():
-                apart = name not in neighbours or len(neighbours) == len(here)
-                if apart and len(opponents[name] - {culprit, machine, RANKS}) < 2:
-                    self._bench[name] = (min(until, ticks), term)
-            others = {party for pair in disputes if culprit in pair for party in pair} - {culprit}
-            named = sorted(here[other].member.address if other in here else "its ranks" for other in others)
-            more = f" and {len(named) - NAMED} more" if len(named) > NAMED else ""
-            self._evict(culprit, ticks, f"it lost touch with {', '.join(named[:NAMED])}{more}")
-            if RANKS in others and len(neighbours) < len(here):
-                for name in sorted(neighbours - {culprit}):
-                    if (report := here[name].report) and report.deserted and name in self._serving:
-                        self._evict(name, ticks, "its machine lost touch with the ranks")
-            outside = here.keys() - neighbours
-            if others & outside:
-                also = {party for pair in disputes if outside & {*pair} for party in pair}
-                for name in sorted(also & neighbours):
-                    if not self._is_benched(name, ticks):
-                        self._evict(name, ticks, "its machine lost touch with others")
+            self._settle(disputes, here, ticks)
         for name in self._serving:
             if name not in here and name not in self.departed:
                 self._evict(name, ticks, "it did not answer the scheduler")
@@ -113,33 +87,21 @@ class Roster:
         self.departed.clear()
         return serving, [worker for name, worker in here.items() if name not in chosen]
 
-    def _opponents(self, here: dict[str, Worker]) -> dict[str, set[str]]:
-        """In recent disputes. The workers of another machine share its links, so they count as one."""
+    def _settle(self, disputes: list[Dispute], here: dict[str, Worker], ticks: int) -> None:
         machines = {name: worker.member.machine for name, worker in here.items()}
-        opponents: dict[str, set[str]] = defaultdict(set)
-        for accuser, suspect in self._history:
-            for one, other in ((accuser, suspect), (suspect, accuser)):
-                apart = machines.get(other) != machines.get(one)
-                opponents[one].add(machines.get(other, other) if apart else other)
-        return opponents
-
-    def _culprit(
-        self, disputes: list[tuple[str, str]], opponents: dict[str, set[str]], here: dict[str, Worker]
-    ) -> str:
-        """The one at odds with the most others.
-
-        Then one whose machine is, one beside a benched worker, a newcomer (who holds least), the accused.
-        """
-        accused = {suspect for _, suspect in disputes}
-
-        def guilt(name: str) -> tuple[int, ...]:
-            machine = here[name].member.machine
-            beside = {other for other, worker in here.items() if worker.member.machine == machine}
-            shared = set().union(*(opponents[other] for other in beside))
-            benched = not (beside - {name}) <= set(self._serving)
-            return len(opponents[name]), len(shared), benched, name in self._newcomers, name in accused
-
-        return max(sorted({party for pair in disputes for party in pair} - {RANKS}), key=guilt)
+        blame = Blame(disputes, self._history, machines, set(self._serving), self._newcomers)
+        for name, (until, term) in self._bench.items():
+            if blame.clears(name):
+                self._bench[name] = (min(until, ticks), term)
+        named = sorted(
+            here[other].member.address if other in here else "its ranks" for other in blame.against
+        )
+        more = f" and {len(named) - NAMED} more" if len(named) > NAMED else ""
+        self._evict(blame.culprit, ticks, f"it lost touch with {', '.join(named[:NAMED])}{more}")
+        deserted = {name for name, worker in here.items() if worker.report and worker.report.deserted}
+        for name in sorted(blame.accomplices(deserted)):
+            if not self._is_benched(name, ticks):
+                self._evict(name, ticks, "its machine lost touch with others")
 
     def _evict(self, name: str, ticks: int, reason: str) -> None:
         term = min(MAX_BENCH_TICKS, 3 * self._bench[name][1]) if name in self._bench else FIRST_BENCH_TICKS
