@@ -311,3 +311,20 @@ def test_a_verdict_that_only_the_root_passed_on_is_not_turned_into_a_skip():
     world.run(60)
     got = [(g.step, g.status, g.reason) for g in readers[0].reading.results if g.step == step]
     assert step in readers[0].reading.missed or (got and got[0][1] != "skipped")
+
+
+def test_results_published_without_a_scheduler_outlive_it_and_one_keeper():
+    story = Story(analysis="salted")
+    world, cluster = story.world, story.cluster
+    world.run(1)
+    world.kill(cluster.scheduler)
+    seen = len(story.results)
+    world.run(3)
+    published = {got.step: got.value for got in story.results}
+    assert len(published) > seen
+    world.kill(cluster.workers[0])
+    cluster.restart_scheduler()
+    assert world.run(60, lambda: story.results[-1].status == "ok" and story.results[-1].step > len(published))
+    (late,) = cluster.read(100, ("salted",), "late")
+    world.run(2)
+    assert {got.step: got.value for got in late.reading.results if got.step in published} == published

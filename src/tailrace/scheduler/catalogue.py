@@ -158,13 +158,14 @@ class Catalogue:
             for keeper in keepers
             if (report := reports.get(keeper))
         ]
+        resume = max(committed, min(held, key=_step, default=committed), key=_step)
         if held and not self.admission.outdated:
-            return replace(lane, resume=max(committed, min(held, key=_step), key=_step))
+            return replace(lane, resume=resume)
         if track is None:
             return lane
         notice = self.admission.ledger.notice
         doubted = 1 + max([notice.reached, *notice.offers, *notice.admitted])
-        return replace(lane, resume=Head(committed.step, FORFEIT), doubted=doubted)
+        return replace(lane, resume=Head(resume.step, FORFEIT), doubted=doubted)
 
     def _plan(self, placement: Placement, specs: dict[int, JobSpec]) -> Budget:
         assert self.run
