@@ -8,8 +8,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import NamedTuple
 
-import numpy as np
-
+from tailrace.bridge import lending
 from tailrace.bridge.cutting import Contract, Cut
 from tailrace.net.pool import Buffer, Pool
 from tailrace.protocol.arrays import Block
@@ -76,4 +75,6 @@ class Buffers:
 
 def touched(size_bytes: int) -> Buffer:
     """Has its pages faulted in now, so that `put` does not pay for them."""
-    return np.full(size_bytes, 0, np.uint8)
+    buffer = lending.lendable(size_bytes)
+    buffer.fill(0)
+    return buffer

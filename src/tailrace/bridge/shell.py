@@ -4,9 +4,11 @@ import os
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from time import perf_counter
 
 from tailrace.bridge import _copy
+from tailrace.bridge.lending import Lender
 from tailrace.bridge.machine import Rank
 from tailrace.bridge.receipt import Receipt
 from tailrace.net.shell import Shell
@@ -19,6 +21,7 @@ PROMPT_TO_WAIT_AGAIN = 2
 class RankShell(Shell[Rank]):
     def __init__(self, machine: Rank, scheduler: str, lock: threading.Lock) -> None:
         super().__init__(machine, scheduler=scheduler, lock=lock)
+        self.make_connection = partial(Lender, lambda piece: machine.buffers.pool.bar(piece))
         self._changed = threading.Condition(lock)
         self._expected: list[tuple[Receipt, float]] = []
         self._prompt = PROMPT_TO_WAIT_AGAIN

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from itertools import count
@@ -45,6 +45,7 @@ class Shell(Generic[M]):
         self.trouble = ""
         """Why the scheduler could not be reached the last time, if it could not."""
         self.connections: dict[Link, Connection] = {}
+        self.make_connection: Callable[..., Connection] = Connection
         self._scheduler = scheduler
         self._scheduler_link: Link | None = None
         self._lock = lock or nullcontext()
@@ -69,7 +70,7 @@ class Shell(Generic[M]):
         return self.connect(next(self._accepted), self.token, dialled=False)
 
     def connect(self, link: Link, token: str | None, *, dialled: bool) -> Connection:
-        made = Connection(
+        made = self.make_connection(
             _Listener(self, link), token, dialled=dialled, allocate=partial(self.allocate, link)
         )
         self.connections[link] = made
