@@ -1,4 +1,8 @@
-"""A rank's shell: when it sends, and what the simulation's thread waits on."""
+"""A rank's shell: when it wakes and sends, and what the simulation's thread waits on.
+
+Each waking takes the solver's core, and finds the caches cold. So while nothing happens the shell rests: it
+has no clock of its own, and runs its ticks together when the primary's beat wakes it anyway.
+"""
 
 import os
 import threading
@@ -13,9 +17,13 @@ from tailrace.bridge.machine import Rank
 from tailrace.bridge.receipt import Receipt
 from tailrace.net.shell import Shell
 from tailrace.net.waiting import Waiting
-from tailrace.protocol.machine import TICK_S
+from tailrace.protocol.ledger import Notice
+from tailrace.protocol.machine import BEAT_TICKS, TICK_S, Link, Message, Payload
+from tailrace.protocol.messages import Beat
 
 PROMPT_TO_WAIT_AGAIN = 2
+REST_TICKS = BEAT_TICKS + 1
+"""A rest ends if no beat has come for this long."""
 
 
 class RankShell(Shell[Rank]):
@@ -28,6 +36,8 @@ class RankShell(Shell[Rank]):
         self._last_put = (perf_counter(), 0)
         self._alarm = _copy.timer()
         self._quiet_until = 0.0
+        self._resting_since: float | None = None
+        self._watchful_until = 0
         self._waiting = Waiting("Tailrace's bridge")
 
     @property
@@ -66,6 +76,18 @@ class RankShell(Shell[Rank]):
         prompt = self._prompt >= PROMPT_TO_WAIT_AGAIN and perf_counter() + self.machine.intake_s < deadline
         return (starved or prompt) and self.machine.connected
 
+    def received(self, link: Link, message: Message, payload: Payload) -> None:
+        if type(message) is Beat and not message.doubt:
+            if self.machine.ticks >= self._watchful_until and self.machine.connected:
+                self._rest()
+        elif type(message) is not Notice:
+            self._rouse()
+        super().received(link, message, payload)
+
+    def lost(self, link: Link, reason: str) -> None:
+        self._rouse()
+        super().lost(link, reason)
+
     def flush(self) -> None:
         if perf_counter() < self._quiet_until:
             return
@@ -90,7 +112,24 @@ class RankShell(Shell[Rank]):
         with suppress(BlockingIOError):  # It has been set again meanwhile.
             os.read(self._alarm, 8)
             self._quiet_until = 0.0
+            self._rouse()
             self.flush()
+
+    def _rest(self) -> None:
+        for _ in range(BEAT_TICKS - self.machine.ticks % BEAT_TICKS):  # Up to the rank's own beat.
+            self.tick()
+        self._resting_since = perf_counter()
+        self._set_timer(REST_TICKS, self._rouse)
+
+    def _rouse(self) -> None:
+        """Goes back to the clock for a while. After a put, that is how `was_starved` finds out."""
+        if self._resting_since is not None:
+            for _ in range(min(REST_TICKS, round((perf_counter() - self._resting_since) / TICK_S))):
+                self.tick()
+            self._resting_since = None
+            self._set_timer(1, self._tick)
+            self.flush_soon()
+        self._watchful_until = self.machine.ticks + BEAT_TICKS
 
     def _review(self) -> None:
         while self._expected:

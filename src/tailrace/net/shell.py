@@ -153,8 +153,13 @@ class Shell(Generic[M]):
         with self._lock:
             self.machine.tick(heard)
 
+    def _set_timer(self, ticks: int, ring: Callable[[], None]) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = self._loop.call_later(ticks * TICK_S, ring)
+
     def _tick(self) -> None:
-        self._timer = self._loop.call_later(TICK_S, self._tick)
+        self._set_timer(1, self._tick)
         self.tick()
         self.flush()
 
