@@ -17,6 +17,7 @@ from tailrace.bridge.machine import Rank
 from tailrace.bridge.receipt import Receipt
 from tailrace.net.shell import Shell
 from tailrace.net.waiting import Waiting
+from tailrace.protocol.jobs import Part
 from tailrace.protocol.ledger import Notice
 from tailrace.protocol.machine import BEAT_TICKS, TICK_S, Link, Message, Payload
 from tailrace.protocol.messages import Beat
@@ -36,6 +37,8 @@ class RankShell(Shell[Rank]):
         self._last_put = (perf_counter(), 0)
         self._alarm = _copy.timer()
         self._quiet_until = 0.0
+        self._holding_back = False
+        self._copied: list[tuple[int, float, list[Part], Payload]] = []
         self._resting_since: float | None = None
         self._watchful_until = 0
         self._waiting = Waiting("Tailrace's bridge")
@@ -51,10 +54,17 @@ class RankShell(Shell[Rank]):
         super().start()
         self._loop.add_reader(self._alarm, self._ring)
 
+    def finish(self, step: int, time: float, parts: list[Part], piece: Payload) -> None:
+        """Leaves the machine's `finish` to the background thread, unless it may give a verdict at once."""
+        if parts:
+            self._copied.append((step, time, parts, piece))
+        else:
+            self.machine.finish(step, time, parts, piece)
+
     def hand_on(self, now: float, delay_s: float) -> None:
         """Has the background thread send a step, once the delay or that of an earlier step is over."""
         if not (self._quiet_until and delay_s):
-            self._quiet_until = now + delay_s
+            self._quiet_until, self._holding_back = now + delay_s, delay_s > 0
             _copy.arm(self._alarm, delay_s)
 
     def wait(self, until: Callable[[], bool], timeout: float | None) -> None:
@@ -91,6 +101,9 @@ class RankShell(Shell[Rank]):
     def flush(self) -> None:
         if perf_counter() < self._quiet_until:
             return
+        with self._lock:
+            while self._copied:
+                self.machine.finish(*self._copied.pop(0))
         super().flush()
         with self._changed:
             self._review()
@@ -105,10 +118,13 @@ class RankShell(Shell[Rank]):
         super().stop()
         self._loop.remove_reader(self._alarm)
         os.close(self._alarm)
+        self._copied.clear()
         self.machine.buffers.reserved.clear()
         self.machine.buffers.pool.idle.clear()
 
     def _ring(self) -> None:
+        if self._holding_back:  # If ranks share this core, one of them may have been interrupted in its put.
+            _copy.give_way()
         with suppress(BlockingIOError):  # It has been set again meanwhile.
             os.read(self._alarm, 8)
             self._quiet_until = 0.0
