@@ -9,7 +9,6 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
-#include <sched.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
@@ -201,13 +200,6 @@ static PyObject *join(PyObject *Py_UNUSED(module), PyObject *pouring) {
     Py_RETURN_NONE;
 }
 
-static PyObject *give_way(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
-    Py_BEGIN_ALLOW_THREADS
-    sched_yield();
-    Py_END_ALLOW_THREADS
-    Py_RETURN_NONE;
-}
-
 static PyObject *timer(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
     int fd = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK);
     return fd < 0 ? PyErr_SetFromErrno(PyExc_OSError) : PyLong_FromLong(fd);
@@ -231,7 +223,6 @@ static PyMethodDef methods[] = {
      "pour(socket, head, piece): sends both from a new thread, which needs no GIL. The kernel may read the "
      "piece until the peer has, even after `join`."},
     {"join", join, METH_O, "Waits for the thread, and lets go of its memory. Call it once for each `pour`."},
-    {"give_way", give_way, METH_NOARGS, "os.sched_yield, which in Python 3.11 keeps the GIL meanwhile."},
     {"timer", timer, METH_NOARGS, "A descriptor that becomes readable when its time has come."},
     {"arm", arm, METH_VARARGS, "arm(timer, delay_s): sets it, without waking anybody now."},
     {NULL},

@@ -37,7 +37,6 @@ class RankShell(Shell[Rank]):
         self._last_put = (perf_counter(), 0)
         self._alarm = _copy.timer()
         self._quiet_until = 0.0
-        self._holding_back = False
         self._copied: list[tuple[int, float, list[Part], Payload]] = []
         self._resting_since: float | None = None
         self._watchful_until = 0
@@ -64,7 +63,7 @@ class RankShell(Shell[Rank]):
     def hand_on(self, now: float, delay_s: float) -> None:
         """Has the background thread send a step, once the delay or that of an earlier step is over."""
         if not (self._quiet_until and delay_s):
-            self._quiet_until, self._holding_back = now + delay_s, delay_s > 0
+            self._quiet_until = now + delay_s
             _copy.arm(self._alarm, delay_s)
 
     def wait(self, until: Callable[[], bool], timeout: float | None) -> None:
@@ -123,8 +122,6 @@ class RankShell(Shell[Rank]):
         self.machine.buffers.pool.idle.clear()
 
     def _ring(self) -> None:
-        if self._holding_back:  # If ranks share this core, one of them may have been interrupted in its put.
-            _copy.give_way()
         with suppress(BlockingIOError):  # It has been set again meanwhile.
             os.read(self._alarm, 8)
             self._quiet_until = 0.0
