@@ -8,7 +8,7 @@ import pytest
 from tailrace.bridge.machine import Rank
 from tailrace.bridge.shell import RankShell
 from tailrace.protocol import messages as m
-from tailrace.protocol.machine import BEAT_TICKS, SCHEDULER, SUSPECT_TICKS, TICK_S
+from tailrace.protocol.machine import BEAT_TICKS, SCHEDULER, SUSPECT_TICKS
 
 
 class Clocked:
@@ -20,7 +20,9 @@ class Clocked:
         loop = mock.Mock(call_later=self.call_later)
         loop.call_soon = lambda work: self.call_later(0, work)
         monkeypatch.setattr("asyncio.get_running_loop", lambda: loop)
-        monkeypatch.setattr("tailrace.bridge.shell.perf_counter", lambda: self.now * TICK_S)
+        monkeypatch.setattr("tailrace.bridge.shell.perf_counter", lambda: self.now)
+        for module in ("bridge", "net"):
+            monkeypatch.setattr(f"tailrace.{module}.shell.TICK_S", 1)
         self.shell = RankShell(Rank(m.Join("a", "", 1, 2, {}, None, 0.2), "here"), "", threading.Lock())
         self.shell.dial = self.dial
         self.shell.start()
@@ -28,7 +30,7 @@ class Clocked:
         self.hear("worker", m.Route(1, "worker"))
 
     def call_later(self, delay_s, work):
-        self.timers.append(timer := (self.now + round(delay_s / TICK_S), work))
+        self.timers.append(timer := (self.now + delay_s, work))
         return mock.Mock(cancel=lambda: timer in self.timers and self.timers.remove(timer))
 
     def dial(self, link, address):
@@ -95,9 +97,17 @@ def test_a_new_primary_is_not_charged_with_the_rest(rank):
     assert rank.complaints == [began + SUSPECT_TICKS]
 
 
+def test_a_put_does_not_set_the_phase_of_the_ticks(rank):
+    rank.now += 1.25
+    with mock.patch("os.read"):
+        rank.shell._ring()
+    rank.run_timers()
+    assert [due for due, _ in rank.timers] == [rank.now + 0.75]
+
+
 def test_a_rest_is_not_taken_for_starvation_at_any_pace(rank):
     for ticks in [*range(1, 30)] * BEAT_TICKS:
-        assert not rank.shell.was_starved(rank.now * TICK_S), ticks
+        assert not rank.shell.was_starved(rank.now), ticks
         with mock.patch("os.read"):
             rank.shell._ring()
         rank.live(ticks)

@@ -40,6 +40,7 @@ class RankShell(Shell[Rank]):
         self._copied: list[tuple[int, float, list[Part], Payload]] = []
         self._resting_since: float | None = None
         self._watchful_until = 0
+        self._ticked_at = 0.0
         self._waiting = Waiting("Tailrace's bridge")
 
     @property
@@ -128,6 +129,10 @@ class RankShell(Shell[Rank]):
             self._rouse()
             self.flush()
 
+    def _tick(self) -> None:
+        self._ticked_at = perf_counter()
+        super()._tick()
+
     def _rest(self) -> None:
         for _ in range(BEAT_TICKS - self.machine.ticks % BEAT_TICKS):  # Up to the rank's own beat.
             self.tick()
@@ -137,10 +142,12 @@ class RankShell(Shell[Rank]):
     def _rouse(self) -> None:
         """Goes back to the clock for a while. After a put, that is how `was_starved` finds out."""
         if self._resting_since is not None:
-            for _ in range(min(REST_TICKS, round((perf_counter() - self._resting_since) / TICK_S))):
+            now = perf_counter()
+            for _ in range(min(REST_TICKS, round((now - self._resting_since) / TICK_S))):
                 self.tick()
             self._resting_since = None
-            self._set_timer(1, self._tick)
+            # In its old phase: if a put set it, all ranks might tick during the next one.
+            self._set_timer(1 - (now - self._ticked_at) / TICK_S % 1, self._tick)
             self.flush_soon()
         self._watchful_until = self.machine.ticks + BEAT_TICKS
 

@@ -153,7 +153,7 @@ class Shell(Generic[M]):
         with self._lock:
             self.machine.tick(heard)
 
-    def _set_timer(self, ticks: int, ring: Callable[[], None]) -> None:
+    def _set_timer(self, ticks: float, ring: Callable[[], None]) -> None:
         if self._timer:
             self._timer.cancel()
         self._timer = self._loop.call_later(ticks * TICK_S, ring)
