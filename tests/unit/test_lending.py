@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 from functools import partial
+from pathlib import Path
 from unittest import mock
 
 import numpy as np
@@ -142,6 +143,29 @@ def test_a_link_that_closes_halfway_through_a_piece_delivers_none_of_it(worker):
         assert await worker.said() == "lost"
 
     uvloop.run(hang_up())
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_child_forked_halfway_through_a_piece_has_neither_its_memory_nor_its_socket(worker):
+    def opened():
+        return {os.path.realpath(path).rpartition("/")[2] for path in Path("/proc/self/fd").iterdir()}
+
+    async def fork():
+        pool, before = Pool(64 << 20, touched), opened()
+        link, piece = await worker.link(pool), filled(pool, 1)
+        (own,) = (name for name in opened() - before if name.startswith("socket:"))
+        worker.pause()
+        send(link, Wait("first"), piece)
+        await until(lambda: unread_bytes(worker))
+        if not (child := os.fork()):
+            np.asarray(piece)[:] = 2
+            os._exit(own in opened())
+        assert os.waitpid(child, 0)[1] == 0
+        worker.send_signal(signal.SIGCONT)
+        assert await worker.said() == f"first {len(piece)} 1 1"
+        link.close()
+
+    uvloop.run(fork())
 
 
 @pytest.mark.parametrize("threads", [True, False])
