@@ -18,8 +18,55 @@ One sender and one receiver over loopback, on a quiet EPYC. CPU time in ms for 4
 We set out to test zero-copy sends, and found that the congestion control mattered as much. These machines default to BBR,
 which paces a burst with timers. Every socket now asks for Reno, which any user may.
 
-Zero-copy would save another 4 to 7 ms of a 5 s step. We left it. The kernel would read a rank's buffer after the call has
-returned, so a paused worker could wake up to a piece that had been overwritten. It also needs our own socket loop.
+Zero-copy seemed to save only another 4 to 7 ms of a 5 s step, and we left it. The kernel would read a rank's buffer after the call has
+returned, so a paused worker could wake up to a piece that had been overwritten.
+
+## Lending, after all
+
+A compute-bound rank lost 0.92% of its time, against a target of 0.5%, and the bridge's thread took 28 ms of each step. With pieces of
+16 kB it still took 7.6 ms on a Zen 5, where 48 MB took 15. So there were two costs: the send, and [waking up](#resting).
+
+The probe above had one sender, whose copy stays in the cache. A node's ranks all send at once. Twelve senders and two receivers in C,
+on a quiet Zen 3, in ms of CPU for 48 MB, in three runs:
+
+| Call | Sender | Receiver |
+|---|---|---|
+| `send` | 18.3, 21.4, 18.1 | 9.3, 8.4, 8.8 |
+| With `TCP_NOTSENT_LOWAT` at 128 KiB, to keep the socket's pages in the cache | 17.0, 17.0, 16.2 | 9.4, 9.7, 9.5 |
+| With `SO_RCVLOWAT` at 1 MiB, to wake the receiver less often | 19.5, 16.5, 16.1 | 9.9, 9.0, 10.2 |
+| `vmsplice` | **5.4, 6.1, 6.0** | 7.4, 7.5, 8.3 |
+
+Two thirds are the kernel's copy. The rest is mostly TCP, which on loopback includes the receiving side. So a piece of 8 MiB or more is now
+lent to the kernel, under one rule: its buffer is barred from the pool first, and only the receiver's answer to that very frame lifts the bar.
+
+- `Got` would not do as the answer. After a failover it comes from another worker, while the paused one's socket still has the pages.
+- A buffer whose link closes is never written again. It is a mapping of its own, because `malloc` would hand its memory to the next caller.
+  `tests/unit/test_lending.py` pauses a receiver. Without the bar, or without the mapping, it wakes up to the wrong bytes.
+- A short-lived thread in C does the sending. From the event loop, each refill of the socket would need the solver's GIL.
+- A memory file with `sendfile` would be shared with a forked child. `MSG_ZEROCOPY` copies on loopback, so we could not have measured it.
+
+The price is one more way to write to a socket, and a round trip after each large piece. We measured it on loopback only.
+
+## Resting
+
+A rank woke 50 times a step for its ticks and 12 times for its primary's beats, each time with cold caches. Between steps it now runs its
+ticks four at a time, when a beat wakes it anyway. Any other event, or a beat that is one tick late, puts it back on its clock, so a dead primary
+is noticed as soon as before. With pieces of 16 kB the thread went from 7.6 to 4.5 ms a step, in one run each on a busy Zen 5.
+
+At first a put restarted the clock. With steps of 0.5 s, up to 10 of 40 ranks then ticked during the next put. The clock now keeps its phase.
+
+Both changes, in three alternating runs of `benchmarks.slowdown --pin --rounds 1 --steps 3 --warm 1` on a quiet Zen 3:
+
+| | Before (cc94e76) | After |
+|---|---|---|
+| Taken from the worst rank in the second and third timed steps, % | 0.80, 0.75; 0.76, 0.78; 0.71, 0.62 | 0.60, 0.45; 0.54, 0.52; 0.52, 0.44 |
+| The thread's CPU time in those steps, ms | 25 to 28 | 15 to 17 |
+| Taken in the first timed step, % | 0.92, 0.81, 0.89 | 0.97, 0.65, 0.81 |
+| Stall without waiting on L, ms | 37, 34, 35 | 30, 34, 27 |
+| Alert on L, ms | 245, 242, 293 | 286, 221, 243 |
+
+That is at the target, and not safely under it. The first timed step also touches one more buffer's pages, once in a run. In the first run
+after the change the host was busy, and took up to 0.62% from steps with no bridge.
 
 ## Receiving
 
