@@ -90,6 +90,23 @@ We never found out why the first try lost. Plain S is within its noise. Pieces u
 Strided reads are collected in 512 bytes of cache and streamed from there (a61b50c). For `x[..., ::2]` on 13 ranks at once that
 took 8.2 and 9.2 ms to 5.0 and 3.7 ms, in two runs each on a busy machine.
 
+## The slowest of 64 ranks
+
+On S a typical put took 0.31 ms on a Zen 3: 0.13 for the copy, and most of the rest for Python with cold caches. But the slowest rank had
+mostly lost its core inside `put`, since the 64 puts are spread over 3.5 ms and the first ranks send after 2.
+
+| Option | Result |
+|---|---|
+| Leave the messages to the background thread, and check the arguments more cheaply | A cold put of 1 KiB took 105, 113 and 61 µs against 136, 132 and 86. Kept. |
+| Huge pages for buffers of 1 MiB | No gain. |
+| Hold back for 3 or 5 ms | The alert came 1 to 3 ms later. Dropped. |
+| Yield the core once before sending (commit c3074f6) | 1.25, 1.04 and 0.79 ms, against 0.76, 0.67 and 0.58 at cc94e76. Dropped. |
+
+The yield had looked like a gain in a probe that changed the option from step to step. Probably its harm fell on the following step.
+Without it, three alternating runs gave 0.65, 0.75 and 1.23 ms, against 0.55, 0.93 and 1.07 at cc94e76. That shows no gain, and the target is
+still missed. The alert took 20.4, 19.4 and 22.2 ms against 17.6, 17.6 and 19.0. Those two commits differ in the workers too, and we have
+not found the cause.
+
 ## No copy at all
 
 `put` could write-protect the caller's array and return, and copy in the background. We did not build it. A network card's writes
