@@ -97,7 +97,7 @@ mostly lost its core inside `put`, since the 64 puts are spread over 3.5 ms and 
 
 | Option | Result |
 |---|---|
-| Leave the messages to the background thread, and check the arguments more cheaply | A cold put of 1 KiB took 105, 113 and 61 µs against 136, 132 and 86. Kept. |
+| Leave the messages to the background thread, and check the arguments more cheaply | A cold put of 1 KiB took 105, 113 and 61 µs against 136, 132 and 86. The slowest rank gained nothing, so it left with [the resting clock](transport.md#why-neither-stayed). |
 | Huge pages for buffers of 1 MiB | No gain. |
 | Hold back for 3 or 5 ms | The alert came 1 to 3 ms later. Dropped. |
 | Yield the core once before sending (commit c3074f6) | 1.25, 1.04 and 0.79 ms, against 0.76, 0.67 and 0.58 at cc94e76. Dropped. |

@@ -21,7 +21,7 @@ which paces a burst with timers. Every socket now asks for Reno, which any user 
 Zero-copy seemed to save only another 4 to 7 ms of a 5 s step, and we left it. The kernel would read a rank's buffer after the call has
 returned, so a paused worker could wake up to a piece that had been overwritten.
 
-## Lending, after all
+## Lending, built and set aside
 
 A compute-bound rank lost 0.92% of its time, against a target of 0.5%, and the bridge's thread took 28 ms of each step. With pieces of
 16 kB it still took 7.6 ms on a Zen 5, where 48 MB took 15. So there were two costs: the send, and [waking up](#resting).
@@ -36,12 +36,12 @@ on a quiet Zen 3, in ms of CPU for 48 MB, in three runs:
 | With `SO_RCVLOWAT` at 1 MiB, to wake the receiver less often | 19.5, 16.5, 16.1 | 9.9, 9.0, 10.2 |
 | `vmsplice` | **5.4, 6.1, 6.0** | 7.4, 7.5, 8.3 |
 
-Two thirds are the kernel's copy. The rest is mostly TCP, which on loopback includes the receiving side. So a piece of 8 MiB or more is now
-lent to the kernel, under one rule: its buffer is barred from the pool first, and only the receiver's answer to that very frame lifts the bar.
+Two thirds are the kernel's copy. The rest is mostly TCP, which on loopback includes the receiving side. So 92f7160 lends a piece of 8 MiB or more
+to the kernel, under one rule: its buffer is barred from the pool first, and only the receiver's answer to that very frame lifts the bar.
 
 - `Got` would not do as the answer. After a failover it comes from another worker, while the paused one's socket still has the pages.
 - A buffer whose link closes is never written again. It is a mapping of its own, because `malloc` would hand its memory to the next caller.
-  `tests/unit/test_lending.py` pauses a receiver. Without the bar, or without the mapping, it wakes up to the wrong bytes.
+  That commit's `test_lending.py` pauses a receiver. Without the bar, or without the mapping, it wakes up to the wrong bytes.
 - A short-lived thread in C does the sending. From the event loop, each refill of the socket would need the solver's GIL.
 - A memory file with `sendfile` would be shared with a forked child. `MSG_ZEROCOPY` copies on loopback, so we could not have measured it.
 
@@ -49,11 +49,11 @@ The price is one more way to write to a socket, and a round trip after each larg
 
 ## Resting
 
-A rank woke 50 times a step for its ticks and 12 times for its primary's beats, each time with cold caches. Between steps it now runs its
+A rank woke 50 times a step for its ticks and 12 times for its primary's beats, each time with cold caches. In de5c548 it runs its
 ticks four at a time, when a beat wakes it anyway. Any other event, or a beat that is one tick late, puts it back on its clock, so a dead primary
 is noticed as soon as before. With pieces of 16 kB the thread went from 7.6 to 4.5 ms a step, in one run each on a busy Zen 5.
 
-At first a put restarted the clock. With steps of 0.5 s, up to 10 of 40 ranks then ticked during the next put. The clock now keeps its phase.
+At first a put restarted the clock. With steps of 0.5 s, up to 10 of 40 ranks then ticked during the next put. In 02d0895 the clock keeps its phase.
 
 Both changes, in three alternating runs of `benchmarks.slowdown --pin --rounds 1 --steps 3 --warm 1` on a quiet Zen 3:
 
@@ -67,6 +67,18 @@ Both changes, in three alternating runs of `benchmarks.slowdown --pin --rounds 1
 
 That is at the target, and not safely under it. The first timed step also touches one more buffer's pages, once in a run. In the first run
 after the change the host was busy, and took up to 0.62% from steps with no bridge.
+
+### Why neither stayed
+
+Both are whole and tested at 9d53b01. They buy a simulation 0.2 to 0.3% of its time, and nothing of its stall. Against that:
+
+- The alert on S came 2 to 3 ms later in all three pairs of runs, and we did not find which change did it.
+- They add over 300 lines to the rank, where a mistake costs the most: a second way to write to a socket, a thread in C, a fallback for
+  containers that forbid `vmsplice`, and a second clock.
+- The test of *Contracted* traces writes, and cannot see lent pages.
+- Lending holds later frames back for a round trip, and was never measured on a real network.
+
+Lending alone is the first thing to take up again, once it is measured between machines and that test can follow it.
 
 ## Receiving
 

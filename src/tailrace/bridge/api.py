@@ -13,8 +13,7 @@ from time import perf_counter, sleep
 from typing import Any, Protocol, Self
 
 import numpy as np
-from numpy import ndarray
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
 from tailrace.bridge.cutting import Arrays
 from tailrace.bridge.machine import Rank
@@ -135,7 +134,7 @@ class Bridge:
             receipt, cut, piece = machine.begin()
             try:
                 if cut:
-                    shell.finish(receipt.step, label, cut.copy(checked, piece), piece)
+                    machine.finish(receipt.step, label, cut.copy(checked, piece), piece)
                     wait = shell.expect(receipt, deadline, starved) and wait
             except BaseException:
                 machine.interrupt(receipt.step)
@@ -209,17 +208,20 @@ class Bridge:
             raise RuntimeError("this bridge belongs to the process that made it, and not to a forked child")
 
     def _check(self, arrays: Mapping[str, ArrayLike], step: int) -> Arrays:
-        if type(arrays) is not dict and not isinstance(arrays, Mapping):  # The second is slow when cold.
+        if not isinstance(arrays, Mapping):
             raise TypeError(f"put takes a dict of arrays by name; this rank declared {list(self._blocks)}")
         checked: dict[str, Any] = {}
         for name, given in arrays.items():
             if name not in self._blocks:
                 raise ValueError(f"{name!r} was not declared; this rank declared {list(self._blocks)}")
-            block, dtype = self._blocks[name], self._dtypes[name]
-            array = given if type(given) is ndarray else _unmasked(name, given)
+            if type(given) is not np.ndarray and isinstance(given, np.ma.MaskedArray):
+                raise TypeError(
+                    f"{name!r} is masked, and a mask does not travel: put `{name}.filled(np.nan)`"
+                )
+            block, array = self._blocks[name], np.asarray(given)
             if array.shape != block.shape:
                 raise ValueError(f"{name!r} has shape {array.shape}, but its block has shape {block.shape}")
-            if array.dtype is not dtype and array.dtype != dtype:
+            if array.dtype != self._dtypes[name]:
                 raise TypeError(f"{name!r} has dtype {array.dtype}, but its block has dtype {block.dtype}")
             checked[name] = array
         if len(checked) < len(self._blocks):
@@ -227,9 +229,3 @@ class Bridge:
                 if name not in checked and (step == 0 if block.static else step % block.every == 0):
                     raise ValueError(f"{name!r} was declared, and is missing from step {step}")
         return checked
-
-
-def _unmasked(name: str, given: ArrayLike) -> NDArray[Any]:
-    if isinstance(given, np.ma.MaskedArray):
-        raise TypeError(f"{name!r} is masked, and a mask does not travel: put `{name}.filled(np.nan)`")
-    return np.asarray(given)

@@ -8,7 +8,8 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import NamedTuple
 
-from tailrace.bridge import lending
+import numpy as np
+
 from tailrace.bridge.cutting import Contract, Cut
 from tailrace.net.pool import Buffer, Pool
 from tailrace.protocol.arrays import Block
@@ -75,6 +76,4 @@ class Buffers:
 
 def touched(size_bytes: int) -> Buffer:
     """Has its pages faulted in now, so that `put` does not pay for them."""
-    buffer = lending.lendable(size_bytes)
-    buffer.fill(0)
-    return buffer
+    return np.full(size_bytes, 0, np.uint8)

@@ -1,21 +1,13 @@
-/* How a piece's bytes move: into the rank's buffer, and from there to a socket.
+/* The copy inside put, which is nearly all of the simulation's stall.
  *
- * The copy inside put is nearly all of the simulation's stall. Unlike NumPy's, it can keep the GIL: whoever
- * took it meanwhile could hold it for 5 ms.
+ * Unlike NumPy's, it can keep the GIL: whoever took it meanwhile could hold it for 5 ms.
  */
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
-#include <errno.h>
-#include <fcntl.h>
-#include <poll.h>
-#include <pthread.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/socket.h>
 #include <sys/timerfd.h>
-#include <sys/uio.h>
-#include <unistd.h>
 
 #define STREAM_BYTES (256 << 10) /* Less may well fit in the cache, and stay there until it is sent. */
 #define SHORT_RUN_BYTES 64 /* Shorter runs are collected in the cache first. */
@@ -133,73 +125,6 @@ static PyObject *gather(PyObject *Py_UNUSED(module), PyObject *arguments) {
     return result;
 }
 
-typedef struct {
-    int socket;
-    Py_buffer head, piece;
-    pthread_t thread;
-} Pouring;
-
-/* After a write that failed: waits if the socket was only full, and returns whether it was. */
-static int await_room(int socket) {
-    return errno == EAGAIN && (poll(&(struct pollfd){socket, POLLOUT, 0}, 1, -1) > 0 || errno == EINTR);
-}
-
-static int send_copy(int socket, const char *at, const char *end, int flags) {
-    while (at < end) {
-        ssize_t sent = send(socket, at, end - at, flags);
-        if (sent > 0) at += sent;
-        else if (!await_room(socket)) return 0;
-    }
-    return 1;
-}
-
-/* Gives the socket the pages themselves, by way of a pipe. Returns how far it came. */
-static char *send_pages(int socket, char *at, char *end) {
-    int ends[2];
-    if (pipe2(ends, O_CLOEXEC) < 0) return at;
-    for (ssize_t piped = 0; at < end;) {
-        if (!piped && (piped = vmsplice(ends[1], &(struct iovec){at, end - at}, 1, 0)) <= 0) break;
-        ssize_t sent = splice(ends[0], NULL, socket, NULL, piped, at + piped < end ? SPLICE_F_MORE : 0);
-        if (sent > 0) at += sent, piped -= sent;
-        else if (!await_room(socket)) break;
-    }
-    close(ends[0]), close(ends[1]);
-    return at;
-}
-
-/* Some containers forbid vmsplice, so what it leaves is copied. The event loop sees a failure as a hangup. */
-static void *send_frame(void *given) {
-    Pouring *job = given;
-    char *head = job->head.buf, *piece = job->piece.buf, *end = piece + job->piece.len;
-    if (!send_copy(job->socket, head, head + job->head.len, MSG_MORE) ||
-        !send_copy(job->socket, send_pages(job->socket, piece, end), end, 0))
-        shutdown(job->socket, SHUT_RDWR);
-    return NULL;
-}
-
-static PyObject *pour(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    Pouring *job = PyMem_Malloc(sizeof *job);
-    if (!job) return PyErr_NoMemory();
-    if (PyArg_ParseTuple(arguments, "iy*y*", &job->socket, &job->head, &job->piece)) {
-        if (!(errno = pthread_create(&job->thread, NULL, send_frame, job))) return PyLong_FromVoidPtr(job);
-        PyErr_SetFromErrno(PyExc_OSError);
-        PyBuffer_Release(&job->head), PyBuffer_Release(&job->piece);
-    }
-    PyMem_Free(job);
-    return NULL;
-}
-
-static PyObject *join(PyObject *Py_UNUSED(module), PyObject *pouring) {
-    Pouring *job = PyLong_AsVoidPtr(pouring);
-    if (!job) return NULL;
-    Py_BEGIN_ALLOW_THREADS
-    pthread_join(job->thread, NULL);
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&job->head), PyBuffer_Release(&job->piece);
-    PyMem_Free(job);
-    Py_RETURN_NONE;
-}
-
 static PyObject *timer(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
     int fd = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK);
     return fd < 0 ? PyErr_SetFromErrno(PyExc_OSError) : PyLong_FromLong(fd);
@@ -219,10 +144,6 @@ static PyMethodDef methods[] = {
     {"gather", gather, METH_VARARGS,
      "gather(source, piece, gap, offset, hold_gil): packs the array at `offset`, and clears the bytes from "
      "`gap` up to it. Returns whether the order is Fortran's."},
-    {"pour", pour, METH_VARARGS,
-     "pour(socket, head, piece): sends both from a new thread, which needs no GIL. The kernel may read the "
-     "piece until the peer has, even after `join`."},
-    {"join", join, METH_O, "Waits for the thread, and lets go of its memory. Call it once for each `pour`."},
     {"timer", timer, METH_NOARGS, "A descriptor that becomes readable when its time has come."},
     {"arm", arm, METH_VARARGS, "arm(timer, delay_s): sets it, without waking anybody now."},
     {NULL},

@@ -40,8 +40,7 @@ WRITE_BYTES = 256 << 20
 _Parser: TypeAlias = Generator[int | memoryview, Payload, None]
 """Yields a number of bytes to be given, or a buffer to be filled."""
 
-sockets: dict[int, asyncio.BaseTransport] = {}
-"""The descriptors of all open links, for a forked child to let go of."""
+_sockets: dict[asyncio.BaseTransport, int] = {}
 
 
 class Listener(Protocol):
@@ -78,7 +77,6 @@ class Connection(asyncio.BufferedProtocol):
         self._listener: Listener | None = listener
         self._allocate = allocate
         self._transport: asyncio.Transport | None = None
-        self._fd = -1
         self._proven = self._backed_up = False
         self._queue: list[Payload] = []
         self._ending = "the connection closed"
@@ -139,8 +137,7 @@ class Connection(asyncio.BufferedProtocol):
         if self._timer:
             self._timer.cancel()
         if self._transport:
-            if sockets.get(self._fd) is self._transport:
-                del sockets[self._fd]
+            _sockets.pop(self._transport, None)
             self._transport.abort()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -149,8 +146,7 @@ class Connection(asyncio.BufferedProtocol):
             self._transport.abort()
             return
         self._transport.set_write_buffer_limits(WRITE_BYTES)
-        self._fd = transport.get_extra_info("socket").fileno()
-        sockets[self._fd] = transport
+        _sockets[transport] = transport.get_extra_info("socket").fileno()
         self._timer = asyncio.get_running_loop().call_later(
             HANDSHAKE_TIMEOUT_S, self._fail, "the peer did not finish the handshake"
         )
@@ -207,10 +203,7 @@ class Connection(asyncio.BufferedProtocol):
             yield from self._frame()
 
     def _frame(self) -> _Parser:
-        message_bytes, payload_bytes, offset = frames.PREFIX.unpack((yield frames.PREFIX.size))
-        if offset == frames.LENT and not payload_bytes:
-            self._returned()
-            return
+        message_bytes, payload_bytes, _ = frames.PREFIX.unpack((yield frames.PREFIX.size))
         if message_bytes > frames.MAX_MESSAGE_BYTES or payload_bytes > frames.MAX_PAYLOAD_BYTES:
             raise ClusterError(f"the peer sent an oversized frame ({message_bytes} + {payload_bytes} bytes)")
         if message_bytes <= READ_BYTES:
@@ -221,15 +214,9 @@ class Connection(asyncio.BufferedProtocol):
         payload: Payload = b""
         if payload_bytes:
             yield (payload := self._allocate(message, payload_bytes))
-        if offset == frames.LENT:
-            self._queue.append(frames.RETURN)
-            self.drain()
         self.traffic.messages_in += 1
         if self._listener:
             self._listener.received(message, payload)
-
-    def _returned(self) -> None:
-        raise ClusterError("the peer returned a payload that it had not been lent")
 
     def _handshake(self, token: bytes, dialled: bool) -> _Parser:
         assert self._transport
@@ -277,8 +264,8 @@ def _tune(sock: socket.socket) -> None:
 def _disown_sockets() -> None:
     """A forked child that kept them open would hide its parent's death from the peers."""
     with open(os.devnull, "rb") as nothing:
-        while sockets:
-            fd, transport = sockets.popitem()
+        while _sockets:
+            transport, fd = _sockets.popitem()
             if not transport.is_closing():
                 os.dup2(nothing.fileno(), fd, inheritable=False)
 

@@ -11,9 +11,6 @@ PREFIX = struct.Struct("<IQq")
 """The sizes of the message and of the payload, and the payload's place in shared memory."""
 INLINE = -1
 """In place of an offset: the payload follows the message."""
-LENT = -2
-"""The same, and the sender leaves the payload's memory alone until it gets `RETURN`."""
-RETURN = PREFIX.pack(0, 0, LENT)
 MAX_MESSAGE_BYTES = 256 << 20
 MAX_PAYLOAD_BYTES = 16 << 30
 

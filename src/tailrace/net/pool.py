@@ -3,7 +3,6 @@
 import weakref
 from collections import deque
 from collections.abc import Callable
-from functools import partial
 from typing import TypeAlias
 
 import numpy as np
@@ -20,7 +19,6 @@ class Pool:
         self.idle: deque[Buffer] = deque()
         self._make = make
         self._lent: dict[int, tuple[object, Buffer]] = {}
-        self._barred: set[int] = set()
 
     def __len__(self) -> int:
         return len(self.idle) + len(self._lent)
@@ -35,20 +33,5 @@ class Pool:
         self._lent[id(watcher)] = (watcher, buffer)
         return lease.data
 
-    def bar(self, view: memoryview) -> Callable[[], None] | None:
-        """The view's buffer will not come back, unless the result is called while the view lives.
-
-        None if the buffer is barred already, or is not from here.
-        """
-        for key in map(id, weakref.getweakrefs(view.obj)):
-            if key in self._lent and key not in self._barred:
-                self._barred.add(key)
-                return partial(self._barred.remove, key)
-        return None
-
     def _give_back(self, watcher: object) -> None:
-        _, buffer = self._lent.pop(id(watcher))
-        if id(watcher) in self._barred:
-            self._barred.remove(id(watcher))
-        else:
-            self.idle.append(buffer)
+        self.idle.append(self._lent.pop(id(watcher))[1])

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Coroutine
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from itertools import count
@@ -45,7 +45,6 @@ class Shell(Generic[M]):
         self.trouble = ""
         """Why the scheduler could not be reached the last time, if it could not."""
         self.connections: dict[Link, Connection] = {}
-        self.make_connection: Callable[..., Connection] = Connection
         self._scheduler = scheduler
         self._scheduler_link: Link | None = None
         self._lock = lock or nullcontext()
@@ -70,7 +69,7 @@ class Shell(Generic[M]):
         return self.connect(next(self._accepted), self.token, dialled=False)
 
     def connect(self, link: Link, token: str | None, *, dialled: bool) -> Connection:
-        made = self.make_connection(
+        made = Connection(
             _Listener(self, link), token, dialled=dialled, allocate=partial(self.allocate, link)
         )
         self.connections[link] = made
@@ -153,13 +152,8 @@ class Shell(Generic[M]):
         with self._lock:
             self.machine.tick(heard)
 
-    def _set_timer(self, ticks: float, ring: Callable[[], None]) -> None:
-        if self._timer:
-            self._timer.cancel()
-        self._timer = self._loop.call_later(ticks * TICK_S, ring)
-
     def _tick(self) -> None:
-        self._set_timer(1, self._tick)
+        self._timer = self._loop.call_later(TICK_S, self._tick)
         self.tick()
         self.flush()
 
