@@ -68,3 +68,10 @@ after each change had felt like more cover than it was.
 Another new seed (715173, at 2003322) needed only a rank's death. Offers can be decided out of order, and a rank sent each step as soon as it was
 admitted. So step 223 was accepted everywhere while 221 awaited its verdict, and died with the rank. The lag of 223 was then gone. A rank now
 sends its steps in order, and on a new link it sends the unconfirmed ones again before any other.
+
+A review that set out from those two found two more, each beyond one fault, and each a wrong answer where `ResultsMissed` or a restart was due.
+
+| Defect | Now |
+|---|---|
+| The scheduler and the tree's root died with a verdict that only the root's ranks had heard. If a rank then left, the open offer was withdrawn, and an accepted step was `skipped`. | Offers inherited without the root are unknown if they are withdrawn. |
+| With the scheduler and one keeper gone, the other keeper's latest results were thrown away with the doubted state, and computed again (seed 228986, at 008879d). | They stay, and only the state is forfeited. |

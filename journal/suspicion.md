@@ -71,11 +71,20 @@ dispute. The simulator then showed that it needs no slow link: two workers cut o
 |---|---|---|
 | Each eviction frees the bench | No result in 60 s | 38 evictions, until the ranks left |
 | It does not free one that was at odds with several others | Over 70% of the steps | 84 evictions, and no result in 300 s |
-| **The same, and timeouts double from the third eviction that follows another within 4 s** | The same | 4 evictions, and the run ended by itself |
+| The same, and timeouts double from the third eviction that follows another within 4 s (dad8226) | The same | 4 evictions, and the run ended by itself |
 
 We expected the second row to cure both. It spread the storm over more workers, because each eviction moves a backlog through links that are
 already full. Longer timeouts had been set aside above for slowing every true fault. Tied to a storm they slow none but those of the next
 minute. That run still had a gap of 116 s, and `close` timed out: its links carry three quarters of what the ranks put.
+
+A review of that found three faults in it, and one older. We had taken a test that passed for a rule that was right.
+
+| What happened | Now |
+|---|---|
+| Three link resets, each after the last one's repair, raised the timeouts, and one more every 35 s kept doubling them. A pause then cost 13 s. | A storm is evictions less than 3 s apart, the time of a first bench. Only those raise or prolong the patience. |
+| A cut-off worker doubted its own links later, but gave up on a rank as soon as before. It ended the run, and a step was lost. | The rank's timeout grows with the rest. |
+| At 16 times, closing ranks gave up before their paused primary was suspected. | 8 times at most. With 4, a simulated network of 4 s bursts never settled. |
+| One machine with several workers reached no other worker. Its second worker tied with a healthy one, so they took turns, with no result in 150 s. | A culprit's neighbours in the same dispute go with it, and a tie goes against the machine. The gap is 1.7 s. |
 
 ## Still open
 

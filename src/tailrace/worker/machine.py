@@ -126,7 +126,7 @@ class Store(Machine):
                 feeder.report_losses()
 
     def advance(self, now: float) -> None:
-        if self._scheduler is None and self.ticks >= self._dial_at:
+        if self._scheduler is None and self.ticks >= self._dial_at and not self.refusal:
             self._scheduler, self._dial_at = self.dial(SCHEDULER), self.ticks + 1
             self.send(self._scheduler, m.Enlist(self.member, self._sealed, self.leaving))
         if not self._stirred:
