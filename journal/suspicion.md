@@ -81,12 +81,19 @@ A review of that found three faults in it, and one older. We had taken a test th
 
 | What happened | Now |
 |---|---|
-| Three link resets, each after the last one's repair, raised the timeouts, and one more every 35 s kept doubling them. A pause then cost 13 s. | A storm is evictions less than 3 s apart, the time of a first bench. Only those raise or prolong the patience. |
+| Three link resets, each after the last one's repair, raised the timeouts, and one more every 35 s kept doubling them. A pause then cost 13 s. | Only a storm's evictions raise or prolong the patience. See below for what a storm is. |
 | A cut-off worker doubted its own links later, but gave up on a rank as soon as before. It ended the run, and a step was lost. | The rank's timeout grows with the rest. |
 | At 16 times, closing ranks gave up before their paused primary was suspected. | 8 times at most. With 4, a simulated network of 4 s bursts never settled. |
 | One machine with several workers reached no other worker. Its second worker tied with a healthy one, so they took turns, with no result in 150 s. | A culprit's neighbours in the same dispute go with it, and a tie goes against the machine. The gap is 1.7 s. |
 
+We first told a storm by time alone: evictions less than 3 s apart, the length of a first bench (9adeec6). Real storms came 2.4 to 3.9 s apart, and
+two runs on the slow links had 7 and 28 evictions. No threshold parts those from faults that follow a repair. What does is that after a true
+fault, results come again. So a storm is now three evictions with no result between them, and two runs had 5 and 6.
+
 ## Still open
+
+Two workers that both reach no peer can still look like a storm, as they are tried again in turn. In 150 simulated seconds 534 of 750 steps
+were analysed, with one gap of 34 s.
 
 A POD that sends 23 GB of state a step between 256 workers had 9 evictions of healthy workers in 60 steps, and 2 in 45 steps once
 state had its own link. Those are single runs. In the second, no store's loop was ever 0.8 s late, so the silence was the network's.

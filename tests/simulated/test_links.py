@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tailrace.protocol.messages import Kind
-from tailrace.scheduler.patience import Patience
+from tailrace.scheduler.patience import MAX_FACTOR, Patience
 from tailrace.worker.replicas import Replicas
 from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Story, both_ways
 from tests.simulated.users import Simulation
@@ -167,7 +167,7 @@ def test_two_workers_that_reach_no_peer_do_not_free_each_other_from_the_bench():
     world, workers = story.world, story.cluster.workers
     cuts = {pair[::way] for pair in product(workers[:2], workers) for way in (1, -1)}
     world.cuts |= cuts
-    world.run(20)
+    assert not world.run(20, lambda: story.scheduler.placement.patience > 1)
     before = story.simulation.position
     world.run(60)
     used = [got for got in story.results if got.status == "ok" and got.step >= before]
@@ -223,3 +223,27 @@ def test_a_patient_primary_that_is_cut_off_does_not_give_up_on_its_rank(factor):
         world.run(10)
         assert not story.reader.done
         assert story.finish() == []
+
+
+def test_ranks_that_close_on_a_paused_primary_end_their_run_at_the_greatest_patience():
+    with mock.patch.object(Patience, "factor", lambda *_: MAX_FACTOR):
+        story = Story(workers=4)
+        story.simulation.halted = set(range(SIZE))
+        story.world.run(2)
+        story.primary(2).paused = True
+        story.simulation.last_step = 0
+        story.simulation.go_on()
+        assert story.world.run(15, lambda: story.reader.done)
+    assert not story.aborted
+
+
+@pytest.mark.parametrize(("factor", "evictions"), [(1, 1), (4, 0)])
+def test_a_patient_scheduler_bears_a_root_that_neither_it_nor_the_ranks_hear_for_a_while(factor, evictions):
+    with mock.patch.object(Patience, "factor", lambda *_: factor):
+        story = Story(workers=4)
+        story.world.run(1)
+        (root := story.primary(0)).paused = True
+        story.world.run(4)
+        story.world.resume(root)
+        assert story.finish() == []
+    assert story.scheduler.roster.evictions == evictions

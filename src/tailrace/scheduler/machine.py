@@ -226,12 +226,15 @@ class Scheduler(Machine):
 
     def _run(self, now: float) -> None:
         catalogue, admission = self.catalogue, self.catalogue.admission
+        tracks = admission.ledger.tracks
         for tally in self._tallies:
             if admission.tally and tally.serial > admission.tally.serial:
                 self._root_deaf = 0
             if catalogue.run:
                 admission.absorb(tally, now)
         self._tallies.clear()
+        if admission.ledger.tracks != tracks:
+            self.roster.patience.progressed()
         if admission.tally is None:
             return
         self._absent = {
@@ -300,11 +303,11 @@ class Scheduler(Machine):
         reports = {link: worker.report for link, worker in self.roster.workers.items() if worker.report}
         if not reports or not self._catch_up(reports):
             return False
-        quiet_ticks = (self.ticks - self._reported_at) // self.placement.patience
-        awaited = self.roster.awaited(
-            self.placement.members, even_suspects=quiet_ticks < SUSPECT_REPORT_TICKS
-        )
-        if awaited and quiet_ticks < REPORT_TICKS:
+        quiet_ticks, patience = self.ticks - self._reported_at, self.placement.patience
+        # A closing rank that has complained does not wait long for its next primary.
+        grace_ticks = min(REPORT_TICKS, SUSPECT_REPORT_TICKS * patience)
+        awaited = self.roster.awaited(self.placement.members, even_suspects=quiet_ticks < grace_ticks)
+        if awaited and quiet_ticks < REPORT_TICKS * patience:
             return False
         if self._lacks_witnesses():
             return self.ticks - self._sealed_at >= self._lost_timeout_ticks

@@ -4,9 +4,10 @@ On a congested network every eviction moves data, which silences the next worker
 off the transfers of the last. Nothing but longer timeouts ends that.
 """
 
-STORM_TICKS = 30
-"""No longer than a first bench, so that faults which each follow the last one's repair make no storm."""
 STORM_EVICTIONS = 3
+"""In a row, with no result between them. After a true fault, results come again."""
+STORM_TICKS = 60
+"""The most between two of them, since an idle cluster has no results either."""
 CALM_TICKS = 600
 MAX_FACTOR = 8
 
@@ -19,10 +20,13 @@ class Patience:
     def factor(self, ticks: int) -> int:
         return self._factor if ticks - self._raised_at < CALM_TICKS else 1
 
+    def progressed(self) -> None:
+        self._in_a_row = 0
+
     def evicted(self, ticks: int) -> None:
         """For a worker that is alive, and was only at odds with others."""
         factor = self.factor(ticks)
-        stormy = ticks - self._evicted_at < (2 * factor - 1) * STORM_TICKS  # Patience itself spaces them out.
+        stormy = ticks - self._evicted_at < factor * STORM_TICKS
         self._in_a_row, self._evicted_at = 1 + (self._in_a_row if stormy else 0), ticks
         if self._in_a_row >= STORM_EVICTIONS:
             self._factor, self._raised_at = min(MAX_FACTOR, 2 * factor), ticks
