@@ -27,6 +27,7 @@ def laplacian(x):
 CASES = {
     "arithmetic": lambda x: (2 - x) * x / (1 + x**2) - abs(-x) % 0.3,
     "shared operand": lambda x: (y := x + 1) * (y - 2) + np.real(y) + y,
+    "parts by name": lambda x: np.real(val=x) + np.imag(val=x * 2j),
     "comparisons": lambda x: (x > 0) & ~(x >= 1) | (x == x[:, :1]),
     "two outputs": lambda x: np.divmod(x, 0.4)[1] + np.modf(x)[1],
     "ufunc options": lambda x: np.add(x, 1, dtype="float32"),

@@ -13,7 +13,8 @@ from tailrace.graph.functions.registry import by_name, implements
 
 
 @implements(np.shape, np.ndim, np.real, np.imag)
-def _attribute(function: Any, x: VirtualArray) -> Any:
+def _attribute(function: Any, *args: Any, **options: Any) -> Any:
+    x, _ = by_name(function, args, options)
     return getattr(x, function.__name__)
 
 
