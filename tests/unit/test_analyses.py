@@ -5,6 +5,7 @@ import pytest
 
 from tailrace import alert, derivative
 from tailrace.analyses import Alert
+from tailrace.graph.expressions import in_order
 from tests.unit.harness import Simulation
 
 TIMES = np.array([0.0, 0.1, 0.35, 0.4, 1.0, 1.7])
@@ -55,6 +56,12 @@ def test_a_higher_order_is_exact_for_a_polynomial_on_uneven_times_and_skips(orde
     sim = Simulation({"x": (TIMES**order + TIMES)[:, None] * np.ones(4)}, times=TIMES)
     values = sim.values(derivative(sim["x"], order=order), skipped={2})
     np.testing.assert_allclose(values, np.full((5 - order, 4), expected))
+
+
+def test_the_operations_of_a_derivative_do_not_double_with_each_order(phi):
+    x = Simulation({"phi": phi})["phi"]
+    low, high = (len(in_order(derivative(x, order=order).expression)) for order in (5, 10))
+    assert high <= 4 * low
 
 
 def test_time_that_does_not_advance_fails_that_step_alone(phi):

@@ -19,18 +19,23 @@ def derivative(x: VirtualArray, *, order: int = 1) -> VirtualArray:
     the polynomial through the last `order + 1` used steps, however they are spaced.
     """
     require_numbers("derivative", x)
-    for span in range(1, whole_number("order", order, 1) + 1):
-        x = _rate(x, (x.time - x.time.lag(span)) / span)
-    return x
+    time = x.time
+    # Each order at one lag, from the earliest on. Lagging the order below instead would double the work.
+    rates: list[VirtualArray] = []
+    for lag in range(whole_number("order", order, 1), -1, -1):
+        earlier, rates = rates, [x.lag(lag) if lag else x]
+        for span, before in enumerate(earlier, 1):
+            rates.append(_rate(rates[-1], before, (time.lag(lag) - time.lag(lag + span)) / span))
+    return rates[-1]
 
 
-def _rate(x: VirtualArray, interval: VirtualArray) -> VirtualArray:
+def _rate(x: VirtualArray, before: VirtualArray, interval: VirtualArray) -> VirtualArray:
     interval = interval.map(_forward, elementwise=True)
     if x.dtype.kind not in "fc":
-        change = x.map(_exact_difference, x.lag(1), elementwise=True)
+        change = x.map(_exact_difference, before, elementwise=True)
     else:
-        x = x.astype(np.float32) if x.dtype == np.float16 else x
-        change = x - x.lag(1)
+        x, before = (each.astype(np.float32) if each.dtype == np.float16 else each for each in (x, before))
+        change = x - before
     # The plus sign keeps a later sum of products from widening this arithmetic too.
     rate: VirtualArray = +(change / interval)
     return rate
