@@ -114,3 +114,7 @@ spent with the last result. The handover stays, for a rank that closes long befo
 | Send the farewell first | It also means "I can supply nothing more". After a failover the new primary would call a step lost that the rank still holds. |
 | Tell only the rule for lagged steps | Static arrays are kept until their job ends, so they would still have to travel. |
 | Let the next run start at the early end too | A closing rank that had not heard of its last step lost its run, and kept the step `pending`. The ledger has a second flag for that. |
+
+The last check found the same circle once more. Open offers were withdrawn at the first farewell, but a rank with a step that awaits its verdict
+says none. Beside a paused rank, `close` sat out its timeout, in one of 74 endings amid faults. A rank that has been closing for 3 s now counts
+as having left, as far as offers go. Withdrawing them at once would skip the last steps of a healthy run whose ranks are a little apart.

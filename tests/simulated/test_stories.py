@@ -328,3 +328,19 @@ def test_results_published_without_a_scheduler_outlive_it_and_one_keeper():
     (late,) = cluster.read(100, ("salted",), "late")
     world.run(2)
     assert {got.step: got.value for got in late.reading.results if got.step in published} == published
+
+
+def test_close_does_not_wait_for_the_votes_of_a_paused_rank():
+    story = Story()
+    world, simulation, paused = story.world, story.simulation, story.simulation.nodes[2]
+    simulation.halted, paused.paused = {2}, True
+    assert world.run(
+        10, lambda: simulation.receipts[0][-1][0].step in simulation.nodes[0].machine.notice.offers
+    )
+    simulation.last_step = simulation.position + 1
+    assert world.run(5, lambda: sum(map(bool, simulation.closed)) == SIZE - 1)
+    simulation.go_on()
+    assert world.run(30, lambda: story.reader.done and all(simulation.closed))
+    assert not story.aborted
+    used = [got.step for got in story.results if got.status == "ok"]
+    assert judge(Record(simulation.logs(), [story.reader.reading]), users.models(SIZE, used)) == []

@@ -32,6 +32,8 @@ from tailrace.protocol.machine import (
 
 MAX_RETRY_TICKS = 5
 JOIN_PATIENCE_TICKS = 100
+VERDICT_PATIENCE_TICKS = 2 * SUSPECT_TICKS
+"""Of a closing rank. It outlasts a failover, so that its last steps are not skipped for that."""
 
 
 class Rank(Machine):
@@ -48,7 +50,7 @@ class Rank(Machine):
         self._machine = machine
         self._scheduler: Link | None = None
         self._primary: Link | None = None
-        self._asked_at = self._ask_at = self._retry_ticks = 0
+        self._asked_at = self._ask_at = self._retry_ticks = self._closing_ticks = 0
         self._forget_run()
 
     def _forget_run(self) -> None:
@@ -158,6 +160,7 @@ class Rank(Machine):
             self._primary, self._routed, self._doubt = None, False, True
 
     def watch(self, heard: Set[Link]) -> None:
+        self._closing_ticks += self.closing
         if self._scheduler is not None and self.ticks - self._asked_at > JOIN_PATIENCE_TICKS:
             self._stop_asking()
         if not self._address:
@@ -213,17 +216,18 @@ class Rank(Machine):
 
     def _report(self, ready: bool) -> None:
         no = frozenset(s for s in self.notice.offers if s < self.position and s not in self.votes)
-        told = self._told
-        unmoved = told and (told.position, told.ready, told.closing) == (self.position, ready, self.closing)
+        told, flags = self._told, (ready, self.closing, self._closing_ticks >= VERDICT_PATIENCE_TICKS)
+        unmoved = told and (told.position, told.ready, told.closing, told.impatient) == (
+            self.position,
+            *flags,
+        )
         if told and unmoved and self.votes <= told.yes and no <= told.no:
             low = told.low
             if low == self.position or not self._heard(low):
                 return
         low = min([self.position, *(step for step in self.outbox.parcels if not self._heard(step))])
         yes, holding = frozenset(self.votes), frozenset(self.outbox.parcels)
-        self._told = m.Standing(
-            self._routed_in, self.position, low, yes, no, holding, self.stall_s, ready, self.closing
-        )
+        self._told = m.Standing(self._routed_in, self.position, low, yes, no, holding, self.stall_s, *flags)
         self._tell_primary(self._told)
 
     def _heard(self, step: int) -> bool:

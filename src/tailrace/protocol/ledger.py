@@ -108,6 +108,7 @@ class Tally(Message):
     active: bool = False
     """Some rank has yet to leave, though it may be closing."""
     left: bool = False
+    """Some rank has left, or is impatient to, so no more steps are admitted."""
     gone: frozenset[int] = frozenset()
     """Some of the ranks that left without closing."""
     heads: dict[int, Head] = {}

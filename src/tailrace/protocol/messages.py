@@ -153,6 +153,8 @@ class Standing(Message):
     """Every step from `position` on will be cut by the epoch's contract."""
     closing: bool
     """It will put no more. Its farewell follows once it has handed over what it holds."""
+    impatient: bool
+    """It has been closing for long enough. Open offers should go, or it would wait for another's vote."""
 
 
 class Release(Message):

@@ -144,6 +144,7 @@ class Ranks:
         offers = frozenset(self._view.ledger.notice.offers)
         yes, no, gone = offers, frozenset[int](), set()
         reached, low, stall_s, present, active, closing = 0, FOREVER, 0.0, True, 0, 0
+        impatient = any(seat.standing and seat.standing.impatient for seat in self._seats.values())
         for rank, seat in self._seats.items():
             standing, reached = seat.standing, max(reached, seat.reached)
             if standing:
@@ -170,7 +171,7 @@ class Ranks:
             lingering=any(attach.rank not in self._seats for attach in self.attached.values()),
             putting=active > closing,
             active=active > 0,
-            left=active < len(self._seats),
+            left=active < len(self._seats) or impatient,
             gone=frozenset(gone),
             stall_s=stall_s,
             severed=any(seat.hung_up and seat.closed_at is None for seat in self._seats.values()),
