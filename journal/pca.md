@@ -147,3 +147,15 @@ width. Rotating and taking turns together used only every other rank.
 Raising would mark the step `failed`, and hide the PCA for as long as the simulation stays broken. The step is instead
 left out and counted in `steps_left_out`; `alert` is the analysis that calls for attention. The test is made on the
 small merged matrix, so it costs no pass over the data.
+
+## A field larger than a worker's memory
+
+The state is chunked so that no worker need hold the field. Two runs at 5cdd1ef tested that, with a density near 1e19 of 1,074 MB, so
+23 GB of state, and 256 workers limited to 1,000 MB each, on 64 two-core virtual machines. 2,048 uneven ranks put a step every 5 s
+(`benchmarks.pod` with `--side 16384 --ranks 2048 --steps 45 --period 5`). Early in each run, a machine with four workers was killed.
+That load is near the cluster's limit: in the first run a step took 5.4 s, so results fell behind.
+
+| Seed | Steps used, skipped | With NaN | Largest worker in each fifth of the run, MB | Median delay | Worst variance, and `error` | Worst component |
+|---|---|---|---|---|---|---|
+| 90417 | 42, 3 | 2 | 869, 870, 870, 870, 896 | 14.0 s | 0.00017, 0.00007 | 0.09° |
+| 51208 | 45, 0 | 2 | 765, 764, 764, 764, 766 | 4.7 s | 0.00012, 0.00019 | 0.10° |
