@@ -91,6 +91,7 @@ def parser() -> argparse.ArgumentParser:
     ranks.add_argument("--start-at", type=float, help="Unix time of step 0; by default when the job is ready")
     ranks.add_argument("--no-wait", action="store_true", help="put with wait=False")
     ranks.add_argument("--close-timeout", type=float, default=30)
+    ranks.add_argument("--default-close", action="store_const", const=None, dest="close_timeout", default=30)
 
     analyst.add_argument("--job", default="checker", help="the job's name")
     names = ["total", "carried", "rate", "alert", "modes", "pod", "slow"]

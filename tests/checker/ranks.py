@@ -104,15 +104,20 @@ class Ranks:
             self._log.write(Puts(changed))
         self._pending = [entry for entry in self._pending if entry[1].final == "pending"]
 
-    def close(self, timeout_s: float) -> None:
-        """Closes all at once, as separate ranks would, and takes a last look at every receipt."""
+    def close(self, timeout_s: float | None) -> None:
+        """Closes all at once, as separate ranks would, and takes a last look at every receipt.
+
+        None is for the bridge's default.
+        """
+
+        limit_s = 600 if timeout_s is None else timeout_s
 
         def close_one(rank: int) -> Ended:
             began = time.perf_counter()
-            summary = self.bridges[rank].close(timeout=timeout_s)
+            summary = self.bridges[rank].close(*[] if timeout_s is None else [timeout_s])
             took_s = time.perf_counter() - began
             return Ended(
-                rank, Closed(summary.accepted, summary.skipped, summary.undelivered, took_s, timeout_s)
+                rank, Closed(summary.accepted, summary.skipped, summary.undelivered, took_s, limit_s)
             )
 
         with ThreadPoolExecutor(len(self.bridges)) as pool:

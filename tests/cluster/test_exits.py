@@ -1,9 +1,13 @@
 """Ranks that end untidily: with no `close`, through a forked child, or by a signal."""
 
+import os
+import signal
 import subprocess
 import sys
+import threading
 import time
 
+import numpy as np
 import pytest
 
 import tailrace
@@ -84,3 +88,20 @@ sys.stdin.read()
         assert rank.stdout.readline() == "accepted\n"
     rank.communicate(timeout=60)
     assert rank.returncode == 0
+
+
+def test_by_default_close_outwaits_its_timeout_for_a_step_that_a_live_worker_has_yet_to_take(monkeypatch):
+    monkeypatch.setattr("tailrace.bridge.api.CLOSE_TIMEOUT_S", 0.01)
+    block = tailrace.Block((5,), (0,), (5,), "f8")
+    with (
+        tailrace.LocalCluster(1) as cluster,
+        tailrace.Client(cluster.address) as client,
+        tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": block}) as bridge,
+    ):
+        job = client.submit({"sum": client.array("x").sum(axis=1)})
+        assert bridge.wait_for_analysis()
+        os.kill(store := cluster.workers[0].pids[0], signal.SIGSTOP)
+        threading.Timer(0.5, os.kill, (store, signal.SIGCONT)).start()
+        bridge.put({"x": np.ones(5)}, wait=False)
+        assert bridge.close().undelivered == []
+        assert [result.value for result in job.results("sum")] == [5]

@@ -29,6 +29,7 @@ def main() -> None:
     parser.add_argument("--mbit", type=float, default=150, help="each worker's link, in Mbit/s")
     parser.add_argument("--kill-after", type=float, default=85, help="seconds from the first put")
     parser.add_argument("--victim", type=int, default=3, help="the worker to kill")
+    parser.add_argument("--default-close", action="store_true", help="in place of a timeout of 30 s")
     parser.add_argument("--only", nargs="+", default=["total", "carried", "rate", "alert"])
     options, for_the_judge = parser.parse_known_args()
     judging = checker_parser().parse_args(["judge", str(options.directory), *for_the_judge])
@@ -46,7 +47,8 @@ def main() -> None:
         run.start_analyst("--only", *options.only)
         run.serving(len(machines))
         processes = min(field.size, PROCESSES)
-        run.start_ranks("--steps", options.steps, field=field, period_s=options.period, processes=processes)
+        flags = ["--steps", options.steps, *["--default-close"] * options.default_close]
+        run.start_ranks(*flags, field=field, period_s=options.period, processes=processes)
         eventually(run.steps_put, "the first put")
         time.sleep(options.kill_after)
         site.workers[options.victim].kill()

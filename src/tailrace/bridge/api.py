@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from math import isfinite, prod
 from operator import index
 from time import perf_counter, sleep
-from typing import Any, Protocol, Self
+from typing import Any, Literal, Protocol, Self
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -27,6 +27,8 @@ from tailrace.protocol.messages import Join
 WAIT_SHARE = 0.75
 """Of `put_timeout`. The rest is for the thread to get a core again, which has taken 30 ms on a busy node."""
 CLOSE_TIMEOUT_S = 30
+DRAIN_TIMEOUT_S = 600
+"""By default, for steps that a live worker is still taking. Leaving sooner could lose accepted ones."""
 MIN_QUIET_S = 0.002
 MAX_QUIET_S = 0.05
 TURN_S = 0.005
@@ -168,7 +170,7 @@ class Bridge:
                 waiting_for=self._shell.waiting_for,
             )
 
-    def close(self, timeout: float | None = CLOSE_TIMEOUT_S) -> Summary:
+    def close(self, timeout: float | Literal["auto"] | None = "auto") -> Summary:
         """Hands over what is in flight. Waits for the cluster, and never for another rank."""
         self._check_process()
         return self._summary or self._close(timeout, patient=True)
@@ -182,9 +184,9 @@ class Bridge:
     def _leave(self, *, patient: bool) -> None:
         """A forked child passes here too, on its way out."""
         if os.getpid() == self._pid and self._summary is None:
-            self._close(CLOSE_TIMEOUT_S, patient=patient)
+            self._close("auto", patient=patient)
 
-    def _close(self, timeout: float | None, *, patient: bool) -> Summary:
+    def _close(self, timeout: float | Literal["auto"] | None, *, patient: bool) -> Summary:
         """Only a `patient` close waits for a cluster that is gone, and only for the sake of steps."""
         machine, shell, outbox = self._machine, self._shell, self._machine.outbox
 
@@ -195,7 +197,9 @@ class Bridge:
         with self._lock:
             machine.close()
         self._loop.call_soon_threadsafe(shell.flush)
-        shell.wait(is_over, timeout)
+        shell.wait(is_over, CLOSE_TIMEOUT_S if timeout == "auto" else timeout)
+        if timeout == "auto":
+            shell.wait(lambda: is_over() or not machine.draining, DRAIN_TIMEOUT_S - CLOSE_TIMEOUT_S)
         with self._lock:
             self._summary = Summary(outbox.totals["accepted"], outbox.totals["skipped"], outbox.undelivered())
             outbox.abandon()

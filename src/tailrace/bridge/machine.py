@@ -19,6 +19,7 @@ from tailrace.protocol.documents import buffer_slots
 from tailrace.protocol.jobs import Part
 from tailrace.protocol.ledger import Notice
 from tailrace.protocol.machine import (
+    BACKOFF_TICKS,
     BEAT_TICKS,
     FAREWELL_TICKS,
     SCHEDULER,
@@ -72,6 +73,12 @@ class Rank(Machine):
     def forsaken(self) -> bool:
         """Whether a live scheduler would have been asked for another primary by now."""
         return self._silent >= 2 * SUSPECT_TICKS
+
+    @property
+    def draining(self) -> bool:
+        """Whether a worker was heard lately, and more is left than steps that lack a verdict."""
+        steps = self.outbox.steps()
+        return self._silent < BACKOFF_TICKS and (not steps or any(map(self._heard, steps)))
 
     @property
     def admitted(self) -> bool:

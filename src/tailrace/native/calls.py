@@ -26,7 +26,7 @@ SIGNATURES: dict[str, tuple[Any, ...]] = {
     "wait_for_receipt": (c_void_p, POINTER(CReceipt), c_double),
     "statistics": (c_void_p, POINTER(CTotals)),
     "close": (c_void_p, c_double, POINTER(CTotals)),
-    "close_all": (c_double,),
+    "close_all": (),
 }
 """The members of `struct tailrace_calls`, in order. Each returns an int."""
 
@@ -119,8 +119,11 @@ class Calls:
             self._report(f"tailrace_close: steps {list(undelivered)} were not delivered in {timeout_s:g} s")
         return len(undelivered)
 
-    def close_all(self, timeout_s: float) -> int:
-        return sum(self.close(handle, timeout_s, None) for handle in list(self._open))
+    def close_all(self) -> int:
+        if undelivered := [step for each in self._open.values() for step in each.bridge.close().undelivered]:
+            self._report(f"at exit: steps {undelivered} were not delivered")
+        self._open.clear()
+        return len(undelivered)
 
     def _find(self, handle: int) -> OpenBridge:
         if handle not in self._open:

@@ -114,7 +114,7 @@ int tailrace_statistics(tailrace_bridge *bridge, tailrace_totals *totals);
 
 /* Hands over what is in flight and frees the bridge. Returns the number of steps that it could not
  * deliver, which tailrace_error() then names. `totals` may be NULL. A bridge that is still open
- * when the program exits is closed then, with a timeout of 30 s. */
+ * when the program exits is closed then: within 30 s, or 600 s while a worker still takes its steps. */
 int tailrace_close(tailrace_bridge *bridge, double timeout_s, tailrace_totals *totals);
 
 /* The calling thread's latest failure, or "". */

@@ -13,7 +13,7 @@ struct tailrace_calls {
     int (*wait_for_receipt)(tailrace_bridge *, tailrace_receipt *, double);
     int (*statistics)(tailrace_bridge *, tailrace_totals *);
     int (*close)(tailrace_bridge *, double, tailrace_totals *);
-    int (*close_all)(double);
+    int (*close_all)(void);
 };
 
 /* Leaves `calls` as it is on failure, and passes the cause to `report`. */

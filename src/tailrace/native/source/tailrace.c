@@ -10,8 +10,6 @@
 
 #include "interpreter.h"
 
-#define EXIT_TIMEOUT_S 30
-
 static struct tailrace_calls calls;
 static pthread_once_t started = PTHREAD_ONCE_INIT;
 static _Atomic pid_t owner;
@@ -59,7 +57,7 @@ static int is_forked(void) {
 /* As exit flushes files. A signal handler may exit in the middle of a call, which then holds locks. */
 static void close_at_exit(void) {
     if (owner == getpid() && !calls_under_way && tailrace_interpreter_runs())
-        SHIELDED(calls.close_all(EXIT_TIMEOUT_S));
+        SHIELDED(calls.close_all());
 }
 
 static void start(void) {
