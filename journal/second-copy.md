@@ -118,3 +118,15 @@ spent with the last result. The handover stays, for a rank that closes long befo
 The last check found the same circle once more. Open offers were withdrawn at the first farewell, but a rank with a step that awaits its verdict
 says none. Beside a paused rank, `close` sat out its timeout, in one of 74 endings amid faults. A rank that has been closing for 3 s now counts
 as having left, as far as offers go. Withdrawing them at once would skip the last steps of a healthy run whose ranks are a little apart.
+
+What was left was a backlog that itself outlasts 30 s. We first wrote that down as a limit, with advice to pass a longer timeout. But with a
+worker killed on 6.3 Mbit/s links, the ranks left with the only copies, and 22 steps that all had accepted were lost on default settings.
+
+| Option | Outcome |
+|---|---|
+| Hand over one step at a time | One run at 19 Mbit/s still timed out, and lost 10 pending steps. |
+| Bound the backlog by the rate of commits | Not built. One hung step would then cause skips before its deadline. |
+| Give up after 30 s with no progress | Not built. Those links went 116 s without a result, and recovered. |
+| **Wait up to 600 s while the worker answers** (17eeb99) | Three runs closed in 62 to 124 s, and lost nothing. |
+
+The price: with the scheduler and the standby both dead nothing can move, and the primary still answers, so `close` sits out all 600 s.

@@ -46,7 +46,7 @@ int main(int argc, char **argv) {
         advance(phi, rows, rank, size);
     }
     tailrace_totals totals;
-    tailrace_close(bridge, 30, &totals);
+    tailrace_close(bridge, 600, &totals);
 
     if (rank == 0) printf("%" PRId64 " steps accepted, %" PRId64 " skipped\n", totals.accepted, totals.skipped);
     free(phi);

@@ -60,7 +60,7 @@ int main(int argc, char **argv) {
         advance(grid, rows, rank, size);
     }
     tailrace_totals totals;
-    tailrace_close(bridge, 30, &totals);
+    tailrace_close(bridge, 600, &totals);
 
     if (rank == 0) std::cout << totals.accepted << " steps accepted, " << totals.skipped << " skipped\n";
     MPI_Finalize();

@@ -43,7 +43,7 @@ program drift
     call tailrace_put(bridge, 0.1d0 * step, "phi", phi(1:nx, 1:columns))
     call advance()
   end do
-  call tailrace_close(bridge, 30d0, totals)
+  call tailrace_close(bridge, 600d0, totals)
 
   if (rank == 0) print '(i0, a, i0, a)', totals%accepted, " steps accepted, ", totals%skipped, " skipped"
   call MPI_Finalize(ierr)

@@ -34,7 +34,7 @@ bridge.wait_for_analysis(timeout=60)
 for step in range(steps):
     bridge.put({"phi": interior}, time=0.1 * step)
     advance()
-summary = bridge.close(timeout=30)
+summary = bridge.close()
 
 if comm.rank == 0:
     print(f"{summary.accepted} steps accepted, {summary.skipped} skipped")
