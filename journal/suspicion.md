@@ -83,7 +83,7 @@ A review of that found three faults in it, and one older. We had taken a test th
 |---|---|
 | Three link resets, each after the last one's repair, raised the timeouts, and one more every 35 s kept doubling them. A pause then cost 13 s. | Only a storm's evictions raise or prolong the patience. See below for what a storm is. |
 | A cut-off worker doubted its own links later, but gave up on a rank as soon as before. It ended the run, and a step was lost. | The rank's timeout grows with the rest. |
-| At 16 times, closing ranks gave up before their paused primary was suspected. | 8 times at most. With 4, a simulated network of 4 s bursts never settled. |
+| At 16 times, closing ranks gave up before their paused primary was suspected. | 8 times at most, and a seal waits no more than 0.8 s for a suspect. With 4, a simulated network of 4 s bursts never settled. |
 | One machine with several workers reached no other worker. Its second worker tied with a healthy one, so they took turns, with no result in 150 s. | A culprit's neighbours in the same dispute go with it, and a tie goes against the machine. The gap is 1.7 s. |
 
 We first told a storm by time alone: evictions less than 3 s apart, the length of a first bench (9adeec6). Real storms came 2.4 to 3.9 s apart, and
