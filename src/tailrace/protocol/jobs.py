@@ -6,6 +6,7 @@ from typing import Literal, TypeAlias
 from msgspec import Struct
 
 from tailrace.protocol.boxes import Box
+from tailrace.protocol.labels import Labels
 
 FOREVER = sys.maxsize
 KEEPER = -1
@@ -51,6 +52,8 @@ class AnalysisSpec(Struct, frozen=True):
     scratch_bytes: dict[int, int]
     """By home: an estimate of the intermediate values that wait there during one step."""
     program: bytes
+    labels: dict[str, Labels] = {}
+    """For each labelled array in the value, by its key: "" for the value itself, and "a.b" if nested."""
 
 
 class JobSpec(Struct, frozen=True):
