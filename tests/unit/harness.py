@@ -138,7 +138,8 @@ class _Run:
         self.carried, self.outcomes = {}, {}
         self.state = dict.fromkeys(spec.state_bytes, b"")
         for worker, runner in self.runners.items():
-            runner.receive(tasks.Load(0, worker, primaries, STATIC_STEP), spec.program)
+            share = spec.program.share(home for home in spec.homes if primaries[home] == worker)
+            runner.receive(tasks.Load(0, worker, primaries, STATIC_STEP), share.pack())
             assert runner.take() == [(tasks.Loaded(0), b"")]
 
     def post(self, worker, message, payload=b""):

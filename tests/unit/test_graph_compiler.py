@@ -322,3 +322,13 @@ REFUSALS = [
 def test_what_cannot_work_is_refused_at_once(sim, f, message):
     with pytest.raises((TypeError, ValueError, IndexError), match=message):
         compile_job("job", {"a": f(sim["x"])}, 1.0)
+
+
+@pytest.mark.parametrize("multiply", [np.multiply])
+def test_each_home_gets_only_its_own_part_of_a_large_constant(multiply):
+    weights = np.random.default_rng(0).normal(size=(64, 1024))
+    sim = Simulation({"x": np.ones((1, 64, 1024))}, (8,))
+    analysis = multiply(sim["x"], weights).sum((1, 2))
+    program = sim.compile(analysis).program
+    assert max(program.share([rank]).nbytes for rank in range(8)) < weights.nbytes / 7
+    np.testing.assert_allclose(sim.values(analysis, workers=8), [weights.sum()])

@@ -38,7 +38,7 @@ X = SIM["x"]
 class Driver:
     def __init__(self, analysis, worker=0, primaries=(0, 0, 0)):
         self.spec, self.runner = SIM.compile(analysis), Runner()
-        self.runner.receive(Load(7, worker, list(primaries), STATIC_STEP), self.spec.program)
+        self.runner.receive(Load(7, worker, list(primaries), STATIC_STEP), self.spec.program.pack())
         assert self.runner.take() == [(Loaded(7), b"")]
 
     def pieces(self, step, ranks=(0, 1)):
@@ -230,7 +230,7 @@ def test_a_missing_module_is_reported_by_the_workers_that_need_it(monkeypatch):
     errors = []
     for worker in (0, 1):
         loading = Runner()
-        loading.receive(Load(0, worker, [0, 1, 1], STATIC_STEP), spec.program)
+        loading.receive(Load(0, worker, [0, 1, 1], STATIC_STEP), spec.program.pack())
         errors += [message.error for message, _ in loading.take()]
     assert errors[0].startswith("module 'my_tools' is missing on the workers")
     assert errors[1] == ""
@@ -270,7 +270,7 @@ def test_a_large_state_that_stays_with_its_executor_gives_the_same_modes_as_one_
     sim = Simulation({"x": np.random.default_rng(0).random((4, 20_000))}, (1,))
     analysis = incremental_pca(sim["x"], 2, feature_axes=(1,))
     spec, kept, saved, answers = sim.compile(analysis), Runner(), [], []
-    kept.receive(Load(0, 0, [0, 0], STATIC_STEP), spec.program)
+    kept.receive(Load(0, 0, [0, 0], STATIC_STEP), spec.program.pack())
     for step in range(4):
         parts, payload = sim.piece(spec.reads[0], step)
         kept.receive(Arrived(step, 0, parts), payload)
@@ -284,3 +284,20 @@ def test_a_large_state_that_stays_with_its_executor_gives_the_same_modes_as_one_
                     answers.append(pickle.loads(payload).components)
     assert saved[-1] is saved[-2]
     np.testing.assert_equal(answers, [value.components for value in sim.values(analysis)])
+
+
+class UnspeakableError(Exception):
+    def __str__(self):
+        raise RuntimeError
+
+
+@pytest.mark.parametrize(
+    ("error", "words"),
+    [(OSError("no file caf\udce9"), "no file caf\\udce9"), (UnspeakableError(), "UnspeakableError")],
+)
+def test_the_reason_of_a_failure_can_always_be_sent(error, words):
+    def fail(block):
+        raise error
+
+    reason = SIM.run(X.map_blocks(fail, meta=np.empty((0, 0))))[0].reason
+    assert words in reason.encode().decode()

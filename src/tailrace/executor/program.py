@@ -12,8 +12,9 @@ from functools import cache
 from typing import Any, TypeAlias
 
 import cloudpickle
+from msgspec import msgpack
 
-from tailrace.protocol.jobs import MAX_RESULT_BYTES
+from tailrace.protocol.jobs import MAX_RESULT_BYTES, Program
 
 CALL, PIECE, STAMP, RECALL, SAVE, PUBLISH = range(6)
 """The kinds of task, and what their `details` hold:
@@ -62,34 +63,37 @@ def too_large(nbytes: int) -> str:
     )
 
 
-def dump(homes: Mapping[int, list[Record]]) -> bytes:
+def dump(homes: Mapping[int, list[Record]]) -> Program:
     shared: dict[int, tuple[int, object]] = {}
+    uses: dict[int, list[int]] = {home: [] for home in homes}
 
     class Pickler(pickle.Pickler):
         # Pickle asks this only about objects other than numbers, strings and built-in containers.
         def reducer_override(self, value: Any) -> Any:
             if value is _shared or value is slice or type(value) is slice:
                 return NotImplemented
-            return _shared, (shared.setdefault(id(value), (len(shared), value))[0],)
+            number, _ = shared.setdefault(id(value), (len(shared), value))
+            uses[home].append(number)
+            return _shared, (number,)
 
     pickled = {}
     for home, records in homes.items():
         Pickler(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(records)
         pickled[home] = file.getvalue()
-    return pickle.dumps((pickled, [cloudpickle.dumps(value) for _, value in shared.values()]))
+    return Program(pickled, uses, {number: cloudpickle.dumps(value) for number, value in shared.values()})
 
 
-def load(program: bytes | memoryview, homes: Iterable[int]) -> Iterator[tuple[int, Record]]:
-    pickled, shared = pickle.loads(program)
-    fetch: Callable[[int], Any] = cache(lambda number: pickle.loads(shared[number]))
+def load(packed: bytes | memoryview, homes: Iterable[int]) -> Iterator[tuple[int, Record]]:
+    program = msgpack.decode(packed, type=Program)
+    fetch: Callable[[int], Any] = cache(lambda number: pickle.loads(program.shared[number]))
 
     class Unpickler(pickle.Unpickler):
         def find_class(self, module: str, name: str) -> Any:
             return fetch if name == _shared.__name__ else super().find_class(module, name)
 
     for home in homes:
-        if home in pickled:
-            for record in Unpickler(io.BytesIO(pickled[home])).load():
+        if home in program.tasks:
+            for record in Unpickler(io.BytesIO(program.tasks[home])).load():
                 yield home, record
 
 

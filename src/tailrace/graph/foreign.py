@@ -12,12 +12,13 @@ import pickle
 from collections.abc import Callable
 from functools import lru_cache
 from types import BuiltinFunctionType, CellType, CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, TypeVar
 
 import cloudpickle
 import numpy as np
 from dask.utils import methodcaller
 
+T = TypeVar("T")
 _TRUSTED = {"builtins", "cytoolz", "dask", "functools", "numpy", "_operator", "operator", "tailrace", "toolz"}
 
 
@@ -37,7 +38,7 @@ def is_foreign(value: Any) -> bool:
     return False
 
 
-def sent(dump: Callable[[Any], bytes], value: Any, what: str) -> bytes:
+def sent(dump: Callable[[Any], T], value: Any, what: str) -> T:
     try:
         return dump(value)
     except (TypeError, pickle.PicklingError) as error:

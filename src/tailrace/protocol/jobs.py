@@ -1,9 +1,10 @@
 """A compiled job as the cluster sees it. Only executors look inside its programs."""
 
 import sys
+from collections.abc import Iterable
 from typing import Literal, TypeAlias
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 from tailrace.protocol.boxes import Box
 from tailrace.protocol.labels import Labels
@@ -38,6 +39,31 @@ class Read(Struct, frozen=True, array_like=True, gc=False):
     box: Box
 
 
+class Program(Struct, frozen=True):
+    """An analysis' tasks as pickles, which can be divided among the workers without being opened."""
+
+    tasks: dict[int, bytes]
+    """By home."""
+    uses: dict[int, list[int]]
+    """By home: the numbers of the shared pickles that its tasks refer to."""
+    shared: dict[int, bytes]
+    """By number: each function, and each part of a constant."""
+
+    def share(self, homes: Iterable[int]) -> "Program":
+        """What an executor needs to run the tasks of these homes alone."""
+        uses = {home: self.uses[home] for home in homes if home in self.tasks}
+        shared = {number: self.shared[number] for numbers in uses.values() for number in numbers}
+        return Program({home: self.tasks[home] for home in uses}, uses, shared)
+
+    @property
+    def nbytes(self) -> int:
+        return sum(map(len, [*self.tasks.values(), *self.shared.values()]))
+
+    def pack(self) -> bytes:
+        """The payload of `tasks.Load`."""
+        return msgpack.encode(self)
+
+
 class AnalysisSpec(Struct, frozen=True):
     name: str
     steps: Steps
@@ -51,7 +77,9 @@ class AnalysisSpec(Struct, frozen=True):
     """Every home that carries state, with its estimated size."""
     scratch_bytes: dict[int, int]
     """By home: an estimate of the intermediate values that wait there during one step."""
-    program: bytes
+    program: Program
+    stretch: int = 1
+    """How many of its steps in a row must be accepted before its longest window is full."""
     labels: dict[str, Labels] = {}
     """For each labelled array in the value, by its key: "" for the value itself, and "a.b" if nested."""
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from tailrace.protocol import messages as m
 from tailrace.protocol import tasks
-from tailrace.protocol.jobs import ResultStatus
+from tailrace.protocol.jobs import KEEPER, ResultStatus
 from tailrace.protocol.machine import EXECUTOR, Link, Machine, Message, Payload
 from tailrace.worker.ranks import Ranks
 from tailrace.worker.replicas import Item, Replicas
@@ -194,7 +194,7 @@ class Feeder:
         if not self.error:
             primaries = [*view.placement.primaries, self._lane.keepers[0]]
             load = tasks.Load(view.epoch, view.me, primaries, analysis.static_step)
-            self._machine.send(self.link, load, analysis.spec.program)
+            self._machine.send(self.link, load, analysis.spec.program.share([*view.ranks, KEEPER]).pack())
         for step, values in self._values.items():
             for payload in values:
                 self._machine.send(self.link, tasks.Value(view.epoch, step, view.me), payload)
