@@ -2,10 +2,12 @@ import pickle
 import subprocess
 import sys
 
+import numpy as np
 import pytest
+from numpy.testing import assert_array_equal
 
 import tailrace
-from tests.cluster.commands import one_rank
+from tests.cluster.commands import one_rank, run
 from tests.cluster.test_benchmarks import benchmark
 
 CRASHES = """import os, sys, tailrace
@@ -28,6 +30,30 @@ def test_a_table_that_was_cut_short_loses_no_row(cluster, client):
     list(job.results("top"))
     assert list(results.to_pandas().value.dropna()) == [1, 2]
     assert list(results.to_xarray().value.dropna("step")) == [1, 2]
+
+
+def test_tables_of_the_results_so_far_wait_for_no_step(cluster, client):
+    with one_rank(cluster.address) as put:
+        job = client.submit({"top": client.array("phi").max(axis=(1, 2))})
+        results, run_id = job.results("top"), client.status().run.id
+        assert results.to_pandas(wait=False).empty
+        for count in (1, 2):
+            assert next(job.results("top", start=put(count))).run == run_id
+            assert list(results.to_xarray(wait=False).value.dropna("step")) == [1, 2][:count]
+    assert list(results.to_pandas(wait=False).value.dropna()) == [1, 2]
+
+
+def test_a_value_that_comes_in_slices_is_whole(cluster, client):
+    fields = np.random.default_rng(0).random((2, 500, 401))
+    with one_rank(cluster.address, fields.shape[1:]) as put:
+        job = client.submit({"all": client.array("phi")[::2]})
+        steps = [put(fields[0]), put(fields[0] + 1), put(fields[1])]
+    expected = [
+        field
+        for step, field in zip(steps, [fields[0], fields[0] + 1, fields[1]], strict=True)
+        if step % 2 == 0
+    ]
+    assert_array_equal([each.value for each in job.results("all") if each.status == "ok"], expected)
 
 
 @pytest.mark.parametrize(("error", "kept"), [(KeyboardInterrupt, [1, 2, 3]), (ImportError, [1, 3])])
@@ -58,6 +84,9 @@ def test_the_analyst_hears_once_that_the_simulation_crashed(caplog):
         x = client.array("x")
         job = client.submit({"low": x.min(axis=1), "high": x.max(axis=1)}, name="doomed")
         assert [[each.value for each in job.results(name)] for name in job.analyses] == [[1], [2]]
+        code, out, err = run("watch", cluster.address, "doomed")
+    assert (code, len(out.splitlines())) == (1, 2)
+    assert "rank 0 vanished" in err
     assert caplog.messages.count("The run of job 'doomed' was aborted: rank 0 vanished") == 1
 
 

@@ -10,7 +10,7 @@ from tailrace.cli.text import note, say
 from tailrace.client import Client, Job, Result
 from tailrace.dashboard.figures import latest_jobs
 from tailrace.dashboard.plots import summary
-from tailrace.errors import ResultsMissed
+from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.protocol.status import JobStatus
 
 POLL_S = 0.25
@@ -46,6 +46,8 @@ def print_results(client: Client, name: str, analyses: list[str], start: int | N
             when = "" if result.time is None else f"t={result.time:.6g}"
             detail = summary(result.value) if result.status == "ok" else result.reason or ""
             say(f"step {result.step:<6} {when:<12} {analysis:<12} {result.status:<8} {detail}".rstrip())
+    if job.aborted:
+        raise ClusterError(f"the results of job {name!r} stop short, because its run was aborted")
 
 
 def _await_job(client: Client, name: str) -> JobStatus:

@@ -1,13 +1,13 @@
 """Every message that crosses the network, by the roles that exchange it."""
 
 from enum import IntEnum
-from typing import TypeAlias
+from typing import Annotated, TypeAlias
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from tailrace.protocol import tasks
 from tailrace.protocol.arrays import Block
-from tailrace.protocol.jobs import Part, Read, ResultStatus, Steps
+from tailrace.protocol.jobs import FOREVER, Part, Read, ResultStatus, Steps
 from tailrace.protocol.ledger import Ledger, Notice, Tally
 from tailrace.protocol.machine import Message
 from tailrace.protocol.placement import Head, Member, Placement
@@ -31,6 +31,8 @@ class Key(Struct, frozen=True, order=True, array_like=True, gc=False):
     step: int
     home: int
     lane: int = 0
+    page: bool = False
+    """The item holds several results, of which the last starts at `step`."""
 
 
 class Record(Struct, frozen=True, array_like=True, gc=False):
@@ -305,6 +307,10 @@ class Poll(Message):
 
     lane: int
     step: int
+    offset: Annotated[int, Meta(ge=0)] = 0
+    """How many bytes of the step's value the reader has, if that value comes in slices."""
+    wait: bool = True
+    """False asks for an answer at once, even one without news."""
 
 
 class Records(Message):
@@ -314,10 +320,14 @@ class Records(Message):
     """Where the reader stands, now that its step is resolved and the job's start is taken into account."""
     records: list[Record] = []
     sizes: list[int] = []
-    """Of their values, which follow one another in the payload."""
+    """Of their values, which follow one another in the payload. A large value comes alone, and in slices."""
     oldest: int = 0
     ended: bool = False
     doubt: bool = False
+    latest: int | None = None
+    """The results before this step are written. None from a worker that cannot tell at the moment."""
+    end: int = FOREVER
+    """The step at which the results end, once that is known."""
 
     def is_news(self, asked: int) -> bool:
         return bool(self.records) or self.ended or self.step != asked or self.oldest > self.step >= 0

@@ -1,164 +1,151 @@
-"""The retained results, and the analysts who read them.
+"""The retained results of the analyses that this worker keeps, and which of them a reader may see.
 
-Readers pull, and each has at most one question open, so one that never reads costs nothing.
+A reader must never see a result that a later epoch could replace. The keeper shows a record once the second
+keeper has confirmed it. The second keeper shows it once the ledger says that the keeper has committed it.
 """
 
-from bisect import bisect_left, bisect_right, insort
-from dataclasses import dataclass, field
+from collections.abc import Iterator
+from itertools import takewhile
 
 from tailrace.protocol import memory
 from tailrace.protocol import messages as m
-from tailrace.protocol.jobs import KEEPER
-from tailrace.protocol.machine import BEAT_TICKS, Link, Machine, Payload
+from tailrace.protocol.jobs import FOREVER, KEEPER
+from tailrace.protocol.machine import Link, Machine, Payload
 from tailrace.protocol.placement import Head, Lane
+from tailrace.worker.readers import Readers
 from tailrace.worker.replicas import Item, Replicas
+from tailrace.worker.result_log import ResultLog
 from tailrace.worker.view import View
 
-RETAINED_RECORDS = 4096
-BATCH_RECORDS = 256
-BATCH_BYTES = 4 << 20
-
-
-@dataclass(slots=True)
-class _Log:
-    starts: list[int] = field(default_factory=list)
-    size_bytes: int = 0
-    oldest: int = 0
+RETAINED_RECORDS = FOREVER
+"""Only memory limits how many results are retained."""
+STOPPED_SHARE = 0.1
+"""Stopped jobs keep this much of the room when it is full, so that their readers can finish."""
 
 
 class Results:
     def __init__(self, machine: Machine, replicas: Replicas, view: View) -> None:
-        self._machine, self._replicas, self._view = machine, replicas, view
-        self._logs: dict[int, _Log] = {}
-        self._budget_bytes = 0
-        self._polls: dict[Link, tuple[m.Poll, int]] = {}
+        self._replicas, self._view = replicas, view
+        self._logs: dict[int, ResultLog] = {}
+        self._grown: set[int] = set()
+        """The lanes whose logs have yet to be packed and fitted into the room."""
+        self._readers = Readers(machine, self._find, self._is_dropped)
 
     def install(self, view: View) -> None:
         self._view = view
         kept = {lane.id for lane in view.lanes.values() if view.me in lane.keepers}
-        self._logs = {lane: log for lane, log in self._logs.items() if lane in kept and self._is_whole(lane)}
-        # Running analyses share one half of the room, and those of stopped jobs the other.
-        half_bytes = memory.divide(view.workers[view.me].memory_limit_bytes).result_bytes // 2
-        self._budget_bytes = half_bytes // max(
-            1, sum(view.me in each.lane.keepers for each in view.analyses.values())
-        )
+        self._logs = {lane: log for lane, log in self._logs.items() if lane in kept}
+        for log in self._logs.values():
+            log.forget_voided()
         unlisted = kept - self._logs.keys()
+        self._logs |= {lane: ResultLog(self._replicas) for lane in unlisted}
         for key in sorted(key for key in self._replicas.results if key.lane in unlisted):
             if item := self._replicas.get(key):
                 self.added(item)
-        stopped = [lane for lane in view.lanes if lane not in view.analyses and lane in self._logs]
-        excess_bytes = sum(self._logs[lane].size_bytes for lane in stopped) - half_bytes
-        latest = {
-            lane.id
-            for job in [j for j in view.placement.jobs if j.state != "running"][-1:]
-            for lane in job.lanes
-        }
-        for lane in stopped:
-            while excess_bytes > 0 and len(self._logs[lane].starts) > (lane in latest):
-                excess_bytes -= self._drop_oldest(lane)
+        self._grown = kept
 
     def heads(self) -> dict[int, Head]:
-        latest = {lane: self._item(lane, log.starts[-1]) for lane, log in self._logs.items() if log.starts}
-        return {lane: item.copy.record.head for lane, item in latest.items() if item.copy.record}
+        return {lane: head for lane, log in self._logs.items() if (head := log.head)}
 
     def added(self, item: Item) -> None:
-        key, record = item.copy.key, item.copy.record
-        assert record
-        if self._view.me not in self._view.holders(key):
-            return
-        log = self._logs.setdefault(key.lane, _Log())
-        insort(log.starts, record.start)
-        log.size_bytes += len(item.payload)
-        log.oldest = max(log.oldest, record.oldest)
-        while log.starts and log.starts[0] < log.oldest:
-            self._drop_oldest(key.lane)
+        if log := self._logs.get(item.copy.key.lane):
+            log.add(item)
+            self._grown.add(item.copy.key.lane)
 
     def oldest_to_keep(self, lane: Lane) -> int:
-        """The keeper decides what is dropped, and its records tell the other holder."""
-        log = self._logs.setdefault(lane.id, _Log())
-        committed = bisect_left(log.starts, self._view.ledger.tracks[lane.id].head.step)
-        place, size_bytes = 0, log.size_bytes
-        while place < committed - 1 and (
-            size_bytes > self._budget_bytes or len(log.starts) - place >= RETAINED_RECORDS
-        ):
-            size_bytes -= len(self._item(lane.id, log.starts[place]).payload)
-            place += 1
-        return log.starts[place] if place else log.oldest
+        """The keeper's records carry this step, so that the second keeper drops what the keeper has."""
+        return self._logs[lane.id].oldest
 
     def visible(self, lane: Lane, step: int) -> tuple[m.Record, Payload] | None:
-        """The committed record that covers the step. A blank replaces one of which no copy is left."""
-        log = self._logs.setdefault(lane.id, _Log())
-        place = bisect_right(log.starts, step)
-        item = self._item(lane.id, log.starts[place - 1]) if place else None
-        record = item.copy.record if item else None
-        if item and record and step < record.head.step:
-            return (record, item.payload) if self._replicas.is_secure(item.copy.key) else None
-        if step < lane.resume.step and self._view.ledger.complete:
-            start = record.head.step if record else log.oldest
-            head = Head(min([lane.resume.step, *log.starts[place : place + 1]]), lane.resume.base)
-            blank = m.Record(start, head, None)
-            copy = m.Copy(m.Key(m.Kind.RESULT, start, KEEPER, lane.id), record=blank)
-            self._replicas.add(copy, b"", shared=True, fresh=True)
-        return None
+        """The record that covers the step, if readers may see it."""
+        return next(self._visible_from(lane, step), None)
 
     def poll(self, link: Link, poll: m.Poll) -> None:
-        self._polls[link] = (poll, self._machine.ticks)
+        self._readers.poll(link, poll)
 
     def closed(self, link: Link) -> None:
-        self._polls.pop(link, None)
+        self._readers.closed(link)
 
     def answer(self, running: bool, doubt: bool) -> None:
-        for link, (poll, asked_at) in list(self._polls.items()):
-            lane = self._view.lanes.get(poll.lane)
-            if lane and lane.keepers[0] != self._view.me:
-                answer, payload = m.Records(poll.step, doubt=True), b""
-            elif lane and running:
-                answer, payload = self._read(lane, poll.step)
+        """Runs after each batch of events. It answers the readers, and then tidies the logs."""
+        self._readers.answer(running, doubt)
+        if running and self._grown:
+            grown, self._grown = self._grown, set()
+            for lane in sorted(grown):
+                self._tidy(self._view.lanes[lane])
+            self._make_room()
+
+    def _visible_from(self, lane: Lane, step: int) -> Iterator[tuple[m.Record, Payload]]:
+        log = self._logs[lane.id]
+        if lane.keepers[0] != self._view.me:
+            committed = self._committed(lane)
+            return takewhile(lambda found: found[0].head.step <= committed, log.read(step))
+        if self._view.ledger.complete and (gap := log.gap_at(step, lane.resume.step)):
+            # No copy of these results is left, so a record without a status stands in for them.
+            blank = m.Record(gap.start, Head(gap.stop, lane.resume.base), None)
+            copy = m.Copy(m.Key(m.Kind.RESULT, gap.start, KEEPER, lane.id), record=blank)
+            self._replicas.add(copy, b"", shared=True, fresh=True)
+        return log.read(step)
+
+    def _find(self, poll: m.Poll) -> tuple[m.Records, Iterator[tuple[m.Record, Payload]]]:
+        """An answer that says where the reader stands, and the records that it may see from there."""
+        nothing: Iterator[tuple[m.Record, Payload]] = iter(())
+        if poll.lane not in self._logs:
+            return m.Records(poll.step, doubt=True), nothing
+        lane, log = self._view.lanes[poll.lane], self._logs[poll.lane]
+        if (first := self._first(lane)) is None:
+            return m.Records(poll.step, latest=0), nothing
+        end, committed = self._view.ledger.end_of(lane), self._committed(lane)
+        latest = min(end, max(committed, log.head.step if log.head else first))
+        asked = poll.step if poll.step >= 0 else max(log.oldest, latest + poll.step * lane.steps.stride)
+        step = max(first, asked)
+        answer = m.Records(step, oldest=log.oldest, ended=step >= end, latest=latest, end=end)
+        if not log.oldest <= step < end:
+            return answer, nothing
+        # Only the keeper can say that a result is gone for good.
+        answer.doubt = lane.keepers[0] != self._view.me and bool(log.gap_at(step, committed))
+        return answer, takewhile(lambda found: found[0].start < end, self._visible_from(lane, step))
+
+    def _is_dropped(self, lane: int, step: int) -> bool:
+        return lane not in self._logs or step < self._logs[lane].oldest
+
+    def _first(self, lane: Lane) -> int | None:
+        """The analysis' first step, or None if it has yet to begin."""
+        track = self._view.ledger.tracks.get(lane.id)
+        return lane.span[0] if lane.span else track.first if track else None
+
+    def _committed(self, lane: Lane) -> int:
+        """The step before which the ledger vouches for every result."""
+        track = self._view.ledger.tracks.get(lane.id)
+        return lane.span[1] if lane.span else track.head.step if track else 0
+
+    def _tidy(self, lane: Lane) -> None:
+        log, committed = self._logs[lane.id], self._committed(lane)
+        while log.drop_oldest(keep_step=min(log.oldest, committed)):
+            pass
+        if lane.keepers[0] == self._view.me and (first := self._first(lane)) is not None:
+            log.pack(lane, first, committed)
+
+    def _make_room(self) -> None:
+        """Drops the oldest results of the largest log until all fit. Stopped jobs give way first.
+
+        A log that can give no more is left out of the sum, so one huge result cannot wipe out the others.
+        """
+        view = self._view
+        sizes = {lane: log.size_bytes for lane, log in self._logs.items()}
+        room_bytes = memory.divide(view.workers[view.me].memory_limit_bytes).result_bytes
+        while sum(sizes.values()) > room_bytes:
+            stopped = {lane: size for lane, size in sizes.items() if lane not in view.analyses}
+            givers = stopped if sum(stopped.values()) > STOPPED_SHARE * room_bytes else sizes
+            largest = max(givers, key=givers.__getitem__)
+            if self._logs[largest].drop_oldest(self._step_to_keep(view.lanes[largest])):
+                sizes[largest] = self._logs[largest].size_bytes
             else:
-                answer, payload = m.Records(poll.step), b""
-            if answer.is_news(poll.step) or answer.doubt or self._machine.ticks - asked_at >= BEAT_TICKS:
-                answer.doubt = answer.doubt or doubt or lane is None
-                del self._polls[link]
-                self._machine.send(link, answer, payload)
+                del sizes[largest]
 
-    def _read(self, lane: Lane, step: int) -> tuple[m.Records, bytes]:
-        ledger = self._view.ledger
-        if lane.span:
-            first = lane.span[0]
-        elif track := ledger.tracks.get(lane.id):
-            first = track.first
-        else:
-            return m.Records(step), b""
-        log, end = self._logs.setdefault(lane.id, _Log()), ledger.end_of(lane)
-        if step < 0:
-            latest = self._item(lane.id, log.starts[-1]).copy.record if log.starts else None
-            step = max(log.oldest, (latest.head.step if latest else first) + step * lane.steps.stride)
-        answer = m.Records(max(step, first), oldest=log.oldest)
-        step = answer.step
-        values: list[Payload] = []
-        while log.oldest <= step < end and len(values) < BATCH_RECORDS and sum(answer.sizes) < BATCH_BYTES:
-            if (found := self.visible(lane, step)) is None:
-                break
-            answer.records.append(found[0])
-            answer.sizes.append(len(found[1]))
-            values.append(found[1])
-            step = found[0].head.step
-        answer.ended = step >= end
-        return answer, b"".join(values)
-
-    def _is_whole(self, lane: int) -> bool:
-        """False if the new epoch has voided the log's last records."""
-        last = self._logs[lane].starts[-1:]
-        return all(m.Key(m.Kind.RESULT, start, KEEPER, lane) in self._replicas.results for start in last)
-
-    def _drop_oldest(self, lane: int) -> int:
-        log = self._logs[lane]
-        old = self._item(lane, log.starts.pop(0))
-        assert old.copy.record
-        log.size_bytes -= len(old.payload)
-        log.oldest = max(log.oldest, old.copy.record.head.step)
-        self._replicas.drop(old.copy.key)
-        return len(old.payload)
-
-    def _item(self, lane: int, start: int) -> Item:
-        return self._replicas.results[m.Key(m.Kind.RESULT, start, KEEPER, lane)]
+    def _step_to_keep(self, lane: Lane) -> int:
+        """Running jobs, and the one that stopped last, keep their latest result whatever its size."""
+        stopped = [job for job in self._view.placement.jobs if job.state != "running"]
+        if any(each.id == lane.id for job in stopped[:-1] for each in job.lanes):
+            return FOREVER
+        return self._committed(lane) - 1

@@ -1,0 +1,120 @@
+"""Fetches one analysis' records from its keeper, or from the second if the first is out of reach."""
+
+import asyncio
+import time
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from msgspec.structs import replace
+
+from tailrace.client.directory import Directory
+from tailrace.errors import ClusterError
+from tailrace.net.connection import allocate
+from tailrace.net.waiting import Waiting
+from tailrace.protocol import messages as m
+from tailrace.protocol.jobs import FOREVER
+from tailrace.protocol.machine import BEAT_TICKS, TICK_S, Payload
+from tailrace.protocol.placement import Lane
+
+OVERDUE_S = 2 * BEAT_TICKS * TICK_S
+"""A keeper answers within a heartbeat, so after two it may have been replaced."""
+
+
+class Poller:
+    def __init__(
+        self,
+        directory: Directory,
+        lane: Lane,
+        timeout_s: float | None,
+        at_end: Callable[[str, int], Coroutine[Any, Any, None]],
+    ) -> None:
+        """`at_end` gets the address of the worker that said that the results end, and the step where."""
+        self._directory, self._lane, self._timeout_s, self._at_end = directory, lane, timeout_s, at_end
+        self._waiting = Waiting()
+        self._avoided = ""
+        """The address of the keeper that last failed to answer."""
+        self._asked = ""
+        self._began = self._last_contact = time.monotonic()
+
+    def restart_timeout(self) -> None:
+        self._began = self._last_contact = time.monotonic()
+
+    async def latest(self) -> int:
+        """The step before which every result is written."""
+        self.restart_timeout()
+        poll = m.Poll(self._lane.id, FOREVER, wait=False)
+        return (await self._ask(poll, lambda answer: answer.latest is not None))[0].latest or 0
+
+    async def records(self, step: int) -> tuple[m.Records, Payload]:
+        """The next answer that has news for a reader at `step`, with the whole of its values."""
+        answer, values = await self._ask(m.Poll(self._lane.id, step), lambda answer: answer.is_news(step))
+        if len(values) < sum(answer.sizes):
+            answer, values = await self._rest_of_value(answer, values)
+        if answer.ended:
+            await self._at_end(self._asked, answer.end)
+        return answer, values
+
+    async def _rest_of_value(self, first: m.Records, part: Payload) -> tuple[m.Records, Payload]:
+        """Asks for slice after slice. If the value is dropped meanwhile, the answer says so instead."""
+        value, filled = allocate(first, first.sizes[0]), 0
+        step = first.records[0].head.step - 1
+        while True:
+            value[filled : filled + len(part)] = part
+            filled += len(part)
+            if filled == len(value):
+                return first, value
+            self.restart_timeout()
+            poll = m.Poll(self._lane.id, step, filled)
+            answer, part = await self._ask(poll, lambda answer: answer.is_news(step))
+            if answer.records != first.records:
+                return replace(answer, records=[], sizes=[], ended=False), b""
+
+    async def _ask(self, poll: m.Poll, suffices: Callable[[m.Records], bool]) -> tuple[m.Records, Payload]:
+        """Follows the analysis from worker to worker, until an answer suffices."""
+        doubt = False
+        while True:
+            keepers, patience_s, doubt = self._keepers(), TICK_S if doubt else OVERDUE_S, True
+            self._asked = keepers[-1] if keepers[0] == self._avoided else keepers[0]
+            asking = asyncio.create_task(self._directory.caller.ask(self._asked, poll, m.Records))
+            try:
+                await asyncio.wait([asking], timeout=patience_s)
+                while not asking.done() and self._asked in self._keepers():
+                    await self._relocate()
+                if asking.done() and not isinstance(asking.exception(), ClusterError):
+                    answer, values = asking.result()
+                    self._last_contact, doubt = time.monotonic(), answer.doubt
+                    if not doubt:
+                        self._waiting.note("")
+                    elif self._asked != keepers[0]:
+                        self._avoided = ""
+                    if suffices(answer):
+                        return answer, values
+                else:
+                    self._avoided = self._asked
+            finally:
+                asking.cancel()
+            if doubt and self._asked in self._keepers():
+                await self._relocate()
+            if self._timeout_s is not None and time.monotonic() - self._began >= self._timeout_s:
+                raise TimeoutError(f"{self._lane.name!r} had no result within {self._timeout_s:g} s")
+
+    def _keepers(self) -> list[str]:
+        placement = self._directory.placement
+        if (lane := placement.lanes().get(self._lane.id)) is None:
+            raise ClusterError(f"the cluster no longer retains the job of {self._lane.name!r}")
+        return [placement.members[keeper].address for keeper in lane.keepers]
+
+    async def _relocate(self) -> None:
+        directory = self._directory
+        epoch = directory.placement.epoch
+        try:
+            self._waiting.note((await directory.describe_once()).waiting_for)
+            self._last_contact = time.monotonic()
+        except ClusterError as error:
+            if time.monotonic() - self._last_contact > directory.timeout_s:
+                raise ClusterError(
+                    f"the cluster has been silent for {directory.timeout_s:g} s: {error}"
+                ) from None
+            self._waiting.note(f"the scheduler: {error}")
+        if directory.placement.epoch == epoch:
+            await asyncio.sleep(TICK_S / 2)

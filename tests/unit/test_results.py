@@ -1,0 +1,171 @@
+"""What one worker retains of its results, and how it answers readers."""
+
+import pickle
+import tracemalloc
+from types import SimpleNamespace
+
+import numpy as np
+from hypothesis import given
+from hypothesis import strategies as st
+
+from tailrace.net import connection, frames
+from tailrace.protocol import memory
+from tailrace.protocol import messages as m
+from tailrace.protocol.jobs import KEEPER, Steps
+from tailrace.protocol.ledger import Ledger, Track
+from tailrace.protocol.placement import Head, Lane
+from tailrace.worker.readers import LARGE_ANSWERS, SLICE_BYTES
+from tailrace.worker.replicas import Item
+from tailrace.worker.results import STOPPED_SHARE, Results
+
+NUMBER = pickle.dumps(np.float64(1))
+MIB = 1 << 20
+
+
+class Worker:
+    """Stands for the machine, the replicas and the view around `Results`. Every item is confirmed at once."""
+
+    def __init__(self, lanes, room_bytes, me=0):
+        self.me, self.ticks, self.sent, self.results = me, 0, [], {}
+        limit_bytes = memory.BASE_BYTES + int(room_bytes / memory.RESULT_SHARE)
+        self.workers = [SimpleNamespace(memory_limit_bytes=limit_bytes)] * 2
+        self.lanes = {lane: Lane(lane, str(lane), Steps(), 0, keepers=[0, 1]) for lane in lanes}
+        self.analyses = set(lanes)
+        self.ledger = Ledger(tracks={lane: Track(0, Head()) for lane in lanes}, complete=True)
+        self.placement = SimpleNamespace(jobs=[])
+        self.subject = Results(self, self, self)
+        self.subject.install(self)
+
+    def get(self, key):
+        return self.results.get(key)
+
+    def is_secure(self, key):
+        return key in self.results
+
+    def drop(self, key):
+        del self.results[key]
+
+    def add(self, copy, payload, **_):
+        self.results[copy.key] = Item(copy, payload, shared=True)
+        self.subject.added(self.results[copy.key])
+
+    def send(self, link, message, payload):
+        frames.head(message, len(payload))  # Raises if the message cannot be sent.
+        self.sent.append((link, message, payload))
+
+    def publish(self, lane, value, count=1, commit=True):
+        first = self.ledger.tracks[lane].head.step
+        for step in range(first, first + count):
+            record = m.Record(step, Head(step + 1), "ok", "", step / 2)
+            payload = connection.allocate(None, len(value))
+            payload[:] = value
+            self.add(m.Copy(m.Key(m.Kind.RESULT, step, KEEPER, lane), record=record), payload)
+            if commit:
+                self.ledger.tracks[lane] = Track(0, record.head)
+            self.subject.answer(True, False)
+
+    def ask(self, lane, step, offset=0):
+        self.subject.poll(1, m.Poll(lane, step, offset, wait=False))
+        self.subject.answer(True, False)
+        return self.sent.pop()[1:]
+
+    def readable(self, lane):
+        steps = []
+        step = self.ask(lane, 0)[0].oldest
+        while records := self.ask(lane, step)[0].records:
+            steps += [record.start for record in records]
+            step = records[-1].head.step
+        return steps
+
+
+def test_a_day_of_numbers_fits_in_a_thirtieth_of_the_room_of_a_2_gb_worker():
+    worker = Worker([1], memory.divide(2 * 10**9).result_bytes // 30)
+    worker.publish(1, NUMBER, 17_280)
+    assert worker.readable(1) == list(range(17_280))
+    assert len(worker.results) < 300
+
+
+def test_the_room_is_filled_and_counts_true_memory():
+    for value in (NUMBER, bytes(10_000)):
+        worker = Worker([1], room_bytes := MIB)
+        tracemalloc.start()
+        worker.publish(1, value, 2 * room_bytes // len(value))
+        used_bytes = tracemalloc.get_traced_memory()[0]
+        tracemalloc.stop()
+        assert 0.8 * room_bytes < used_bytes < 1.02 * room_bytes
+
+
+def test_one_analysis_may_use_the_whole_room_and_gives_way_to_smaller_ones():
+    worker = Worker([1, 2, 3], 10 * MIB)
+    worker.publish(1, bytes(100_000), 100)
+    assert worker.readable(1) == list(range(100))
+    worker.publish(2, bytes(100_000), 40)
+    assert (len(worker.readable(1)), len(worker.readable(2))) == (63, 40)
+    assert worker.readable(1)[-1] == 99
+
+
+def test_stopped_jobs_give_way_first_but_keep_enough_for_their_readers_to_finish():
+    worker = Worker([1, 2], 10 * MIB)
+    worker.publish(1, bytes(100_000), 40)
+    worker.analyses.remove(1)
+    worker.publish(2, bytes(100_000), 90)
+    assert len(worker.readable(2)) == 90
+    worker.publish(2, bytes(100_000), 90)
+    assert len(worker.readable(1)) == int(STOPPED_SHARE * 10 * MIB / 101_300)
+
+
+def test_results_larger_than_the_room_cost_the_other_analyses_nothing():
+    worker = Worker([1, 2], MIB)
+    worker.publish(1, NUMBER, 500)
+    worker.publish(2, bytes(2 * MIB), 3)
+    assert (worker.readable(1), worker.readable(2)) == (list(range(500)), [2])
+
+
+def test_the_second_keeper_shows_only_what_is_committed():
+    worker = Worker([1], MIB, me=1)
+    worker.publish(1, NUMBER, 3)
+    worker.publish(1, NUMBER, 2, commit=False)
+    assert worker.readable(1) == [0, 1, 2]
+
+
+def test_many_readers_share_one_copy_of_a_large_value_and_a_small_answer_passes_them():
+    worker = Worker([1, 2], 10 * MIB)
+    worker.publish(1, bytes(3 * MIB))
+    worker.publish(2, NUMBER)
+    for link in range(1, 31):
+        worker.subject.poll(link, m.Poll(1, 0))
+    worker.subject.poll(31, m.Poll(2, 0))
+    worker.subject.answer(True, False)
+    *large, small = worker.sent
+    assert small[0] == 31
+    stored = next(iter(worker.results.values())).payload
+    assert [(len(part), part.obj is stored.obj) for *_, part in large] == [
+        (SLICE_BYTES, True)
+    ] * LARGE_ANSWERS
+
+
+def test_a_slow_reader_finishes_a_value_whose_record_is_dropped_meanwhile():
+    worker, value = Worker([1], MIB), np.random.default_rng(0).bytes(2 * MIB)
+    worker.publish(1, value)
+    got = bytes(worker.ask(1, 0)[1])
+    worker.publish(1, bytes(2 * MIB), 2)
+    for _ in range(len(value) // SLICE_BYTES - 1):
+        got += worker.ask(1, 0, len(got))[1]
+    assert got == value
+    assert worker.ask(1, 0)[0].oldest == 2
+
+
+WIRE_INTEGERS = st.integers(-5, 310) | st.integers(-(2**63), 2**64 - 1)
+
+
+@given(
+    st.lists(st.tuples(st.integers(0, 4), WIRE_INTEGERS, WIRE_INTEGERS.map(abs)), max_size=20), st.booleans()
+)
+def test_any_poll_gets_an_answer(polls, is_second):
+    worker = Worker([1, 2, 3], MIB, me=int(is_second))
+    worker.publish(1, NUMBER, 300)
+    worker.publish(2, bytes(MIB))
+    del worker.ledger.tracks[3]
+    for poll in polls:
+        answer, payload = worker.ask(*poll)
+        assert len(payload) <= min(sum(answer.sizes), SLICE_BYTES)
