@@ -186,7 +186,7 @@ class Analyst(Machine):
         else:
             self.answered(message, payload)
 
-    def closed(self, link):
+    def closed(self, link, ending=None):
         self._link = self._asked_at = None
         self.start_over()
 

@@ -50,7 +50,7 @@ class Executor(Machine):
     def receive(self, link, message, payload):
         self.runner.receive(message, payload)
 
-    def closed(self, link):
+    def closed(self, link, ending):
         self.node.alive = False
 
     def watch(self, heard):
@@ -145,7 +145,7 @@ class World:
             return
         for action in node.machine.flush(self.now):
             if type(action) is Dial:
-                self._dial(node, *action)
+                self._dial(node, action.link, action.address)
             elif type(action) is Chore:
                 self.after(self._delay(), self._do, node, action.work)
             elif (end := node.ends.get(action.link)) is None:

@@ -25,6 +25,7 @@ from tailrace.protocol.machine import (
     SCHEDULER,
     STALL_TICKS,
     SUSPECT_TICKS,
+    Ending,
     Link,
     Machine,
     Message,
@@ -158,7 +159,7 @@ class Rank(Machine):
                     self._epoch = message.epoch
                     self._move(message.address)
 
-    def closed(self, link: Link) -> None:
+    def closed(self, link: Link, ending: Ending) -> None:
         if link == self._scheduler:
             self._scheduler = None
             self._retry_ticks = min(MAX_RETRY_TICKS, self._retry_ticks + 1)

@@ -135,7 +135,7 @@ class Shell(Generic[M]):
                     self.send(action.link, to, action.message, action.payload)
                     written[to] = None
             elif type(action) is Dial:
-                self.dial(*action)
+                self.dial(action.link, action.address)
             elif type(action) is Hangup:
                 self.hangup(action.link)
         for to in written:

@@ -7,6 +7,7 @@ itself paused or starved does not blame its peers for the silence.
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Set
+from enum import Enum, auto
 from itertools import count
 from typing import NamedTuple, TypeAlias
 
@@ -38,9 +39,31 @@ class Message(Struct, tag=True, array_like=True, gc=False):
     pass
 
 
+class Use(Enum):
+    """What a link is for, which decides how the shell treats its socket."""
+
+    PLAIN = auto()
+    LIFELINE = auto()
+    """The dialler never closes it once it is open, so a close proves that its process has ended."""
+    BULK = auto()
+    """It carries a rank's pieces, which go out even while the solver holds the GIL."""
+
+
+class Ending(Enum):
+    """How a link ended. Only what the peer's machine sent is evidence about the peer."""
+
+    REFUSED = auto()
+    """The peer's machine said that nothing listens at the address."""
+    CLOSED = auto()
+    """The peer's machine closed or reset an open link."""
+    UNKNOWN = auto()
+    """This side gave up, after a timeout for instance."""
+
+
 class Dial(NamedTuple):
     link: Link
     address: str
+    use: Use
 
 
 class Send(NamedTuple):
@@ -73,8 +96,11 @@ class Machine(ABC):
     def receive(self, link: Link, message: Message, payload: Payload) -> None: ...
 
     @abstractmethod
-    def closed(self, link: Link) -> None:
+    def closed(self, link: Link, ending: Ending) -> None:
         """The link broke or never opened. Not called after `hangup`."""
+
+    def opened(self, link: Link) -> None:  # noqa: B027  # Most machines need not know.
+        """A dialled link has passed its handshake, so the peer may now read what was sent on it."""
 
     @abstractmethod
     def watch(self, heard: Set[Link]) -> None:
@@ -89,9 +115,9 @@ class Machine(ABC):
         if link not in self._hung_up:
             self.receive(link, message, payload)
 
-    def lose(self, link: Link) -> None:
+    def lose(self, link: Link, ending: Ending = Ending.UNKNOWN) -> None:
         if link not in self._hung_up:
-            self.closed(link)
+            self.closed(link, ending)
 
     def tick(self, heard: Set[Link]) -> None:
         self.ticks += 1
@@ -103,9 +129,9 @@ class Machine(ABC):
         self._hung_up.clear()
         return actions
 
-    def dial(self, address: str) -> Link:
+    def dial(self, address: str, use: Use = Use.PLAIN) -> Link:
         link = next(self._dialled)
-        self._actions.append(Dial(link, address))
+        self._actions.append(Dial(link, address, use))
         return link
 
     def send(self, link: Link, message: Message, payload: Payload = b"") -> None:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol import messages as m
 from tailrace.protocol.ledger import Ledger, Tally
-from tailrace.protocol.machine import SUSPECT_TICKS, Link, Machine, Message, Payload
+from tailrace.protocol.machine import SUSPECT_TICKS, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.placement import Placement
 from tailrace.protocol.status import SchedulerStatistics
 from tailrace.scheduler.blame import RANKS
@@ -79,7 +79,7 @@ class Scheduler(Machine):
         else:
             self._from_anyone(link, message, payload)
 
-    def closed(self, link: Link) -> None:
+    def closed(self, link: Link, ending: Ending) -> None:
         self._lobby.leave(link)
         self._requests.pop(link, None)
         self._probes = {probe: each for probe, each in self._probes.items() if each[0] != link}

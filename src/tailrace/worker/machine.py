@@ -17,6 +17,7 @@ from tailrace.protocol.machine import (
     DOUBT_TICKS,
     SCHEDULER,
     SUSPECT_TICKS,
+    Ending,
     Link,
     Machine,
     Message,
@@ -95,7 +96,7 @@ class Store(Machine):
         elif not self._peers.holds_back(link, message, payload):
             self._from_stranger(link, message)
 
-    def closed(self, link: Link) -> None:
+    def closed(self, link: Link, ending: Ending) -> None:
         self._stirred = True
         if link == self._scheduler:
             self._scheduler, self._dial_at = None, self.ticks + RETRY_TICKS
@@ -118,7 +119,7 @@ class Store(Machine):
             self._adrift_ticks = 0
         for link in self._peers.watch(heard):
             self.hangup(link)
-            self.closed(link)
+            self.closed(link, Ending.UNKNOWN)
         self._ranks.watch(heard, self._doubt)
         if self.running and self.ticks % BEAT_TICKS == 0:
             self._accused = []
