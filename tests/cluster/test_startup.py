@@ -13,7 +13,7 @@ import pytest
 
 import tailrace
 from tailrace.net import contact
-from tailrace.net.connection import GREETING, MAGIC
+from tailrace.net.handshake import GREETING, MAGIC
 from tests.cluster import commands
 from tests.cluster.commands import Command
 from tests.system import eventually

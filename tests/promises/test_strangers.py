@@ -12,7 +12,8 @@ import pytest
 
 import tailrace
 from tailrace.net import contact, frames
-from tailrace.net.connection import GREETING, MAGIC, PROOF_BYTES, Connection
+from tailrace.net.connection import Connection
+from tailrace.net.handshake import GREETING, MAGIC, PROOF_BYTES
 
 DROPPED_WITHIN_S = 10
 
@@ -37,7 +38,10 @@ class Member(Connection):
     def received(self, message, payload) -> None:
         pass
 
-    def lost(self, reason: str) -> None:
+    def opened(self) -> None:
+        pass
+
+    def lost(self, reason, ending) -> None:
         self.dropped.set()
 
 
@@ -45,7 +49,7 @@ async def send_as_member(address: str, token: str, data: bytes) -> None:
     member = Member(token)
     async with asyncio.timeout(DROPPED_WITHIN_S):
         await member.open(address)
-        while not member._proven:
+        while not member.proven:
             await asyncio.sleep(0.01)
         assert not member.dropped.is_set()
         member._transport.write(data)

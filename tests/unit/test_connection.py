@@ -15,7 +15,10 @@ class Inbox(asyncio.Queue):
     def received(self, message, payload):
         self.put_nowait((len(payload), payload[-1]))
 
-    def lost(self, reason):
+    def opened(self):
+        pass
+
+    def lost(self, reason, ending):
         self.put_nowait(reason)
 
 

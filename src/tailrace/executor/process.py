@@ -28,6 +28,7 @@ UNTOUCHED_BYTES = 96 << 20
 """The kernel's limit is on address space, of which BLAS reserves far more than it uses."""
 NICENESS = 2
 """Stores come first: they acknowledge pushes, and their silence is taken for a failure."""
+INBOX_BYTES = 256 << 10
 JOIN_BYTES = 64 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
 
@@ -65,40 +66,23 @@ def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int
 
 class _Inbox:
     def __init__(self, store: socket.socket, arena: memoryview) -> None:
-        self._store, self._arena = store, arena
+        self._store = store
         self._poll = select.poll()
         self._poll.register(store, select.POLLIN)
-        self._chunk = memoryview(bytearray(1 << 18))
-        self._unread = self._chunk[:0]
+        self._frames: list[tuple[Message, Payload]] = []
+        parser = frames.parse(
+            lambda *frame: self._frames.append(frame), shared=lambda at, size: arena[at : at + size]
+        )
+        self._reader = frames.Reader(parser, INBOX_BYTES)
 
     def take(self, *, wait: bool) -> list[tuple[tasks.Input, Payload]]:
-        """The frames that have begun to arrive. The store never leaves one unfinished for long."""
-        taken: list[tuple[tasks.Input, Payload]] = []
-        while self._unread or self._poll.poll(None if wait and not taken else 0):
-            message_bytes, payload_bytes, offset = frames.PREFIX.unpack(self._read(frames.PREFIX.size))
-            message = cast(tasks.Input, frames.decode(self._read(message_bytes)))
-            shared = offset != frames.INLINE
-            payload = self._arena[offset : offset + payload_bytes] if shared else self._read(payload_bytes)
-            taken.append((message, payload))
-        return taken
-
-    def _read(self, size_bytes: int) -> Payload:
-        """Whatever did not come with the last chunk is received straight into its final place."""
-        if size_bytes and not self._unread:
-            self._unread = self._chunk[: self._receive(self._chunk)]
-        ready, self._unread = self._unread[:size_bytes], self._unread[size_bytes:]
-        if len(ready) == size_bytes:
-            return bytes(ready)
-        whole = np.empty(size_bytes, np.uint8).data
-        whole[: (filled := len(ready))] = ready
-        while filled < size_bytes:
-            filled += self._receive(whole[filled:])
-        return whole
-
-    def _receive(self, into: memoryview) -> int:
-        if (count := self._store.recv_into(into)) == 0:
-            raise SystemExit
-        return count
+        """The frames that have arrived. With `wait`, there is at least one."""
+        while self._poll.poll(None if wait and not self._frames else 0):
+            if (count := self._store.recv_into(self._reader.room())) == 0:
+                raise SystemExit
+            self._reader.filled(count)
+        taken, self._frames = self._frames, []
+        return cast(list[tuple[tasks.Input, Payload]], taken)
 
 
 def _send(store: socket.socket, outputs: Iterable[tuple[Message, Payload]]) -> None:

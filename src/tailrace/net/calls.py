@@ -2,15 +2,20 @@
 
 import asyncio
 from collections import defaultdict
+from functools import partial
 from typing import TypeVar
 
 from tailrace.errors import ClusterError
-from tailrace.net import contact
 from tailrace.net.connection import Connection
-from tailrace.protocol.machine import SCHEDULER, SUSPECT_TICKS, TICK_S, Message, Payload
+from tailrace.net.locator import Locator
+from tailrace.protocol.machine import SCHEDULER, SUSPECT_TICKS, TICK_S, Ending, Message, Payload
 
 M = TypeVar("M", bound=Message)
 PATIENCE_S = SUSPECT_TICKS * TICK_S
+
+
+class _UnreachedError(ClusterError):
+    """The connection never opened, so the peer has not seen the question."""
 
 
 class _Line:
@@ -24,7 +29,10 @@ class _Line:
         if not self.answer.done():
             self.answer.set_result((message, payload))
 
-    def lost(self, reason: str) -> None:
+    def opened(self) -> None:
+        pass
+
+    def lost(self, reason: str, ending: Ending) -> None:
         if not self.answer.done():
             self.answer.set_result(reason)
 
@@ -33,7 +41,7 @@ class Caller:
     """Lives on one event loop."""
 
     def __init__(self, scheduler: str) -> None:
-        self._scheduler = scheduler
+        self._locator = Locator(scheduler, longest_pause_s=0)  # Clients are few, and a user is waiting.
         self._token = ""
         self._idle: dict[str, list[_Line]] = defaultdict(list)
         self._closed = False
@@ -49,35 +57,21 @@ class Caller:
         """Raises ClusterError if the link breaks, or if no byte comes for `patience_s`."""
         if self._closed:
             raise ValueError("the client is closed")
-        line, opening = self._reuse(address), None
-        if line is None:
-            target = address
-            if address == SCHEDULER:
-                found = contact.read(self._scheduler)
-                target, self._token = found.address, found.token
-            line = _Line(self._token)
-            opening = asyncio.create_task(line.connection.open(target))
-        try:
-            line.connection.send(question, payload)
-            line.connection.drain()
-            while not (await asyncio.wait([line.answer], timeout=patience_s))[0]:
-                if not line.connection.heard:
-                    raise ClusterError(f"no answer came within {patience_s:g} s")
-                line.connection.heard = False
-            answer = line.answer.result()
-            if isinstance(answer, str):
-                raise ClusterError(answer)
-        except BaseException:
-            line.connection.close()
-            if opening:
-                opening.cancel()
-            raise
-        line.answer = asyncio.get_running_loop().create_future()
-        self._idle[address].append(line)
-        if self._closed:
-            self.close()
-        assert isinstance(answer[0], kind)
-        return answer[0], answer[1]
+        ask_at = partial(self._ask_at, address, question, payload, patience_s)
+        if address != SCHEDULER:
+            answer, load = await ask_at(address)
+        else:
+            known = await self._locator.find()
+            self._token = known.token
+            try:
+                answer, load = await ask_at(known.address)
+            except _UnreachedError as error:
+                if (found := await self._locator.find_again()) == known:
+                    raise ClusterError(self._locator.explain(str(error))) from None
+                self._token = found.token
+                answer, load = await ask_at(found.address)
+        assert isinstance(answer, kind)
+        return answer, load
 
     def forget(self, keep: set[str]) -> None:
         for address in self._idle.keys() - keep:
@@ -87,6 +81,35 @@ class Caller:
     def close(self) -> None:
         self._closed = True
         self.forget(set())
+
+    async def _ask_at(
+        self, address: str, question: Message, payload: Payload, patience_s: float, target: str
+    ) -> tuple[Message, Payload]:
+        """Uses an idle connection to `address`, or else dials `target`."""
+        line, opening = self._reuse(address), None
+        if line is None:
+            line = _Line(self._token)
+            opening = asyncio.create_task(line.connection.open(target))
+        try:
+            line.connection.send(question, payload)
+            line.connection.drain()
+            while not (await asyncio.wait([line.answer], timeout=patience_s))[0]:
+                if not line.connection.heard:
+                    line.lost(f"no answer came within {patience_s:g} s", Ending.UNKNOWN)
+                line.connection.heard = False
+            answer = line.answer.result()
+            if isinstance(answer, str):
+                raise (ClusterError if line.connection.proven else _UnreachedError)(answer)
+        except BaseException:
+            line.connection.close()
+            if opening:
+                opening.cancel()
+            raise
+        line.answer = asyncio.get_running_loop().create_future()
+        self._idle[address].append(line)
+        if self._closed:
+            self.close()
+        return answer
 
     def _reuse(self, address: str) -> _Line | None:
         while self._idle[address]:

@@ -1,52 +1,39 @@
 """One authenticated stream of frames.
 
-Both ends first prove the token, in blocks of fixed size, and nothing else is parsed until they have.
-The token itself never crosses the wire. A large payload is received straight into its final place.
+Its timeouts count the times that the event loop looked, and not seconds. A rank's loop does not run while
+the solver holds the GIL, and must not blame the peer for that.
 """
 
 import asyncio
-import hmac
-import os
-import secrets
 import socket
-import struct
 from bisect import bisect_right
-from collections.abc import Callable, Generator
 from dataclasses import dataclass
 from itertools import accumulate
-from typing import Protocol, TypeAlias, cast
+from typing import Protocol, cast
 
-import msgspec
-import numpy as np
-
-from tailrace import __version__
 from tailrace.errors import ClusterError
-from tailrace.net import contact, frames
-from tailrace.protocol.machine import Message, Payload
+from tailrace.net import _sender, contact, frames, handshake, sockets
+from tailrace.net.frames import allocate as allocate
+from tailrace.protocol.machine import TICK_S, Ending, Message, Payload, Use
 
-GREETING = struct.Struct("<8s24s16s")
-MAGIC = b"tailrace"
-PROOF_BYTES = 32
+LOOK_S = 0.5
 CONNECT_TIMEOUT_S = 3.0
 HANDSHAKE_TIMEOUT_S = 20.0
-DEAD_PEER_S = 30
-TCP_THIN_LINEAR_TIMEOUTS = 16
-READ_BYTES = 16 << 10
 JOIN_BYTES = 16 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
 WRITE_BYTES = 256 << 20
 """The most in one write, and about the most that waits in the transport. At 2 GiB uvloop closes the link."""
-
-_Parser: TypeAlias = Generator[int | memoryview, Payload, None]
-"""Yields a number of bytes to be given, or a buffer to be filled."""
-
-_sockets: dict[asyncio.BaseTransport, int] = {}
+BEHIND_BYTES = 64 << 10
+"""With more than this waiting in the transport, a message that a later one may replace is held back."""
 
 
 class Listener(Protocol):
     def received(self, message: Message, payload: Payload) -> None: ...
 
-    def lost(self, reason: str) -> None: ...
+    def opened(self) -> None:
+        """The handshake has passed."""
+
+    def lost(self, reason: str, ending: Ending) -> None: ...
 
 
 @dataclass
@@ -57,58 +44,79 @@ class Traffic:
     bytes_out: int = 0
 
 
-def allocate(message: Message, size_bytes: int) -> memoryview:
-    return np.empty(size_bytes, np.uint8).data
-
-
 class Connection(asyncio.BufferedProtocol):
+    """Lives on one event loop, and writes through that loop's transport."""
+
     def __init__(
         self,
         listener: Listener,
         token: str | None,
         *,
         dialled: bool,
-        allocate: Callable[[Message, int], memoryview] = allocate,
+        lifeline: bool = False,
+        allocate: frames.Allocate = allocate,
     ) -> None:
-        """`token` is None only on a socket pair with a child process."""
+        self.token = token
+        """It may be changed until `open`. It is None only on a socket pair with a child process."""
         self.heard = False
         """Set by every byte from a proven peer, for the owner to clear."""
+        self.proven = False
+        """Whether the handshake has passed."""
         self.traffic = Traffic()
         self._listener: Listener | None = listener
+        self._dialled, self._lifeline = dialled, lifeline
         self._allocate = allocate
         self._transport: asyncio.Transport | None = None
-        self._proven = self._backed_up = False
+        self._reader: frames.Reader | None = None
+        self._backed_up = False
         self._queue: list[Payload] = []
-        self._ending = "the connection closed"
-        self._inbox = memoryview(bytearray(READ_BYTES))
-        self._filled = 0
-        self._parser = self._parse(token, dialled)
-        self._need: int | memoryview = 0
+        self._latest: dict[type[Message], Message] = {}
+        """Messages that come after all of the queue, and that a later one of their kind still replaces."""
+        self._fds: list[int] = []
         self._timer: asyncio.TimerHandle | None = None
 
     async def open(self, address: str) -> None:
         """A failure goes to the listener, like any later one."""
+        connecting = asyncio.create_task(self._connect(address))
         try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                await asyncio.get_running_loop().create_connection(lambda: self, *contact.split(address))
-        except OSError as error:
-            self._fail(f"{address} cannot be reached: {error.strerror or 'timed out'}")
+            for _ in range(round(CONNECT_TIMEOUT_S / LOOK_S)):
+                if (await asyncio.wait([connecting], timeout=LOOK_S))[0]:
+                    connecting.result()
+                    return
+            if not self._transport:
+                self.fail(f"{address} cannot be reached: timed out")
+            else:
+                await connecting
+        finally:
+            connecting.cancel()
 
     async def adopt(self, sock: socket.socket) -> None:
         await asyncio.get_running_loop().create_unix_connection(lambda: self, sock=sock)
 
     def send(self, message: Message, payload: Payload = b"", offset: int = frames.INLINE) -> None:
         """Queues a frame until `drain`. The payload must not change while anyone refers to it."""
+        if self._latest:
+            self._queue_latest()
         self.traffic.messages_out += 1
         self._queue.append(frames.head(message, len(payload), offset))
         if offset == frames.INLINE:
             self._queue += (payload[at : at + WRITE_BYTES] for at in range(0, len(payload), WRITE_BYTES))
 
-    def drain(self) -> None:
+    def send_latest(self, message: Message) -> None:
+        """Like `send`, but replaces an unsent message of the same kind, so that these never pile up."""
+        self._latest.pop(type(message), None)
+        self._latest[type(message)] = message
+
+    def drain(self, delay_s: float = 0.0) -> None:
+        """Starts writing what has been sent. Only a BulkConnection heeds the delay."""
         transport = self._transport
-        while (
-            self._queue and self._proven and not self._backed_up and transport and not transport.is_closing()
-        ):
+        if not (self.proven and transport) or transport.is_closing():
+            return
+        if self._latest and transport.get_write_buffer_size() <= BEHIND_BYTES:
+            self._queue_latest()
+        elif self._latest and not self._timer:
+            self._timer = asyncio.get_running_loop().call_later(TICK_S, self._drain_again)
+        while self._queue and not self._backed_up and not transport.is_closing():
             totals = list(accumulate(map(len, self._queue)))
             count = max(1, bisect_right(totals, WRITE_BYTES))
             batch, self._queue = self._queue[:count], self._queue[count:]
@@ -117,13 +125,6 @@ class Connection(asyncio.BufferedProtocol):
                 transport.write(b"".join(batch))
             else:
                 transport.writelines(batch)
-
-    def pause_writing(self) -> None:
-        self._backed_up = True
-
-    def resume_writing(self) -> None:
-        self._backed_up = False
-        self.drain()
 
     def hold(self, held: bool) -> None:
         """Stops reading for the time being, or goes on."""
@@ -134,11 +135,24 @@ class Connection(asyncio.BufferedProtocol):
         """Drops whatever is unsent, and tells the listener nothing more."""
         self._listener = None
         self._queue.clear()
-        if self._timer:
-            self._timer.cancel()
+        self._latest.clear()
+        self._cancel_timer()
+        if self._reader:
+            self._reader.stopped = True
+        while self._fds:
+            if sockets.owned.get(fd := self._fds.pop()) == self._is_closing:
+                del sockets.owned[fd]
         if self._transport:
-            _sockets.pop(self._transport, None)
             self._transport.abort()
+
+    def fail(self, reason: str, ending: Ending = Ending.UNKNOWN) -> None:
+        """Closes, and tells the listener why."""
+        listener = self._listener
+        self.close()
+        if listener:
+            listener.lost(reason, ending)
+
+    # The event loop calls the next seven methods.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -146,128 +160,152 @@ class Connection(asyncio.BufferedProtocol):
             self._transport.abort()
             return
         self._transport.set_write_buffer_limits(WRITE_BYTES)
-        _sockets[transport] = transport.get_extra_info("socket").fileno()
-        self._timer = asyncio.get_running_loop().call_later(
-            HANDSHAKE_TIMEOUT_S, self._fail, "the peer did not finish the handshake"
-        )
-        self._need = next(self._parser)
+        self._own(self._socket.fileno())
+        self._reader = frames.Reader(self._parse(self._transport))
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._fail(self._ending)
-        self._parser.close()  # It refers back to this object, and may hold a half-filled buffer.
-        self._need = 0
+        self._end(sockets.ending_of_error(exc.errno if isinstance(exc, OSError) else None))
+        self._reader = None  # It refers back to this object, and may hold a half-filled buffer.
+
+    def eof_received(self) -> None:
+        self._end(sockets.ending_of_stream(self._socket))
+
+    def pause_writing(self) -> None:
+        self._backed_up = True
+
+    def resume_writing(self) -> None:
+        self._backed_up = False
+        self.drain()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return self._inbox[self._filled :] if isinstance(self._need, int) else self._need
+        assert self._reader
+        return self._reader.room()
 
     def buffer_updated(self, nbytes: int) -> None:
-        self.heard = self._proven
+        assert self._reader
+        self.heard = self.proven
         self.traffic.bytes_in += nbytes
         try:
-            if isinstance(self._need, int):
-                self._filled += nbytes
-            else:
-                self._need = self._need[nbytes:]
-            self._consume()
-        except (ClusterError, msgspec.DecodeError) as error:
-            self._fail(str(error))
+            self._reader.filled(nbytes)
+        except ClusterError as error:
+            self.fail(str(error))
 
-    def _consume(self) -> None:
-        used = 0
-        while self._listener:
-            need, ready = self._need, self._inbox[used : self._filled]
-            if isinstance(need, int):
-                if len(ready) < need:
-                    break
-                used += need
-                self._need = self._parser.send(ready[:need])
-            else:
-                taken = min(len(need), len(ready))
-                need[:taken] = ready[:taken]
-                used += taken
-                if taken < len(need):
-                    self._need = need[taken:]
-                    break
-                self._need = self._parser.send(b"")
-        self._inbox[: self._filled - used] = self._inbox[used : self._filled]
-        self._filled -= used
+    @property
+    def _socket(self) -> socket.socket:
+        assert self._transport
+        return cast(socket.socket, self._transport.get_extra_info("socket"))
 
-    def _parse(self, token: str | None, dialled: bool) -> _Parser:
-        if token is not None:
-            yield from self._handshake(token.encode(), dialled)
-        assert self._timer
-        self._timer.cancel()
-        self._proven, self._ending = True, "the connection closed"
-        self.drain()
-        while True:
-            yield from self._frame()
+    async def _connect(self, address: str) -> None:
+        """Tries each of the host's addresses. It counts as a refusal only if all of them refuse."""
+        loop, errors = asyncio.get_running_loop(), list[OSError]()
+        host, port = contact.split(address)
+        try:
+            for *_, target in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
+                try:
+                    await loop.create_connection(lambda: self, str(target[0]), port)
+                    return
+                except OSError as error:
+                    errors.append(error)
+        except OSError as error:
+            errors.append(error)
+        other = next((each for each in errors if not isinstance(each, ConnectionRefusedError)), None)
+        cause = (other or errors[0]).strerror or "timed out"
+        self.fail(f"{address} cannot be reached: {cause}", Ending.UNKNOWN if other else Ending.REFUSED)
 
-    def _frame(self) -> _Parser:
-        message_bytes, payload_bytes, _ = frames.PREFIX.unpack((yield frames.PREFIX.size))
-        if message_bytes > frames.MAX_MESSAGE_BYTES or payload_bytes > frames.MAX_PAYLOAD_BYTES:
-            raise ClusterError(f"the peer sent an oversized frame ({message_bytes} + {payload_bytes} bytes)")
-        if message_bytes <= READ_BYTES:
-            message = frames.decode((yield message_bytes))
+    def _parse(self, transport: asyncio.Transport) -> frames.Parser:
+        if self.token is not None:
+            sockets.tune(self._socket)
+            self._await_handshake(round(HANDSHAKE_TIMEOUT_S / LOOK_S))
+            yield from handshake.shake(self.token.encode(), transport.write, dialled=self._dialled)
+            self._cancel_timer()
+        if self._lifeline:
+            sockets.make_lifeline(self._socket)
+        self.proven = True
+        self._start_writing()
+        if self._listener:
+            self._listener.opened()
+        yield from frames.parse(self._deliver, self._allocate)
+
+    def _await_handshake(self, looks_left: int) -> None:
+        if looks_left:
+            self._timer = asyncio.get_running_loop().call_later(LOOK_S, self._await_handshake, looks_left - 1)
         else:
-            yield (encoded := memoryview(bytearray(message_bytes)))
-            message = frames.decode(encoded)
-        payload: Payload = b""
-        if payload_bytes:
-            yield (payload := self._allocate(message, payload_bytes))
+            self.fail("the peer did not finish the handshake")
+
+    def _start_writing(self) -> None:
+        self.drain()
+
+    def _deliver(self, message: Message, payload: Payload) -> None:
         self.traffic.messages_in += 1
         if self._listener:
             self._listener.received(message, payload)
 
-    def _handshake(self, token: bytes, dialled: bool) -> _Parser:
-        assert self._transport
-        _tune(self._transport.get_extra_info("socket"))
-        mine = GREETING.pack(MAGIC, __version__.encode(), secrets.token_bytes(16))
-        self._transport.write(mine)
-        theirs = bytes((yield GREETING.size))
-        magic, version, _ = GREETING.unpack(theirs)
-        if magic != MAGIC:
-            raise ClusterError("the peer is not a Tailrace process")
-        if version != GREETING.unpack(mine)[1]:
-            named = version.rstrip(b"\0").decode(errors="replace")
-            raise ClusterError(f"the peer runs Tailrace {named!r}, and this process {__version__!r}")
-        self._ending = "the peer hung up in the handshake, as one with another token does"
-        # The dialler goes first, so that a stranger who connects gets nothing to test guesses against.
-        my_role, their_role = (b"dial", b"take") if dialled else (b"take", b"dial")
-        proof = hmac.digest(token, my_role + mine + theirs, "sha256")
-        if dialled:
-            self._transport.write(proof)
-        expected = hmac.digest(token, their_role + theirs + mine, "sha256")
-        if not hmac.compare_digest(bytes((yield PROOF_BYTES)), expected):
-            raise ClusterError("the peer has another token, so it belongs to another cluster")
-        if not dialled:
-            self._transport.write(proof)
+    def _end(self, ending: Ending) -> None:
+        if not self.proven:
+            self.fail("the peer hung up in the handshake, as one with another token does")
+        else:
+            self.fail("the connection closed" if ending is Ending.CLOSED else "the connection broke", ending)
 
-    def _fail(self, reason: str) -> None:
-        listener = self._listener
-        self.close()
-        if listener:
-            listener.lost(reason)
+    def _queue_latest(self) -> None:
+        latest, self._latest = self._latest, {}
+        for message in latest.values():
+            self.send(message)
+
+    def _drain_again(self) -> None:
+        self._timer = None
+        self.drain()
+
+    def _cancel_timer(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+            self._timer = None
+
+    def _own(self, fd: int) -> None:
+        self._fds.append(fd)
+        sockets.owned[fd] = self._is_closing
+
+    def _is_closing(self) -> bool:
+        return not self._transport or self._transport.is_closing()
 
 
-def _tune(sock: socket.socket) -> None:
-    # BBR, the default on some systems, paces bursts with timers, which doubles the sender's CPU time.
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
-    # On a full link, a heartbeat is sent again every 0.2 s, and not after ever longer waits.
-    sock.setsockopt(socket.IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1)
-    # A machine that loses power closes nothing, so the kernel has to notice.
-    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_PEER_S // 2)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, DEAD_PEER_S // 6)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 3)
+class BulkConnection(Connection):
+    """Writes through the native sender, which needs no GIL. Any thread may call `send` and `drain`."""
+
+    def __init__(self, listener: Listener, token: str, *, allocate: frames.Allocate = allocate) -> None:
+        super().__init__(listener, token, dialled=True, allocate=allocate)
+        self._native = _sender.create()
+
+    def send(self, message: Message, payload: Payload = b"", offset: int = frames.INLINE) -> None:
+        self.traffic.messages_out += 1
+        self._queue.extend((frames.head(message, len(payload)), payload))  # No thread comes between the two.
+
+    def send_latest(self, message: Message) -> None:
+        self.send(message)
+
+    def drain(self, delay_s: float = 0.0) -> None:
+        """Has what was sent written after the delay, behind all that was drained before."""
+        self.traffic.bytes_out += _sender.push(self._native, self._queue, delay_s)
+
+    def close(self) -> None:
+        super().close()
+        _sender.close(self._native)
+
+    def _start_writing(self) -> None:
+        try:
+            asyncio.get_running_loop().add_reader(_sender.start(), _sender.release)
+            self._own(_sender.attach(self._native, self._socket.fileno()))
+        except OSError as error:
+            raise ClusterError(f"this process cannot start sending: {error.strerror}") from None
+        self.drain()
+
+    def _end(self, ending: Ending) -> None:
+        """The kernel reports an error once. If the sender got it, the loop saw only the end of the stream."""
+        error = _sender.error(self._native)
+        super()._end(sockets.ending_of_error(error) if error else ending)
 
 
-def _disown_sockets() -> None:
-    """A forked child that kept them open would hide its parent's death from the peers."""
-    with open(os.devnull, "rb") as nothing:
-        while _sockets:
-            transport, fd = _sockets.popitem()
-            if not transport.is_closing():
-                os.dup2(nothing.fileno(), fd, inheritable=False)
-
-
-os.register_at_fork(after_in_child=_disown_sockets)
+def dial(listener: Listener, token: str, use: Use, allocate: frames.Allocate) -> Connection:
+    """The kind of connection that suits the use. It is not open yet."""
+    if use is Use.BULK:
+        return BulkConnection(listener, token, allocate=allocate)
+    return Connection(listener, token, dialled=True, lifeline=use is Use.LIFELINE, allocate=allocate)

@@ -10,19 +10,22 @@ from itertools import count
 from typing import Any, Generic, TypeVar
 
 from tailrace.errors import ClusterError
-from tailrace.net import connection, contact
+from tailrace.net import connection, frames
 from tailrace.net.connection import Connection
+from tailrace.net.locator import Locator
 from tailrace.protocol.machine import (
     SCHEDULER,
     TICK_S,
     Chore,
     Dial,
+    Ending,
     Hangup,
     Link,
     Machine,
     Message,
     Payload,
     Send,
+    Use,
 )
 
 logger = logging.getLogger("tailrace")
@@ -46,7 +49,10 @@ class Shell(Generic[M]):
         """Why the scheduler could not be reached the last time, if it could not."""
         self.connections: dict[Link, Connection] = {}
         self._scheduler = scheduler
+        self._locator = Locator(scheduler)
         self._scheduler_link: Link | None = None
+        self._unproven: set[Link] = set()
+        """The links to the scheduler that have not passed the handshake."""
         self._lock = lock or nullcontext()
         self._accepted = count(1)
         self._tasks: set[asyncio.Task[None]] = set()
@@ -76,7 +82,7 @@ class Shell(Generic[M]):
         return made
 
     def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
-        return connection.allocate(message, size_bytes)
+        return frames.allocate(message, size_bytes)
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if link == self._scheduler_link:
@@ -85,30 +91,41 @@ class Shell(Generic[M]):
             self.machine.deliver(link, message, payload)
         self.flush_soon()
 
-    def lost(self, link: Link, reason: str) -> None:
+    def opened(self, link: Link) -> None:
+        if link in self._unproven:
+            self._unproven.remove(link)
+            self._locator.reached()
+        with self._lock:
+            self.machine.opened(link)
+        self.flush_soon()
+
+    def lost(self, link: Link, reason: str, ending: Ending) -> None:
+        if link in self._unproven:
+            reason = self._locator.explain(reason)
+        self._doubt_contact(link)
         if link == self._scheduler_link and reason != self.trouble:
             self.trouble = reason
             logger.info("waiting for the scheduler at %s: %s", self._scheduler, reason)
         self.connections.pop(link, None)
         with self._lock:
-            self.machine.lose(link)
+            self.machine.lose(link, ending)
         self.flush_soon()
 
-    def dial(self, link: Link, address: str) -> None:
+    def dial(self, link: Link, address: str, use: Use) -> None:
+        made = connection.dial(_Listener(self, link), self.token, use, partial(self.allocate, link))
+        self.connections[link] = made
         if address == SCHEDULER:
             self._scheduler_link = link
-            try:
-                found = contact.read(self._scheduler)  # Each time: the scheduler may have moved.
-            except (ClusterError, ValueError) as error:
-                self.lost(link, str(error))
-                return
-            address, self.token = found.address, found.token
-        self.spawn(self.connect(link, self.token, dialled=True).open(address))
+            self._unproven.add(link)
+            self.spawn(self._open_scheduler(made))
+        else:
+            self.spawn(made.open(address))
 
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         to.send(message, payload)
 
     def hangup(self, link: Link) -> None:
+        self._doubt_contact(link)
         if link in self.connections:
             self.connections.pop(link).close()
 
@@ -135,7 +152,7 @@ class Shell(Generic[M]):
                     self.send(action.link, to, action.message, action.payload)
                     written[to] = None
             elif type(action) is Dial:
-                self.dial(action.link, action.address)
+                self.dial(*action)
             elif type(action) is Hangup:
                 self.hangup(action.link)
         for to in written:
@@ -157,6 +174,21 @@ class Shell(Generic[M]):
         self.tick()
         self.flush()
 
+    async def _open_scheduler(self, made: Connection) -> None:
+        try:
+            found = await self._locator.find()
+        except ClusterError as error:
+            made.fail(str(error))
+        else:
+            self.token = made.token = found.token
+            await made.open(found.address)
+
+    def _doubt_contact(self, link: Link) -> None:
+        """A dial that never reached the scheduler may mean that the scheduler has moved."""
+        if link in self._unproven:
+            self._unproven.remove(link)
+            self._locator.failed()
+
 
 class _Listener:
     def __init__(self, shell: Shell[Any], link: Link) -> None:
@@ -165,5 +197,9 @@ class _Listener:
     def received(self, message: Message, payload: Payload) -> None:
         self._shell.received(self._link, message, payload)
 
-    def lost(self, reason: str) -> None:
-        self._shell.lost(self._link, reason)
+    def opened(self) -> None:
+        if self._link < 0:  # The machine dialled it.
+            self._shell.opened(self._link)
+
+    def lost(self, reason: str, ending: Ending) -> None:
+        self._shell.lost(self._link, reason, ending)

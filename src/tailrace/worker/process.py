@@ -16,9 +16,10 @@ from msgspec.structs import replace
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.connection import Connection
+from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
 from tailrace.protocol import memory, tasks
-from tailrace.protocol.machine import EXECUTOR, TICK_S, Link, Message, Payload
+from tailrace.protocol.machine import EXECUTOR, TICK_S, Ending, Link, Message, Payload, Use
 from tailrace.protocol.messages import Beat, Copy, Install, Kind, Route, Vitals, Wait
 from tailrace.protocol.placement import ONE_THREAD, Member
 from tailrace.worker import executors
@@ -79,10 +80,10 @@ def serve(
 
 
 async def _route_to(scheduler: str, stop: asyncio.Event) -> str | None:
-    said = ""
+    said, locator = "", Locator(scheduler)
     while not stop.is_set():
         try:
-            found = contact.read(scheduler)
+            found = await locator.find_again()
             family, _, _, _, target = socket.getaddrinfo(found.host, found.port, type=socket.SOCK_DGRAM)[0]
             with socket.socket(family, socket.SOCK_DGRAM) as probe:
                 probe.connect(target)  # Consults the routing table, and sends nothing.
@@ -158,9 +159,9 @@ class _StoreShell(Shell[Store]):
             self._intake.expect(sizes := view.piece_sizes())
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._shares.data_bytes))
 
-    def dial(self, link: Link, address: str) -> None:
+    def dial(self, link: Link, address: str, use: Use) -> None:
         if address != EXECUTOR:
-            super().dial(link, address)
+            super().dial(link, address, use)
         elif feeder := next((each for each in self.machine.feeders.values() if each.link == link), None):
             executor = self._executors[link] = Executor(
                 self._arena.fd, self._shares.task_bytes, feeder.analysis.deadline_s
@@ -185,12 +186,12 @@ class _StoreShell(Shell[Store]):
         if link in self._executors:
             self._executors.pop(link).kill()
 
-    def lost(self, link: Link, reason: str) -> None:
+    def lost(self, link: Link, reason: str, ending: Ending) -> None:
         if link in self._executors:
             death = self._executors.pop(link).death()
             logger.warning("an executor %s", death.cause)
             self.received(link, death, b"")
-        super().lost(link, reason)
+        super().lost(link, reason, ending)
 
     def tick(self) -> None:
         self._intake.tick()
@@ -200,7 +201,7 @@ class _StoreShell(Shell[Store]):
             executor.watch()
             if executor.is_dead:
                 self.connections[link].close()
-                self.lost(link, "")
+                self.lost(link, "", Ending.CLOSED)
         if self.machine.ticks % MEMORY_CHECK_TICKS == 0 and self._executors:
             executors.prefer_cheapest(self._executors.values())
             sizes = {executor: executor.own_bytes() for executor in self._executors.values()}

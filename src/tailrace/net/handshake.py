@@ -1,0 +1,40 @@
+"""Both ends of a connection first prove the cluster's token, which never crosses the wire itself.
+
+The proofs are blocks of fixed size, and nothing else is parsed until they have been checked.
+"""
+
+import hmac
+import secrets
+import struct
+from collections.abc import Callable
+
+from tailrace import __version__
+from tailrace.errors import ClusterError
+from tailrace.net.frames import Parser
+
+GREETING = struct.Struct("<8s24s16s")
+MAGIC = b"tailrace"
+PROOF_BYTES = 32
+
+
+def shake(token: bytes, write: Callable[[bytes], None], *, dialled: bool) -> Parser:
+    """Ends once the peer has proved the token, and raises ClusterError if it does not."""
+    mine = GREETING.pack(MAGIC, __version__.encode(), secrets.token_bytes(16))
+    write(mine)
+    theirs = bytes((yield GREETING.size))
+    magic, version, _ = GREETING.unpack(theirs)
+    if magic != MAGIC:
+        raise ClusterError("the peer is not a Tailrace process")
+    if version != GREETING.unpack(mine)[1]:
+        named = version.rstrip(b"\0").decode(errors="replace")
+        raise ClusterError(f"the peer runs Tailrace {named!r}, and this process {__version__!r}")
+    # The dialler goes first, so that a stranger who connects gets nothing to test guesses against.
+    my_role, their_role = (b"dial", b"take") if dialled else (b"take", b"dial")
+    proof = hmac.digest(token, my_role + mine + theirs, "sha256")
+    if dialled:
+        write(proof)
+    expected = hmac.digest(token, their_role + theirs + mine, "sha256")
+    if not hmac.compare_digest(bytes((yield PROOF_BYTES)), expected):
+        raise ClusterError("the peer has another token, so it belongs to another cluster")
+    if not dialled:
+        write(proof)

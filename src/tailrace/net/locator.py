@@ -1,0 +1,84 @@
+"""Where the scheduler is, found without ever making an event loop wait for a file system."""
+
+import asyncio
+import random
+import threading
+import time
+from contextlib import suppress
+
+from tailrace.errors import ClusterError
+from tailrace.net import contact
+from tailrace.net.contact import Contact
+
+FIRST_PAUSE_S = 0.2
+PAUSE_GROWTH = 1.3
+LONGEST_PAUSE_S = 10.0
+"""At this pause between reads, 4,096 ranks without a scheduler open the file about 550 times a second."""
+READ_PATIENCE_S = 2.0
+
+_random = random.SystemRandom()  # Ranks often seed the shared generator alike.
+
+
+class Locator:
+    """Remembers the last contact, and reads the file again only once that contact has failed.
+
+    It reads in a daemon thread, one read at a time, so a stalled file system holds up nothing, not even exit.
+    """
+
+    def __init__(self, address: str, longest_pause_s: float = LONGEST_PAUSE_S) -> None:
+        self._address = address
+        self._longest_pause_s = longest_pause_s
+        self._known: Contact | None = None
+        self._unreadable = ""
+        """Why the last read failed, if it did."""
+        self._reading: asyncio.Future[None] | None = None
+        self._pause_s = FIRST_PAUSE_S
+        self._next_read = 0.0
+
+    async def find(self) -> Contact:
+        """The last known contact. Only if there is none does it wait for a read, or raise ClusterError."""
+        return self._known or await self.find_again()
+
+    async def find_again(self) -> Contact:
+        """Like `find`, but first waits a little for a new read, if one is due."""
+        self.failed()
+        if self._reading:
+            await asyncio.wait([self._reading], timeout=READ_PATIENCE_S)
+        if self._known:
+            return self._known
+        raise ClusterError(self._unreadable or f"the file system has not answered for {self._address}")
+
+    def reached(self) -> None:
+        """The contact is good."""
+        self._pause_s, self._next_read = FIRST_PAUSE_S, 0.0
+
+    def failed(self) -> None:
+        """The contact led nowhere. Starts a read, unless one is under way or the last is too recent."""
+        if not self._reading and time.monotonic() >= self._next_read:
+            loop = asyncio.get_running_loop()
+            threading.Thread(target=self._read, args=(loop,), name="tailrace-contact", daemon=True).start()
+            self._reading = loop.create_future()
+
+    def explain(self, reason: str) -> str:
+        """Adds to the reason why a dial failed that the address came from a file."""
+        if "://" in self._address or not self._known:
+            return reason
+        if self._unreadable:
+            return f"{reason}, and {self._unreadable}"
+        return f"{reason}. Is the contact file {self._address} left over from a scheduler that has ended?"
+
+    def _read(self, loop: asyncio.AbstractEventLoop) -> None:
+        try:
+            found, unreadable = contact.read(self._address), ""
+        except (ClusterError, ValueError) as error:
+            found, unreadable = None, str(error)
+        with suppress(RuntimeError):  # The loop has been closed meanwhile.
+            loop.call_soon_threadsafe(self._finish, found, unreadable)
+
+    def _finish(self, found: Contact | None, unreadable: str) -> None:
+        assert self._reading
+        self._known, self._unreadable = found or self._known, unreadable
+        self._pause_s = min(self._longest_pause_s, self._pause_s * PAUSE_GROWTH)
+        self._next_read = time.monotonic() + self._pause_s * _random.uniform(0.5, 1)
+        self._reading.set_result(None)
+        self._reading = None

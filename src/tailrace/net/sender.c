@@ -1,0 +1,366 @@
+/* A thread that writes queued buffers to sockets, and never takes the GIL.
+ *
+ * A solver may hold the GIL for a whole step, and a rank's pieces must go out meanwhile. One thread serves
+ * all the queues of a process. It puts each buffer that it has written on a list, and signals an eventfd.
+ * Python then calls `release`, because giving a buffer back needs the GIL.
+ *
+ * One mutex guards everything. It is never held during a write or a wait, so no caller waits for a socket.
+ */
+#define Py_LIMITED_API 0x030B0000
+#include <Python.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#define NEVER INT64_MAX
+#define NS_PER_S 1000000000
+#define BUFFERS_PER_WRITE 64
+#define CAPSULE_NAME "tailrace.net._sender.Queue"
+
+typedef struct Item {
+    struct Item *next;
+    Py_buffer view;
+    Py_ssize_t written_bytes;
+    int64_t due_ns; /* The earliest time at which it may be written. */
+} Item;
+
+typedef struct Queue {
+    struct Queue *next_active;
+    Item *first, *last;
+    int fd;         /* The queue's own duplicate of the socket, or -1 before `attach` and after `close`. */
+    int error;      /* The errno of the write that failed, or 0. */
+    bool active;    /* The queue is on the thread's list, and so only the thread may close or free it. */
+    bool writing;   /* The thread is reading the first items without the mutex. */
+    bool closed;
+    bool abandoned; /* Python no longer refers to the queue. */
+} Queue;
+
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static Queue *active;
+static Item *finished;
+static int alarm_fd = -1, finished_fd = -1;
+static int64_t alarm_ns = NEVER;
+
+static int64_t now_ns(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return (int64_t)now.tv_sec * NS_PER_S + now.tv_nsec;
+}
+
+/* The thread is woken by a timer, so that a send with a delay wakes nobody while `put` is running. */
+static void set_alarm(int64_t at_ns) {
+    struct itimerspec when = {0};
+    if (at_ns != NEVER) when.it_value = (struct timespec){at_ns / NS_PER_S, at_ns % NS_PER_S};
+    if (at_ns != alarm_ns) timerfd_settime(alarm_fd, TFD_TIMER_ABSTIME, &when, NULL);
+    alarm_ns = at_ns;
+}
+
+static void finish_first(Queue *queue) {
+    Item *item = queue->first;
+    queue->first = item->next;
+    item->next = finished;
+    finished = item;
+}
+
+static bool is_over(const Queue *queue) {
+    return queue->closed || queue->error;
+}
+
+/* Gives up whatever the queue no longer needs. It may free the queue. */
+static void tidy(Queue *queue) {
+    while (is_over(queue) && !queue->writing && queue->first) finish_first(queue);
+    if (queue->active) return;
+    if (queue->closed && queue->fd >= 0) {
+        close(queue->fd);
+        queue->fd = -1;
+    }
+    if (queue->abandoned) free(queue);
+}
+
+/* Has the thread look at the queue when its first item is due. */
+static void activate(Queue *queue) {
+    if (queue->fd < 0 || !queue->first) return;
+    if (!queue->active) {
+        queue->active = true;
+        queue->next_active = active;
+        active = queue;
+    }
+    set_alarm(Py_MIN(alarm_ns, queue->first->due_ns));
+}
+
+/* Writes as much as the socket takes now. The mutex is let go of during the write. */
+static void write_some(Queue *queue) {
+    struct iovec parts[BUFFERS_PER_WRITE];
+    struct msghdr message = {.msg_iov = parts};
+    int64_t now = now_ns();
+    Item *item = queue->first;
+    for (; item && item->due_ns <= now && message.msg_iovlen < BUFFERS_PER_WRITE; item = item->next)
+        parts[message.msg_iovlen++] =
+            (struct iovec){(char *)item->view.buf + item->written_bytes, item->view.len - item->written_bytes};
+    queue->writing = true;
+    pthread_mutex_unlock(&mutex);
+    ssize_t count = sendmsg(queue->fd, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    int error = count < 0 ? errno : 0;
+    pthread_mutex_lock(&mutex);
+    queue->writing = false;
+    if (error != EAGAIN && error != EINTR) queue->error = error;
+    while (count > 0) {
+        item = queue->first;
+        Py_ssize_t part = Py_MIN(count, item->view.len - item->written_bytes);
+        count -= part;
+        item->written_bytes += part;
+        if (item->written_bytes == item->view.len) finish_first(queue);
+    }
+}
+
+/* What the thread waits for: the alarm in place 0, and then the sockets that have something due. */
+typedef struct {
+    struct pollfd *fds;
+    Queue **queues;
+    size_t count, capacity;
+} Waits;
+
+static bool add_wait(Waits *waits, int fd, short events, Queue *queue) {
+    if (waits->count == waits->capacity) {
+        size_t capacity = 2 * waits->capacity + 8;
+        struct pollfd *fds = realloc(waits->fds, capacity * sizeof *fds);
+        if (fds) waits->fds = fds;
+        Queue **queues = realloc(waits->queues, capacity * sizeof *queues);
+        if (queues) waits->queues = queues;
+        if (!fds || !queues) return false;
+        waits->capacity = capacity;
+    }
+    waits->fds[waits->count] = (struct pollfd){.fd = fd, .events = events};
+    waits->queues[waits->count++] = queue;
+    return true;
+}
+
+/* Takes idle queues off the list, adds those that are due to `waits`, and sets the alarm for the others. */
+static void plan(Waits *waits) {
+    int64_t now = now_ns(), next_ns = NEVER;
+    waits->count = 1;
+    for (Queue **place = &active, *queue; (queue = *place);) {
+        if (is_over(queue) || !queue->first) {
+            *place = queue->next_active;
+            queue->active = false;
+            tidy(queue);
+            continue;
+        }
+        if (queue->first->due_ns > now) next_ns = Py_MIN(next_ns, queue->first->due_ns);
+        else if (!add_wait(waits, queue->fd, POLLOUT, queue)) next_ns = now; /* Out of memory: try again. */
+        place = &queue->next_active;
+    }
+    set_alarm(next_ns);
+}
+
+static void *run(void *argument) {
+    Waits *waits = argument;
+    /* A batch thread does not preempt the rank that wakes it. Some sandboxes refuse this, which is harmless. */
+    pthread_setschedparam(pthread_self(), SCHED_BATCH, &(struct sched_param){0});
+    pthread_setname_np(pthread_self(), "tailrace-send");
+    pthread_mutex_lock(&mutex);
+    for (;;) {
+        plan(waits);
+        bool has_finished = finished != NULL;
+        pthread_mutex_unlock(&mutex);
+        if (has_finished) eventfd_write(finished_fd, 1);
+        poll(waits->fds, waits->count, -1);
+        pthread_mutex_lock(&mutex);
+        for (size_t i = 1; i < waits->count; i++)
+            if (waits->fds[i].revents && !is_over(waits->queues[i])) write_some(waits->queues[i]);
+    }
+    return NULL;
+}
+
+/* Returns 0 or an errno. The thread starts with all signals blocked, because they belong to the host program. */
+static int start_thread(void) {
+    static Waits waits;
+    if (alarm_fd < 0 && (alarm_fd = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) < 0) return errno;
+    waits.count = 0;
+    if (!add_wait(&waits, alarm_fd, POLLIN, NULL)) return ENOMEM;
+    if ((finished_fd = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) < 0) return errno;
+    sigset_t all, before;
+    pthread_t thread;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before);
+    int error = pthread_create(&thread, NULL, run, &waits);
+    pthread_sigmask(SIG_SETMASK, &before, NULL);
+    if (error) {
+        close(finished_fd);
+        finished_fd = -1;
+    }
+    return error;
+}
+
+static void before_fork(void) {
+    pthread_mutex_lock(&mutex);
+}
+
+static void after_fork_in_parent(void) {
+    pthread_mutex_unlock(&mutex);
+}
+
+/* A child has no thread, and must not set its parent's alarm. It starts afresh if it ever sends. */
+static void after_fork_in_child(void) {
+    close(alarm_fd);
+    close(finished_fd);
+    alarm_fd = finished_fd = -1;
+    alarm_ns = NEVER;
+    active = NULL;
+    pthread_mutex_unlock(&mutex);
+}
+
+/* The functions below are called with the GIL. */
+
+static void release_items(Item *item) {
+    for (Item *next; item; item = next) {
+        next = item->next;
+        PyBuffer_Release(&item->view);
+        free(item);
+    }
+}
+
+static void release_finished(void) {
+    pthread_mutex_lock(&mutex);
+    Item *items = finished;
+    finished = NULL;
+    pthread_mutex_unlock(&mutex);
+    release_items(items);
+}
+
+static void end(Queue *queue, bool abandoned) {
+    pthread_mutex_lock(&mutex);
+    queue->closed = true;
+    queue->abandoned = abandoned;
+    if (queue->active) set_alarm(now_ns());
+    tidy(queue);
+    pthread_mutex_unlock(&mutex);
+    release_finished();
+}
+
+static int as_queue(PyObject *capsule, Queue **queue) {
+    return (*queue = PyCapsule_GetPointer(capsule, CAPSULE_NAME)) != NULL;
+}
+
+static void abandon(PyObject *capsule) {
+    end(PyCapsule_GetPointer(capsule, CAPSULE_NAME), true);
+}
+
+static PyObject *start(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    if (finished_fd < 0 && (errno = start_thread())) return PyErr_SetFromErrno(PyExc_OSError);
+    return PyLong_FromLong(finished_fd);
+}
+
+static PyObject *release(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    eventfd_t count;
+    eventfd_read(finished_fd, &count);
+    release_finished();
+    Py_RETURN_NONE;
+}
+
+static PyObject *create(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    Queue *queue = calloc(1, sizeof *queue);
+    if (!queue) return PyErr_NoMemory();
+    queue->fd = -1;
+    PyObject *capsule = PyCapsule_New(queue, CAPSULE_NAME, abandon);
+    if (!capsule) free(queue);
+    return capsule;
+}
+
+static PyObject *attach(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Queue *queue;
+    int socket_fd;
+    if (!PyArg_ParseTuple(arguments, "O&i", as_queue, &queue, &socket_fd)) return NULL;
+    /* With a duplicate, the thread never writes to a number that has been closed and used again. */
+    int fd = fcntl(socket_fd, F_DUPFD_CLOEXEC, 0);
+    if (fd < 0) return PyErr_SetFromErrno(PyExc_OSError);
+    pthread_mutex_lock(&mutex);
+    queue->fd = fd;
+    activate(queue);
+    pthread_mutex_unlock(&mutex);
+    return PyLong_FromLong(fd);
+}
+
+static PyObject *push(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Queue *queue;
+    PyObject *buffers;
+    double delay_s;
+    if (!PyArg_ParseTuple(arguments, "O&O!d", as_queue, &queue, &PyList_Type, &buffers, &delay_s)) return NULL;
+    int64_t due_ns = now_ns() + (int64_t)(delay_s * NS_PER_S);
+    Item *first = NULL, *last = NULL;
+    Py_ssize_t size_bytes = 0;
+    for (Py_ssize_t i = 0; i < PyList_Size(buffers); i++) {
+        Item *item = calloc(1, sizeof *item);
+        if (!item || PyObject_GetBuffer(PyList_GetItem(buffers, i), &item->view, PyBUF_SIMPLE) < 0) {
+            release_items(first);
+            if (!item) return PyErr_NoMemory();
+            free(item);
+            return NULL;
+        }
+        item->due_ns = due_ns;
+        size_bytes += item->view.len;
+        if (item->view.len == 0) release_items(item);
+        else if (last) last = last->next = item;
+        else first = last = item;
+    }
+    pthread_mutex_lock(&mutex);
+    if (first && !is_over(queue)) {
+        *(queue->first ? &queue->last->next : &queue->first) = first;
+        queue->last = last;
+        first = NULL;
+        activate(queue);
+    }
+    pthread_mutex_unlock(&mutex);
+    int status = PyList_SetSlice(buffers, 0, PY_SSIZE_T_MAX, NULL);
+    release_items(first);
+    return status < 0 ? NULL : PyLong_FromSsize_t(size_bytes);
+}
+
+static PyObject *error(PyObject *Py_UNUSED(module), PyObject *capsule) {
+    Queue *queue;
+    if (!as_queue(capsule, &queue)) return NULL;
+    pthread_mutex_lock(&mutex);
+    int number = queue->error;
+    pthread_mutex_unlock(&mutex);
+    return PyLong_FromLong(number);
+}
+
+static PyObject *close_queue(PyObject *Py_UNUSED(module), PyObject *capsule) {
+    Queue *queue;
+    if (!as_queue(capsule, &queue)) return NULL;
+    end(queue, false);
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef methods[] = {
+    {"start", start, METH_NOARGS,
+     "Starts the thread if need be. Returns a descriptor that is readable when `release` has work."},
+    {"release", release, METH_NOARGS, "Lets go of the buffers that have been written or dropped."},
+    {"create", create, METH_NOARGS, "A new queue, which has no socket yet."},
+    {"attach", attach, METH_VARARGS,
+     "attach(queue, fd): gives an open queue its socket, once. Returns the queue's duplicate of `fd`."},
+    {"push", push, METH_VARARGS,
+     "push(queue, buffers, delay_s): empties the list into the queue, to be written no sooner than the delay. "
+     "Returns the number of bytes."},
+    {"error", error, METH_O, "error(queue): the errno of the write that failed, or 0."},
+    {"close", close_queue, METH_O, "close(queue): drops whatever is unwritten, without waiting."},
+    {NULL},
+};
+
+static PyModuleDef module = {PyModuleDef_HEAD_INIT, .m_name = "_sender", .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__sender(void) {
+    static bool registered;
+    if (!registered) pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child);
+    registered = true;
+    return PyModuleDef_Init(&module);
+}

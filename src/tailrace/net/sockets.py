@@ -1,0 +1,69 @@
+"""TCP's side of a link: its options, what its end proves, and keeping it out of forked children."""
+
+import errno
+import os
+import socket
+from collections.abc import Callable
+from contextlib import suppress
+
+from tailrace.protocol.machine import Ending
+
+DEAD_PEER_S = 30
+LIFELINE_TIMEOUT_MS = 2**31 - 1
+"""The longest that the kernel takes, which is 24 days."""
+LIFELINE_RETRY_MS = 2000
+
+# These are Linux's numbers, which the `socket` module does not name.
+TCP_THIN_LINEAR_TIMEOUTS = 16
+TCP_RTO_MAX_MS = 44
+TCP_CLOSE_WAIT = 8
+
+owned: dict[int, Callable[[], bool]] = {}
+"""The descriptors that a forked child must let go of, each with a test of whether it is already closed."""
+
+
+def tune(sock: socket.socket) -> None:
+    # BBR, the default on some systems, paces bursts with timers, which doubles the sender's CPU time.
+    with suppress(OSError):  # The site may have locked the route's choice.
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    # On a full link, a heartbeat is sent again every 0.2 s, and not after ever longer waits.
+    sock.setsockopt(socket.IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1)
+    # A machine that loses power closes nothing, so the kernel has to notice.
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_PEER_S // 2)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, DEAD_PEER_S // 6)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 3)
+
+
+def make_lifeline(sock: socket.socket) -> None:
+    """Keeps the kernel from giving the connection up, however long the peer is silent."""
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, LIFELINE_TIMEOUT_MS)
+    with suppress(OSError):  # Before Linux 6.15, retries after a long cut are up to two minutes apart.
+        sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, LIFELINE_RETRY_MS)
+
+
+def ending_of_error(number: int | None) -> Ending:
+    """What the first error of an open connection proves. The kernel reports a reset as one of these two."""
+    return Ending.CLOSED if number in (errno.ECONNRESET, errno.EPIPE) else Ending.UNKNOWN
+
+
+def ending_of_stream(sock: socket.socket) -> Ending:
+    """What the end of the stream proves. It also ends after a local timeout, so the kernel is asked why."""
+    if sock.family == socket.AF_UNIX:
+        return Ending.CLOSED
+    if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == TCP_CLOSE_WAIT:
+        return Ending.CLOSED
+    return ending_of_error(sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR))
+
+
+def _disown() -> None:
+    """A forked child that kept the sockets open would hide its parent's death from the peers."""
+    with open(os.devnull, "rb") as nothing:
+        while owned:
+            fd, is_closed = owned.popitem()
+            if not is_closed():
+                os.dup2(nothing.fileno(), fd, inheritable=False)
+
+
+os.register_at_fork(after_in_child=_disown)

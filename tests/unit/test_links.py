@@ -1,0 +1,244 @@
+"""What a link's end proves, and what its use changes, over loopback."""
+
+import asyncio
+import ctypes
+import os
+import queue
+import socket
+import struct
+import threading
+import time
+import weakref
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+from tailrace.errors import ClusterError
+from tailrace.net import connection, contact, frames, handshake, loops
+from tailrace.net.locator import Locator
+from tailrace.protocol.machine import Ending, Use
+from tailrace.protocol.messages import Beat, Wait
+
+WAIT_S = 20
+BIG_BYTES = 64 << 20
+"""Far more than the kernel's buffers hold."""
+
+
+def on_loop(function, *arguments):
+    async def call():
+        return function(*arguments)
+
+    return loops.call(call())
+
+
+class Link:
+    """A dialled connection on the background loop, and a plain socket as its peer."""
+
+    def __init__(self, use, *, token="token", listening=True):
+        self.events = queue.Queue()
+        self.connection = connection.dial(self, "token", use, frames.allocate)
+        with socket.socket() as server:
+            server.bind(("127.0.0.1", 0))
+            if listening:
+                server.listen()
+            loops.call(self.connection.open(contact.join(*server.getsockname())))
+            if not listening:
+                return
+            self.peer = server.accept()[0]
+        self.peer.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", WAIT_S, 0))
+        shake = handshake.shake(token.encode(), self.peer.sendall, dialled=False)
+        with suppress(StopIteration, ClusterError):
+            need = next(shake)
+            while True:
+                need = shake.send(self.peer.recv(need, socket.MSG_WAITALL))
+        if token == "token":
+            assert self.next() == "opened"
+
+    def next(self):
+        return self.events.get(timeout=WAIT_S)
+
+    def send(self, payload, delay_s=0.0):
+        on_loop(self.connection.send, Beat(), payload)
+        on_loop(self.connection.drain, delay_s)
+
+    def received(self, message, payload):
+        self.events.put(message)
+
+    def opened(self):
+        self.events.put("opened")
+
+    def lost(self, reason, ending):
+        self.events.put(ending)
+
+
+def watched(size_bytes):
+    """A payload, and an event that is set when its last view dies."""
+    array, released = np.zeros(size_bytes, np.uint8), threading.Event()
+    weakref.finalize(array, released.set)
+    return array.data, released
+
+
+every_use = pytest.mark.parametrize("use", Use)
+
+
+@every_use
+def test_a_closed_port_is_a_refusal(use):
+    assert Link(use, listening=False).next() is Ending.REFUSED
+
+
+@every_use
+def test_a_failed_handshake_proves_nothing(use):
+    link = Link(use, token="another")
+    link.peer.close()
+    assert link.next() is Ending.UNKNOWN
+
+
+@pytest.mark.parametrize("use", [Use.PLAIN, Use.LIFELINE])
+@pytest.mark.parametrize("reset", [False, True])
+def test_the_peers_close_or_reset_is_evidence(use, reset):
+    link = Link(use)
+    link.peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
+    link.peer.close()
+    assert link.next() is Ending.CLOSED
+
+
+@pytest.mark.parametrize("use", [Use.PLAIN, Use.BULK])
+def test_a_local_timeout_proves_nothing_and_frees_the_payload(use):
+    link = Link(use)
+    link.connection._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 200)
+    payload, released = watched(BIG_BYTES)
+    link.send(payload)
+    del payload
+    assert link.next() is Ending.UNKNOWN
+    assert released.wait(WAIT_S)
+
+
+def test_a_local_timeout_behind_unread_bytes_proves_nothing():
+    """The event loop reports this as the end of the stream, without the error."""
+    link = Link(Use.PLAIN)
+    own = link.connection._socket.dup()
+    own.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 200)
+    on_loop(link.connection.hold, True)
+    link.peer.sendall(frames.head(Beat(), 0))
+    with own, suppress(BlockingIOError):
+        while own.send(bytes(1 << 20), socket.MSG_DONTWAIT):
+            pass
+    while link.connection._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == 1:  # Established.
+        time.sleep(0.05)
+    on_loop(link.connection.hold, False)
+    assert (link.next(), link.next()) == (Beat(), Ending.UNKNOWN)
+
+
+def test_the_kernel_does_not_give_a_lifeline_up():
+    own = (link := Link(Use.LIFELINE)).connection._socket
+    assert not own.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+    assert own.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) > 21 * 86_400_000
+    on_loop(link.connection.close)
+
+
+@every_use
+@pytest.mark.filterwarnings("ignore:This process")
+def test_a_forked_child_does_not_keep_a_link_open(use):
+    link = Link(use)
+    theirs, mine = os.pipe()
+    if (child := os.fork()) == 0:
+        os.read(theirs, 1)
+        os._exit(0)
+    try:
+        on_loop(link.connection.close)
+        assert link.peer.recv(1) == b""
+    finally:
+        os.write(mine, b"x")
+        os.waitpid(child, 0)
+
+
+@pytest.mark.parametrize("encoded", [b"\xc1", b"\x92\xa4Wait\xa2\xff\xfe", b"\x91" * 5000])
+def test_an_undecodable_message_closes_only_its_link(encoded):
+    link = Link(Use.PLAIN)
+    link.peer.sendall(frames.PREFIX.pack(len(encoded), 0, frames.INLINE) + encoded)
+    assert link.next() is Ending.UNKNOWN
+
+
+def test_bulk_goes_out_after_its_delay_while_another_thread_holds_the_gil():
+    link = Link(Use.BULK)
+    payload = np.random.default_rng(0).integers(0, 256, BIG_BYTES, np.uint8)
+    expected = frames.head(Beat(), BIG_BYTES) + payload.tobytes()
+    room = ctypes.create_string_buffer(len(expected))
+    began = time.monotonic()
+    link.connection.send(Beat(), payload.data)
+    link.connection.drain(0.3)
+    receive = ctypes.PyDLL(None).recv  # A function that is called through PyDLL keeps the GIL.
+    assert receive(link.peer.fileno(), room, ctypes.c_size_t(len(room)), socket.MSG_WAITALL) == len(room)
+    assert time.monotonic() - began >= 0.3
+    assert room.raw == expected
+    link.peer.sendall(frames.head(Beat(), 0))
+    assert link.next() == Beat()
+
+
+def test_bulk_holds_a_payload_until_it_is_written_or_dropped_and_stalls_no_other_link():
+    stalled, flowing = Link(Use.BULK), Link(Use.BULK)
+    (first, first_released), (second, second_released) = watched(BIG_BYTES), watched(1000)
+    stalled.send(first)
+    flowing.send(second)
+    del first, second
+    assert second_released.wait(WAIT_S)
+    assert not first_released.is_set()
+    on_loop(stalled.connection.close)
+    assert first_released.wait(WAIT_S)
+
+
+def test_only_the_latest_message_of_a_kind_waits_for_a_paused_peer():
+    link = Link(Use.PLAIN)
+    link.send(bytes(BIG_BYTES))
+    for number in range(100):
+        on_loop(link.connection.send_latest, Wait(str(number)))
+        on_loop(link.connection.drain)
+    got = []
+    reader = frames.Reader(frames.parse(lambda message, _: got.append(message)))
+    while Wait("99") not in got:
+        reader.filled(link.peer.recv_into(reader.room()))
+    assert got == [Beat(), Wait("99")]
+
+
+def test_a_stalled_file_system_delays_no_dial_and_gets_one_read(tmp_path, monkeypatch):
+    old, new = contact.Contact("127.0.0.1", 1, "token"), contact.Contact("127.0.0.1", 2, "token")
+    contact.write(path := tmp_path / "contact.json", old)
+    reads, thaw = [], threading.Event()
+
+    def stalled(address):
+        reads.append(threading.current_thread())
+        thaw.wait(WAIT_S)
+        return new
+
+    async def dial():
+        locator = Locator(str(path))
+        assert await locator.find() == old
+        assert str(path) in locator.explain("refused")
+        locator.reached()
+        monkeypatch.setattr(contact, "read", stalled)
+        for _ in range(50):
+            assert await locator.find() == old
+            locator.failed()
+            await asyncio.sleep(0)
+        thaw.set()
+        assert await locator.find_again() == new
+
+    asyncio.run(dial())
+    assert [thread.daemon for thread in reads] == [True]
+
+
+def test_reads_of_a_missing_contact_file_grow_rare(tmp_path, monkeypatch):
+    now, reads = [0.0], []
+    monkeypatch.setattr("tailrace.net.locator.time", type("Clock", (), {"monotonic": lambda: now[0]}))
+    monkeypatch.setattr(contact, "read", lambda path, read=contact.read: reads.append(now[0]) or read(path))
+
+    async def dial():
+        locator = Locator(str(tmp_path / "missing.json"))
+        for tick in range(1200):
+            now[0] = tick / 10
+            with pytest.raises(ClusterError, match="missing"):
+                await locator.find()
+
+    asyncio.run(dial())
+    assert 5 <= sum(at >= 60 for at in reads) <= 12
