@@ -20,7 +20,11 @@ if TYPE_CHECKING:
     from tailrace.errors import JobRefused as JobRefused
     from tailrace.errors import ResultsMissed as ResultsMissed
     from tailrace.graph import VirtualArray as VirtualArray
+    from tailrace.graph import chunk_starts as chunk_starts
+    from tailrace.graph import map_chunks as map_chunks
+    from tailrace.graph import reduce_chunks as reduce_chunks
     from tailrace.graph import scan as scan
+    from tailrace.graph import without_copies as without_copies
     from tailrace.local import LocalCluster as LocalCluster
     from tailrace.protocol.arrays import Block as Block
 
@@ -37,6 +41,10 @@ _MODULES = {
     "ResultsMissed": "errors",
     "VirtualArray": "graph",
     "scan": "graph",
+    "chunk_starts": "graph",
+    "map_chunks": "graph",
+    "reduce_chunks": "graph",
+    "without_copies": "graph",
     "LocalCluster": "local",
     "Block": "protocol.arrays",
 }

@@ -108,10 +108,10 @@ def test_the_peak_of_a_gradient_or_of_rolls_is_placed_in_the_global_array(phi):
             assert sim.values(alert(view, above=20))[0].index == (8, 4, 6)
 
 
-def test_a_reduced_array_has_its_own_indices(phi):
+def test_a_reduced_array_keeps_the_places_of_its_other_axes(phi):
     phi[:, 8, 4, 6] = 50
     sim = Simulation({"phi": phi}, (3, 2))
-    assert sim.values(alert(sim["phi"][:, 5:].max(axis=2), above=20))[0] == Alert(True, 1, 50, (3, 6))
+    assert sim.values(alert(sim["phi"][:, 5:].max(axis=2), above=20))[0] == Alert(True, 1, 50, (8, 6))
     assert sim.values(alert(sim["phi"].max(axis=(1, 2, 3)), above=20))[0] == Alert(True, 1, 50, ())
 
 
@@ -176,3 +176,33 @@ def test_refusals_name_the_way_out(phi, write, way_out):
 def test_a_field_of_an_alert_can_be_taken_by_name():
     sim = Simulation({"x": np.arange(8.0).reshape(2, 4)})
     assert sim.values(alert(sim["x"], above=2)["count"]) == [1, 4]
+
+
+def low_pass(x):
+    return np.fft.irfft(np.fft.rfft(x, axis=3)[..., :3], 8, axis=3)
+
+
+@pytest.mark.parametrize(
+    ("watched", "index", "is_global"),
+    [
+        (lambda edge: edge, (43, 4, 5), (True, True, True)),
+        (low_pass, (43, 4, 5), (True, True, False)),
+        (lambda edge: low_pass(edge[:, ::-1]).transpose(0, 3, 1, 2), (5, 43, 4), (False, True, True)),
+        (lambda edge: edge.max(axis=2)[:, 1::2], (43, 5), (True, True)),
+        (lambda edge: np.gradient(edge.sum(axis=3), axis=1) ** 2, (42, 4), (True, True)),
+        (lambda edge: edge[:, :, [0, 4, 5]], (43, 1, 5), (True, False, True)),
+        (lambda edge: np.stack([-edge, edge], axis=1), (1, 43, 4, 5), (False, True, True, True)),
+        (lambda edge: edge.map(abs), (3, 4, 5), (False, False, False)),
+    ],
+)
+def test_each_axis_that_has_a_global_place_keeps_it_and_the_others_are_named(watched, index, is_global):
+    field = np.zeros((1, 50, 6, 8))
+    field[0, 43, 4, 5] = 9
+    sim = Simulation({"phi": field}, (7, 2, 2))
+    (found,) = sim.values(alert(watched(sim["phi"][:, 40:]), above=1))
+    assert (found.index, found.is_global) == (index, is_global)
+
+
+def test_the_excess_is_measured_from_the_nearer_level():
+    sim = Simulation({"x": np.array([[1.0, 2], [0, 7], [-4, 0], [0, np.nan]])})
+    assert [each.excess for each in sim.values(alert(sim["x"], above=3, below=-2))] == [-1, 4, 2, np.inf]

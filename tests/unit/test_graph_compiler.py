@@ -324,7 +324,7 @@ def test_what_cannot_work_is_refused_at_once(sim, f, message):
         compile_job("job", {"a": f(sim["x"])}, 1.0)
 
 
-@pytest.mark.parametrize("multiply", [np.multiply])
+@pytest.mark.parametrize("multiply", [np.multiply, lambda x, weights: x.map(lambda step: step * weights)])
 def test_each_home_gets_only_its_own_part_of_a_large_constant(multiply):
     weights = np.random.default_rng(0).normal(size=(64, 1024))
     sim = Simulation({"x": np.ones((1, 64, 1024))}, (8,))

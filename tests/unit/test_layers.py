@@ -1,13 +1,18 @@
 """Imports point one way, as docs/architecture.md says."""
 
+import ast
 import re
+from graphlib import TopologicalSorter
 
 import pytest
 
+import tailrace
 from tests.system import ROOT
 
+SOURCE = ROOT / "src" / "tailrace"
 BASE = {"errors", "protocol", "net"}
 MAY_IMPORT = {
+    "simd": set(),
     "protocol": set(),
     "net": {"errors", "protocol"},
     "bridge": BASE,
@@ -19,8 +24,34 @@ MAY_IMPORT = {
 }
 
 
+def imports_of(package):
+    """Each dotted name that a package imports, in whatever way that is written."""
+    for path in (SOURCE / package).rglob("*.py"):
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.Import):
+                yield from (alias.name for alias in node.names)
+            elif isinstance(node, ast.ImportFrom):
+                assert not node.level, f"{path} has a relative import"
+                yield from (f"{node.module}.{alias.name}" for alias in node.names)
+
+
 @pytest.mark.parametrize("package", MAY_IMPORT)
 def test_a_package_imports_only_those_below_it(package):
-    source = "".join(path.read_text() for path in (ROOT / "src" / "tailrace" / package).rglob("*.py"))
-    imported = set(re.findall(r"(?:from|import) tailrace\.(\w+)", source))
-    assert imported - MAY_IMPORT[package] == {package}
+    imported = {name.split(".")[1] for name in imports_of(package) if name.startswith("tailrace.")}
+    assert imported - {package, "__version__"} <= MAY_IMPORT[package]
+
+
+def test_the_layers_have_no_cycle():
+    assert set(TopologicalSorter(MAY_IMPORT).static_order()) >= set(MAY_IMPORT)
+
+
+def test_the_built_in_analyses_use_only_the_public_names_of_the_graph():
+    used = {name for name in imports_of("analyses") if name.startswith("tailrace.graph")}
+    assert used <= {f"tailrace.graph.{name}" for name in tailrace.__all__}
+
+
+def test_only_the_adapter_uses_private_names_of_dask():
+    private = re.compile(r"dask[\w.]*\._[a-z]|collection_annotations")
+    assert [path.name for path in SOURCE.rglob("*.py") if private.search(path.read_text())] == [
+        "dask_adapter.py"
+    ]

@@ -1,6 +1,7 @@
 """The exact PCA of few features. The state is the mean and the scatter matrix of all samples so far."""
 
 from functools import partial
+from operator import itemgetter
 from typing import Any, TypeAlias
 
 import dask.array as da
@@ -12,9 +13,8 @@ from tailrace.analyses.moments import Moments, merge_moments, piece_moments, pre
 from tailrace.analyses.regroup import regroup
 from tailrace.analyses.request import Request
 from tailrace.analyses.spectrum import decompose, orientation, pivots
-from tailrace.analyses.tree import reduce_chunks
 from tailrace.analyses.values import PCA
-from tailrace.graph import VirtualArray, scan
+from tailrace.graph import VirtualArray, map_chunks, reduce_chunks, scan, without_copies
 
 State: TypeAlias = tuple[Any, Any]
 """The counts of samples and of steps left out, and the table of the moments."""
@@ -22,22 +22,22 @@ State: TypeAlias = tuple[Any, Any]
 
 def covariance_pca(x: VirtualArray, request: Request) -> VirtualArray:
     table = da.zeros((request.features + 1, request.features), dtype=precise(x.dtype), chunks=-1)
-    request.require_publishable((request.n_components + 1) * table.itemsize)
+    request.require_publishable((request.n_components + 1) * table.dtype.itemsize)
     return scan(partial(_advance, request), (np.zeros(2, np.int64), table), x)
 
 
 def _advance(request: Request, state: State, step: da.Array) -> tuple[State, Delayed]:
     moments = reduce_chunks(
-        partial(piece_moments, feature_axes=request.feature_axes, rank=request.n_components),
-        merge_moments,
+        without_copies(partial(piece_moments, feature_axes=request.feature_axes, rank=request.n_components)),
+        without_copies(merge_moments),
         regroup(step, request.feature_axes),
-        nbytes=state[1].nbytes,
+        nbytes=state[1].size * state[1].dtype.itemsize,
     )
-    updated = delayed(_absorb, nout=2)(*(part.to_delayed().item() for part in state), moments)
+    updated = delayed(without_copies(_absorb))(*state, moments)
     counts, table = (
-        da.from_delayed(new, old.shape, old.dtype) for new, old in zip(updated, state, strict=True)
+        map_chunks(itemgetter(n), updated, chunks=old.chunks, dtype=old.dtype) for n, old in enumerate(state)
     )
-    return (counts, table), delayed(partial(_describe, request))(updated)
+    return (counts, table), delayed(without_copies(partial(_describe, request)))(updated)
 
 
 def _absorb(counts: NDArray[np.int64], table: NDArray[Any], step: Moments) -> State:

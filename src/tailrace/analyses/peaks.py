@@ -68,6 +68,9 @@ class Watch:
         worst = min(findings, key=lambda finding: (self._calm(finding.peak), finding.place))
         return Finding(sum(finding.beyond for finding in findings), worst.peak, worst.place)
 
+    def excess(self, peak: float) -> float:
+        return float(max(peak - self.high, self.low - peak)) if math.isfinite(peak) else math.inf
+
     def _search_words(self, piece: NDArray[Any], start: tuple[int, ...]) -> Finding:
         """For 64-bit integers, which float64 would round."""
         beyond = int(np.count_nonzero((piece < self.low) | (piece > self.high)))

@@ -15,9 +15,8 @@ from tailrace.analyses.moments import precise
 from tailrace.analyses.request import Request
 from tailrace.analyses.sketch import Tally
 from tailrace.analyses.spectrum import merge_pivots, orientation
-from tailrace.analyses.tree import map_chunks, reduce_chunks
 from tailrace.analyses.values import PCA
-from tailrace.graph import VirtualArray, scan
+from tailrace.graph import VirtualArray, map_chunks, reduce_chunks, scan, without_copies
 
 _SAMPLE = -1
 """A label for `da.blockwise`, beside the numbers of the step's own axes."""
@@ -48,7 +47,7 @@ def _advance(request: Request, layout: Layout, state: State, step: da.Array) -> 
     basis, mean, tally = state
     grid = request.feature_axes
     offsets = da.blockwise(
-        partial(_offsets, grid),
+        without_copies(partial(_offsets, grid)),
         (_SAMPLE, *grid),
         step,
         tuple(range(step.ndim)),
@@ -58,17 +57,34 @@ def _advance(request: Request, layout: Layout, state: State, step: da.Array) -> 
         concatenate=True,
         meta=np.empty((0,) * (1 + len(grid)), mean.dtype),
     )
-    gram_bytes = (layout.leading + layout.spare + len(offsets)) ** 2 * mean.itemsize
-    gram = reduce_chunks(layout.overlaps, sketch.add_overlaps, basis, offsets, nbytes=gram_bytes)
-    turn = delayed(sketch.plan_turn)(tally, gram)
-    basis = map_chunks(layout.turned, basis, offsets, turn, chunks=basis.chunks, dtype=basis.dtype)
-    mean = map_chunks(sketch.next_mean, mean, offsets, turn, chunks=mean.chunks, dtype=mean.dtype)
+    gram_bytes = (layout.leading + layout.spare + len(offsets)) ** 2 * mean.dtype.itemsize
+    gram = reduce_chunks(
+        without_copies(layout.overlaps),
+        without_copies(sketch.add_overlaps),
+        basis,
+        offsets,
+        nbytes=gram_bytes,
+    )
+    turn = delayed(without_copies(sketch.plan_turn))(tally, gram)
+    basis = map_chunks(
+        without_copies(layout.turned), basis, offsets, turn, chunks=basis.chunks, dtype=basis.dtype
+    )
+    mean = map_chunks(
+        without_copies(sketch.next_mean), mean, offsets, turn, chunks=mean.chunks, dtype=mean.dtype
+    )
 
-    gathered = None
+    gathered: tuple[Any, ...] = ()
     if request.strides is not None:
-        signs = reduce_chunks(layout.pivots, merge_pivots, basis, nbytes=layout.leading * mean.itemsize)
+        signs = reduce_chunks(
+            without_copies(layout.pivots),
+            without_copies(merge_pivots),
+            basis,
+            nbytes=layout.leading * mean.dtype.itemsize,
+        )
         gathered = (_components(request, layout, basis, turn, mean.chunks), mean[request.thinning], signs)
-    return (basis, mean, turn.tally), delayed(partial(_describe, request))(turn.tally, gathered)
+    return (basis, mean, turn.tally), delayed(without_copies(partial(_describe, request)))(
+        turn.tally, *gathered
+    )
 
 
 def _offsets(feature_axes: tuple[int, ...], chunk: NDArray[Any], mean: NDArray[Any]) -> NDArray[Any]:
@@ -86,7 +102,7 @@ def _components(request: Request, layout: Layout, basis: da.Array, turn: Delayed
         for sizes, cut in zip(chunks, request.thinning, strict=True)
     ]
     return map_chunks(
-        layout.components,
+        without_copies(layout.components),
         basis,
         turn,
         labels=zip(product(*chunks), product(*points), strict=True),
@@ -95,9 +111,9 @@ def _components(request: Request, layout: Layout, basis: da.Array, turn: Delayed
     )
 
 
-def _describe(request: Request, tally: Tally, gathered: tuple[NDArray[Any], ...] | None) -> PCA:
+def _describe(request: Request, tally: Tally, *gathered: NDArray[Any]) -> PCA:
     vectors = None
-    if gathered is not None:
+    if gathered:
         components, mean, pivot_entries = gathered
         factors = orientation(pivot_entries).astype(components.dtype)
         vectors = components.reshape(len(components), -1) * factors, mean

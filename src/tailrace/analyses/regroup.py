@@ -20,10 +20,10 @@ def regroup(step: da.Array, whole_axes: tuple[int, ...]) -> da.Array:
     members = math.prod(step.numblocks[axis] for axis in whole_axes)
     if members == 1:
         return step
-    lengths = [1 if axis in whole_axes else int(length) for axis, length in enumerate(step.chunksize)]
+    lengths = [1 if axis in whole_axes else int(length) for axis, length in enumerate(map(max, step.chunks))]
     cut = int(np.argmax(lengths))
-    line_bytes = math.prod(lengths) * math.prod(step.shape[axis] for axis in whole_axes) * step.itemsize
-    shares = int(max(1, min(members, MAX_SLICES // step.npartitions, line_bytes // MIN_SHARE_BYTES)))
+    line_bytes = math.prod(lengths) * math.prod(step.shape[axis] for axis in whole_axes) * step.dtype.itemsize
+    shares = int(max(1, min(members, MAX_SLICES // math.prod(step.numblocks), line_bytes // MIN_SHARE_BYTES)))
     widths = (
         stop - start
         for width in map(int, step.chunks[cut])

@@ -17,7 +17,14 @@ class Alert:
     peak: float
     """The element furthest beyond a level, or else the one nearest to it. NaN beats infinity beats all."""
     index: tuple[int, ...] = field(metadata={"dims": ("axis",)})
-    """The peak's place in the global array, without time."""
+    """The peak's place in the simulation's global array, without time.
+
+    After a reduction, a transform or a `map` it has one entry for each axis of the watched array instead.
+    """
+    is_global: tuple[bool, ...] = field(default=(), compare=False, metadata={"dims": ("axis",)})
+    """For each entry of `index`: true if it counts in the simulation's array, false if in the watched one."""
+    excess: float = field(default=0.0, compare=False)
+    """How far the peak lies beyond the nearer level: negative while quiet, and inf for NaN or infinity."""
 
 
 @dataclass(frozen=True, eq=False)

@@ -2,8 +2,22 @@
 
 from tailrace.graph import functions
 from tailrace.graph.array import VirtualArray, scan, source
+from tailrace.graph.chunks import chunk_starts, map_chunks, reduce_chunks
 from tailrace.graph.compiler import compile_job
 from tailrace.graph.contract import Contract
+from tailrace.graph.foreign import without_copies
 from tailrace.graph.origins import Origin
 
-__all__ = ["Contract", "Origin", "VirtualArray", "compile_job", "functions", "scan", "source"]
+__all__ = [
+    "Contract",
+    "Origin",
+    "VirtualArray",
+    "chunk_starts",
+    "compile_job",
+    "functions",
+    "map_chunks",
+    "reduce_chunks",
+    "scan",
+    "source",
+    "without_copies",
+]

@@ -29,6 +29,8 @@ T = TypeVar("T")
 Region: TypeAlias = tuple[range, ...]
 Edges: TypeAlias = tuple[tuple[int, ...], ...]
 """A grid: where its cells start on each axis, and then the axis' length."""
+Places: TypeAlias = tuple[range | None, ...]
+"""For each axis, its elements' indices on an axis of the simulation's array, or None if they have none."""
 
 LONGEST_CHAIN = 300
 """Expressions are rewritten recursively, within Python's limit of 1,000 frames."""
@@ -79,6 +81,8 @@ class Field(ABC):
     shifted = False
     """Whether the regions that it asks of other fields can be shifted against its own."""
     origin: Origin | None = None
+    places: Places | None = None
+    """None if no axis has a place."""
 
     def chunk(self, graph: Graph, region: Region, lag: int) -> Task:
         """The task for an ascending region within one cell, as it was `lag` used steps ago."""
@@ -148,10 +152,22 @@ class Expression(Leaf, ABC):
     @property
     def origin(self) -> Origin | None:
         """Of maths between different slices, that of the first. A changing array comes before a mesh."""
-        for view in sorted(self.views, key=lambda view: (view.field.static, view.field.stage > 0)):
+        for view in self._by_precedence():
             if view.field.origin and view.shape == self.shape:
                 return view.field.origin.part([*map(as_slice, view.ranges)], view.axes)
         return None
+
+    @property
+    def places(self) -> Places:
+        """Unlike the origin, the place along an axis outlives a reduction or a transform of other axes."""
+        views = self._by_precedence()
+        return tuple(
+            next(filter(None, (view.place(n) for view in views if view.shape[n] == length)), None)
+            for n, length in enumerate(self.shape)
+        )
+
+    def _by_precedence(self) -> list["View"]:
+        return sorted(self.views, key=lambda view: (view.field.static, view.field.stage > 0))
 
     @abstractmethod
     def rewrite(self, change: Callable[["View"], "View"], done: dict[int, "Expression"]) -> "Expression": ...
@@ -191,6 +207,12 @@ class View(Expression):
 
     def rewrite(self, change: Callable[["View"], "View"], done: dict[int, Expression]) -> Expression:
         return change(self)
+
+    def place(self, n: int) -> range | None:
+        if (axis := self.axes[n]) is None or self.field.places is None:
+            return None
+        whole = self.field.places[axis]
+        return whole and _within(whole, self.ranges[axis])
 
     def ranges_of(self, region: Region) -> Region:
         """An axis of length 1 is broadcast, so the region has no say there."""

@@ -17,6 +17,7 @@ from tailrace.graph.expressions import (
     Elementwise,
     Expression,
     Field,
+    Places,
     Region,
     as_slice,
     cells,
@@ -47,6 +48,7 @@ class Source(Field):
         self.layout, self.static = layout, layout.static
         self.edges, self.dtype = tuple(map(tuple, edges)), np.dtype(layout.dtype)
         self.origin = Origin(tuple(map(range, layout.shape)), tuple(range(len(layout.shape))))
+        self.places = self.origin.ranges
         self._finders = [cache(partial(_find, axis)) for axis in self.edges]
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
@@ -125,6 +127,7 @@ class Stored(Derived):
         super().__init__([argument])
         self._argument, self.shifted = argument, False
         self.edges, self.dtype, self.origin = argument.edges, argument.dtype, argument.origin
+        self.places = argument.places
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         return compute(graph, self._argument, region, lag)
@@ -140,6 +143,7 @@ class Reduction(Derived):
         self._argument, self._axes, self.dtype = argument, reducer.axes, dtype
         self._merge, self._finish = reducer.merge, reducer.finish
         self.edges = tuple((0, 1) if n in reducer.axes else edges for n, edges in enumerate(argument.edges))
+        self.places = _places_except(argument, reducer.axes)
         views, factors = argument.views, _factors(argument)
         if wide is not None:
             start = partial(kernels.reduce_or_widen, kernel(argument), kernel(wide), reducer)
@@ -155,6 +159,10 @@ class Reduction(Derived):
         axes = [cells(self._argument.edges[n]) if n in self._axes else [x] for n, x in enumerate(region)]
         partials = [self._start.task(graph, cell, lag, nbytes) for cell in product(*axes)]
         return graph.add(CALL, (self._finish,), graph.narrow(self._merge, partials, nbytes), nbytes)
+
+
+def _places_except(argument: Expression, axes: Sequence[int]) -> Places:
+    return tuple(None if n in axes else place for n, place in enumerate(argument.places))
 
 
 def _is_outer(x: Expression, factors: Sequence[Expression]) -> bool:
@@ -182,6 +190,7 @@ class Joined(Shifting):
     def __init__(self, parts: Sequence[Expression], axis: int, origin: Origin | None) -> None:
         super().__init__(parts)
         self._parts, self._axis, self.dtype, self.origin = parts, axis, parts[0].dtype, origin
+        self.places = origin.places if origin else _common_places(parts, axis)
         self._starts = [0, *accumulate(part.shape[axis] for part in parts)]
         placed = list(zip(parts, self._starts, strict=False))
         self.edges = tuple(
@@ -196,6 +205,11 @@ class Joined(Shifting):
         return compute(graph, self._parts[number], with_axis(region, self._axis, inner), lag)
 
 
+def _common_places(parts: Sequence[Expression], axis: int) -> Places:
+    by_axis = zip(*(_places_except(part, [axis]) for part in parts), strict=True)
+    return tuple(places[0] if len(set(places)) == 1 else None for places in by_axis)
+
+
 class Gradient(Shifting):
     """`np.gradient` along one axis, on each region and the planes beside it."""
 
@@ -204,7 +218,7 @@ class Gradient(Shifting):
         self._argument, self._spacing, self._axis, self._order = argument, np.array(spacing), axis, edge_order
         line = np.ones(argument.shape[axis], argument.dtype)
         self.edges, self.dtype = argument.edges, np.gradient(line, spacing, edge_order=edge_order).dtype
-        self.origin = argument.origin
+        self.origin, self.places = argument.origin, argument.places
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         along, length = region[self._axis], self.edges[self._axis][-1]
@@ -239,7 +253,7 @@ class Along(Derived):
             sample.shape[n] != 1 for n in range(sample.ndim) if n not in axes
         ):
             raise ValueError("these arguments change axes other than the named ones; use x.map(f) instead")
-        self.dtype = sample.dtype
+        self.dtype, self.places = sample.dtype, _places_except(argument, axes)
         self.edges = tuple(
             (0, sample.shape[n]) if n in axes else edges
             for n, edges in enumerate(_spread(argument, axes, later))

@@ -10,6 +10,7 @@ import gc
 import io
 import pickle
 from collections.abc import Callable
+from dataclasses import dataclass
 from functools import lru_cache
 from types import BuiltinFunctionType, CellType, CodeType, FunctionType, ModuleType
 from typing import Any, TypeVar
@@ -19,21 +20,53 @@ import numpy as np
 from dask.utils import methodcaller
 
 T = TypeVar("T")
-_TRUSTED = {"builtins", "cytoolz", "dask", "functools", "numpy", "_operator", "operator", "tailrace", "toolz"}
+_LIBRARIES = {"builtins", "cytoolz", "dask", "functools", "numpy", "_operator", "operator", "toolz"}
+_COMPILER = ("tailrace.executor.", "tailrace.graph.")
+"""With the libraries, the code that only reads its arguments. The built-in analyses are not part of it."""
+
+
+@dataclass(frozen=True)
+class _WithoutCopies:
+    function: Callable[..., Any]
+
+    def __call__(self, *args: Any, **keywords: Any) -> Any:
+        return self.function(*args, **keywords)
+
+
+def without_copies(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Marks a function for `map` or `scan` that is to get its arguments as they are, rather than copies.
+
+    It must leave an argument unchanged unless every other task that reads it has led up to this one. That
+    lets it update a large state in place. The simulation's own data stays read-only.
+    """
+    return _WithoutCopies(function)
 
 
 def is_foreign(value: Any) -> bool:
     """Whether it is, or wraps, code from outside the libraries that only read their arguments."""
+    return _holds_foreign_code(value, (np.ufunc, ModuleType))
+
+
+def needs_copies(value: Any) -> bool:
+    """Whether any of that code lacks the mark of `without_copies`."""
+    return _holds_foreign_code(value, (np.ufunc, ModuleType, _WithoutCopies))
+
+
+def _is_trusted(module: str) -> bool:
+    return module.partition(".")[0] in _LIBRARIES or module.startswith(_COMPILER)
+
+
+def _holds_foreign_code(value: Any, passed_over: tuple[type, ...]) -> bool:
     seen, stack = set(), [value]
     while stack:
-        if id(item := stack.pop()) in seen or isinstance(item, np.ufunc | ModuleType):
+        if id(item := stack.pop()) in seen or isinstance(item, passed_over):
             continue
         seen.add(id(item))
         if isinstance(item, methodcaller):
             return True
         if not isinstance(item, type | FunctionType | BuiltinFunctionType):
             stack += [type(item), *gc.get_referents(item)]
-        elif (item.__module__ or "builtins").partition(".")[0] not in _TRUSTED:
+        elif not _is_trusted(item.__module__ or "builtins"):
             return True
     return False
 

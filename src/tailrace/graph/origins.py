@@ -13,6 +13,11 @@ class Origin:
     axes: tuple[int | None, ...]
     """The global axis behind each spatial axis of the virtual array. None for an added one."""
 
+    @property
+    def places(self) -> tuple[range | None, ...]:
+        """The global indices along each spatial axis of the virtual array."""
+        return tuple(None if axis is None else self.ranges[axis] for axis in self.axes)
+
     def locate(self, position: Sequence[int]) -> tuple[int, ...]:
         """The global index of an element. Neither has a time axis."""
         along = dict(zip(self.axes, position, strict=True))

@@ -1,6 +1,7 @@
 """State that is carried from step to step, one slot for each chunk."""
 
 from collections.abc import Callable, Sequence
+from itertools import product
 from typing import Any
 
 import dask.array as da
@@ -9,6 +10,7 @@ from dask.delayed import Delayed, delayed
 
 from tailrace.executor import nested
 from tailrace.executor.program import ABSENT, APPLY, CALL, INPUT, LITERAL, Formula
+from tailrace.graph.chunks import map_chunks
 from tailrace.graph.expressions import Expression, Region
 from tailrace.graph.tasks import Graph, Task
 from tailrace.graph.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
@@ -129,4 +131,9 @@ def _reconcile(old: Any, new: Any, updates: list[Any]) -> Any:
             f"the state of a scan must keep its shape, but goes from {old.shape} to {new.shape}: "
             "start it in its final shape, for instance with initial=da.zeros_like"
         )
-    return da.broadcast_to(old.astype(dtype), new.shape, chunks=new.chunks)
+    shapes = product(*new.chunks)
+    return map_chunks(_filled, delayed(old.astype(dtype)), chunks=new.chunks, dtype=dtype, labels=shapes)
+
+
+def _filled(value: Any, shape: tuple[int, ...]) -> Any:
+    return np.broadcast_to(value, shape)

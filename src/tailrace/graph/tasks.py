@@ -134,7 +134,7 @@ class Graph:
         self.slots.append(Slot(recall, depth, chunked or (nbytes or 0) > SMALL_BYTES, find_update))
         return recall
 
-    def narrow(self, merge: Callable[..., Any], tasks: list[Task], nbytes: int) -> list[Task]:
+    def narrow(self, merge: Callable[..., Any], tasks: list[Task], nbytes: int | None) -> list[Task]:
         """Merges the values of consecutive ranks, which mostly share a worker, until few are left."""
         placed = [(n if task.home is None else max(task.home, 0), task) for n, task in enumerate(tasks)]
         while len(placed) > FAN_IN:

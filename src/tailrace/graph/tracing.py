@@ -1,11 +1,11 @@
 """Runs an analyst's Dask code once, on stand-ins for one step, and turns its graph into tasks."""
 
 import operator
-from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import contextmanager
 from copy import copy
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import accumulate, product
 from math import prod
 from threading import RLock
@@ -15,15 +15,14 @@ from uuid import uuid4
 import dask
 import dask.array as da
 import numpy as np
-from dask._expr import ProhibitReuse
-from dask._task_spec import Alias, DataNode, GraphNode, NestedContainer, TaskRef, convert_legacy_graph
-from dask._task_spec import Task as DaskTask
 from dask.delayed import Delayed, delayed
-from dask.highlevelgraph import HighLevelGraph
+from dask.task_spec import Alias, DataNode, GraphNode, TaskRef
+from dask.task_spec import Task as DaskTask
 
 from tailrace.executor import guards, nested
 from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula, evaluate
-from tailrace.graph import foreign
+from tailrace.graph import dask_adapter, foreign
+from tailrace.graph.chunks import Hinted
 from tailrace.graph.expressions import Expression, Field, Region, cells, widest
 from tailrace.graph.fields import Derived
 from tailrace.graph.lowering import compute
@@ -72,7 +71,7 @@ def _collection(expression: Expression) -> Any:
         for key, region in zip(keys, product(*axes), strict=True)
     }
     chunks = tuple(tuple(map(len, axis)) for axis in axes)
-    return da.Array(layer, name, chunks, meta=np.empty((0,) * len(axes), expression.dtype))
+    return dask_adapter.array_of(name, layer, (), chunks, expression.dtype)
 
 
 @contextmanager
@@ -84,7 +83,11 @@ def tracing(arguments: Sequence[Expression] = ()) -> Iterator[None]:
     """
     pieces = [prod(map(widest, x.edges)) * x.dtype.itemsize for x in arguments]
     settings = {"array.chunk-size": max([MIN_AUTO_CHUNK_BYTES, *pieces])}
-    with _CONFIG_LOCK, dask.config.set(settings, array_optimize=_as_it_is, delayed_optimize=_as_it_is):
+    with (
+        _CONFIG_LOCK,
+        dask.config.set(settings, array_optimize=_as_it_is, delayed_optimize=_as_it_is),
+        dask_adapter.explaining_gaps(),
+    ):
         yield
 
 
@@ -101,6 +104,12 @@ class _Call(NamedTuple):
     formula: Formula
     sources: list[Hashable]
     foreign: bool
+    """Whether it runs code that could change its arguments, and so must get copies."""
+    hint: Hinted | None = None
+
+    @property
+    def evaluate(self) -> Callable[..., Any]:
+        return guards.evaluate_on_copies if self.foreign else evaluate
 
 
 class Trace:
@@ -109,21 +118,15 @@ class Trace:
     @without_collecting()
     def __init__(self, collections: Sequence[Any]) -> None:
         with tracing():
-            self.collections = [c.copy() if is_sized(c) else delayed(c) for c in collections]
-        graphs = [collection.__dask_graph__() for collection in self.collections]
-        self._layers = dict(HighLevelGraph.merge(*graphs).layers)
+            self.collections = [dask_adapter.snapshot(c) if is_sized(c) else delayed(c) for c in collections]
         reader = _Reader()
-        self._calls = {key: reader.read(node) for key, node in _nodes(self._layers.values()).items()}
+        self._calls = {
+            key: reader.read(node) for key, node in dask_adapter.nodes_of(self.collections).items()
+        }
 
     @cached_property
-    def _chunk_sizes(self) -> dict[str, tuple[tuple[int, ...], int]]:
-        """The largest chunk's shape and the item size, for each layer where Dask noted them."""
-        notes = {name: layer.collection_annotations or {} for name, layer in self._layers.items()}
-        return {
-            name: (note["chunksize"], np.dtype(note["dtype"]).itemsize)
-            for name, note in notes.items()
-            if "chunksize" in note and not np.isnan(note["chunksize"]).any()
-        }
+    def _chunk_sizes(self) -> dict[str, dask_adapter.ChunkSize]:
+        return dask_adapter.chunk_sizes(self.collections)
 
     def task(self, graph: Graph, number: int, position: tuple[int, ...], lag: int) -> Task:
         """The task for one chunk of one collection. Chains can be long, so this does not recurse."""
@@ -135,7 +138,7 @@ class Trace:
             key = stack.pop()
             if (self, key, lag) in known:
                 continue
-            call = self._calls[key]
+            call = self._call(key)
             if isinstance(call, _StandIn):
                 known[self, key, lag] = compute(graph, call.expression, call.region, lag)
             elif missing := [source for source in call.sources if (self, source, lag) not in known]:
@@ -143,11 +146,37 @@ class Trace:
             elif call.formula[0] == INPUT:
                 known[self, key, lag] = known[self, call.sources[0], lag]
             else:
-                details = (guards.evaluate_on_copies if call.foreign else evaluate, call.formula)
                 inputs = [known[self, source, lag] for source in call.sources]
-                turn = sum(n for n in key if isinstance(n, int)) if isinstance(key, tuple) else 0
-                known[self, key, lag] = graph.add(CALL, details, inputs, self._nbytes(key, call), turn=turn)
+                known[self, key, lag] = self._add(graph, key, call, inputs)
         return known[self, wanted, lag]
+
+    def _call(self, key: Hashable) -> _Call | _StandIn:
+        """A slice of a constant becomes a constant, so that a worker is sent only the parts it uses."""
+        if key not in self._calls:
+            raise ValueError(
+                f"Dask's graph lacks the chunk {key}. This happens with da.linalg.qr of a wide matrix in "
+                "several chunks: join the chunks first, as in x.map(lambda a: f(a.rechunk(-1)))"
+            )
+        call = self._calls[key]
+        if isinstance(call, _Call) and _slices(call):
+            whole = self._call(call.sources[0])
+            while isinstance(whole, _Call) and whole.formula[0] == INPUT:
+                whole = self._call(whole.sources[0])
+            if (
+                isinstance(whole, _Call)
+                and whole.formula[0] == LITERAL
+                and type(whole.formula[1]) is np.ndarray
+            ):
+                return _Call((LITERAL, evaluate(call.formula, whole.formula[1])), [], foreign=False)
+        return call
+
+    def _add(self, graph: Graph, key: Hashable, call: _Call, inputs: list[Task]) -> Task:
+        if call.hint and call.hint.merges:
+            merge = partial(_merge, call.evaluate, call.formula[1])
+            return graph.add(CALL, (merge,), graph.narrow(merge, inputs, call.hint.nbytes), call.hint.nbytes)
+        nbytes = call.hint.nbytes if call.hint else self._nbytes(key, call)
+        turn = sum(n for n in key if isinstance(n, int)) if isinstance(key, tuple) else 0
+        return graph.add(CALL, (call.evaluate, call.formula), inputs, nbytes, turn=turn)
 
     def _size_of(self, key: Hashable) -> tuple[tuple[int, ...], int] | None:
         return self._chunk_sizes.get(key[0]) if isinstance(key, tuple) else None
@@ -155,35 +184,29 @@ class Trace:
     def _nbytes(self, key: Hashable, call: _Call) -> int | None:
         """An estimate. Halos and the first stage of a reduction are far smaller than their layers say."""
         size = self._size_of(key)
+        if (index := _slices(call)) and (source := self._size_of(call.sources[0])):
+            return prod(map(len, map(operator.getitem, map(range, source[0]), index))) * source[1]
         if call.formula[0] == APPLY and len(call.sources) == 1:
-            _, function, args, keywords = call.formula
-            if getattr(function, "__name__", "") == "getitem" and (source := self._size_of(call.sources[0])):
-                index = args[1][1] if args[1][0] == LITERAL else None
-                if isinstance(index, tuple) and all(isinstance(axis, slice) for axis in index):
-                    return prod(map(len, map(operator.getitem, map(range, source[0]), index))) * source[1]
+            _, function, _, keywords = call.formula
             options = getattr(function, "keywords", {}) | {name: arg[1] for name, arg in keywords.items()}
             if size and options.get("keepdims") is True and isinstance(axes := options.get("axis"), tuple):
                 return prod(length for n, length in enumerate(size[0]) if n not in axes) * size[1]
         return size and prod(size[0]) * size[1]
 
 
-def _nodes(layers: Iterable[Any]) -> dict[Any, GraphNode]:
-    """Passing an array to `delayed` copies its whole graph. Here the copies become aliases."""
-    nodes: dict[Any, GraphNode] = convert_legacy_graph(
-        {key: node for layer in layers for key, node in layer.items()}
-    )
-    for key, node in list(nodes.items()):
-        original = key
-        while isinstance(node, DaskTask) and node.func is ProhibitReuse._identity:
-            node, original = node.args[0], _without_suffix(original)
-        if original is not key:
-            nodes.setdefault(original, node)
-            nodes[key] = Alias(key, original)
-    return nodes
+def _slices(call: _Call) -> tuple[slice, ...] | None:
+    """The index, if all that the call does is to slice its one input."""
+    if call.formula[0] != APPLY or len(call.sources) != 1 or call.foreign:
+        return None
+    _, function, args, _ = call.formula
+    if getattr(function, "__name__", "") != "getitem" or [arg[0] for arg in args] != [INPUT, LITERAL]:
+        return None
+    index = args[1][1]
+    return index if isinstance(index, tuple) and all(isinstance(axis, slice) for axis in index) else None
 
 
-def _without_suffix(key: Any) -> Any:
-    return (_without_suffix(key[0]), *key[1:]) if isinstance(key, tuple) else key.rpartition("-")[0]
+def _merge(evaluate: Callable[..., Any], function: Callable[..., Any], *partials: Any) -> Any:
+    return evaluate((APPLY, function, [(INPUT, n) for n in range(len(partials))], {}), *partials)
 
 
 class _Reader:
@@ -197,7 +220,8 @@ class _Reader:
             return node.func
         self._sources: dict[Hashable, int] = {}
         self._foreign = False
-        return _Call(self._formula(node), list(self._sources), self._foreign)
+        hint = node.func if isinstance(node, DaskTask) and isinstance(node.func, Hinted) else None
+        return _Call(self._formula(node), list(self._sources), self._foreign, hint)
 
     def _formula(self, node: Any) -> Formula:
         if type(node) in _PLAIN:
@@ -208,9 +232,10 @@ class _Reader:
         if not isinstance(node, DaskTask):
             return LITERAL, self._kept(node.value if isinstance(node, DataNode) else node)
         args = [self._formula(arg) for arg in node.args]
-        if isinstance(node, NestedContainer) and node.klass is tuple and all(a[0] == LITERAL for a in args):
+        if dask_adapter.is_tuple(node) and all(a[0] == LITERAL for a in args):
             return LITERAL, tuple(arg[1] for arg in args)
-        return APPLY, self._kept(node.func), args, {k: self._formula(arg) for k, arg in node.kwargs.items()}
+        function = node.func.function if isinstance(node.func, Hinted) else node.func
+        return APPLY, self._kept(function), args, {k: self._formula(arg) for k, arg in node.kwargs.items()}
 
     def _kept(self, value: Any) -> Any:
         if type(value) in _PLAIN:
@@ -218,9 +243,9 @@ class _Reader:
         if id(value) not in self._seen:
             own = foreign.is_foreign(value)
             kept = foreign.frozen(value) if own or isinstance(value, np.ndarray) else value
-            self._seen[id(value)] = kept, own
-        kept, own = self._seen[id(value)]
-        self._foreign |= own
+            self._seen[id(value)] = kept, own and foreign.needs_copies(value)
+        kept, needs_copies = self._seen[id(value)]
+        self._foreign |= needs_copies
         return kept
 
 

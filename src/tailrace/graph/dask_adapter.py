@@ -1,0 +1,140 @@
+"""The only module that uses Dask's private names, or knows that Dask has two kinds of array.
+
+Dask's `array.query-planning` setting decides, when `dask.array` is first imported, whether `da.Array` holds a
+graph of tasks or an expression that yields one. An analyst's function gets the kind that was configured.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from typing import Any, NamedTuple, TypeAlias
+
+import dask.array as da
+import numpy as np
+from dask._expr import ProhibitReuse
+from dask._task_spec import NestedContainer, convert_legacy_graph
+from dask.core import flatten
+from dask.delayed import Delayed
+from dask.highlevelgraph import HighLevelGraph
+from dask.task_spec import Alias, GraphNode, Task
+
+Chunks: TypeAlias = tuple[tuple[int, ...], ...]
+
+QUERY_PLANNING = da.array_expr_enabled()
+
+if QUERY_PLANNING:
+    from dask.array._array_expr._expr import unify_chunks_expr
+    from dask.array._array_expr._io import IO
+
+    class _FromTasks(IO):
+        """Dask's own `FromGraph` would pickle all the tasks to make up a name."""
+
+        _parameters = ["tasks", "_meta", "chunks", "own_name"]
+
+        @property
+        def _name(self) -> Any:
+            return self.operands[3]
+
+        @property
+        def _meta(self) -> Any:
+            return self.operands[1]
+
+        def _layer(self) -> dict[Any, Any]:
+            return dict(self.operands[0])
+
+
+class ChunkSize(NamedTuple):
+    shape: tuple[int, ...]
+    """Of an array's largest chunk."""
+    itemsize: int
+
+
+@contextmanager
+def explaining_gaps() -> Iterator[None]:
+    """Much of `dask.array` is still missing under query planning, and often raises without a word."""
+    try:
+        yield
+    except NotImplementedError as error:
+        if not QUERY_PLANNING:
+            raise
+        raise NotImplementedError(
+            f"{error} Dask cannot do this yet with its array.query-planning setting on: start Python with "
+            "DASK_ARRAY__QUERY_PLANNING=False, or use NumPy code through dask.delayed".lstrip()
+        ) from error
+
+
+def array_of(
+    name: str, tasks: Mapping[Any, Any], inputs: Sequence[Any], chunks: Chunks, dtype: np.dtype[Any]
+) -> da.Array:
+    """The array whose chunks are the tasks `(name, *position)`, which may refer to the inputs' keys."""
+    graph = HighLevelGraph.from_collections(name, tasks, inputs)
+    meta = np.empty((0,) * len(chunks), dtype)
+    if QUERY_PLANNING:
+        expression = _FromTasks(graph.to_dict(), meta, chunks, name, _determ_token=name)  # type: ignore[no-untyped-call]
+        return da.Array(expression)  # type: ignore[call-arg]
+    return da.Array(graph, name, chunks, meta=meta)
+
+
+def keys_of(collection: Any) -> list[Any]:
+    """The keys of an array's chunks in C order, or the one key of a Delayed."""
+    return list(flatten(collection.__dask_keys__()))
+
+
+def snapshot(array: Any) -> Any:
+    """The array as it is now, whatever is later assigned to its elements."""
+    return da.Array(array.expr.lower_completely()) if QUERY_PLANNING else array.copy()  # type: ignore[call-arg]
+
+
+def unify_chunks(*labelled: Any) -> list[da.Array]:
+    """Each array is followed by labels for its axes. Axes with the same label get the same chunks."""
+    if not QUERY_PLANNING:
+        return list(da.unify_chunks(*labelled)[1])
+    expressions = [getattr(each, "expr", each) for each in labelled]
+    return [da.Array(each) for each in unify_chunks_expr(*expressions)[1]]  # type: ignore[call-arg]
+
+
+def is_tuple(node: Task) -> bool:
+    """Whether the task only gathers its arguments into a tuple."""
+    return isinstance(node, NestedContainer) and node.klass is tuple
+
+
+def nodes_of(collections: Iterable[Any]) -> dict[Any, GraphNode]:
+    """All the tasks behind some collections, by key.
+
+    Passing an array to `delayed` copies its whole graph under new keys. Here the copies become aliases.
+    """
+    nodes: dict[Any, GraphNode] = convert_legacy_graph(
+        {key: node for layer in _layers(collections).values() for key, node in layer.items()}
+    )
+    for key, node in list(nodes.items()):
+        original = key
+        while isinstance(node, Task) and node.func is ProhibitReuse._identity:
+            node, original = node.args[0], _without_suffix(original)
+        if original is not key:
+            nodes.setdefault(original, node)
+            nodes[key] = Alias(key, original)
+    return nodes
+
+
+def chunk_sizes(collections: Sequence[Any]) -> dict[str, ChunkSize]:
+    """By name, for the arrays behind some collections whose chunks Dask knows."""
+    if QUERY_PLANNING:
+        arrays = [each for each in collections if not isinstance(each, Delayed)]
+        found = {part.name: (part.chunksize, part.dtype) for each in arrays for part in each.expr.walk()}
+    else:
+        notes = {name: layer.collection_annotations or {} for name, layer in _layers(collections).items()}
+        found = {
+            name: (note["chunksize"], note["dtype"]) for name, note in notes.items() if "chunksize" in note
+        }
+    return {
+        name: ChunkSize(shape, np.dtype(dtype).itemsize)
+        for name, (shape, dtype) in found.items()
+        if not np.isnan(shape).any()
+    }
+
+
+def _layers(collections: Iterable[Any]) -> Mapping[str, Any]:
+    return HighLevelGraph.from_collections("", {}, list(collections)).layers
+
+
+def _without_suffix(key: Any) -> Any:
+    return (_without_suffix(key[0]), *key[1:]) if isinstance(key, tuple) else key.rpartition("-")[0]

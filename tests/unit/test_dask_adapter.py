@@ -1,0 +1,90 @@
+"""Dask code works with either kind of Dask array, and gets copies unless it asks not to."""
+
+import os
+import subprocess
+import sys
+
+import dask.array as da
+import numpy as np
+import pytest
+
+import tailrace
+from tailrace.analyses.sketch import next_mean
+from tailrace.graph import dask_adapter, foreign
+from tests.system import ROOT
+from tests.unit.harness import Simulation
+
+DATA = np.random.default_rng(0).normal(size=(4, 30, 20))
+SIM = Simulation({"x": DATA}, (3, [7]))
+X = SIM["x"]
+
+
+def check_everything_that_is_traced():
+    def equal(analysis, expected):
+        np.testing.assert_allclose(SIM.values(analysis), expected)
+
+    equal(X.map(lambda step: (2 * step).max(axis=0)), 2 * DATA.max(1))
+    equal(tailrace.alert(X, above=1).map(lambda alert: alert.count), (DATA > 1).sum((1, 2)).tolist())
+    for initial in 0, da.zeros_like:
+        equal(tailrace.scan(lambda total, step: (total + step,) * 2, initial, X), DATA.cumsum(0))
+    for axes, samples in ((2,), DATA.reshape(-1, 20)), ((1, 2), DATA.reshape(4, -1)):
+        variances = np.linalg.eigvalsh(np.cov(samples.T))[:-3:-1]
+        np.testing.assert_allclose(
+            SIM.values(tailrace.incremental_pca(X, 2, axes))[-1].explained_variance, variances
+        )
+    if dask_adapter.QUERY_PLANNING:
+        with pytest.raises(NotImplementedError, match="DASK_ARRAY__QUERY_PLANNING=False"):
+            X.map(lambda step: step @ step.T)
+
+
+@pytest.mark.parametrize("setting", [True, False])
+def test_either_setting_of_query_planning_works(setting):
+    """Dask reads the setting once, so each needs a process of its own."""
+    code = (
+        "from tests.unit import test_dask_adapter as tests; tests.check_everything_that_is_traced(); "
+        f"assert tests.dask_adapter.QUERY_PLANNING is {setting}"
+    )
+    environment = os.environ | {"DASK_ARRAY__QUERY_PLANNING": str(setting), "OMP_NUM_THREADS": "1"}
+    subprocess.run([sys.executable, "-c", code], cwd=ROOT, env=environment, check=True)
+
+
+def test_a_graph_that_lacks_a_chunk_is_refused_with_a_way_out():
+    sim = Simulation({"x": DATA[:, :4]}, (2,))
+    with pytest.raises(ValueError, match=r"rechunk\(-1\)"):
+        sim.compile(sim["x"].map(da.linalg.qr))
+    q, r = sim.values(sim["x"].map(lambda a: da.linalg.qr(a.rechunk(-1))))[0]
+    np.testing.assert_allclose(q @ r, DATA[0, :4])
+
+
+def test_an_analyst_can_reduce_chunks_in_a_tree_and_reserve_memory_for_it():
+    def corners(step):
+        return tailrace.reduce_chunks(
+            lambda chunk, start: {start: chunk[0, 0]},
+            lambda *parts: {start: value for part in parts for start, value in part.items()},
+            step,
+            labels=tailrace.chunk_starts(step),
+            nbytes=1000,
+        )
+
+    sim = Simulation({"x": DATA}, (30, 2))
+    analysis = sim["x"].map(corners)
+    assert sim.values(analysis, seed=1)[0] == {(r, c): DATA[0, r, c] for r in range(30) for c in (0, 10)}
+    assert max(sim.compile(analysis).scratch_bytes.values()) == 16 * 1000
+
+
+@pytest.mark.parametrize("mark", [tailrace.without_copies, lambda function: function])
+def test_state_is_updated_in_place_only_by_a_function_that_asks_for_it(mark):
+    def address(chunk):
+        return np.full_like(chunk, chunk.ctypes.data)
+
+    def update(total, step):
+        like = {"chunks": total.chunks, "dtype": total.dtype}
+        own = tailrace.map_chunks(tailrace.without_copies(address), total, **like)
+        return total + step, (own == tailrace.map_chunks(mark(address), total, **like)).all()
+
+    same = SIM.values(tailrace.scan(update, da.zeros_like, X))[1:]
+    assert same == [mark is tailrace.without_copies] * 3
+
+
+def test_the_code_of_the_built_in_analyses_is_trusted_no_more_than_an_analyst_s():
+    assert foreign.needs_copies(next_mean)
