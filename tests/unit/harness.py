@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job, source
@@ -119,8 +120,13 @@ class Simulation:
         for rank, reads in spec.reads.items():
             for step in [STATIC_STEP, *used]:
                 parts, payload = self.piece(reads, step, fragment)
-                if parts:
-                    self.last_run.post(primaries[rank], tasks.Arrived(step, rank, parts), payload)
+                tiles = [[part] for part in parts] if fragment else [parts] * bool(parts)
+                for n, tile in enumerate(tiles):
+                    own = payload[tile[0].offset :]
+                    moved = [replace(part, offset=part.offset - tile[0].offset) for part in tile]
+                    self.last_run.post(
+                        primaries[rank], tasks.Arrived(step, rank, moved, 3 * n, len(tiles)), own
+                    )
         for step in used:
             self.last_run.tell_all(
                 tasks.Stamped(step, float(step if self.times is None else self.times[step]))

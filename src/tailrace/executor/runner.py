@@ -18,7 +18,7 @@ import numpy as np
 
 from tailrace.executor import nested, parcels, pieces, program
 from tailrace.executor.program import ABSENT, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP
-from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES
+from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES, Part
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.tasks import (
     Arrived,
@@ -88,7 +88,7 @@ class Runner:
         """The payload of a `Carry` or a `Value` is the runner's to keep, and to overwrite if it can."""
         match message:
             case Arrived():
-                self._arrive((PIECE, message.step, message.rank), (message.parts, payload))
+                self._add_tile(message, payload)
             case Stamped(step, time):
                 self._arrive((STAMP, step, 0), np.float64(time))
             case Carry(step, home, again):
@@ -153,6 +153,8 @@ class Runner:
         self._runnable: set[int] = set()
         self._finished: set[int] = set()
         self._arrivals: dict[_Arrival, Any] = {}
+        self._tiles: dict[_Arrival, dict[int, tuple[list[Part], Payload]]] = {}
+        """By number, the tiles of each piece that is not whole yet."""
         self._waiting: dict[_Arrival, list[tuple[int, _Task]]] = {}
         self._retained = Retain(0, [])
 
@@ -202,6 +204,7 @@ class Runner:
         self._runnable &= self._steps.keys()
         self._finished = {number for number in self._finished if number >= first}
         self._arrivals = {key: value for key, value in self._arrivals.items() if self._is_kept(key)}
+        self._tiles = {key: tiles for key, tiles in self._tiles.items() if self._is_kept(key)}
         self._waiting = {key: tasks for key, tasks in self._waiting.items() if self._is_kept(key)}
 
     def _is_kept(self, arrival: _Arrival) -> bool:
@@ -209,6 +212,17 @@ class Runner:
         if step >= self._retained.first:
             return True
         return kind != RECALL and (step in self._retained.lagged or step == self._load.static_step)
+
+    def _add_tile(self, message: Arrived, payload: Payload) -> None:
+        arrival = PIECE, message.step, message.rank
+        if message.tiles == 1:
+            self._arrive(arrival, ([message.parts], [payload]))
+        elif arrival not in self._arrivals and self._is_kept(arrival):
+            tiles = self._tiles.setdefault(arrival, {})
+            tiles.setdefault(message.tile, (message.parts, payload))
+            if len(tiles) == message.tiles:
+                in_order = [tile for _, tile in sorted(self._tiles.pop(arrival).items())]
+                self._arrive(arrival, tuple(map(list, zip(*in_order, strict=True))))
 
     def _arrive(self, arrival: _Arrival, value: Any) -> None:
         if arrival not in self._arrivals and self._is_kept(arrival):

@@ -30,11 +30,15 @@ class Begin(Message):
 
 
 class Arrived(Message):
-    """A rank's piece. Payload: its bytes, read-only, and valid only until `Retain` drops the step."""
+    """One tile of a rank's piece. Payload: its bytes, read-only, and valid until `Retain` drops the step."""
 
     step: int
     rank: int
     parts: list[Part]
+    tile: int = 0
+    """Tells the tiles of one rank's step apart. Those that one analysis is given never overlap."""
+    tiles: int = 1
+    """How many of them this analysis needs."""
 
 
 class Stamped(Message):
