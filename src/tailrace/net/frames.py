@@ -5,7 +5,7 @@ from collections.abc import Callable, Generator
 from typing import TypeAlias
 
 import numpy as np
-from msgspec import DecodeError, msgpack
+from msgspec import msgpack
 
 from tailrace.errors import ClusterError
 from tailrace.protocol.machine import Message, Payload
@@ -37,7 +37,7 @@ def head(message: Message, payload_bytes: int, offset: int = INLINE) -> bytes:
 def decode(encoded: Payload) -> Message:
     try:
         message: Message = _decode(encoded)
-    except (DecodeError, ValueError, OverflowError, RecursionError) as error:
+    except Exception as error:  # The checks of a message's fields run here too, and may raise anything.
         raise ClusterError(f"the peer sent a message that cannot be decoded: {error}") from None
     return message
 

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from math import prod
 from operator import index
 from typing import Any
 
@@ -11,6 +12,14 @@ from numpy.typing import NDArray
 
 from tailrace.protocol import boxes
 from tailrace.protocol.boxes import Box
+
+MOST_AXES = 32
+MOST_BYTES = 2**63 - 1
+"""Of an array at one step. NumPy and the wire both count in 64 bits."""
+MOST_NAME_BYTES = 1024
+QUICK_CELLS = 1 << 20
+"""A grid up to this size is the quickest way to check that blocks fit together."""
+MOST_CELLS = 1 << 26
 
 
 class Block(Struct):
@@ -31,6 +40,11 @@ class Block(Struct):
         dtype = np.dtype(self.dtype)
         if dtype.kind not in "biufc" or not dtype.isnative:
             raise TypeError(f"dtype {dtype} is not a boolean, integer, float or complex type in native order")
+        if dtype.char in "gG":
+            raise TypeError(
+                f"dtype {dtype.type.__name__} differs between x86 and Arm processors: declare the block "
+                f"as {'float64' if dtype.kind == 'f' else 'complex128'}, and convert the array before `put`"
+            )
         self.dtype = dtype.name
         if not len(self.global_shape) == len(self.start) == len(self.shape):
             raise ValueError(f"global_shape, start and shape differ in length: {self}")
@@ -38,8 +52,14 @@ class Block(Struct):
             0 <= box[0] <= box[1] <= n > 0 for box, n in zip(self.box, self.global_shape, strict=True)
         ):
             raise ValueError(f"the block does not lie inside its global shape: {self}")
-        if self.every < 1 or (self.static and self.every != 1):
-            raise ValueError(f"`every` must be 1 or more, and 1 for a static array: {self}")
+        if len(self.shape) > MOST_AXES:
+            raise ValueError(
+                f"an array may have {MOST_AXES} axes at most, and this one has {len(self.shape)}"
+            )
+        if prod(self.global_shape) * dtype.itemsize > MOST_BYTES:
+            raise ValueError(f"the global shape {self.global_shape} needs more than 2**63 bytes")
+        if not 1 <= self.every < 2**63 or (self.static and self.every != 1):
+            raise ValueError(f"`every` must be from 1 to 2**63 - 1, and 1 for a static array: {self}")
 
     @property
     def box(self) -> Box:
@@ -55,6 +75,20 @@ class Layout(Struct, frozen=True):
     blocks: dict[int, Box]
     every: int = 1
     static: bool = False
+
+
+def check_name(name: str, what: str = "an array's name") -> None:
+    """Raises ValueError for a name that cannot be sent."""
+    try:
+        size_bytes = len(name.encode())
+    except UnicodeEncodeError:
+        raise ValueError(
+            f"{what} must be valid Unicode, but {name!r} has a surrogate: decode it with the right encoding"
+        ) from None
+    if size_bytes > MOST_NAME_BYTES:
+        raise ValueError(
+            f"{what} may have {MOST_NAME_BYTES} bytes at most, but {name[:40]!r}... has {size_bytes}"
+        )
 
 
 def assemble(declared: Sequence[Mapping[str, Block]]) -> dict[str, Layout]:
@@ -82,7 +116,12 @@ def _layout(name: str, blocks: dict[int, Block]) -> Layout:
             raise ValueError(f"the ranks disagree on the {field} of {name!r}: {sides}")
     first = next(iter(blocks.values()))
     filled = {rank: block.box for rank, block in blocks.items() if all(block.shape)}
-    tiling(name, first.global_shape, filled)
+    edges = _edges(first.global_shape, filled)
+    if _count_cells(edges) <= QUICK_CELLS:
+        tiling(name, first.global_shape, filled)
+    else:
+        _check_overlaps(name, edges, filled)
+        _check_gaps(name, edges, filled)
     return Layout(name, first.global_shape, first.dtype, filled, first.every, first.static)
 
 
@@ -90,22 +129,83 @@ def tiling(
     name: str, shape: tuple[int, ...], blocks: dict[int, Box]
 ) -> tuple[list[list[int]], NDArray[np.int32]]:
     """The coarsest grid that has all the blocks' edges, and the rank that holds each of its cells."""
-    edges = [
-        sorted({0, length, *(edge for box in blocks.values() for edge in box[axis][:2])})
-        for axis, length in enumerate(shape)
-    ]
+    edges = _edges(shape, blocks)
+    if (count := _count_cells(edges)) > MOST_CELLS:
+        raise ValueError(
+            f"the blocks of {name!r} are so staggered that their edges cut it into {count:,} chunks, and "
+            f"{MOST_CELLS:,} is the most: line the blocks up, or declare the array with one flat axis"
+        )
     cell_at = [{edge: cell for cell, edge in enumerate(axis)} for axis in edges]
     owner = np.full([len(axis) - 1 for axis in edges], -1, np.int32)
     for rank, box in blocks.items():
         region: Any = (*(slice(at[a], at[b]) for at, (a, b, _) in zip(cell_at, box, strict=True)), ...)
         cells = owner[region]
         if (other := int(cells.max())) >= 0:
-            raise ValueError(f"the blocks of {name!r} on {name_ranks([other, rank])} overlap")
+            raise _overlap(name, other, rank)
         cells[...] = rank
     if owner.min() < 0:
         gap = np.unravel_index(owner.argmin(), owner.shape)
         around = np.ravel(owner[tuple(slice(max(0, cell - 1), cell + 2) for cell in gap)])
         corner = tuple(axis[cell] for axis, cell in zip(edges, gap, strict=True))
-        beside = f", beside {name_ranks(around[around >= 0].tolist())}" if around.max() >= 0 else ""
-        raise ValueError(f"the blocks of {name!r} leave a gap at index {corner}{beside}")
+        raise _gap(name, corner, around[around >= 0].tolist())
     return edges, owner
+
+
+def _edges(shape: tuple[int, ...], blocks: dict[int, Box]) -> list[list[int]]:
+    return [
+        sorted({0, length, *(edge for box in blocks.values() for edge in box[axis][:2])})
+        for axis, length in enumerate(shape)
+    ]
+
+
+def _count_cells(edges: list[list[int]]) -> int:
+    return prod(len(axis) - 1 for axis in edges)
+
+
+def _corners(blocks: dict[int, Box]) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int64]]:
+    """The ranks, and a row of starts and a row of stops for each."""
+    spans = np.array(list(blocks.values()), np.int64)
+    return np.array(list(blocks)), spans[..., 0], spans[..., 1]
+
+
+def _check_overlaps(name: str, edges: list[list[int]], blocks: dict[int, Box]) -> None:
+    """Sweeps along the axis with the most edges, and compares each block with those that start within it."""
+    ranks, starts, stops = _corners(blocks)
+    axis = max(range(len(edges)), key=lambda each: len(edges[each]))
+    order = np.argsort(starts[:, axis], kind="stable")
+    ranks, starts, stops = ranks[order], starts[order], stops[order]
+    for place, end in enumerate(np.searchsorted(starts[:, axis], stops[:, axis])):
+        later = slice(place + 1, end)
+        meets = ((starts[later] < stops[place]) & (stops[later] > starts[place])).all(axis=1)
+        if meets.any():
+            raise _overlap(name, int(ranks[place]), int(ranks[later][meets.argmax()]))
+
+
+def _check_gaps(name: str, edges: list[list[int]], blocks: dict[int, Box]) -> None:
+    """Blocks that do not overlap fill a region if their volumes add up. Halving it then finds a gap."""
+    ranks, starts, stops = _corners(blocks)
+    low, high = np.array([axis[0] for axis in edges]), np.array([axis[-1] for axis in edges])
+
+    def is_filled() -> bool:
+        lengths = (np.minimum(stops, high) - np.maximum(starts, low)).clip(0)
+        return bool(lengths.prod(axis=1).sum() == (high - low).prod())
+
+    if is_filled():
+        return
+    for axis, cuts in enumerate(edges):
+        while len(cuts) > 2:
+            middle = len(cuts) // 2
+            high[axis] = cuts[middle]
+            cuts = cuts[middle:] if is_filled() else cuts[: middle + 1]
+            low[axis], high[axis] = cuts[0], cuts[-1]
+    distances = np.maximum(starts - high, low - stops).clip(0).max(axis=1)
+    raise _gap(name, tuple(low.tolist()), ranks[distances == distances.min()].tolist())
+
+
+def _overlap(name: str, one: int, other: int) -> ValueError:
+    return ValueError(f"the blocks of {name!r} on {name_ranks([one, other])} overlap")
+
+
+def _gap(name: str, corner: tuple[int, ...], neighbours: list[int]) -> ValueError:
+    beside = f", beside {name_ranks(neighbours)}" if neighbours else ""
+    return ValueError(f"the blocks of {name!r} leave a gap at index {corner}{beside}")
