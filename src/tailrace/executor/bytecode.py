@@ -1,0 +1,29 @@
+"""Pickling by cloudpickle, with any bytecode marked by its Python's version. See `protocol.pythons`."""
+
+import io
+import marshal
+import pickle
+from collections import ChainMap
+from collections.abc import Callable
+from types import CodeType
+from typing import Any
+
+import cloudpickle
+
+from tailrace.protocol import pythons
+
+
+def _reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[str, bytes]]:
+    # Later formats of marshal depend on reference counts, so equal code would not give equal bytes.
+    return pythons.load_code, (pythons.VERSION, marshal.dumps(code, 2))
+
+
+class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    dispatch_table = ChainMap({CodeType: _reduce_code}, cloudpickle.Pickler.dispatch_table)
+
+
+def dumps(value: Any, buffer_callback: Callable[[pickle.PickleBuffer], bool] | None = None) -> bytes:
+    """In place of `cloudpickle.dumps`, for whatever another process will open."""
+    file = io.BytesIO()
+    Pickler(file, 5, buffer_callback).dump(value)
+    return file.getvalue()

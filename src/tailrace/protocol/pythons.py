@@ -1,0 +1,36 @@
+"""Keeping Python bytecode from an interpreter of another minor version, which would misread it silently.
+
+A function that is not importable travels as bytecode. `executor.bytecode` pickles each piece of it as a call
+of `load_code`, so a program, a state or a result checks the version wherever it is opened.
+"""
+
+import marshal
+import sys
+from types import CodeType
+
+VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
+
+
+class WrongPythonError(RuntimeError):
+    """A pickle holds the bytecode of another Python."""
+
+
+def load_code(version: str, marshalled: bytes) -> CodeType:
+    """Pickles name this function, so it must keep its name and its module."""
+    if version != VERSION:
+        raise WrongPythonError(mismatch(version, VERSION))
+    code: CodeType = marshal.loads(marshalled)
+    return code
+
+
+def holds_bytecode(pickled: bytes) -> bool:
+    """Whether a pickle from `executor.bytecode` needs the Python that made it. The pickle is not opened."""
+    return __name__.encode() in pickled
+
+
+def mismatch(made_by: str, run_by: str) -> str:
+    return (
+        f"a function was sent as bytecode of Python {made_by}, which Python {run_by} cannot run. Use the "
+        "same minor version of Python for the analysts and the workers, or put the function in a module that "
+        "all of them can import"
+    )

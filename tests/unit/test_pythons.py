@@ -1,0 +1,39 @@
+"""Bytecode never runs under another minor version of Python."""
+
+import pickle
+
+import numpy as np
+import pytest
+
+from tailrace.executor import bytecode
+from tailrace.protocol import pythons
+
+
+def local_class():
+    class Probe:
+        def read(self):
+            return 1
+
+    return Probe
+
+
+@pytest.mark.parametrize(
+    "value", [lambda b: 2 * b + 1, {"state": local_class()()}], ids=["function", "method"]
+)
+def test_another_python_refuses_bytecode_and_names_both_versions(monkeypatch, value):
+    pickled, mine = bytecode.dumps(value), pythons.VERSION
+    assert pythons.holds_bytecode(pickled)
+    monkeypatch.setattr(pythons, "VERSION", "3.99")
+    with pytest.raises(pythons.WrongPythonError, match=f"Python {mine}, which Python 3.99 cannot"):
+        pickle.loads(pickled)
+
+
+def test_the_same_python_runs_it():
+    assert pickle.loads(bytecode.dumps(lambda b: sum(2 * x + 1 for x in b)))([66]) == 133
+
+
+def test_importable_functions_and_data_suit_any_python(monkeypatch):
+    pickled = bytecode.dumps((np.mean, local_class, 1.5))
+    assert not pythons.holds_bytecode(pickled)
+    monkeypatch.setattr(pythons, "VERSION", "3.99")
+    assert pickle.loads(pickled) == (np.mean, local_class, 1.5)
