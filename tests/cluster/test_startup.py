@@ -1,6 +1,8 @@
 """Batch jobs start in any order, and find files and peers that are not what they should be."""
 
+import os
 import resource
+import signal
 import socket
 import subprocess
 import sys
@@ -9,11 +11,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
 import numpy as np
+import psutil
 import pytest
 
 import tailrace
 from tailrace.net import contact
 from tailrace.net.handshake import GREETING, MAGIC
+from tailrace.net.loops import WARNING_SIGNALS
 from tests.cluster import commands
 from tests.cluster.commands import Command
 from tests.system import eventually
@@ -176,12 +180,36 @@ def test_too_few_file_descriptors_are_named(path):
         bridge.close(timeout=0)
 
 
-@pytest.mark.parametrize(("limit", "cause"), [(resource.RLIMIT_AS, "-v"), (resource.RLIMIT_FSIZE, "-f")])
-def test_a_limit_that_leaves_no_room_for_the_arena_is_named(limit, cause):
-    code, _, said = commands.run(
-        "cluster", "--workers", 1, preexec_fn=lambda: resource.setrlimit(limit, (1 << 36, 1 << 36))
-    )
-    assert code == 1 and f"`ulimit {cause}`" in said and "Traceback" not in said
+def test_a_worker_runs_under_a_sites_limits_and_through_its_warning_signals(path):
+    def limit():
+        resource.setrlimit(resource.RLIMIT_AS, (3 << 30, 3 << 30))
+        resource.setrlimit(resource.RLIMIT_DATA, (1 << 30, 1 << 30))
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))  # Less than a piece.
+
+    piece = np.ones(1 << 18)
+    arrays = {"x": tailrace.Block(piece.shape, (0,), piece.shape, "float64")}
+    with (
+        Command("scheduler", "--contact-file", path) as scheduler,
+        Command("worker", path, preexec_fn=limit) as worker,
+        tailrace.Client(path) as client,
+        tailrace.Bridge(path, rank=0, size=1, arrays=arrays) as bridge,
+    ):
+        total = client.array("x").map_blocks(lambda block: 0 * block + os.getpid(), dtype="float64")
+        results = client.submit({"pid": total.max(axis=1)}).results("pid", timeout=60)
+        assert bridge.wait_for_analysis(60)
+        assert client.status().workers[0].memory_limit_bytes < 1 << 30
+        bridge.put({"x": piece})
+        executor = next(results).value
+        helpers = psutil.Process(worker.process.pid).children(recursive=True)
+        for pid in (scheduler.process.pid, worker.process.pid, *(helper.pid for helper in helpers)):
+            for number in WARNING_SIGNALS:
+                os.kill(pid, number)
+        for helper in helpers:
+            helper.terminate()
+        os.kill(int(executor), signal.SIGSTOP)
+        bridge.put({"x": piece})
+        assert next(results).value == executor
+        assert all(helper.status() != psutil.STATUS_ZOMBIE for helper in helpers)
 
 
 @pytest.mark.skipif(sys.version_info >= (3, 15), reason="there a worker starts with such a folder")

@@ -3,6 +3,7 @@ import os
 
 import pytest
 
+from tailrace.net.frames import INLINE
 from tailrace.worker.arena import IDLE_TICKS, RESERVE_BYTES, RESERVE_STEPS, Arena
 
 PIECE_BYTES = 64 << 10
@@ -11,7 +12,7 @@ PLENTY_BYTES = 1 << 30
 
 @pytest.fixture
 def arena():
-    made = Arena()
+    made = Arena(PLENTY_BYTES)
     yield made
     os.close(made.fd)
 
@@ -51,3 +52,14 @@ def test_the_reserve_gives_way_to_the_budget(arena):
 def test_large_steps_have_no_reserve(arena):
     asyncio.run(arena.prepare([RESERVE_BYTES + 1], 0, PLENTY_BYTES))
     assert arena.resident_bytes == 0
+
+
+def test_a_full_span_overflows_to_the_heap_and_is_used_again_by_other_sizes():
+    arena = Arena(4 * PIECE_BYTES)
+    pieces = [arena.take(PIECE_BYTES) for _ in range(5)]
+    assert [*map(arena.offset, pieces)] == [*range(0, 4 * PIECE_BYTES, PIECE_BYTES), INLINE]
+    for place in (2, 0, 4, 3, 1):
+        pieces[place] = None
+    rest(arena)
+    assert arena.offset(arena.take(4 * PIECE_BYTES)) == 0
+    os.close(arena.fd)

@@ -11,21 +11,21 @@ import signal
 import socket
 import time
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from itertools import groupby
 from typing import cast
 
 import numpy as np
 import psutil
 
-from tailrace.analyses import alerts, derivatives, pca  # noqa: F401  # Loaded before the fork, for all.
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
 from tailrace.net.progress import IDLE, LOADING, Progress
 from tailrace.protocol import tasks
 from tailrace.protocol.machine import Message, Payload
 
-UNTOUCHED_BYTES = 96 << 20
-"""The kernel's limit is on address space, of which BLAS reserves far more than it uses."""
+UNTOUCHED_BYTES = 104 << 20
+"""The kernel's limit is on address space, of which BLAS and a thread's stack reserve more than they use."""
 NICENESS = 2
 """Stores come first: they acknowledge pushes, and their silence is taken for a failure."""
 INBOX_BYTES = 256 << 10
@@ -36,17 +36,26 @@ JOIN_BYTES = 64 << 10
 def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int) -> None:
     _die_with_store()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # A batch system signals all, and the store needs time.
     os.nice(NICENESS)
     np.random.seed()  # Forked from one process, all executors would draw the same numbers.
     arena = memoryview(mmap.mmap(arena_fd, 0, prot=mmap.PROT_READ))
     allowed = psutil.Process().memory_info().data + limit_bytes + UNTOUCHED_BYTES
+    if (site_limit := resource.getrlimit(resource.RLIMIT_DATA)[0]) != resource.RLIM_INFINITY:
+        allowed = min(allowed, site_limit)
     resource.setrlimit(resource.RLIMIT_DATA, (allowed, allowed))
     progress, runner = Progress(progress_fd), Runner()
     inbox = _Inbox(store, arena)
     gc.freeze()  # A full collection would walk all of Dask, and copy the pages that it shares.
-    cpu_ns = 0
     while True:
+        with ThreadPoolExecutor(1, "tailrace-tasks") as thread:
+            thread.submit(_run_tasks, store, inbox, runner, progress).result()
+
+
+def _run_tasks(store: socket.socket, inbox: "_Inbox", runner: Runner, progress: Progress) -> None:
+    """Returns when the executor is promoted, because only a new thread can be less nice than this one."""
+    progress.take_over()
+    cpu_ns = time.process_time_ns()
+    while not progress.is_promoted():
         if idle := runner.next_step() is None:
             progress.mark(IDLE)
         for message, payload in inbox.take(wait=idle):
@@ -55,13 +64,14 @@ def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int
             runner.receive(message, payload)
         if outputs := runner.take():
             _send(store, outputs)
-        if (step := runner.next_step()) is not None:
+        if (step := runner.next_step()) is not None and not progress.is_promoted():
             progress.mark(step)
             if outputs := runner.work():
                 _send(store, outputs)
                 if type(outputs[-1][0]) is tasks.Finished:
                     before, cpu_ns = cpu_ns, time.process_time_ns()
                     progress.charge(cpu_ns - before)
+    progress.step_down()
 
 
 class _Inbox:

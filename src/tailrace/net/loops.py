@@ -17,6 +17,8 @@ import uvloop
 from tailrace.errors import ClusterError
 
 BACKLOG = 4096
+WARNING_SIGNALS = (signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU, signal.SIGALRM)
+"""Batch systems send these to all of a job's processes, to have the simulation write a checkpoint."""
 T = TypeVar("T")
 _starting = threading.Lock()
 
@@ -54,7 +56,7 @@ def _start(pid: int) -> asyncio.AbstractEventLoop:
 
 
 def serve(main: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
-    """Runs `main(stop)` until it returns. SIGTERM and SIGINT set `stop`."""
+    """Runs `main(stop)` until it returns. SIGTERM and SIGINT set `stop`, and warnings are ignored."""
 
     def crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         error = context.get("exception")
@@ -70,15 +72,24 @@ def serve(main: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
         await main(stop)
 
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would put simulation data on a disk.
+    ignore_warnings()
     uvloop.run(run())
+
+
+def ignore_warnings() -> None:
+    """The processes that this one starts inherit that."""
+    for number in WARNING_SIGNALS:
+        signal.signal(number, signal.SIG_IGN)
 
 
 def listen(host: str, port: int) -> socket.socket:
     try:
         family = socket.getaddrinfo(host, port)[0][0]
-        return socket.create_server((host, port), family=family, backlog=BACKLOG)
+        return socket.create_server((host, port), family=family, backlog=BACKLOG, dualstack_ipv6=host == "::")
     except OSError as error:
         raise ClusterError(f"cannot listen on {host} port {port}: {error.strerror}") from None
+    except ValueError:
+        raise ClusterError(f"cannot listen on {host}, as this machine has no IPv6: use 0.0.0.0") from None
 
 
 def raise_file_limit() -> int:

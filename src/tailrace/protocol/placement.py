@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from tailrace.protocol import pythons
 from tailrace.protocol.jobs import KEEPER, Steps
 
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
@@ -17,7 +18,15 @@ class Member(Struct, frozen=True):
     machine: str
     machine_bytes: int
     memory_limit_bytes: int | None = None
-    """None takes an equal share of the machine."""
+    """None takes an equal share of the machine, and of each of its ceilings."""
+    ceilings: dict[str, int] = {}
+    """Its other limits on memory in bytes, such as control groups. All that name one share it."""
+    python: str = pythons.VERSION
+
+    @property
+    def most_bytes(self) -> int:
+        """The memory that it could use if it were alone."""
+        return min([self.machine_bytes, *self.ceilings.values()])
 
 
 FORFEIT = -1

@@ -9,20 +9,32 @@ from msgspec.structs import replace
 from tailrace.protocol.placement import Member
 
 MACHINE_SHARE = 0.8
+LEAST_SHARE = 0.5
+"""Whatever the others claim, a worker without a limit gets this much of an equal share."""
 TOLERANCE = 0.05
 """Loads that differ by less than this share of the mean are even enough."""
 
 
 def with_limits(members: Sequence[Member]) -> list[Member]:
-    """Workers with no limit of their own split what the others leave of their machine."""
-    sharing = Counter(member.machine for member in members if member.memory_limit_bytes is None)
-    claimed: Counter[str] = Counter()
+    """Workers with no limit of their own split what the others leave of their machine and their ceilings."""
+
+    def pools(member: Member) -> dict[tuple[str, str], int]:
+        sizes = {"machine": member.machine_bytes, **member.ceilings}
+        return {(member.machine, name): size_bytes for name, size_bytes in sizes.items()}
+
+    everybody = Counter(pool for member in members for pool in pools(member))
+    sharing = Counter(pool for member in members if not member.memory_limit_bytes for pool in pools(member))
+    claimed: Counter[tuple[str, str]] = Counter()
     for member in members:
-        claimed[member.machine] += member.memory_limit_bytes or 0
+        claimed.update(dict.fromkeys(pools(member), min(member.memory_limit_bytes or 0, member.most_bytes)))
+
+    def share_of(pool: tuple[str, str], size_bytes: int) -> int:
+        usable_bytes = int(MACHINE_SHARE * size_bytes)
+        least_bytes = int(LEAST_SHARE * usable_bytes / everybody[pool])
+        return max(1, least_bytes, (usable_bytes - claimed[pool]) // sharing[pool])
 
     def share(member: Member) -> int:
-        left_bytes = int(MACHINE_SHARE * member.machine_bytes) - claimed[member.machine]
-        return max(1, left_bytes // sharing[member.machine])
+        return min(share_of(pool, size_bytes) for pool, size_bytes in pools(member).items())
 
     return [
         replace(member, memory_limit_bytes=member.memory_limit_bytes or share(member)) for member in members

@@ -12,7 +12,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tailrace.errors import ClusterError
-from tailrace.net import contact, loops
+from tailrace.net import contact, hosts, loops
 from tailrace.net.calls import Caller
 from tailrace.net.connection import Connection, Traffic
 from tailrace.net.contact import TOKEN_VARIABLE, Contact
@@ -48,7 +48,7 @@ def serve(
                 f"the scheduler of {contact_file} is still running: stop it, or choose another contact file"
             )
         listener = loops.listen(host, port)
-        reachable = socket.gethostname() if host in ("0.0.0.0", "::") else host
+        reachable = hosts.advertised(host, socket.gethostname())
         own = Contact(reachable, listener.getsockname()[1], token)
         machine = Scheduler(
             time.time_ns() // 1_000_000, round(lost_timeout_s / TICK_S), round(rank_timeout_s / TICK_S)

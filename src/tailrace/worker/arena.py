@@ -1,19 +1,18 @@
 """The shared memory that pieces are received into, and that executors read without a copy."""
 
 import asyncio
-import ctypes
 import mmap
 import os
+from bisect import bisect_left
 from collections import Counter
 
 import numpy as np
 
 from tailrace.errors import ClusterError
+from tailrace.net.frames import INLINE
 from tailrace.net.memfd import memfd
 from tailrace.net.pool import Buffer, Pool
 
-SPAN_BYTES = 1 << 40
-"""Address space only. A page costs memory from when it is written until it is given back."""
 IDLE_TICKS = 300
 RESERVE_STEPS = 6
 RESERVE_BYTES = 96 << 20
@@ -22,21 +21,25 @@ that had to find fresh pages for those would fall behind, and so need still more
 
 
 class Arena:
-    def __init__(self) -> None:
+    def __init__(self, span_bytes: int) -> None:
+        """The span is address space only. A page costs memory from when it is written until it is given back.
+
+        Buffers that no longer fit in the span come from the heap, and executors are sent a copy of those.
+        """
         self.fd = memfd("tailrace-pieces")
         try:
-            os.ftruncate(self.fd, SPAN_BYTES)
-            self._map = mmap.mmap(self.fd, SPAN_BYTES)
-        except OSError as error:
+            os.ftruncate(self.fd, span_bytes)
+            self._map = mmap.mmap(self.fd, span_bytes)
+        except (OSError, ValueError):
             raise ClusterError(
-                f"a worker reserves 1 TiB of address space, though no memory, and cannot: {error.strerror}. "
-                "Set `ulimit -v` and `ulimit -f` to unlimited"
+                f"a worker cannot reserve {span_bytes >> 20} MiB of address space for shared memory. "
+                "Raise `ulimit -v` and `ulimit -f`"
             ) from None
         self._all = np.frombuffer(self._map, np.uint8)
         self._origin: int = self._all.ctypes.data
-        self._end = 0
+        self._unused = [(0, span_bytes)]
+        """The stretches of the span that no buffer has, as sorted starts and ends."""
         self._pools: dict[int, Pool] = {}
-        self._holes: dict[int, list[Buffer]] = {}
         self._spare: dict[int, int] = {}
         """By size: the fewest idle buffers that there have been lately, which nobody needs."""
         self._wanted: Counter[Pool] = Counter()
@@ -57,13 +60,15 @@ class Arena:
         steps += min(RESERVE_STEPS, RESERVE_BYTES // max(1, sum(sizes)))
         self._wanted = Counter([*map(self._pool, sizes)] * steps)
         for pool in list(self._wanted):
-            while len(pool) < self._wanted[pool] and self.resident_bytes + pool.size_bytes <= budget_bytes:
+            while len(pool) < self._wanted[pool] and self._has_room(pool.size_bytes, budget_bytes):
                 buffer = self._make(pool.size_bytes)
                 await asyncio.to_thread(buffer.fill, 0)
                 pool.idle.appendleft(buffer)
 
     def offset(self, piece: memoryview) -> int:
-        return ctypes.addressof(ctypes.c_char.from_buffer(piece)) - self._origin
+        """Its place in the shared memory, or INLINE if it lies elsewhere."""
+        offset = np.frombuffer(piece, np.uint8).ctypes.data - self._origin
+        return offset if 0 <= offset < len(self._all) else INLINE
 
     def tick(self, budget_bytes: int) -> None:
         """Gives idle buffers back to the system: those not needed or wanted, and all if over budget."""
@@ -74,8 +79,9 @@ class Arena:
                 needless = min(self._spare.get(size_bytes, 0), len(pool) - self._wanted[pool])
                 for _ in range(len(pool.idle) if over else needless):
                     buffer = pool.idle.popleft()
-                    self._map.madvise(mmap.MADV_REMOVE, self.offset(buffer.data), size_bytes)
-                    self._holes.setdefault(size_bytes, []).append(buffer)
+                    if (offset := self.offset(buffer.data)) != INLINE:
+                        self._map.madvise(mmap.MADV_REMOVE, offset, size_bytes)
+                        self._free(offset, size_bytes)
                 self._spare[size_bytes] = len(pool.idle)
 
     def _pool(self, size_bytes: int) -> Pool:
@@ -86,8 +92,25 @@ class Arena:
             self._pools[size_bytes] = Pool(size_bytes, self._make)
         return self._pools[size_bytes]
 
+    def _has_room(self, size_bytes: int, budget_bytes: int) -> bool:
+        return self.resident_bytes + size_bytes <= budget_bytes and self._find(size_bytes) is not None
+
+    def _find(self, size_bytes: int) -> int | None:
+        return next((n for n, (start, end) in enumerate(self._unused) if end - start >= size_bytes), None)
+
     def _make(self, size_bytes: int) -> Buffer:
-        if self._holes.get(size_bytes):
-            return self._holes[size_bytes].pop()
-        self._end += size_bytes
-        return self._all[self._end - size_bytes : self._end]
+        if (place := self._find(size_bytes)) is None:
+            return np.empty(size_bytes, np.uint8)
+        start, end = self._unused[place]
+        self._unused[place : place + 1] = [(start + size_bytes, end)] if start + size_bytes < end else []
+        return self._all[start : start + size_bytes]
+
+    def _free(self, start: int, size_bytes: int) -> None:
+        """Joins the stretch to unused neighbours, so that buffers of any size can have it."""
+        end, unused = start + size_bytes, self._unused
+        place = bisect_left(unused, (start, end))
+        if place < len(unused) and unused[place][0] == end:
+            end = unused.pop(place)[1]
+        if place and unused[place - 1][1] == start:
+            start = unused.pop(place := place - 1)[0]
+        unused.insert(place, (start, end))

@@ -5,7 +5,6 @@ import multiprocessing
 import os
 import signal
 import socket
-from collections.abc import Collection
 from contextlib import suppress
 from importlib import import_module
 from multiprocessing.connection import Connection
@@ -18,15 +17,22 @@ from tailrace.protocol.machine import TICK_S
 from tailrace.protocol.memory import EXECUTOR_BASE_BYTES
 from tailrace.protocol.messages import Died
 
-STOPPED_CHECK_TICKS = 5
+CHECK_TICKS = 5
+"""A task that has lasted this long is looked at, this often."""
+EXIT_TICKS = 3
+"""How long an executor's exit status is waited for, once its socket has closed."""
 LOAD_DEADLINE_S = 120.0
-KEEP_FREED_MEMORY = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(64 << 20)}
+"""The least that a job with a deadline is given to load."""
+KEEP_FREED_MEMORY = {
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(64 << 20),
+    "MALLOC_ARENA_MAX": "1",
+}
 """Otherwise glibc gives each task's temporaries back, and faulting them in again takes most of the time."""
 SIGNALS = {each.value: each.name for each in signal.Signals}
-COSTLY_FACTOR = 1.25
-COSTLY_NICENESS = 12
 MODULE = "tailrace.executor.process"
 """Named, and not imported, because the store itself never loads Dask."""
+PRELOADED = ["tailrace.analyses.alerts", "tailrace.analyses.derivatives", "tailrace.analyses.pca"]
 
 _context = multiprocessing.get_context("forkserver")
 
@@ -34,7 +40,7 @@ _context = multiprocessing.get_context("forkserver")
 def prepare() -> None:
     """Returns once executors can be forked without delay."""
     os.environ.update(KEEP_FREED_MEMORY)
-    _context.set_forkserver_preload([MODULE, __name__])
+    _context.set_forkserver_preload(["tailrace.worker.forkserver", MODULE, *PRELOADED, __name__])
     first = _context.Process(target=int)
     try:
         first.start()
@@ -43,14 +49,6 @@ def prepare() -> None:
             f"executors cannot start: {error}. If TMPDIR is long, set it to a short path such as /tmp"
         ) from None
     first.join()
-
-
-def prefer_cheapest(executors: Collection["Executor"]) -> None:
-    """Lets the cheapest analyses run first, so that an alert does not share its core with a PCA."""
-    costs = {executor: cost for executor in executors if (cost := executor.cost_s())}
-    for executor, cost in costs.items():
-        if cost > COSTLY_FACTOR * min(costs.values()):
-            executor.yield_to_others()
 
 
 def _wake_helpers() -> None:
@@ -65,7 +63,7 @@ def _main(store: socket.socket, arena: Connection, progress: Connection, limit_b
 
 
 class Executor:
-    def __init__(self, arena_fd: int, limit_bytes: int, deadline_s: float) -> None:
+    def __init__(self, arena_fd: int, limit_bytes: int, deadline_s: float | None) -> None:
         self.socket, theirs = socket.socketpair()
         self._progress = Progress()
         self._deadline_s = deadline_s
@@ -74,6 +72,11 @@ class Executor:
         self._process = _context.Process(target=_main, args=(*self._passed, limit_bytes))
         self._gauge: psutil.Process | None = None
         self._seen, self._ticks = self._progress.read(), 0
+        self._batch, self._batch_ticks = 0, 0
+        """The batch of tasks that was last seen running, and for how many ticks it has been."""
+        self._stuck_s = 0.0
+        self._last_cpu_s: float | None = None
+        self._disconnected_ticks: int | None = None
         self._inherited_bytes = 0
         self._death: Died | None = None
 
@@ -91,6 +94,8 @@ class Executor:
     @property
     def is_dead(self) -> bool:
         """Its socket does not show this while a child of the analysis has it open."""
+        if (self._disconnected_ticks or 0) >= EXIT_TICKS:
+            return True
         return self._gauge is not None and self._process.exitcode is not None
 
     def own_bytes(self) -> int:
@@ -106,26 +111,39 @@ class Executor:
             return sum(self._gauge.cpu_times()[:2]) if self._gauge else 0.0
         return 0.0
 
-    def yield_to_others(self) -> None:
-        """A batch process does not take the core from the store that wakes it."""
-        with suppress(psutil.Error, OSError):
-            if self._gauge and self._gauge.nice() < COSTLY_NICENESS:
-                self._gauge.nice(COSTLY_NICENESS)
-                os.sched_setscheduler(self._gauge.pid, os.SCHED_BATCH, os.sched_param(0))
+    def stuck_s(self) -> float:
+        """For how long its present task has had a core, slept or been stopped, to the nearest second.
+
+        Waiting for a core does not count, and nor does time in which the store itself did not run.
+        """
+        return self._stuck_s if self._progress.batches() == self._batch else 0.0
+
+    def demote(self, demotion: int) -> None:
+        """Sets by how many steps of niceness it stands behind the worker's most urgent executors."""
+        self._progress.demote(demotion)
+
+    def disconnect(self) -> None:
+        """Its socket has closed. It counts as dead once its exit status has come, or is overdue."""
+        self._disconnected_ticks = 0
 
     def watch(self) -> None:
+        """Call it on each tick."""
+        if self._disconnected_ticks is not None:
+            self._disconnected_ticks += 1
+            return
+        if (batch := self._progress.batches()) != self._batch:
+            self._batch, self._batch_ticks, self._stuck_s, self._last_cpu_s = batch, 0, 0.0, None
+        self._batch_ticks += 1
+        if self._batch_ticks % CHECK_TICKS == 0:
+            with suppress(psutil.Error):
+                self._check()
         mark = self._progress.read()
         self._ticks = self._ticks + 1 if mark == self._seen else 0
         self._seen, step = mark, mark[1]
-        deadline_s = LOAD_DEADLINE_S if step == LOADING else self._deadline_s
-        if self._gauge and self._ticks % STOPPED_CHECK_TICKS == STOPPED_CHECK_TICKS - 1:
-            with suppress(psutil.Error):
-                if self._gauge.status() == psutil.STATUS_STOPPED:
-                    self.kill("was stopped by a signal")
-        elif self._ticks % STOPPED_CHECK_TICKS == STOPPED_CHECK_TICKS - 1:
-            _wake_helpers()
-        if step != IDLE and self._ticks * TICK_S > deadline_s:
-            self.kill(f"overran its deadline of {deadline_s:g} s", final=True)
+        if self._deadline_s is not None and step != IDLE:
+            deadline_s = max(self._deadline_s, LOAD_DEADLINE_S) if step == LOADING else self._deadline_s
+            if self._ticks * TICK_S > deadline_s:
+                self.kill(f"overran its deadline of {deadline_s:g} s", final=True)
 
     def kill(self, cause: str = "", *, final: bool = False) -> Died:
         step = self._progress.read()[1]
@@ -139,14 +157,27 @@ class Executor:
         return self._death
 
     def death(self) -> Died:
-        """Why its socket closed."""
-        code = None
-        if self._gauge and not self._death:
-            self._process.join(0.1)
-            code = self._process.exitcode
+        """Why it is dead."""
+        code = self._process.exitcode if self._gauge else None
         if code and code < 0:
             return self.kill(f"was killed by {SIGNALS.get(-code, 'a signal')} ({signal.strsignal(-code)})")
         return self.kill("ended its process" if code is None else f"exited with status {code}")
+
+    def _check(self) -> None:
+        """Looks at an executor that has not moved on since the last check."""
+        if not self._gauge:
+            _wake_helpers()
+            return
+        status = psutil.Process(self._progress.thread() or self._gauge.pid).status()
+        if status == psutil.STATUS_STOPPED:
+            self._gauge.resume()  # A debugger's stop has another status, and is left alone.
+        elif self._progress.read()[1] == IDLE and status != psutil.STATUS_TRACING_STOP:
+            self._stuck_s = 0.0
+        else:
+            cpu_s, period_s = self.cpu_s(), CHECK_TICKS * TICK_S
+            ran_s = 0.0 if self._last_cpu_s is None else min(period_s, cpu_s - self._last_cpu_s)
+            self._stuck_s += ran_s if status == psutil.STATUS_RUNNING else period_s
+            self._last_cpu_s = cpu_s
 
     def _anonymous_bytes(self) -> int:
         with suppress(psutil.Error):

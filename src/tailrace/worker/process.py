@@ -8,21 +8,21 @@ import signal
 import socket
 import time
 from contextlib import suppress
-from pathlib import Path
 
 import psutil
 from msgspec.structs import replace
 
 from tailrace.errors import ClusterError
-from tailrace.net import contact, loops
+from tailrace.net import contact, hosts, loops
 from tailrace.net.connection import Connection
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
 from tailrace.protocol import memory, tasks
+from tailrace.protocol.ledger import Notice
 from tailrace.protocol.machine import EXECUTOR, TICK_S, Ending, Link, Message, Payload, Use
 from tailrace.protocol.messages import Beat, Copy, Install, Kind, Route, Vitals, Wait
 from tailrace.protocol.placement import ONE_THREAD, Member
-from tailrace.worker import executors
+from tailrace.worker import executors, limits, precedence
 from tailrace.worker.arena import Arena
 from tailrace.worker.executors import Executor
 from tailrace.worker.intake import Intake
@@ -55,13 +55,18 @@ def serve(
 
     async def main(stop: asyncio.Event) -> None:
         await asyncio.to_thread(executors.prepare)
-        route = host if host not in (None, "0.0.0.0", "::") else await _route_to(scheduler, stop)
+        route = host if host and host not in hosts.WILDCARDS else await _route_to(scheduler, stop)
         if not route:
             return
         listener = loops.listen(host or route, port)
-        own = contact.join(route, listener.getsockname()[1])
+        own = contact.join(hosts.advertised(host or route, route), listener.getsockname()[1])
         member = Member(
-            secrets.token_hex(8), own, machine or socket.gethostname(), _machine_bytes(), memory_limit_bytes
+            secrets.token_hex(8),
+            own,
+            machine or socket.gethostname(),
+            psutil.virtual_memory().total,
+            memory_limit_bytes,
+            limits.ceilings(),
         )
         shell = _StoreShell(Store(member), scheduler=scheduler, token=secrets.token_hex())
         shell.start()
@@ -84,10 +89,7 @@ async def _route_to(scheduler: str, stop: asyncio.Event) -> str | None:
     while not stop.is_set():
         try:
             found = await locator.find_again()
-            family, _, _, _, target = socket.getaddrinfo(found.host, found.port, type=socket.SOCK_DGRAM)[0]
-            with socket.socket(family, socket.SOCK_DGRAM) as probe:
-                probe.connect(target)  # Consults the routing table, and sends nothing.
-                return str(probe.getsockname()[0])
+            return hosts.route_to(found.host, found.port)
         except (ClusterError, OSError) as error:
             if said != (said := str(error)):
                 logger.info("waiting for the scheduler: %s", said)
@@ -95,23 +97,11 @@ async def _route_to(scheduler: str, stop: asyncio.Event) -> str | None:
     return None
 
 
-def _machine_bytes() -> int:
-    """The machine's memory, or the tightest limit of the control groups that this process is in."""
-    limits = [psutil.virtual_memory().total]
-    for line in Path("/proc/self/cgroup").read_text().splitlines():
-        _, controllers, group = line.split(":", 2)
-        root, name = ("memory", "memory.limit_in_bytes") if controllers else ("", "memory.max")
-        if controllers in ("", "memory"):
-            for level in (Path(group), *Path(group).parents):
-                with suppress(OSError, ValueError):  # No such level is mounted here, or it says "max".
-                    limits.append(int(Path(f"/sys/fs/cgroup/{root}{level}", name).read_text()))
-    return min(limits)
-
-
 class _StoreShell(Shell[Store]):
     def __init__(self, machine: Store, *, scheduler: str, token: str) -> None:
         super().__init__(machine, scheduler=scheduler, token=token)
-        self._arena = Arena()
+        member = machine.member
+        self._arena = Arena(limits.arena_span_bytes(member.memory_limit_bytes or member.most_bytes))
         own = psutil.Process().memory_info()
         self._started_bytes: int = own.rss - own.shared
         self._intake = Intake()
@@ -121,7 +111,7 @@ class _StoreShell(Shell[Store]):
     @property
     def _limit_bytes(self) -> int:
         view, member = self.machine.view, self.machine.member
-        return (view.workers[view.me].memory_limit_bytes if view.workers else None) or member.machine_bytes
+        return (view.workers[view.me].memory_limit_bytes if view.workers else None) or member.most_bytes
 
     @property
     def _shares(self) -> memory.Shares:
@@ -172,7 +162,11 @@ class _StoreShell(Shell[Store]):
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         if isinstance(message, tasks.Arrived) and isinstance(payload, memoryview):
             to.send(message, payload, self._arena.offset(payload))
-        elif isinstance(message, Beat | Route):
+        elif isinstance(message, Notice):
+            to.send_latest(message)
+        elif isinstance(message, Beat):
+            to.send_latest(replace(message, intake_s=self._intake.slowest_s))
+        elif isinstance(message, Route):
             to.send(replace(message, intake_s=self._intake.slowest_s))
         elif isinstance(message, Vitals):
             self._cpu_s.update((link, executor.cpu_s()) for link, executor in self._executors.items())
@@ -188,10 +182,9 @@ class _StoreShell(Shell[Store]):
 
     def lost(self, link: Link, reason: str, ending: Ending) -> None:
         if link in self._executors:
-            death = self._executors.pop(link).death()
-            logger.warning("an executor %s", death.cause)
-            self.received(link, death, b"")
-        super().lost(link, reason, ending)
+            self._executors[link].disconnect()  # The machine is told on a tick, with the cause.
+        else:
+            super().lost(link, reason, ending)
 
     def tick(self) -> None:
         self._intake.tick()
@@ -200,10 +193,9 @@ class _StoreShell(Shell[Store]):
         for link, executor in list(self._executors.items()):
             executor.watch()
             if executor.is_dead:
-                self.connections[link].close()
-                self.lost(link, "", Ending.CLOSED)
+                self._bury(link)
+        self._share_cpu()
         if self.machine.ticks % MEMORY_CHECK_TICKS == 0 and self._executors:
-            executors.prefer_cheapest(self._executors.values())
             sizes = {executor: executor.own_bytes() for executor in self._executors.values()}
             if sum(sizes.values()) > self._shares.task_bytes and self._memory_bytes() > self._limit_bytes:
                 largest = max(sizes, key=sizes.__getitem__)
@@ -213,6 +205,24 @@ class _StoreShell(Shell[Store]):
         super().stop()
         for executor in self._executors.values():
             executor.kill()
+
+    def _bury(self, link: Link) -> None:
+        death = self._executors.pop(link).death()
+        logger.warning("an executor %s", death.cause)
+        self.connections[link].close()
+        self.received(link, death, b"")
+        super().lost(link, death.cause, Ending.CLOSED)
+
+    def _share_cpu(self) -> None:
+        claims = {
+            executor: precedence.Claim(
+                getattr(feeder.analysis, "priority", 0), executor.cost_s(), executor.stuck_s()
+            )
+            for feeder in self.machine.feeders.values()
+            if (executor := self._executors.get(feeder.link))
+        }
+        for executor, demotion in zip(claims, precedence.demotions([*claims.values()]), strict=True):
+            executor.demote(demotion)
 
     def _memory_bytes(self) -> int:
         own = psutil.Process().memory_info()

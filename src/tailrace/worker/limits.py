@@ -1,0 +1,56 @@
+"""The limits that the machine, the batch system and `ulimit` set on a worker's memory."""
+
+import resource
+import secrets
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+SPAN_FACTOR = 4
+"""The arena's address space, as a multiple of the memory that the worker may use. The rest allows for gaps
+between buffers of different sizes."""
+ADDRESS_SHARE = 0.4
+"""Of `ulimit -v`, for the arena. The libraries and an executor's own arrays need the rest."""
+
+
+def ulimit(which: int) -> int | None:
+    soft, _ = resource.getrlimit(which)
+    return None if soft == resource.RLIM_INFINITY else soft
+
+
+def ceilings(
+    root: Path = Path("/sys/fs/cgroup"), listing: Path = Path("/proc/self/cgroup")
+) -> dict[str, int]:
+    """The memory limits below the machine's. Workers that are under the same one give it the same name."""
+    found = {}
+    for line in listing.read_text().splitlines():
+        _, controllers, group = line.split(":", 2)
+        if controllers == "":
+            mount, name = root, "memory.max"
+        elif "memory" in controllers.split(","):
+            mount, name = root / "memory", "memory.limit_in_bytes"
+        else:
+            continue
+        for level in (Path(group), *Path(group).parents):
+            with suppress(OSError, ValueError):  # No such level is mounted here, or it says "max".
+                folder = Path(f"{mount}{level}")
+                # Paths do not tell groups apart, because each container sees its own group as the root.
+                identity = folder.stat()
+                found[f"cgroup {identity.st_dev}:{identity.st_ino}"] = int((folder / name).read_text())
+    if data_bytes := ulimit(resource.RLIMIT_DATA):
+        found[f"ulimit -d {secrets.token_hex(4)}"] = data_bytes
+    if address_bytes := ulimit(resource.RLIMIT_AS):
+        found[f"ulimit -v {secrets.token_hex(4)}"] = int(ADDRESS_SHARE * address_bytes)
+    machine_bytes = psutil.virtual_memory().total
+    return {name: size_bytes for name, size_bytes in found.items() if size_bytes < machine_bytes}
+
+
+def arena_span_bytes(memory_bytes: int) -> int:
+    """How much address space to reserve for a worker that may use this much memory."""
+    spans = [SPAN_FACTOR * memory_bytes]
+    if address_bytes := ulimit(resource.RLIMIT_AS):
+        spans.append(int(ADDRESS_SHARE * address_bytes))
+    if (file_bytes := ulimit(resource.RLIMIT_FSIZE)) is not None:  # Shared memory counts as a file.
+        spans.append(file_bytes)
+    return min(spans)

@@ -1,0 +1,106 @@
+"""What a worker makes of its machine: memory limits, addresses and its core."""
+
+import os
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import psutil
+import pytest
+
+from tailrace.net import hosts, loops
+from tailrace.net.progress import MOST_DEMOTION, Progress
+from tailrace.protocol.placement import Member
+from tailrace.scheduler.placing import with_limits
+from tailrace.worker.limits import ceilings
+from tailrace.worker.precedence import HUNG_S, Claim, demotions
+
+
+def limits_of(*members):
+    return [each.memory_limit_bytes for each in with_limits([Member("", "", "node", *m) for m in members])]
+
+
+def test_a_control_group_is_split_only_among_the_workers_inside_it(tmp_path):
+    for group, limit in {"job": 3000, "job/a": 1000, "job/b": 2000, "job/b/task": "max"}.items():
+        (tmp_path / group).mkdir()
+        (tmp_path / group / "memory.max").write_text(f"{limit}\n")
+
+    def worker_in(group):
+        (listing := tmp_path / "listing").write_text(f"0::/{group}\n")
+        return 10**6, None, ceilings(tmp_path, listing)
+
+    a, b = worker_in("job/a"), worker_in("job/b/task")
+    assert limits_of(a) == [800]
+    assert limits_of(a, b) == [800, 1200]
+    assert limits_of(a, a, b) == [400, 400, 800]
+
+
+def test_one_large_limit_does_not_starve_the_other_workers():
+    assert limits_of((10_000, 50_000), (10_000,), (10_000,), (10_000,)) == [50_000, 1000, 1000, 1000]
+    apart = [(10**6, limit, {f"step {n}": 1000}) for n, limit in enumerate([10**7, None, None])]
+    assert limits_of(*apart) == [10**7, 800, 800]
+
+
+@pytest.mark.parametrize(
+    ("host", "candidate", "expected"),
+    [
+        ("127.0.0.1", "192.0.2.1", "127.0.0.1"),
+        ("0.0.0.0", "192.0.2.1", "192.0.2.1"),
+        ("0.0.0.0", "127.0.1.1", "192.0.2.7"),
+        ("0.0.0.0", "2001:db8::1", "192.0.2.7"),
+        ("::", "2001:db8::1", "2001:db8::1"),
+        ("::", "::1", "192.0.2.7"),
+    ],
+)
+def test_a_wildcard_advertises_an_address_that_others_can_reach(monkeypatch, host, candidate, expected):
+    interfaces = {"lo": "127.0.0.1", "down": "192.0.2.5", "bmc": "169.254.0.2", "eth0": "192.0.2.7"}
+    addresses = {n: [SimpleNamespace(family=socket.AF_INET, address=a)] for n, a in interfaces.items()}
+    monkeypatch.setattr(psutil, "net_if_addrs", lambda: addresses)
+    monkeypatch.setattr(
+        psutil, "net_if_stats", lambda: {n: SimpleNamespace(isup=n != "down") for n in addresses}
+    )
+    assert hosts.advertised(host, candidate) == expected
+
+
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="this machine has no IPv6")
+def test_the_ipv6_wildcard_serves_ipv4_too():
+    with loops.listen("::", 0) as listener:
+        socket.create_connection(("127.0.0.1", listener.getsockname()[1]), 10).close()
+
+
+@pytest.mark.parametrize(
+    ("claims", "expected"),
+    [
+        ([(0, 1.0, 0), (0, 1.1, 0), (0, 0, 0)], [0, 0, 0]),
+        ([(0, 0.01, 0), (0, 1.0, 0)], [0, 10]),
+        ([(1, 1.0, 0), (0, 0.01, 0)], [0, MOST_DEMOTION]),
+        ([(5, 1.0, 0), (-3, 0.1, 0), (0, 0.1, 0)], [0, 24, 12]),
+        ([(1, 0.1, 0), (1, 1.0, 0), (0, 0.01, 0)], [0, 6, 24]),
+        ([(0, 0.01, 0), (0, 0, 2.0)], [0, 10]),
+        ([(9, 0.01, HUNG_S), (0, 1.0, 0)], [MOST_DEMOTION, 0]),
+    ],
+    ids=["alike", "cheap first", "priority first", "three levels", "both", "a long first task", "hung"],
+)
+def test_the_core_goes_by_priority_and_then_by_cost(claims, expected):
+    assert demotions([Claim(*each) for each in claims]) == expected
+
+
+def test_a_new_thread_undoes_a_demotion_without_any_privilege():
+    store = Progress()
+    executor = Progress(os.dup(store.fd))
+
+    def standing():
+        return os.getpriority(os.PRIO_PROCESS, threading.get_native_id()), os.sched_getscheduler(0)
+
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(executor.take_over).result()
+        store.demote(MOST_DEMOTION)
+        assert thread.submit(standing).result() == (19, os.SCHED_IDLE)
+        assert not executor.is_promoted()
+        store.demote(0)
+        assert executor.is_promoted()
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(executor.take_over).result()
+        assert thread.submit(standing).result() == standing()
+    assert not executor.is_promoted()
