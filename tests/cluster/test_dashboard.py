@@ -1,26 +1,27 @@
 import os
 import pty
+import re
 import shutil
 import time
+from itertools import islice
+from pathlib import Path
 from types import SimpleNamespace
 from urllib.error import HTTPError
 from urllib.request import ProxyHandler, Request, build_opener
 
-import msgspec
+import matplotlib.image
 import numpy as np
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
 import tailrace
-from tailrace.analyses.values import Alert
-from tailrace.dashboard import board, plots
-from tailrace.dashboard.server import viewing_token
+from tailrace.dashboard.server import link, viewing_token
+from tests.cluster.browser import card, drag, hover, open_page, point, save, saved_table
 from tests.cluster.commands import Command, one_rank, run
-from tests.system import eventually, need
+from tests.system import eventually
 
 MARKUP = '<img src=x onerror="document.title=1">"\\'
-QUIET = ["--disable-background-networking", "--disable-component-update", "--disable-sync", "--no-first-run"]
 
 
 @pytest.fixture
@@ -38,14 +39,8 @@ def live():
 
 @pytest.fixture
 def page():
-    need("chromium")
-    expect.set_options(timeout=60_000)
-    with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=QUIET).new_page()
-        errors = []
-        page.on("pageerror", errors.append)
+    with open_page() as page:
         yield page
-    assert not errors
 
 
 def get(url, token):
@@ -54,17 +49,22 @@ def get(url, token):
         return response.read().decode()
 
 
-def test_the_page_through_a_reload_a_failure_and_a_new_run(live, page):
-    def card(name):
-        return page.locator("#panels .card").filter(has=page.locator(".name", has_text=f"/ {name}"))
+def scrape(live):
+    families = text_string_to_metric_families(get(f"{live.url}metrics", live.cluster.token))
+    return {(sample.name, *sample.labels.values()): sample.value for f in families for sample in f.samples}
 
+
+def test_the_page_through_a_reload_failures_a_cancel_and_a_new_run(live, page):
     requested = []
     page.on("request", lambda request: requested.append(request.url))
-    page.goto(live.url)
-    for token in ("wrong", "wröng✓", live.cluster.token):
+    page.goto(f"{live.url}#token=abc%")
+    expect(page.locator("#refusal")).to_be_visible()
+    for token, outcome in [("wröng✓", "#refusal"), (link(live.url, live.cluster.token), "#room")]:
         page.fill("#token", token)
-        page.click("button")
-        expect(page.locator("#room" if token == live.cluster.token else "#refusal")).to_be_visible()
+        page.click("#login button")
+        expect(page.locator(outcome)).to_be_visible()
+    page.goto("about:blank")
+    page.goto(f"{live.url}#token={live.cluster.token}")
     expect(page.locator("#serving")).to_have_text("2 of 2 serving")
     assert page.evaluate("Object.values(sessionStorage)") == [viewing_token(live.cluster.token)]
 
@@ -78,7 +78,7 @@ def test_the_page_through_a_reload_a_failure_and_a_new_run(live, page):
             "modes": tailrace.incremental_pca(phi, n_components=2, feature_axes=(2,)),
             MARKUP: tailrace.alert(phi, above=2),
         }
-        live.client.submit(analyses, name=MARKUP)
+        job = live.client.submit(analyses, name=MARKUP)
         noise[2, 5, 7] = 9
         *_, hot = map(put, noise)
         for _ in ("before a reload", "after it"):
@@ -87,23 +87,26 @@ def test_the_page_through_a_reload_a_failure_and_a_new_run(live, page):
             expect(page.locator("#strip .accepted")).to_have_count(3)
             expect(page.locator("#jobs")).to_contain_text("100%")
             for name, kind in [
-                ("picture", "image"),
+                ("picture", "picture"),
                 ("huge", "series"),
-                ("decay", "spectrum"),
-                ("modes", "curve"),
+                ("decay", "curve"),
+                ("modes", "bars"),
             ]:
-                expect(card(name).locator(f"figure.{kind} canvas")).to_be_visible()
-                expect(card(name)).to_contain_text(f"step {hot}")
-            expect(card("modes").locator(".bars i")).to_have_count(2)
+                expect(card(page, name).locator(f"figure.{kind} canvas")).to_be_visible()
+                expect(card(page, name).locator(".when")).to_contain_text(f"step {hot}")
             assert page.locator("#room img").count() == 0
             page.reload()
 
         live.cluster.workers[0].kill()
-        calm = put(0.0)
-        expect(card("picture")).to_contain_text(f"step {calm}")
-        expect(page.locator("#alarm")).to_have_text("No alert is firing")
+        last = put(noise[2])
+        expect(card(page, "picture").locator(".when")).to_contain_text(f"step {last}")
         expect(page.locator("#serving")).to_contain_text("1 of")
         expect(page.locator("#workers .gone")).to_have_count(1)
+
+        job.cancel()
+        expect(page.locator("#alarm.neutral")).to_contain_text("while firing")
+        expect(page.locator("#alerts")).to_contain_text("(5, 7)")
+        expect(card(page, "picture").locator("canvas")).to_be_visible()
 
     with one_rank(live.cluster.address, shape=(4,)) as put:
         eventually(lambda: live.client.array("phi").shape[1:] == (4,))
@@ -112,35 +115,127 @@ def test_the_page_through_a_reload_a_failure_and_a_new_run(live, page):
         live.client.submit({"line": phi, "blind": blind}, name="second")
         put(np.nan)
         expect(page.locator("#panels .name")).to_have_text(["second / line", "second / blind"])
-        expect(page.locator("#alarm")).to_have_text("second / blind is failing")
-        expect(card("line").locator("figure.curve")).to_be_visible()
+        expect(page.locator("#alarm.warning")).to_contain_text("second / blind")
+        expect(card(page, "blind").locator(".problem")).to_contain_text("must not contain infs or NaNs")
+        expect(card(page, "line").locator("figure.curve")).to_be_visible()
         expect(page.locator("#strip .accepted")).to_have_count(1)
-        put(0.0)
-        expect(page.locator("#alarm")).to_have_text("No alert is firing")
+        put(2.0)
+        expect(page.locator("#alarm")).to_have_class("bad")
+    expect(page.locator("#alarm.neutral")).to_contain_text("The run has ended")
 
     live.dashboard.process.terminate()
     assert live.dashboard.wait() == 0
-    expect(page.locator("#notice")).to_contain_text("does not answer")
+    expect(page.locator("#alarm.warning")).to_contain_text("does not answer")
     assert live.url.startswith("http://127.0.0.1:")
     assert all(url.startswith(live.url) and live.cluster.token not in url for url in requested)
 
 
-def test_metrics_need_the_token_match_the_status_and_spare_the_scheduler(live):
-    def scrape():
-        families = text_string_to_metric_families(get(f"{live.url}metrics", live.cluster.token))
-        return {
-            (sample.name, *sample.labels.values()): sample.value for f in families for sample in f.samples
-        }
+def test_a_dead_scheduler_turns_the_page_and_the_metrics(live, page):
+    page.goto(link(live.url, live.cluster.token))
+    with one_rank(live.cluster.address) as put:
+        live.client.submit({"hot": tailrace.alert(live.client.array("phi"), above=1)})
 
-    for path in ("metrics", "state"):
+        def is_green():
+            put(0.0)
+            return page.locator("#alarm.good").count()
+
+        eventually(is_green)
+        height = page.locator("#alarm").bounding_box()["height"]
+        live.cluster.scheduler.kill()
+        expect(page.locator("#cluster-state")).to_have_text("no scheduler")
+        expect(page.locator("#alarm.warning")).to_contain_text("Alerts unknown")
+        assert scrape(live) == {("tailrace_up",): 0}
+        assert page.locator("#alarm").bounding_box()["height"] == height
+
+
+def test_exploring_shows_and_saves_the_true_values(live, page):
+    def numbers(step):
+        return {"=density": 1e19 + 1e9 * step[0, 0], "heat": 2e3 * step[0, 0]}
+
+    data = np.random.default_rng(0).random((12, 512, 64))
+    data[:, 0, 0] = np.arange(12) / 12
+    data[[4, 5, 6], 301, 33] = 3, 5, 4
+    data[4, :9, 9] = 3
+    page.goto(link(live.url, live.cluster.token))
+    with one_rank(live.cluster.address, shape=data.shape[1:]) as put:
+        phi = live.client.array("phi")
+        analyses = {"field": phi, "row": phi[:, 301], "hot": tailrace.alert(phi, above=2)}
+        job = live.client.submit(analyses | {"numbers": phi[:, :1, :1].map(numbers)})
+        steps = [put(each) for each in data[:-1]]
+        for name in job.analyses:
+            expect(card(page, name).locator(".when")).to_contain_text(f"step {steps[-1]}")
+        picture, when = card(page, "field").locator("figure"), card(page, "field").locator(".when")
+
+        # Each number has its own plot, with enough digits to show its drift.
+        density, heat = card(page, "numbers").locator("figure").all()
+        expect(hover(density, 0.999)).to_contain_text("1.00000000008")
+        headings, rows = saved_table(density)
+        published = [each for each in islice(job.results("numbers"), steps[-1] + 1) if each.status == "ok"]
+        assert headings == ["step", "time", "'=density"]
+        assert [(row[0], row[2]) for row in rows] == [
+            (each.step, each.value["=density"]) for each in published
+        ]
+
+        # The alert's row leads to the picture of its peak, which stays while the run goes on.
+        expect(page.locator("#alerts tbody td").nth(2)).to_have_text("5")
+        page.click("#alerts tbody tr")
+        expect(when).to_contain_text(f"step {steps[5]}")
+        page.locator("#jobs").select_text()
+        selected = page.evaluate("getSelection().toString()")
+        steps.append(put(data[-1]))
+        expect(page.locator("#strip .accepted")).to_have_count(12)
+        assert page.evaluate("getSelection().toString()") == selected != ""
+        box = picture.locator(".u-over").bounding_box()
+        assert box["height"] / box["width"] == pytest.approx(8, rel=0.03)
+        _, rows = saved_table(picture)
+        np.testing.assert_array_equal(np.reshape(rows, (512, 64, 3))[..., 2], data[5])
+
+        # Its one hot cell has a pixel, although the screen has fewer rows than the field.
+        picture.get_by_role("button", name="1:1").click()
+        pixels = matplotlib.image.imread(save(picture, "PNG"), format="png")[..., :3]
+        brightest = np.isclose(pixels, np.array([253, 231, 37]) / 255, atol=0.01).all(axis=2)
+        assert brightest[:, : brightest.shape[1] * 2 // 3].any()
+        drag(picture, (0.45, 0.55), (0.6, 0.62))
+        expect(picture.get_by_role("button", name="unzoom")).to_be_visible()
+        text = hover(picture, 0.5).inner_text()
+        row, column, value = re.fullmatch(r"axis 0 = (\d+), axis 1 = (\d+)\n(.+)", text).groups()
+        assert 290 < int(row) < 310 and float(value) == pytest.approx(data[5, int(row), int(column)])
+
+        page.click("#pause")
+        expect(when).to_contain_text(f"step {steps[-1]}")
+        waterfall = card(page, "row").locator("figure.waterfall")
+        expect(hover(waterfall, 0.999)).to_contain_text(f"step {steps[-1]}")
+        np.testing.assert_array_equal(
+            np.reshape(saved_table(waterfall)[1], (64, 12, 3))[..., 2].T, data[:, 301]
+        )
+
+        # A zoom holds for every series, a click goes to a step, and a switch outlasts a reload.
+        drag(heat, (0.3, 0.5), (0.7, 0.5))
+        eventually(lambda: 2 < len(saved_table(density)[1]) < 8)
+        page.mouse.click(*point(heat, 0.01, 0.5))
+        expect(when).to_contain_text(f"step {saved_table(density)[1][0][0]:.0f}")
+        heat.get_by_role("button", name="log").click()
+        page.reload()
+        expect(heat.get_by_role("button", name="log")).to_have_attribute("aria-pressed", "true")
+
+        page.set_viewport_size({"width": 360, "height": 700})
+        assert all(each.bounding_box()["width"] > 280 for each in page.locator("figure").all())
+        eventually(lambda: page.evaluate("document.documentElement.scrollWidth") <= 360)
+
+
+def test_metrics_need_the_token_match_the_status_and_spare_the_scheduler(live):
+    for path in ("metrics", "state", "sheet?panel=stalls"):
         with pytest.raises(HTTPError, match="401"):
             get(live.url + path, "wrong")
     with one_rank(live.cluster.address) as put:
-        live.client.submit({"half": live.client.array("phi")[:, :4]}, name=MARKUP)
-        last = put(1.0)
-        eventually(lambda: scrape().get(("tailrace_analysis_next_step", "half", MARKUP)) == last + 1)
-        eventually(lambda: "Image" in get(f"{live.url}state", live.cluster.token))
-        status, samples = live.client.status(), scrape()
+        half = live.client.array("phi")[:, :4]
+        analyses = {"half": half, "top": half.max(axis=(1, 2)), "hot": tailrace.alert(half, above=1)}
+        live.client.submit(analyses, name=MARKUP)
+        last = put(1.5)
+        eventually(lambda: scrape(live).get(("tailrace_analysis_next_step", "half", MARKUP)) == last + 1)
+        eventually(lambda: scrape(live).get(("tailrace_alert_fired", "hot", MARKUP)) == 1)
+        eventually(lambda: scrape(live).get(("tailrace_result_value", "top", MARKUP, "")) == 1.5)
+        status, samples = live.client.status(), scrape(live)
         assert samples["tailrace_run_accepted_total", status.run.id] == status.run.accepted == 1
         assert samples["tailrace_job_contract_ratio", MARKUP] == status.jobs[0].contract_share == 0.5
         assert samples["tailrace_cluster_state", "healthy"] == samples["tailrace_up",] == 1
@@ -152,7 +247,7 @@ def test_metrics_need_the_token_match_the_status_and_spare_the_scheduler(live):
         before, started = live.client.scheduler_statistics().messages_in, time.monotonic()
         for _ in range(200):
             get(f"{live.url}state", live.cluster.token)
-            scrape()
+            scrape(live)
         heartbeats = 10 * (time.monotonic() - started + 1)
         assert live.client.scheduler_statistics().messages_in - before < heartbeats
 
@@ -172,62 +267,9 @@ def test_only_a_terminal_gets_the_viewing_token_and_it_opens_only_the_dashboard(
         tailrace.Client(live.cluster.scheduler.address, timeout=0.1)
 
 
-def test_a_panel_keeps_a_bounded_history_and_folds_alerts_into_episodes():
-    panel = board.Panel("job", "hot", version=1)
-    for step in range(10 * board.HISTORY_STEPS):
-        count = [0, 1, 5, 2][step % 4]
-        alert = Alert(count > 0, count, float(count), (step,))
-        panel.record(SimpleNamespace(step=step, time=0.0, status="ok", value=alert))
-    assert len(panel.view(since=0).plots[0].x) == board.HISTORY_STEPS
-    assert panel.view(since=1).plots is None
-    assert len(panel.episodes) == board.EPISODES
-    *_, over, firing = panel.episodes
-    assert (over.first_step, over.last_step, over.index, over.firing) == (
-        step - 6,
-        step - 4,
-        (step - 5,),
-        False,
-    )
-    assert (firing.first_step, firing.index, firing.firing) == (step - 2, (step,), True)
-
-
-def test_under_overload_a_series_keeps_its_line_and_the_reason_is_shown():
-    overview, panel = board.Board(), board.Panel("job", "top", version=1)
-    for step in range(0, 10, 2):
-        overview.record(panel, tailrace.Result(step, 0.0, "ok", step / 2))
-        overview.record(panel, tailrace.Result(step + 1, None, "skipped", reason="overload"))
-    (series,) = panel.view(since=0).plots
-    assert (series.x, series.lines[0].values) == ([0, 2, 4, 6, 8], [0, 1, 2, 3, 4])
-    assert overview.snapshot(0).skip_reason == "overload"
-    for step in range(10, 10 + board.STRIP_STEPS):
-        overview.record(panel, tailrace.Result(step, 0.0, "ok", 1.0))
-    assert overview.snapshot(0).skip_reason == ""
-
-
-@pytest.mark.parametrize(
-    ("value", "numbers", "kinds"),
-    [
-        (np.array([[3 + 4j]]), {"magnitude": 5}, []),
-        ({"mean": 2, "extremes": (np.True_, 1.5)}, {"mean": 2, "extremes.0": 1, "extremes.1": 1.5}, []),
-        (list(range(100)), {}, ["Lines"]),
-        (np.full((2000, 3000), np.nan, np.float32), {}, ["Image"]),
-        (np.ones((3, 1, 4, 5), bool), {}, ["Image"]),
-        ((np.zeros((0, 3)), "words", np.array(["a"]), 10**400), {}, ["Words"] * 4),
-        (object(), {}, ["Words"]),
-    ],
-)
-def test_any_value_gets_a_plot_of_bounded_size(value, numbers, kinds):
-    drawing = plots.draw(value)
-    assert drawing.numbers == numbers
-    assert [type(plot).__name__ for plot in drawing.plots] == kinds
-    assert len(msgspec.json.encode(drawing.plots)) < 100_000
-
-
-def test_thinning_a_curve_keeps_its_spikes():
-    values = np.zeros(10**6)
-    values[[123_457, 765_431, -1]] = 7, -3, 2
-    (curve,) = plots.draw(values).plots
-    assert len(curve.x) <= plots.CURVE_POINTS
-    assert {(123_457, 7), (765_431, -3), (999_999, 2)} <= set(
-        zip(curve.x, curve.lines[0].values, strict=True)
-    )
+def test_the_page_is_served_from_an_install_of_links(live, tmp_path):
+    shutil.copytree(Path(tailrace.__file__).parent, tmp_path / "tailrace", copy_function=os.symlink)
+    with Command("dashboard", live.cluster.address, "--port", 0, env={"PYTHONPATH": str(tmp_path)}) as linked:
+        url = linked.line("http://")
+        assert "uPlot" in get(f"{url}static/vendor/uPlot.iife.min.js", "")
+        assert "poll" in get(f"{url}static/main.js", "")

@@ -10,7 +10,6 @@ from rich.live import Live
 from tailrace.cli import demo_view
 from tailrace.cli.text import duration, note, say
 from tailrace.client import Client
-from tailrace.dashboard.board import Snapshot
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.server import link, serving
 from tailrace.demo import analyses
@@ -34,12 +33,12 @@ def run(ranks: int, workers: int, steps: int, port: int) -> None:
         print(job.contract, flush=True)
         with _display() as show:
             while simulation.running:
-                show(monitor.snapshot())
+                show(monitor)
                 time.sleep(REFRESH_S)
             reports = simulation.finish()
             while not monitor.finished:
                 time.sleep(REFRESH_S / 4)
-            show(monitor.snapshot())
+            show(monitor)
         median_s = max(report.median_stall_s for report in reports)
         worst_s = max(report.worst_stall_s for report in reports)
         say(
@@ -49,10 +48,10 @@ def run(ranks: int, workers: int, steps: int, port: int) -> None:
 
 
 @contextmanager
-def _display() -> Iterator[Callable[[Snapshot], None]]:
+def _display() -> Iterator[Callable[[Monitor], None]]:
     console = Console()
     if console.is_terminal and not console.is_dumb_terminal:
         with Live(console=console, auto_refresh=False) as live:
-            yield lambda snapshot: live.update(demo_view.screen(snapshot), refresh=True)
+            yield lambda monitor: live.update(demo_view.screen(monitor), refresh=True)
     else:
         yield demo_view.Log().show

@@ -9,26 +9,36 @@ from rich.text import Text
 
 from tailrace.cli.text import duration, plain, say
 from tailrace.dashboard import plots
-from tailrace.dashboard.board import Episode, PanelView, Snapshot
+from tailrace.dashboard.alerts import Stretch
+from tailrace.dashboard.board import PanelView, Snapshot
+from tailrace.dashboard.history import Span
+from tailrace.dashboard.monitor import Monitor
 
 SPARK_WIDTH = 16
 STRIP_WIDTH = 72
 ALERT_LINES = 4
 LOG_EVERY_S = 2.0
 _BARS = "▁▂▃▄▅▆▇█"
-_MARKS = {"accepted": ("■", "green"), "skipped": ("·", "yellow"), "lost": ("x", "red")}
+_MARKS = {
+    "accepted": ("■", "green"),
+    "partly": ("▪", "yellow"),
+    "skipped": ("·", "yellow"),
+    "lost": ("x", "red"),
+}
 
 
-def screen(snapshot: Snapshot) -> RenderableType:
+def screen(monitor: Monitor) -> RenderableType:
+    snapshot = monitor.snapshot()
     results = Table.grid(padding=(0, 2), expand=True)
     results.add_column(style="bold")
     results.add_column(style="cyan", width=SPARK_WIDTH)
     results.add_column(no_wrap=True, ratio=1)
     for panel in snapshot.panels:
-        results.add_row(Text(plain(panel.analysis)), _spark(panel), Text(plain(_result(panel))))
+        spark = _spark(monitor.sheet(panel.key, Span().last, Span()).plots)
+        results.add_row(Text(plain(panel.analysis)), spark, Text(plain(_result(panel))))
     alerts = [
-        Text(plain(_alert(episode)), "bold red" if episode.firing else "dim")
-        for episode in snapshot.alerts[:ALERT_LINES]
+        Text(plain(_alert(stretch)), "bold red" if stretch.open else "dim")
+        for stretch in snapshot.alerts[:ALERT_LINES]
     ]
     strip = Text.assemble(*(_MARKS[verdict] for _, verdict in snapshot.verdicts[-STRIP_WIDTH:]))
     return Group("", Text(plain(_progress(snapshot)), "bold"), strip, "", results, "", *alerts)
@@ -41,11 +51,12 @@ class Log:
         self._announced = -1
         self._due = 0.0
 
-    def show(self, snapshot: Snapshot) -> None:
-        for episode in reversed(snapshot.alerts):
-            if episode.first_step > self._announced:
-                self._announced = episode.first_step
-                say(_alert(episode))
+    def show(self, monitor: Monitor) -> None:
+        snapshot = monitor.snapshot()
+        for stretch in reversed(snapshot.alerts):
+            if stretch.first_step > self._announced:
+                self._announced = stretch.first_step
+                say(_alert(stretch))
         run = snapshot.status and snapshot.status.run
         if snapshot.verdicts and run and (time.monotonic() > self._due or run.state != "running"):
             self._due = time.monotonic() + LOG_EVERY_S
@@ -56,8 +67,8 @@ class Log:
 
 def _progress(snapshot: Snapshot) -> str:
     status = snapshot.status
-    if snapshot.silent or status is None or status.run is None:
-        return "Waiting for the workers to answer"
+    if not snapshot.up or status is None or status.run is None:
+        return "Waiting for the cluster to answer"
     run = status.run
     waiting = f", waiting for {status.waiting_for}" if status.waiting_for and run.state == "running" else ""
     return (
@@ -73,22 +84,23 @@ def _result(panel: PanelView) -> str:
     return f"#{panel.step} {detail.get(panel.status, panel.status)}"
 
 
-def _alert(episode: Episode) -> str:
+def _alert(stretch: Stretch) -> str:
+    worst = stretch.worst
     return (
-        f"ALERT {episode.analysis} from step {episode.first_step}: peak {episode.peak} at {episode.index} "
-        f"on step {episode.step}"
+        f"ALERT {stretch.analysis} from step {stretch.first_step}: "
+        f"peak {worst.peak} at {worst.place} on step {worst.step}"
     )
 
 
-def _spark(panel: PanelView) -> str:
+def _spark(drawn: list[plots.Plot]) -> str:
     """The latest stretch of a series, or a curve or the middle row of an image from end to end."""
-    match panel.plots:
+    match drawn:
         case [plots.Lines(kind="series") as plot, *_]:
-            values = np.array(plot.lines[0].values[-SPARK_WIDTH:], float)
-        case [*_, plots.Lines() as plot]:
-            values = np.array(plot.lines[0].values, float)
+            values = plot.lines[0].values[-SPARK_WIDTH:]
+        case [plots.Lines() as plot, *_] | [_, plots.Lines() as plot]:
+            values = np.log(plot.lines[0].values + 1e-300) if plot.logarithmic else plot.lines[0].values
         case [plots.Image() as image, *_]:
-            values = np.frombuffer(image.pixels, np.uint8).reshape(image.rows, -1)[image.rows // 2] * 1.0
+            values = image.values[len(image.values) // 2]
         case _:
             return ""
     values = values[np.isfinite(values)]

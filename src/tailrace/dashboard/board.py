@@ -1,225 +1,273 @@
-"""What the live view remembers of a run. Every collection here has a fixed limit."""
+"""All that the dashboard knows, and the snapshots that the page asks for. Time is an input."""
 
-import math
 import time
-from collections import deque
-from itertools import chain
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Literal
 
 from msgspec import Struct, structs
 
-from tailrace.analyses.values import Alert
 from tailrace.client import Result
-from tailrace.dashboard import plots
+from tailrace.dashboard import conditions, plots
+from tailrace.dashboard.alerts import Stretch
+from tailrace.dashboard.conditions import Condition, Watch
 from tailrace.dashboard.figures import latest_jobs
+from tailrace.dashboard.history import MOST_FRAMES, Series, Span
+from tailrace.dashboard.pace import Pace
+from tailrace.dashboard.panel import Panel, Sheet
 from tailrace.protocol.status import JobStatus, Status
 
-HISTORY_STEPS = 400
 STRIP_STEPS = 200
-EPISODES = 20
+LISTED_STRETCHES = 200
 DEPARTED_WORKERS = 8
-SILENT_S = 8.0
-REASON_CHARACTERS = 1000
+WORKERS_SILENT_S = 8.0
+SCHEDULER_SILENT_S = 5.0
+FRAME_BYTES = 512 << 20
+"""For the earlier pictures and curves of all analyses together."""
+STALLS = "stalls"
+"""The key of the one series that belongs to no analysis."""
 
-
-class Episode(Struct, frozen=True):
-    """An unbroken stretch of firing. The details are those of `step`.
-
-    That is the latest step while the alert fires, and afterwards the one with the most cells.
-    """
-
-    job: str
-    analysis: str
-    first_step: int
-    last_step: int
-    step: int
-    peak: str
-    index: tuple[int, ...]
-    count: int
-    firing: bool = True
+Verdict = Literal["accepted", "partly", "skipped", "lost"]
 
 
 class PanelView(Struct, frozen=True):
     key: str
+    version: int
+    """Changes whenever the panel's plots do."""
     job: str
     analysis: str
+    condition: Condition
     step: int | None
-    time: float | None
+    """Of the latest result, which has `status`."""
     status: str
-    summary: str
-    firing: bool
-    failing: bool
-    """No value has come since `problem`."""
     problem: str
-    """The latest failure, which stays after the analysis has recovered."""
-    plots: list[plots.Plot] | None
-    """None if the viewer has them already."""
+    known_from: int
+    fired_steps: int | None
+    """None unless the analysis is an alert."""
+    fired: bool
+    """On the latest step that had a value."""
+    summary: str
+    numbers: dict[str, float]
+
+
+class JobView(Struct, frozen=True):
+    status: JobStatus
+    share: float | None
+    """Of its latest steps, those that were neither skipped nor lost."""
+    delay_s: float | None
+    """From a step's put to the result of its slowest analysis."""
 
 
 class Snapshot(Struct, frozen=True):
-    version: int
-    silent: bool
-    """The cluster has not answered for a while, so the rest is stale."""
+    up: bool
+    """The scheduler and the workers answer. Otherwise `status` may be stale."""
+    cluster: Condition
+    run: Condition
+    banner: Condition
     status: Status | None
+    last_step_age_s: float | None
     departed: list[str]
     """Workers that left during this run, and that the status therefore no longer lists."""
-    verdicts: list[tuple[int, str]]
+    verdicts: list[tuple[int, Verdict]]
     skip_reason: str
     """Of the latest skip among the verdicts."""
-    stalls: plots.Lines
-    alerts: list[Episode]
+    held: tuple[int, int] | None
+    """The first and the last step that can be looked at."""
+    jobs: list[JobView]
+    alerts: list[Stretch]
     panels: list[PanelView]
 
 
-class Panel:
-    def __init__(self, job: str, analysis: str, version: int) -> None:
-        self.job, self.analysis = job, analysis
-        self.key = str(version)
-        self.version = version
-        self.dropped = self.ended = self.failing = False
-        self.step: int | None = None
-        self.time: float | None = None
-        self.status = "waiting"
-        self.problem = ""
-        self.drawing = plots.Drawing("", {}, [])
-        self.history: deque[tuple[int, dict[str, float]]] = deque(maxlen=HISTORY_STEPS)
-        self.episodes: deque[Episode] = deque(maxlen=EPISODES)
-        self._widest: Episode | None = None
-
-    @property
-    def firing(self) -> bool:
-        return bool(self.episodes) and self.episodes[-1].firing
-
-    def record(self, result: Result) -> None:
-        self.step, self.time, self.status = result.step, result.time, result.status
-        if result.status in ("failed", "lost"):
-            self.complain(f"Step {result.step} {result.status}: {result.reason}")
-        if result.status == "ok":
-            self.drawing, self.failing = plots.draw(result.value), False
-        if result.status != "skipped":  # Under overload most steps are, and gaps would leave no line.
-            self.history.append((result.step, self.drawing.numbers if result.status == "ok" else {}))
-        if isinstance(result.value, Alert) and result.value.fired:
-            self._fire(result.step, result.value)
-        elif result.status == "ok":
-            self.quieten()
-
-    def complain(self, problem: str) -> None:
-        self.problem, self.failing = problem[:REASON_CHARACTERS], True
-
-    def quieten(self) -> None:
-        if self.firing and self._widest:
-            last_step = self.episodes[-1].last_step
-            self.episodes[-1] = structs.replace(self._widest, last_step=last_step, firing=False)
-        self._widest = None
-
-    def _fire(self, step: int, alert: Alert) -> None:
-        first_step = self.episodes.pop().first_step if self.firing else step
-        details = plots.number(alert.peak), tuple(map(int, alert.index)), int(alert.count)
-        self.episodes.append(Episode(self.job, self.analysis, first_step, step, step, *details))
-        if self._widest is None or alert.count > self._widest.count:
-            self._widest = self.episodes[-1]
-
-    def view(self, since: int) -> PanelView:
-        drawn = None
-        if self.version > since:
-            spans = [(episode.first_step, episode.last_step) for episode in self.episodes]
-            series = [plots.series(self.history, spans)] if self.drawing.numbers else []
-            drawn = [*series, *self.drawing.plots]
-        state = self.step, self.time, self.status, self.drawing.summary, self.firing, self.failing
-        return PanelView(self.key, self.job, self.analysis, *state, self.problem, drawn)
+@dataclass
+class _Job:
+    status: JobStatus
+    panels: list[Panel]
 
 
 class Board:
-    def __init__(self) -> None:
+    def __init__(self, now: float) -> None:
         self.status: Status | None = None
-        self._heard = time.monotonic()
-        # Starting from the clock keeps versions rising when the dashboard restarts under an open page.
+        self.workers_heard_at = self.scheduler_heard_at = now
+        # Starting from the clock keeps versions and keys apart when the server restarts under an open page.
         self._version = time.time_ns() // 1000
-        self._jobs: dict[tuple[str, str, int], list[Panel]] = {}
+        self._jobs: dict[object, _Job] = {}
+        self._pace: Pace | None = None
         self._departed: list[str] = []
-        self._verdicts: dict[int, str] = {}
+        self._verdicts: dict[int, Verdict] = {}
         self._latest_skip = (-1, "")
-        self._stalls: deque[tuple[int, dict[str, float]]] = deque(maxlen=HISTORY_STEPS)
+        self._stalls = Series()
 
-    @property
-    def silent(self) -> bool:
-        return time.monotonic() - self._heard > SILENT_S
-
-    def note_silence(self) -> None:
-        self._heard = -math.inf
-
-    @property
-    def finished(self) -> bool:
-        """The run is over, and all its results are on the board."""
+    def finished(self, now: float) -> bool:
+        """The run is over and all its results are on the board, or the workers have fallen silent."""
         run = self.status and self.status.run
-        ended = [panel.ended for panel in chain(*self._jobs.values())]
-        return bool(run and run.state != "running" and all(ended))
+        over = bool(run and run.state != "running" and all(panel.ended for panel in self._panels()))
+        return over or not self._workers_answer(now)
 
-    def update(self, status: Status) -> dict[str, list[Panel]]:
+    def update(self, status: Status, now: float) -> dict[str, list[Panel]]:
         """Takes a new status, and returns the panels of the jobs that it shows for the first time."""
-        before, run = self.status and self.status.run, status.run
-        known = self._departed + [worker.name for worker in (self.status or status).workers]
+        earlier, self.status, self.workers_heard_at = self.status, status, now
+        known = self._departed + [worker.name for worker in (earlier or status).workers]
         present = {worker.name for worker in status.workers}
         self._departed = [name for name in known if name not in present][-DEPARTED_WORKERS:]
-        self.status, self._heard = status, time.monotonic()
-        if run and (not before or before.id != run.id):
-            self._departed.clear()
-            self._verdicts.clear()
-            self._latest_skip = (-1, "")
-            self._stalls.clear()
-        if run and run.step and (not self._stalls or self._stalls[-1][0] < run.step - 1):
-            self._stalls.append((run.step - 1, {"": run.stall_s * 1000}))
-        # A cancelled job's name can be used again, and then only the first step tells the two apart.
-        listed = {
-            (job.run, job.name, job.first_step): job
-            for job in latest_jobs(status).values()
-            if job.first_step is not None and job.state != "cancelled" and (not run or job.run == run.id)
-        }
-        for gone in self._jobs.keys() - listed.keys():
-            for panel in self._jobs.pop(gone):
-                panel.dropped = True
-        # An alert that stops watching in mid-run is no longer news. One that fired as the run ended is.
-        for panel in chain(*self._jobs.values()):
-            if panel.ended and run and run.state == "running" and run.step > (panel.step or 0) + 1:
-                panel.quieten()
-                panel.failing = False
-        fresh = {key: self._panels(job) for key, job in listed.items() if key not in self._jobs}
-        self._jobs |= fresh
-        return {name: panels for (_, name, _), panels in fresh.items()}
+        before, run = earlier and earlier.run, status.run
+        if run and self._pace and before and before.id == run.id:
+            self._pace.note(run, now)
+            if run.step > before.step:
+                self._stalls.forget_from(run.step - 1)
+                self._stalls.append(run.step - 1, None, run.stall_s * 1000)
+        elif run:
+            self._pace = Pace(run, now, watched_from_start=earlier is not None)
+            self._departed, self._verdicts, self._latest_skip, self._stalls = [], {}, (-1, ""), Series()
+        return self._update_jobs(status)
 
-    def record(self, panel: Panel, result: Result) -> None:
+    def record(self, panel: Panel, result: Result, drawing: plots.Drawing | None, now: float) -> None:
         if panel.dropped:
             return
+        panel.record(result, drawing)
         panel.version = self._tick()
-        panel.record(result)
-        if result.status == "skipped":
+        if self._pace and drawing:
+            panel.delay_s = self._pace.waited_s(result.step, now)
+        if panel.alerts and panel.alerts.firing:  # Pictures of this step now have a place to mark.
+            for other in self._panels():
+                if other.step == result.step:
+                    other.version = self._tick()
+        self._record_verdict(result)
+        self._make_room(panel)
+
+    def snapshot(self, now: float) -> Snapshot:
+        status, pace, workers_answer = self.status, self._pace, self._workers_answer(now)
+        scheduler_answers = now - self.scheduler_heard_at <= SCHEDULER_SILENT_S
+        cluster = conditions.of_cluster(status, workers_answer, scheduler_answers)
+        run = conditions.of_run(status, pace, workers_answer, now)
+        # A job whose name has been used again is replaced, and so no longer counts for the banner.
+        current = {job.status.name: job for job in self._jobs.values()}
+        jobs, views, watches = [], [], []
+        for job in self._jobs.values():
+            waits_s = [self._waited_s(panel, job, now) for panel in job.panels]
+            jobs.append(_job_view(job, waits_s))
+            for panel, waited_s in zip(job.panels, waits_s, strict=True):
+                condition = conditions.of_analysis(
+                    panel, job.status, run, waited_s, pace.patience_s if pace else 0
+                )
+                views.append(_panel_view(panel, condition))
+                if current[panel.job] is job and (panel.alerts or not panel.latest):
+                    watches.append(Watch(panel, condition))
+        stretches = sorted(self._stretches(), key=lambda stretch: stretch.latest.step, reverse=True)
+        frames = [panel.reel.frames for panel in self._panels() if panel.latest]
+        skipped_step, skip_reason = self._latest_skip
+        return Snapshot(
+            up=bool(status) and workers_answer and scheduler_answers,
+            cluster=cluster,
+            run=run,
+            banner=conditions.banner(watches, cluster, status.run if status else None),
+            status=status,
+            last_step_age_s=pace.age_s(now) if pace else None,
+            departed=list(self._departed),
+            verdicts=sorted(self._verdicts.items()),
+            skip_reason=skip_reason if skipped_step in self._verdicts else "",
+            held=(min(f[0].step for f in frames), max(f[-1].step for f in frames)) if frames else None,
+            jobs=jobs,
+            alerts=stretches[:LISTED_STRETCHES],
+            panels=views,
+        )
+
+    def sheet(self, key: str, step: int, span: Span, whole: bool) -> Sheet:
+        """See `Panel.sheet`. Raises KeyError for a panel that is no longer shown."""
+        if key == STALLS:
+            return Sheet(None, None, "", "", [], [self._stalls.plot("", span, whole)])
+        sheet = {panel.key: panel for panel in self._panels()}[key].sheet(step, span, whole)
+        return structs.replace(sheet, plots=[self._marked(plot, sheet.step) for plot in sheet.plots])
+
+    def _update_jobs(self, status: Status) -> dict[str, list[Panel]]:
+        # A cancelled job's name can be used again, and then only the first step tells the two apart.
+        listed: dict[object, JobStatus] = {
+            (job.run, job.name, job.first_step): job
+            for job in status.jobs
+            if job.first_step is not None and (not status.run or job.run == status.run.id)
+        }
+        for gone in self._jobs.keys() - listed.keys():
+            for panel in self._jobs.pop(gone).panels:
+                panel.dropped = True
+        fresh = {}
+        for key, job in listed.items():
+            if key in self._jobs:
+                self._jobs[key].status = job
+            elif latest_jobs(status)[job.name] is job:
+                fresh[job.name] = [
+                    Panel(str(self._tick()), job.name, analysis.name, analysis.steps, analysis.committed)
+                    for analysis in job.analyses
+                ]
+                self._jobs[key] = _Job(job, fresh[job.name])
+        return fresh
+
+    def _record_verdict(self, result: Result) -> None:
+        verdict: Verdict = "accepted"
+        if result.status == "skipped" or result.status == "lost":
+            verdict = result.status
+        if verdict == "skipped":
             self._latest_skip = max(self._latest_skip, (result.step, result.reason))
-        if self._verdicts.get(result.step) != "lost":
-            self._verdicts[result.step] = (
-                result.status if result.status in ("skipped", "lost") else "accepted"
-            )
+        others = self._verdicts.get(result.step, verdict)
+        if others != verdict:
+            verdict = "lost" if "lost" in (others, verdict) else "partly"
+        self._verdicts[result.step] = verdict
         if len(self._verdicts) > STRIP_STEPS:
             del self._verdicts[min(self._verdicts)]
 
-    def snapshot(self, since: int) -> Snapshot:
-        panels = list(chain(*self._jobs.values()))
-        episodes = [episode for panel in panels for episode in panel.episodes]
-        episodes.sort(key=lambda episode: (episode.firing, episode.last_step), reverse=True)
-        skipped_step, skip_reason = self._latest_skip
-        return Snapshot(
-            self._version,
-            self.silent,
-            self.status,
-            list(self._departed),
-            sorted(self._verdicts.items()),
-            skip_reason if skipped_step in self._verdicts else "",
-            plots.series(self._stalls, []),
-            episodes[: max(EPISODES, sum(panel.firing for panel in panels))],
-            [panel.view(since) for panel in panels],
-        )
+    def _make_room(self, grown: Panel) -> None:
+        """The largest reel gives way, and keeps the steps that the alerts' table leads to."""
+        reels = [panel.reel for panel in self._panels()]
+        if len(grown.reel.frames) > MOST_FRAMES:
+            full = grown.reel
+        elif sum(reel.size_bytes for reel in reels) > FRAME_BYTES:
+            full = max(reels, key=lambda reel: reel.size_bytes)
+        else:
+            return
+        full.thin({stretch.worst.step for stretch in self._stretches()})
 
-    def _panels(self, job: JobStatus) -> list[Panel]:
-        return [Panel(job.name, analysis.name, self._tick()) for analysis in job.analyses]
+    def _marked(self, plot: plots.Plot, step: int | None) -> plots.Plot:
+        return plot
+
+    def _waited_s(self, panel: Panel, job: _Job, now: float) -> float:
+        due = panel.next_step(job.status.first_step or 0)
+        return self._pace.waited_s(due, now) if self._pace and due is not None else 0.0
+
+    def _workers_answer(self, now: float) -> bool:
+        return now - self.workers_heard_at <= WORKERS_SILENT_S
+
+    def _panels(self) -> Iterator[Panel]:
+        return (panel for job in self._jobs.values() for panel in job.panels)
+
+    def _stretches(self) -> Iterator[Stretch]:
+        return (stretch for panel in self._panels() if panel.alerts for stretch in panel.alerts.stretches)
 
     def _tick(self) -> int:
         self._version += 1
         return self._version
+
+
+def _job_view(job: _Job, waits_s: list[float]) -> JobView:
+    statuses = [status for panel in job.panels for status in panel.statuses]
+    if not statuses:
+        return JobView(job.status, None, None)
+    share = sum(status not in ("skipped", "lost") for status in statuses) / len(statuses)
+    delay_s = max(*waits_s, *(panel.delay_s for panel in job.panels))
+    return JobView(job.status, share, delay_s if job.status.state == "running" else None)
+
+
+def _panel_view(panel: Panel, condition: Condition) -> PanelView:
+    latest = panel.latest
+    return PanelView(
+        key=panel.key,
+        version=panel.version,
+        job=panel.job,
+        analysis=panel.analysis,
+        condition=condition,
+        step=panel.step,
+        status=panel.statuses[-1] if panel.statuses else "waiting",
+        problem=panel.problem,
+        known_from=panel.known_from,
+        fired_steps=panel.alerts.fired_steps if panel.alerts else None,
+        fired=bool(panel.alerts and panel.alerts.firing),
+        summary=latest.drawing.summary if latest else "",
+        numbers=latest.drawing.numbers if latest else {},
+    )

@@ -1,74 +1,90 @@
-"""Follows every analysis of the current run, once, however many viewers there are."""
+"""Follows every analysis of a cluster, once, however many viewers there are."""
 
 import logging
+import math
 import threading
+import time
+from collections.abc import Callable
 from typing import Self
 
 from tailrace.client import Client, Job
-from tailrace.dashboard.board import Board, Panel, Snapshot
+from tailrace.dashboard import plots
+from tailrace.dashboard.board import Board, Snapshot
+from tailrace.dashboard.history import Span
+from tailrace.dashboard.panel import Panel, Sheet
 from tailrace.errors import ClusterError, ResultsMissed
-from tailrace.protocol.status import Status
 
 POLL_S = 0.25
 PROBES_PER_S = 256
 """A status asks every worker, so a large cluster is polled less often."""
-BACKLOG_STEPS = 200
-"""How far back a monitor that starts in mid-run reads."""
+SCHEDULER_POLL_S = 2.0
 TROUBLE = (ClusterError, OSError, LookupError, ValueError)
 
 log = logging.getLogger("tailrace")
 
 
 class Monitor:
-    """One thread polls the status, and one for each analysis reads its results. All ask only workers."""
+    """One thread polls the status, one checks on the scheduler, and one for each analysis reads results."""
 
     def __init__(self, client: Client) -> None:
         self._client = client
-        self._board = Board()
+        self._board = Board(time.monotonic())
         self._lock = threading.Lock()
         self._closed = threading.Event()
 
     def __enter__(self) -> Self:
-        threading.Thread(target=self._poll, name="tailrace-monitor", daemon=True).start()
+        _start(self._poll_workers)
+        _start(self._poll_scheduler)
         return self
 
     def __exit__(self, *_: object) -> None:
         self._closed.set()
 
-    def snapshot(self, since: int = 0) -> Snapshot:
+    def snapshot(self) -> Snapshot:
         with self._lock:
-            return self._board.snapshot(since)
+            return self._board.snapshot(time.monotonic())
 
-    @property
-    def current_status(self) -> Status | None:
+    def sheet(self, key: str, step: int, span: Span, whole: bool = False) -> Sheet:
         with self._lock:
-            return None if self._board.silent else self._board.status
+            return self._board.sheet(key, step, span, whole)
 
     @property
     def finished(self) -> bool:
         with self._lock:
-            return self._board.finished or self._board.silent
+            return self._board.finished(time.monotonic())
 
-    def _poll(self) -> None:
+    def _poll_workers(self) -> None:
         while not self._closed.is_set():
             try:
                 self._refresh()
             except TROUBLE as error:
                 log.debug("No status: %s", error)
-                with self._lock:
-                    self._board.note_silence()
+                self._board.workers_heard_at = -math.inf
             workers = len(self._board.status.workers) if self._board.status else 0
             self._closed.wait(max(POLL_S, workers / PROBES_PER_S))
+
+    def _poll_scheduler(self) -> None:
+        """A status comes from the workers alone, so it would not show that the scheduler has died.
+
+        The question and its answer have the same small size on any cluster.
+        """
+        while not self._closed.is_set():
+            try:
+                self._client.scheduler_statistics()
+                self._board.scheduler_heard_at = time.monotonic()
+            except TROUBLE as error:
+                log.debug("No scheduler: %s", error)
+            self._closed.wait(SCHEDULER_POLL_S)
 
     def _refresh(self) -> None:
         status = self._client.status()
         with self._lock:
-            fresh = self._board.update(status)
+            fresh = self._board.update(status, time.monotonic())
         for name, panels in fresh.items():
-            threading.Thread(target=self._attach, args=(name, panels), daemon=True).start()
+            _start(self._attach, name, panels)
 
     def _attach(self, name: str, panels: list[Panel]) -> None:
-        """Finding a job is the one request to the scheduler, whose absence must not hold up the status."""
+        """Finding a job takes the scheduler, whose absence must not hold up the status."""
         while self._wanted(panels[0]):
             try:
                 job = self._client.job(name)
@@ -77,21 +93,25 @@ class Monitor:
                 self._closed.wait(1)
             else:
                 for panel in panels:
-                    threading.Thread(target=self._follow, args=(job, panel), daemon=True).start()
+                    _start(self._follow, job, panel)
                 return
 
     def _follow(self, job: Job, panel: Panel) -> None:
-        results = job.results(panel.analysis, start=-BACKLOG_STEPS, timeout=1)
+        results = job.results(panel.analysis, timeout=1)
         while self._wanted(panel):
             try:
                 result = next(results)
+                drawing = plots.draw(result.value) if result.status == "ok" else None
                 with self._lock:
-                    self._board.record(panel, result)
+                    self._board.record(panel, result, drawing, time.monotonic())
             except StopIteration:
                 panel.ended = True
                 return
-            except (TimeoutError, ResultsMissed):
+            except TimeoutError:
                 continue
+            except ResultsMissed as missed:
+                with self._lock:
+                    panel.miss(missed.steps)
             except Exception as error:  # Unpickling runs the analyst's code, which can raise anything.
                 with self._lock:
                     panel.complain(f"Cannot read a result: {type(error).__name__}: {error}")
@@ -99,3 +119,7 @@ class Monitor:
 
     def _wanted(self, panel: Panel) -> bool:
         return not (self._closed.is_set() or panel.dropped)
+
+
+def _start(work: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=work, args=arguments, name="tailrace-monitor", daemon=True).start()

@@ -1,39 +1,54 @@
-"""Chooses the plots that fit a result's value, and cuts the value down to what a screen can show."""
+"""Chooses the plots that fit a result's value. `static/plots.js` names a drawer for each type here."""
 
-import dataclasses
-import reprlib
-from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import islice
 from typing import Any, Literal, NamedTuple, TypeAlias
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 from numpy.typing import NDArray
 
 from tailrace.analyses.values import PCA, Alert
+from tailrace.dashboard import thinning
+from tailrace.dashboard.values import counted, describe, members
+from tailrace.dashboard.values import summary as summary
 
-CURVE_POINTS = 1024
-IMAGE_SIDE = 256
-MOST_LINES = 8
-MOST_PLOTS = 4
+CURVE_POINTS = 2048
+IMAGE_CELLS = 256 * 256
+IMAGE_SIDE = 1024
+WATERFALL_ROWS = 256
+MOST_NUMBERS = 32
+MOST_ARRAYS = 8
 MOST_BARS = 32
+MOST_MODES = 8
 LOG_DECADES = 3
-NOT_FINITE = 255
-"""The pixel for NaN and infinity. Those below it run from an image's `low` to its `high`."""
+
+
+class Axis(Struct, frozen=True):
+    name: str
+    values: NDArray[Any]
+    """The coordinate of each point, row or column."""
+    units: str = ""
+    is_index: bool = True
+    """The values count cells or steps, for want of physical coordinates."""
+    times: NDArray[np.float64] | None = None
+    """On an axis of steps, their simulation times."""
 
 
 class Line(Struct, frozen=True):
     name: str
-    values: list[float]
+    values: NDArray[Any]
 
 
 class Lines(Struct, frozen=True, tag=True):
-    kind: Literal["series", "curve", "spectrum"]
-    """A series runs over steps, and the others over an index. A spectrum's values are logarithms."""
+    kind: Literal["series", "curve"]
+    """A series runs over steps, and a curve along an axis of one step's value."""
     title: str
-    x: list[int]
+    x: Axis
     lines: list[Line]
-    marked: list[tuple[int, int]] = []
+    logarithmic: bool = False
+    """Whether a logarithmic scale suits the values. The viewer has the last word."""
+    fired: list[tuple[int, int]] = []
+    """The first and last steps of each stretch in which an alert fired."""
 
 
 class Bars(Struct, frozen=True, tag=True):
@@ -41,12 +56,25 @@ class Bars(Struct, frozen=True, tag=True):
     shares: list[float]
 
 
+class Mark(Struct, frozen=True):
+    """Where an alert fired, in the coordinates of a picture."""
+
+    name: str
+    x: float
+    y: float
+
+
 class Image(Struct, frozen=True, tag=True):
+    kind: Literal["picture", "waterfall"]
+    """A picture shows one step, with its first axis downwards. A waterfall has a curve for each column."""
     title: str
-    rows: int
-    pixels: bytes
-    low: float
-    high: float
+    y: Axis
+    x: Axis
+    values: NDArray[Any]
+    block: tuple[int, ...] = (1, 1)
+    """How many rows and columns of the result each value stands for."""
+    logarithmic: bool = False
+    marks: list[Mark] = []
 
 
 class Words(Struct, frozen=True, tag=True):
@@ -57,26 +85,34 @@ class Words(Struct, frozen=True, tag=True):
 Plot: TypeAlias = Lines | Bars | Image | Words
 
 
+class Band(NamedTuple):
+    """A curve as one column of a waterfall."""
+
+    y: Axis
+    values: NDArray[Any]
+    length: int
+    """How many points of the curve each value stands for."""
+
+
 class Drawing(NamedTuple):
     summary: str
     numbers: dict[str, float]
     """What to plot over the steps."""
     plots: list[Plot]
+    left_out: str = ""
+    """What the value has beyond the limits above, in words."""
+    bands: dict[str, Band] = {}
+    """By the title of their curves."""
 
-
-def number(value: complex) -> str:
-    return f"{value:.4g}"
-
-
-@np.errstate(all="ignore")
-def summary(value: object) -> str:
-    if isinstance(value, Alert):
-        state = f"FIRED in {value.count} cell{'s' * (value.count != 1)}" if value.fired else "quiet"
-        return f"{state}, peak {number(value.peak)} at {value.index}"
-    if isinstance(value, PCA):
-        shares = " ".join(f"{share:.0%}" for share in value.explained_variance_ratio[:MOST_LINES])
-        return f"variance {shares} of {value.n_samples:,} samples"
-    return "; ".join(f"{name} {_describe(part)}".strip() for name, part in _parts(value))
+    @property
+    def size_bytes(self) -> int:
+        arrays = [array for band in self.bands.values() for array in (band.y.values, band.values)]
+        for plot in self.plots:
+            if isinstance(plot, Lines):
+                arrays += [plot.x.values, *(line.values for line in plot.lines)]
+            elif isinstance(plot, Image):
+                arrays += [plot.x.values, plot.y.values, plot.values]
+        return sum(array.nbytes for array in arrays)
 
 
 @np.errstate(all="ignore")
@@ -84,117 +120,107 @@ def draw(value: object) -> Drawing:
     if isinstance(value, Alert):
         return Drawing(summary(value), {"peak": float(value.peak)}, [])
     if isinstance(value, PCA):
-        return Drawing(summary(value), {}, _pca(value))
+        return _pca(value)
     numbers: dict[str, float] = {}
-    plots: list[Plot] = []
-    for name, part in _parts(value):
-        if not isinstance(part, np.ndarray) or not part.size:
-            plots.append(Words(name, _describe(part)))
-            continue
-        if part.dtype.kind == "c":
-            name = f"magnitude of {name}" if name else "magnitude"
-        if part.size == 1:
-            numbers[name] = _real(part).item()
+    others: list[tuple[str, object]] = []
+    for name, part in members(value):
+        if isinstance(part, np.ndarray) and part.dtype.kind == "c":
+            name, part = f"magnitude of {name}" if name else "magnitude", np.asarray(abs(part))
+        if isinstance(part, np.ndarray) and part.size == 1:
+            numbers[name] = float(part.item())
         else:
-            plots.append(_array(name, part.squeeze()))
-    return Drawing(summary(value), numbers, plots[:MOST_PLOTS])
+            others.append((name, part))
+    plots: list[Plot] = []
+    bands = {}
+    for name, part in others[:MOST_ARRAYS]:
+        if not isinstance(part, np.ndarray) or not part.size:
+            plots.append(Words(name, describe(part)))
+            continue
+        array, axes = _floats(part), _axes(part.shape)
+        plots += _array(name, array, axes)
+        if array.ndim == 1:
+            bands[name] = _band(array, axes[0])
+    hidden = [*list(numbers)[MOST_NUMBERS:], *(name for name, _ in others[MOST_ARRAYS:])]
+    left_out = f"Not shown: {counted(len(hidden), 'more member')}, from {hidden[0]!r} on." if hidden else ""
+    return Drawing(summary(value), dict(islice(numbers.items(), MOST_NUMBERS)), plots, left_out, bands)
 
 
-def series(history: Sequence[tuple[int, Mapping[str, float]]], marked: list[tuple[int, int]]) -> Lines:
-    """A step without a number leaves a gap."""
-    names = dict.fromkeys(name for _, numbers in reversed(history) for name in numbers)
-    lines = [
-        Line(name, [numbers.get(name, np.nan) for _, numbers in history])
-        for name in islice(names, MOST_LINES)
+def _axes(shape: tuple[int, ...]) -> list[Axis]:
+    """Those that are longer than one."""
+    return [Axis(f"axis {axis}", np.arange(length)) for axis, length in enumerate(shape) if length > 1]
+
+
+def _floats(array: NDArray[Any]) -> NDArray[Any]:
+    """Without axes of length one. Single precision is kept where it is exact, which halves what is sent."""
+    exact = np.float32 if np.can_cast(array.dtype, np.float32) else np.float64
+    return array.squeeze().astype(exact, copy=False)
+
+
+def _band(values: NDArray[Any], x: Axis) -> Band:
+    length = thinning.block_length(len(values), WATERFALL_ROWS)
+    return Band(_thinned(x, length), thinning.outliers(values, (length,)), length)
+
+
+def _thinned(axis: Axis, length: int) -> Axis:
+    return structs.replace(axis, values=thinning.block_middles(axis.values, length))
+
+
+def _array(title: str, array: NDArray[Any], axes: list[Axis]) -> list[Plot]:
+    if array.ndim == 1:
+        return [_curves(title, axes[0], {"": array})]
+    if array.ndim == 2:
+        return [_picture(title, array, axes)]
+    middle = tuple(length // 2 for length in array.shape[2:])
+    plane = f"{title} plane [:, :, {', '.join(map(str, middle))}]".strip()
+    furthest = thinning.outliers(array, (1, 1, *array.shape[2:])).reshape(array.shape[:2])
+    return [
+        _picture(plane, array[:, :, *middle], axes),
+        _picture(f"{title} extremes of all planes".strip(), furthest, axes),
     ]
-    return Lines("series", "", [step for step, _ in history], lines, marked)
 
 
-def _parts(value: object) -> Iterable[tuple[str, object]]:
-    return islice(_walk("", value, depth=3), MOST_LINES)
+def _curves(title: str, x: Axis, lines: dict[str, NDArray[Any]]) -> Lines:
+    kept = np.arange(len(x.values))
+    if len(kept) > CURVE_POINTS:
+        kept = thinning.extremes(kept, list(lines.values()), CURVE_POINTS // (2 * len(lines)) - 1)
+    shown = [Line(name, values[kept]) for name, values in lines.items()]
+    return Lines(
+        "curve", title, structs.replace(x, values=x.values[kept]), shown, _spans_decades(shown[0].values)
+    )
 
 
-def _walk(name: str, value: object, depth: int) -> Iterator[tuple[str, object]]:
-    """The named leaves of nested containers, with numbers as arrays."""
-    items: Iterable[tuple[object, object]]
-    if isinstance(value, list) and all(isinstance(item, int | float | np.number) for item in value):
-        value = np.asarray(value)
-    if depth and isinstance(value, Mapping):
-        items = value.items()
-    elif depth and isinstance(value, tuple | list):
-        items = zip(getattr(value, "_fields", range(len(value))), value, strict=True)
-    elif depth and dataclasses.is_dataclass(value):
-        items = ((field.name, getattr(value, field.name)) for field in dataclasses.fields(value))
-    else:
-        if isinstance(value, int | float | complex) or hasattr(value, "__array__"):
-            array = np.asarray(value)
-            value = array if array.dtype.kind in "biufc" else reprlib.repr(value)
-        yield name, value
-        return
-    for key, item in items:
-        yield from _walk(f"{name}.{key}" if name else str(key), item, depth - 1)
+def _picture(title: str, array: NDArray[Any], axes: list[Axis]) -> Image:
+    side = IMAGE_SIDE
+    while min(array.shape[0], side) * min(array.shape[1], side) > IMAGE_CELLS:
+        side //= 2
+    block = tuple(thinning.block_length(length, side) for length in array.shape)
+    y, x = map(_thinned, axes, block)
+    return Image("picture", title, y, x, thinning.outliers(array, block), block)
 
 
-def _describe(part: object) -> str:
-    if not isinstance(part, np.ndarray):
-        return part[:200] if isinstance(part, str) else reprlib.repr(part)
-    if part.size == 1:
-        return f"{part.item():.7g}" if part.dtype.kind in "fc" else str(part.item())
-    described = f"{' x '.join(map(str, part.shape))} {part.dtype}"
-    values = abs(part) if part.dtype.kind == "c" else part
-    if not (finite := np.isfinite(values)).all():
-        values = values[finite]
-        described += f", {part.size - values.size} not finite,"
-    if not values.size:
-        return described.rstrip(",")
-    return f"{described} from {number(values.min().item())} to {number(values.max().item())}"
+def _spans_decades(values: NDArray[Any]) -> bool:
+    positive = values[values > 0]
+    return bool(
+        positive.size and not (values < 0).any() and positive.max() > positive.min() * 10**LOG_DECADES
+    )
 
 
-def _real(array: NDArray[Any]) -> NDArray[np.float64]:
-    return np.asarray(abs(array) if array.dtype.kind == "c" else array, np.float64)
-
-
-def _array(title: str, array: NDArray[Any]) -> Plot:
-    if array.ndim > 2:
-        middle = tuple(length // 2 for length in array.shape[2:])
-        return _image(f"{title} plane [:, :, {', '.join(map(str, middle))}]".strip(), array[:, :, *middle])
-    return _image(title, array) if array.ndim == 2 else _curve(title, _real(array))
-
-
-def _curve(title: str, values: NDArray[np.float64]) -> Lines:
-    """A long curve keeps the extremes of each stretch, so that no spike disappears."""
-    x = np.arange(values.size)
-    if values.size > CURVE_POINTS:
-        width = -(-values.size // (CURVE_POINTS // 2))
-        stretches = np.pad(values, (0, -values.size % width), "edge").reshape(-1, width)
-        x = np.union1d(x[::width] + stretches.argmin(axis=1), x[::width] + stretches.argmax(axis=1))
-    shown = values[x]
-    positive = shown[shown > 0]
-    if positive.size and not (shown < 0).any() and positive.max() > positive.min() * 10**LOG_DECADES:
-        return Lines("spectrum", title, x.tolist(), [Line("", np.log10(shown).tolist())])
-    return Lines("curve", title, x.tolist(), [Line("", shown.tolist())])
-
-
-def _image(title: str, array: NDArray[Any]) -> Image:
-    """Values of both signs get a scale with zero in the middle."""
-    plane = _real(array[tuple(slice(None, None, -(-length // IMAGE_SIDE)) for length in array.shape)])
-    finite = np.isfinite(plane)
-    low, high = (float(plane[finite].min()), float(plane[finite].max())) if finite.any() else (0.0, 0.0)
-    if low < 0 < high:
-        low, high = -max(-low, high), max(-low, high)
-    levels = (plane / 2 - low / 2) / (high / 2 - low / 2 or 1) * (NOT_FINITE - 1)
-    pixels = np.where(finite, levels.round(), NOT_FINITE).astype(np.uint8)
-    return Image(title, len(plane), pixels.tobytes(), low, high)
-
-
-def _pca(value: PCA) -> list[Plot]:
-    bars = Bars("share of the variance", value.explained_variance_ratio[:MOST_BARS].tolist())
+def _pca(value: PCA) -> Drawing:
+    bars = Bars("share of the variance, %", value.explained_variance_ratio[:MOST_BARS].tolist())
     if value.components is None:
-        return [bars]
-    modes = [mode.real.reshape(value.feature_shape).squeeze() for mode in value.components[: MOST_PLOTS - 1]]
+        return Drawing(summary(value), {}, [bars])
     real = " (real part)" * (value.components.dtype.kind == "c")
-    if modes[0].ndim > 1:
-        return [bars, *(_array(f"mode {rank}{real}", mode) for rank, mode in enumerate(modes))]
-    x = np.arange(0, modes[0].size, -(-modes[0].size // CURVE_POINTS))
-    lines = [Line(f"mode {rank}", _real(mode.ravel()[x]).tolist()) for rank, mode in enumerate(modes)]
-    return [bars, Lines("curve", real.strip(), x.tolist(), lines)]
+    modes = {
+        f"mode {rank}{real}": mode.real.reshape(value.feature_shape)
+        for rank, mode in enumerate(value.components[:MOST_MODES])
+    }
+    drawn: list[Plot]
+    if sum(length > 1 for length in value.feature_shape) > 1:
+        drawn = [_array(name, _floats(mode), _axes(mode.shape))[0] for name, mode in modes.items()]
+    else:
+        x = Axis("feature", np.arange(value.components.shape[1]))
+        drawn = [_curves("modes", x, {name: mode.ravel() for name, mode in modes.items()})]
+    hidden = len(value.components) - len(modes)
+    return Drawing(
+        summary(value), {}, [bars, *drawn], f"Not shown: {counted(hidden, 'more mode')}." if hidden else ""
+    )

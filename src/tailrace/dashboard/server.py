@@ -3,14 +3,18 @@
 import hmac
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
+import numpy as np
 from aiohttp import web
 from prometheus_client import generate_latest
 from yarl import URL
 
-from tailrace.dashboard.metrics import StatusCollector
+from tailrace.dashboard.history import Span
+from tailrace.dashboard.metrics import SnapshotCollector
 from tailrace.dashboard.monitor import Monitor
 from tailrace.net import loops
 
@@ -20,6 +24,18 @@ HEADERS = {
     "X-Content-Type-Options": "nosniff",
     "Cache-Control": "no-cache",
 }
+
+Step = Annotated[int, msgspec.Meta(ge=0, le=Span().last)]
+
+
+class SheetQuery(msgspec.Struct, frozen=True):
+    """What the page asks of `/sheet`. `Panel.sheet` says what each part means."""
+
+    panel: str
+    step: Step = Span().last
+    first: Step = Span().first
+    last: Step = Span().last
+    whole: bool = False
 
 
 def viewing_token(token: str) -> str:
@@ -42,22 +58,30 @@ def application(monitor: Monitor, token: str) -> web.Application:
                 headers={"WWW-Authenticate": "Bearer"},
             )
 
-    async def page(_: web.Request) -> web.FileResponse:
-        return web.FileResponse(STATIC / "index.html")
+    def answer(content: object) -> web.Response:
+        headers = {"Cache-Control": "no-store", "Viewing-Token": viewing}
+        body = msgspec.json.encode(content, enc_hook=_encode_array)
+        return web.Response(body=body, content_type="application/json", headers=headers)
 
     async def state(request: web.Request) -> web.Response:
         authorise(request)
+        return answer(monitor.snapshot())
+
+    async def sheet(request: web.Request) -> web.Response:
+        authorise(request)
         try:
-            since = int(request.query.get("since", 0))
-        except ValueError:
-            raise web.HTTPBadRequest(text="'since' must be the version of an earlier answer.\n") from None
-        body = msgspec.json.encode(monitor.snapshot(since))
-        headers = {"Cache-Control": "no-store", "Viewing-Token": viewing}
-        return web.Response(body=body, content_type="application/json", headers=headers)
+            query = msgspec.convert(dict(request.query), SheetQuery, strict=False)
+        except msgspec.ValidationError as error:
+            raise web.HTTPBadRequest(text=f"{error}\n") from None
+        span = Span(query.first, query.last)
+        try:
+            return answer(monitor.sheet(query.panel, query.step, span, query.whole))
+        except KeyError:
+            raise web.HTTPNotFound(text="No such panel is shown. /state lists their keys.\n") from None
 
     async def metrics(request: web.Request) -> web.Response:
         authorise(request)
-        body = generate_latest(StatusCollector(monitor.current_status))
+        body = generate_latest(SnapshotCollector(monitor.snapshot()))
         return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
 
     async def add_headers(_: web.Request, response: web.StreamResponse) -> None:
@@ -65,10 +89,24 @@ def application(monitor: Monitor, token: str) -> web.Application:
             response.headers.setdefault(name, value)
 
     app = web.Application()
-    app.add_routes([web.get("/", page), web.get("/state", state), web.get("/metrics", metrics)])
-    app.router.add_static("/static", STATIC)
+    app.add_routes([web.get("/state", state), web.get("/sheet", sheet), web.get("/metrics", metrics)])
+    # Each file has its own route. A route for the folder would refuse files that are installed as links.
+    files = {f"/static/{path.relative_to(STATIC)}": path for path in STATIC.rglob("*.*")}
+    for route, path in (files | {"/": STATIC / "index.html"}).items():
+        app.router.add_get(route, partial(_send_file, path))
     app.on_response_prepare.append(add_headers)
     return app
+
+
+async def _send_file(path: Path, _: web.Request) -> web.FileResponse:
+    return web.FileResponse(path)
+
+
+def _encode_array(array: object) -> object:
+    """An array goes as its bytes, which keeps every digit, and NaN and infinity too."""
+    assert isinstance(array, np.ndarray)
+    dtype = "float32" if array.dtype == np.float32 else "float64"
+    return {"dtype": dtype, "bytes": array.astype(dtype).tobytes()}
 
 
 @contextmanager

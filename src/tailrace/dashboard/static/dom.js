@@ -1,4 +1,4 @@
-// Building elements and formatting numbers. Strings become text nodes, so a name is never markup.
+// Building and updating elements. Strings become text nodes, so a name is never markup.
 
 export const byId = (id) => document.getElementById(id);
 
@@ -9,33 +9,60 @@ export function element(tag, className = "", ...children) {
   return made;
 }
 
-// Leaves unchanged text alone, so that it stays selected and a screen reader does not repeat it.
+export function button(label, hint, onclick) {
+  return Object.assign(element("button", "", label), { type: "button", title: hint, onclick });
+}
+
+function isSelected(target) {
+  const selection = getSelection();
+  return !selection.isCollapsed && selection.getRangeAt(0).intersectsNode(target);
+}
+
+// Text that the viewer has selected stays as it is, so that it can be copied.
 export function write(target, text) {
-  if (target.textContent !== String(text)) target.textContent = text;
+  if (target.textContent !== text && !isSelected(target)) target.textContent = text;
 }
 
-export function fillTable(table, headings, rows, empty) {
-  const cells = (tag, values) => values.map((value) => element(tag, "", value));
-  const body = rows.map(({ className, values }) => element("tr", className, ...cells("td", values)));
-  if (rows.length) table.replaceChildren(element("tr", "", ...cells("th", headings)), ...body);
-  else table.replaceChildren(element("tr", "", element("td", "muted", empty)));
+// Shows a state and its detail. A change of state matters more than a selection, so it always shows.
+export function showCondition(word, detail, condition) {
+  if (word.textContent !== condition.state) {
+    word.textContent = condition.state;
+    detail.textContent = condition.detail;
+  }
+  word.className = `state ${condition.tone}`;
+  write(detail, condition.detail);
+  detail.title = condition.detail;
 }
 
-export function meter(share, label) {
-  const fill = element("i");
-  fill.style.width = `${Math.min(100, share * 100)}%`;
-  return element("span", "meter", fill, element("span", "", label));
+// Gives `parent` that many children. Elements are reused, so that a click or a hover survives an update.
+export function children(parent, count, tag) {
+  while (parent.children.length > count) parent.lastChild.remove();
+  while (parent.children.length < count) parent.append(element(tag));
+  return [...parent.children];
 }
 
-export function number(value, digits = 4) {
-  const rounded = Number(value.toPrecision(digits));
-  const plain = rounded === 0 || (Math.abs(rounded) >= 1e-3 && Math.abs(rounded) < 1e6);
-  return plain ? String(rounded) : rounded.toExponential().replace("e+", "e");
+// A row is {cells, className, onclick}. A cell is a string or {text, className, share}, with a share as a bar.
+export function fillTable(table, rows) {
+  table.hidden = !rows.length;
+  if (isSelected(table)) return;
+  children(table.tBodies[0], rows.length, "tr").forEach((line, place) => {
+    const { cells, className = "", onclick = null } = rows[place];
+    Object.assign(line, { className, onclick, onkeydown: (event) => event.key === "Enter" && onclick?.() });
+    if (onclick) line.tabIndex = 0;
+    children(line, cells.length, "td").forEach((cell, column) => {
+      const { text = cells[column], className = "", share } = cells[column];
+      write(cell, text);
+      cell.className = share === undefined ? className : `${className} meter`;
+      cell.style.setProperty("--share", `${Math.min(100, (share ?? 0) * 100)}%`);
+    });
+  });
 }
 
-export function size(bytes) {
-  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, bytes)) / 3));
-  return `${number(bytes / 1000 ** power, 3)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+export function showTooltip(text, x, y) {
+  const tooltip = byId("tooltip");
+  tooltip.hidden = !text;
+  tooltip.textContent = text;
+  if (!text) return;
+  tooltip.style.left = `${Math.max(4, Math.min(x + 14, innerWidth - tooltip.offsetWidth - 20))}px`;
+  tooltip.style.top = `${Math.max(4, y - tooltip.offsetHeight - 10)}px`;
 }
-
-export const percent = (share) => `${number(share * 100, 3)}%`;

@@ -1,0 +1,67 @@
+"""Folds an alert's results into stretches of firing."""
+
+import math
+from collections import deque
+
+from msgspec import Struct, structs
+
+from tailrace.analyses.values import Alert
+from tailrace.dashboard.values import number
+
+MOST_STRETCHES = 1000
+
+
+class Finding(Struct, frozen=True):
+    """What an alert found on one step."""
+
+    step: int
+    peak: str
+    place: str
+    count: int
+
+
+class Stretch(Struct, frozen=True):
+    """Steps on which an alert fired, with no quiet step between them."""
+
+    job: str
+    analysis: str
+    first_step: int
+    maybe_earlier: bool
+    """The results just before `first_step` were no longer retained, so it may have begun among them."""
+    worst: Finding
+    latest: Finding
+    open: bool = True
+    """No quiet step has followed it."""
+
+
+class AlertLog:
+    def __init__(self, job: str, analysis: str) -> None:
+        self._job, self._analysis = job, analysis
+        self.stretches: deque[Stretch] = deque(maxlen=MOST_STRETCHES)
+        self.fired_steps = 0
+        self._worst_excess = self._quiet_peak = 0.0
+
+    @property
+    def firing(self) -> Stretch | None:
+        return self.stretches[-1] if self.stretches and self.stretches[-1].open else None
+
+    def record(self, step: int, alert: Alert, after_gap: bool) -> None:
+        if after_gap or not alert.fired:
+            self.close()
+        if not alert.fired:
+            self._quiet_peak = alert.peak
+            return
+        self.fired_steps += 1
+        found = Finding(step, number(alert.peak), str(alert.index), int(alert.count))
+        excess = math.inf if math.isnan(alert.peak) else abs(alert.peak - self._quiet_peak)
+        if not (stretch := self.firing):
+            self.stretches.append(Stretch(self._job, self._analysis, step, after_gap, found, found))
+            self._worst_excess = excess
+            return
+        worst = found if excess > self._worst_excess else stretch.worst
+        self._worst_excess = max(excess, self._worst_excess)
+        self.stretches[-1] = structs.replace(stretch, worst=worst, latest=found)
+
+    def close(self) -> None:
+        if stretch := self.firing:
+            self.stretches[-1] = structs.replace(stretch, open=False)

@@ -1,0 +1,137 @@
+"""The states that the page shows, and their rules. Nothing is called good without fresh evidence."""
+
+from typing import Literal, NamedTuple, TypeAlias
+
+from msgspec import Struct
+
+from tailrace.dashboard.pace import Pace
+from tailrace.dashboard.panel import Panel
+from tailrace.dashboard.values import counted
+from tailrace.protocol.status import JobStatus, RunStatus, Status
+
+WATCHED_RESULTS = 10
+"""An alert counts as quiet only if it had a value on each of this many latest steps."""
+
+Tone: TypeAlias = Literal["good", "neutral", "warning", "bad"]
+
+
+class Condition(Struct, frozen=True):
+    state: str
+    tone: Tone
+    detail: str = ""
+
+
+class Watch(NamedTuple):
+    """An analysis that is an alert, or has had no value yet and so may be one."""
+
+    panel: Panel
+    condition: Condition
+
+
+def duration(seconds: float) -> str:
+    if seconds < 120:
+        return f"{seconds:.0f} s"
+    return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:.1f} h"
+
+
+def of_cluster(status: Status | None, workers_answer: bool, scheduler_answers: bool) -> Condition:
+    if not workers_answer:
+        return Condition("unreachable", "bad", "The cluster does not answer. This is the last that it said.")
+    if not scheduler_answers:
+        return Condition("no scheduler", "bad", "The scheduler does not answer.")
+    if status is None:
+        return Condition("connecting", "neutral")
+    serving = sum(worker.state == "serving" for worker in status.workers)
+    detail = f"{serving} of {counted(len(status.workers), 'worker')} serving"
+    if status.state != "healthy" and status.waiting_for:
+        detail = f"Waiting for {status.waiting_for}"
+    return Condition(status.state, "good" if status.state == "healthy" else "warning", detail)
+
+
+def of_run(status: Status | None, pace: Pace | None, workers_answer: bool, now: float) -> Condition:
+    if not (status and status.run and pace):
+        return Condition("none yet", "neutral", f"Waiting for {status.waiting_for}" if status else "")
+    run, age = status.run, duration(pace.age_s(now))
+    if run.state == "aborted":
+        return Condition("aborted", "bad", run.reason)
+    if run.state == "ended":
+        return Condition("ended", "neutral", f"Last step {age} ago" if pace.has_stepped else "")
+    if not workers_answer:
+        return Condition("unknown", "warning", f"No step seen for {age}")
+    if not pace.has_stepped and not run.accepted + run.skipped:
+        return Condition("starting", "neutral", f"No step yet after {age}")
+    if pace.age_s(now) > pace.patience_s:
+        return Condition("stalled", "bad", f"No step for {'' if pace.has_stepped else 'at least '}{age}")
+    if not pace.has_stepped:
+        return Condition("unknown", "neutral", f"No step in the {age} watched so far")
+    skipped, steps = pace.recent_skips
+    if skipped:
+        return Condition("skipping", "warning", f"Last step {age} ago; {skipped} of the last {steps} skipped")
+    return Condition("running", "good", f"Last step {age} ago")
+
+
+def of_analysis(
+    panel: Panel, job: JobStatus, run: Condition, waited_s: float, patience_s: float
+) -> Condition:
+    """`waited_s` is the time since the put of the step whose result is due."""
+    firing = panel.alerts and panel.alerts.firing
+    if panel.ended or job.state == "cancelled":
+        state = "cancelled" if job.state == "cancelled" else "ended"
+        detail = f"{state} before any result" if panel.step is None else f"{state} at step {panel.step}"
+        return Condition(state, "neutral", detail + " while firing" * bool(firing))
+    if panel.is_catching_up(job.first_step or 0):
+        return Condition("unknown", "warning", "reading earlier results")
+    doubt = _doubt(panel, run, waited_s, patience_s)
+    if firing:
+        since = f"since step {firing.first_step}{' or earlier' * firing.maybe_earlier}"
+        found = firing.latest
+        detail = f"peak {found.peak} at {found.place}, {counted(found.count, 'cell')}, {since}"
+        return Condition("firing", "bad", f"{detail} (as of step {found.step}; {doubt})" if doubt else detail)
+    if doubt:
+        return Condition("failing" if panel.failing else "unknown", "warning", doubt)
+    if not panel.latest:
+        return Condition("waiting", "neutral", "no value yet")
+    return Condition("quiet" if panel.alerts else "live", "good")
+
+
+def banner(watches: list[Watch], cluster: Condition, run: RunStatus | None) -> Condition:
+    """The one line that sums up all alerts."""
+
+    def listed(*states: str) -> list[str]:
+        return [
+            f"{panel.job} / {panel.analysis}: {condition.detail}"
+            for panel, condition in watches
+            if condition.state in states and (panel.alerts or condition.tone == "warning")
+        ]
+
+    if firing := listed("firing"):
+        return Condition("ALERT" if len(firing) == 1 else f"{len(firing)} ALERTS", "bad", " · ".join(firing))
+    over = run is not None and run.state != "running"
+    if cluster.tone == "bad" and not over:
+        return Condition("Alerts unknown", "warning", cluster.detail)
+    if blind := listed("unknown", "failing"):
+        return Condition("Alerts unknown", "warning", " · ".join(blind))
+    stopped = " · ".join(listed("ended", "cancelled"))
+    if run and run.state == "aborted":
+        return Condition("The run was aborted", "warning", " · ".join(filter(None, [run.reason, stopped])))
+    if over:
+        return Condition("The run has ended", "neutral", stopped)
+    if stopped:
+        return Condition("No longer watched", "neutral", stopped)
+    if quiet := listed("quiet"):
+        return Condition("No alert is firing", "good", f"{counted(len(quiet), 'alert')} watching")
+    return Condition("No alert is watching", "neutral")
+
+
+def _doubt(panel: Panel, run: Condition, waited_s: float, patience_s: float) -> str:
+    """Why the analysis may not know what the simulation is doing now. Empty if it does."""
+    if run.state in ("stalled", "unknown"):
+        return run.detail[0].lower() + run.detail[1:]
+    if panel.failing:
+        return "it is failing"
+    if waited_s > patience_s:
+        return f"it is {duration(waited_s)} behind"
+    recent = list(panel.statuses)[-WATCHED_RESULTS:]
+    if missed := sum(status not in ("ok", "warmup") for status in recent):
+        return f"it missed {missed} of its last {counted(len(recent), 'step')}"
+    return ""

@@ -1,0 +1,103 @@
+// The drawers of series, curves and bars.
+
+import { Chart, COLOURS, nearest, Timeline } from "./chart.js";
+import { axisLabel, number, percent } from "./format.js";
+import { Scale } from "./scales.js";
+
+const LINES_AT_FIRST = 3;
+
+// A value between two gaps is on no line, so it gets a dot even where the others have none.
+function dotted(chart, series, all) {
+  const values = chart.data[series];
+  const missing = (at) => (values[at] ?? null) === null;
+  return all ? null : [...values.keys()].filter((at) => !missing(at) && missing(at - 1) && missing(at + 1));
+}
+
+function shares(values, scale) {
+  return Array.from(values, (value) => (Number.isFinite(scale.share(value)) ? scale.share(value) : null));
+}
+
+export function drawLines(tile, first) {
+  const series = first.lines.map((_, place) => ({
+    stroke: COLOURS[place],
+    width: 1.6,
+    points: { size: 4, space: 12, fill: COLOURS[place], filter: dotted },
+  }));
+  const chart = new Chart(tile.area, { series });
+  const isLogarithmic = tile.addSwitch("log", "Logarithmic scale, of the magnitude", first.logarithmic);
+  const isShown = first.lines.map((line, place) =>
+    first.lines.length > 1 ? tile.addLegend(line.name, COLOURS[place], place < LINES_AT_FIRST) : () => true,
+  );
+
+  function overSteps(plot, restarts) {
+    const timeline = new Timeline(plot.x, restarts);
+    const paintBehind = (ctx, width, height) => {
+      ctx.fillStyle = "#47242c";
+      for (const [firstStep, lastStep] of plot.fired) {
+        const [left, right] = [firstStep - 0.5, lastStep + 0.5].map(
+          (step) => width * Math.min(1, Math.max(0, timeline.scale.share(timeline.position(step)))),
+        );
+        ctx.fillRect(left, 0, Math.max(1, right - left), height);
+      }
+    };
+    return { ...timeline.scene, paintBehind, positions: timeline.positions, place: (at) => timeline.moment(at) };
+  }
+
+  function alongAxis({ x: axis }) {
+    const whole = axis.values.every(Number.isInteger);
+    const x = new Scale(...(tile.zoomed?.x ?? [axis.values[0], axis.values.at(-1)]), { whole });
+    const zoom = (ends) => tile.zoomTo({ x: ends.map((share) => x.value(share)) });
+    const place = (at) => `${axis.name} = ${x.spell(axis.values[at], 6)} ${axis.units}`;
+    return { x, xLabel: axisLabel(axis), zoom, positions: axis.values, place };
+  }
+
+  function update(plot, sheet) {
+    const scene = plot.kind === "series" ? overSteps(plot, sheet.restarts) : alongAxis(plot);
+    const across = shares(scene.positions, scene.x);
+    const lines = plot.lines.filter((_, place) => isShown[place]());
+    const inView = lines.map((line) => line.values.filter((_, at) => across[at] >= 0 && across[at] <= 1));
+    const y = Scale.around(inView, isLogarithmic());
+    const data = [across, ...plot.lines.map((line, place) => shares(line.values, y).map((share) => (isShown[place]() ? share : null)))];
+    const describe = (share) => {
+      const at = nearest(across, share);
+      const values = lines.map((line) => `${line.name} ${y.spell(line.values[at] ?? NaN, 7)}`.trim());
+      return across.length ? [scene.place(at), ...values].join("\n") : "";
+    };
+    chart.show({ ...scene, y, data, describe });
+  }
+
+  function table({ x, lines, title }) {
+    const columns = [[axisLabel(x), x.values], ...(x.times ? [["time", x.times]] : [])];
+    columns.push(...lines.map((line) => [line.name || title || "value", line.values]));
+    const rows = Array.from(x.values, (_, at) => columns.map(([, values]) => values[at]));
+    return [columns.map(([heading]) => heading), ...rows];
+  }
+
+  return { chart, update, table };
+}
+
+export function drawBars(tile) {
+  const chart = new Chart(tile.area, {});
+
+  function update({ shares }) {
+    const x = new Scale(-0.5, shares.length - 0.5, { whole: true });
+    const y = new Scale(0, 115 * Math.max(...shares, 1e-12));
+    const paintOver = (ctx, width, height) => {
+      const slot = width / shares.length;
+      ctx.textAlign = "center";
+      shares.forEach((share, mode) => {
+        const top = height * (1 - y.share(100 * share));
+        ctx.fillStyle = COLOURS[Math.min(mode, COLOURS.length - 1)];
+        ctx.fillRect(slot * (mode + 0.1), top, slot * 0.8, Math.max(1, height - top));
+        if (slot > 28) ctx.fillText(`${number(100 * share, 2)}%`, slot * (mode + 0.5), top - 8);
+      });
+    };
+    const describe = (share) => {
+      const mode = Math.min(shares.length - 1, Math.max(0, Math.round(x.value(share))));
+      return `mode ${mode}\n${percent(shares[mode] ?? NaN)}`;
+    };
+    chart.show({ x, y, xLabel: "mode", paintOver, describe });
+  }
+
+  return { chart, update, table: ({ shares }) => [["mode", "share"], ...shares.entries()] };
+}

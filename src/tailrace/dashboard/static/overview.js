@@ -1,0 +1,102 @@
+// Everything but the cards: the banner, the states, the strip of steps and the tables.
+
+import { byId, children, fillTable, showCondition, write } from "./dom.js";
+import { count, counted, named, number, percent, size } from "./format.js";
+import { goTo, view } from "./view.js";
+
+const STRIP_CELLS = 200;
+const LISTED_WORKERS = 6;
+const TONES = { running: "good", serving: "good", benched: "warning", unreachable: "bad", gone: "bad" };
+const VERDICTS = { partly: "skipped for some jobs" };
+
+const stateCell = (state) => ({ text: state, className: `state ${TONES[state] ?? "neutral"}` });
+
+export function showStates({ banner, cluster, run }) {
+  showCondition(byId("alarm-state"), byId("alarm-detail"), banner);
+  byId("alarm").className = banner.tone;
+  document.title = banner.tone === "bad" || banner.tone === "warning" ? `${banner.state} · Tailrace` : "Tailrace";
+  showCondition(byId("cluster-state"), byId("cluster-detail"), cluster);
+  showCondition(byId("run-state"), byId("run-detail"), run);
+}
+
+export function showFlow({ status, verdicts, skip_reason }) {
+  const run = status?.run;
+  const arrays = run?.arrays.map((array) => `${array.name} ${array.shape.join("×")}`).join(", ");
+  write(byId("run"), run ? `run ${run.id} · ${counted(run.ranks, "rank")} · ${arrays}` : "");
+  for (const [id, value] of Object.entries({ steps: run?.step, accepted: run?.accepted, skipped: run?.skipped })) {
+    write(byId(id), count(value ?? 0));
+  }
+  byId("skipped").className = run?.skipped ? "warning" : "";
+  children(byId("strip"), STRIP_CELLS, "i").forEach((cell, place) => {
+    const [step, verdict = ""] = verdicts[place] ?? [];
+    cell.className = verdict;
+    cell.title = verdict && `step ${step}: ${VERDICTS[verdict] ?? verdict}`;
+  });
+  write(byId("strip-span"), verdicts.length ? `steps ${verdicts[0][0]} to ${verdicts.at(-1)[0]}` : "");
+  write(byId("skip-reason"), skip_reason && `last skip: ${skip_reason}`);
+  write(byId("stall"), run ? `${(run.stall_s * 1000).toFixed(1)} ms in the slowest rank's put` : "");
+}
+
+export function showAlerts({ alerts, panels }) {
+  const isFiring = (alert) =>
+    alert.open && panels.some((panel) => named(panel) === named(alert) && panel.condition.state === "firing");
+  const rows = alerts.map((alert) => {
+    const [first, last] = [`${alert.maybe_earlier ? "≤" : ""}${alert.first_step}`, String(alert.latest.step)];
+    return {
+      className: `${isFiring(alert) ? "firing" : ""} ${alert.worst.step === view.step ? "chosen" : ""}`,
+      cells: [named(alert), first === last ? first : `${first}–${last}`, alert.worst.peak, alert.worst.place],
+      onclick: () => goTo(alert.worst.step),
+    };
+  });
+  fillTable(byId("alerts"), rows);
+  const watched = panels.filter((panel) => panel.fired_steps !== null);
+  const fired = watched.reduce((sum, panel) => sum + panel.fired_steps, 0);
+  write(byId("alerts-total"), fired ? `fired on ${counted(fired, "step")}` : "");
+  const knownFrom = Math.max(0, ...watched.map((panel) => panel.known_from));
+  const gap = knownFrom ? `Results before step ${knownFrom} were no longer retained.` : "";
+  const none = !watched.length ? "No alert has had a value." : knownFrom ? "None since then." : "None has fired.";
+  write(byId("alerts-note"), `${gap} ${rows.length ? "" : none}`.trim());
+}
+
+export function showJobs({ jobs }) {
+  const rows = jobs.map(({ status: job, share, delay_s }) => ({
+    cells: [
+      { text: job.name, className: `state ${TONES[job.state] ?? "neutral"}` },
+      String(job.priority ?? 0),
+      share === null ? "" : { text: percent(share), share, className: share < 1 ? "warning" : "" },
+      delay_s === null ? job.state : `${number(Math.round(delay_s * 10) / 10, 3)} s`,
+      { text: `${size(job.contract_bytes)} · ${percent(job.contract_share)}`, share: job.contract_share },
+    ],
+  }));
+  fillTable(byId("jobs"), rows);
+  write(byId("jobs-note"), rows.length ? "" : "No job has been submitted.");
+}
+
+// Every worker is one square. The table names the troubled ones, and then the fullest.
+export function showWorkers({ status, departed }) {
+  const fullness = (worker) => worker.memory_bytes / worker.memory_limit_bytes || 0;
+  const memory = (worker) => `${size(worker.memory_bytes)} of ${size(worker.memory_limit_bytes)}`;
+  const workers = [...(status?.workers ?? []), ...departed.map((name) => ({ name, state: "gone" }))];
+  const troubled = workers.filter((worker) => worker.state !== "serving");
+  const serving = workers.filter((worker) => worker.state === "serving");
+  const isMany = workers.length > LISTED_WORKERS;
+  children(byId("squares"), isMany ? workers.length : 0, "i").forEach((square, place) => {
+    const worker = workers[place];
+    square.className = TONES[worker.state];
+    square.style.setProperty("--share", percent(Math.min(1, fullness(worker))));
+    square.title = `${worker.name}: ${worker.state}${worker.memory_limit_bytes ? `, ${memory(worker)}` : ""}`;
+  });
+  const fullest = isMany ? serving.toSorted((a, b) => fullness(b) - fullness(a)).slice(0, 3) : serving;
+  const rows = [...troubled, ...fullest].map((worker) => ({
+    className: worker.state,
+    cells: [
+      worker.name,
+      stateCell(worker.state),
+      String(worker.ranks ?? ""),
+      worker.memory_bytes ? { text: memory(worker), share: fullness(worker) } : "",
+    ],
+  }));
+  fillTable(byId("workers"), rows);
+  write(byId("serving"), `${serving.length} of ${workers.length - departed.length} serving`);
+  write(byId("workers-note"), isMany ? "A square fills with its worker's memory. Listed: the troubled and the fullest." : "");
+}

@@ -1,0 +1,52 @@
+"""Cutting data down to what a screen can show. Only true values are kept, the extremes among them."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+def extremes(x: NDArray[Any], columns: list[NDArray[Any]], stretches: int) -> NDArray[np.intp]:
+    """The rows to keep of a table whose `x` rises: the two ends, and a few from each equal stretch of `x`.
+
+    Those few have the lowest value, the highest value and the first NaN of each column.
+    """
+    edges = np.linspace(x[0], x[-1], stretches, endpoint=False)
+    starts = np.unique(np.searchsorted(x, edges))
+    stretch_of_row = np.repeat(np.arange(len(starts)), np.diff(starts, append=len(x)))
+    kept = [np.array([0, len(x) - 1])]
+    for column in columns:
+        lowest, highest = (pick.reduceat(column, starts)[stretch_of_row] for pick in (np.fmin, np.fmax))
+        for wanted in column == lowest, column == highest, np.isnan(column):
+            rows = np.flatnonzero(wanted)
+            kept.append(rows[np.unique(stretch_of_row[rows], return_index=True)[1]])
+    return np.unique(np.concatenate(kept))
+
+
+def block_length(length: int, most: int) -> int:
+    """How many neighbours must share one value, if `length` of them are to become `most` at the most."""
+    return -(-length // most)
+
+
+@np.errstate(all="ignore")
+def outliers(array: NDArray[Any], block: tuple[int, ...]) -> NDArray[Any]:
+    """One value for each block of cells: the furthest from the array's median, with NaN furthest of all."""
+    if array.size == 0 or max(block) == 1:
+        return array.copy()
+    sample = array[tuple(slice(None, None, length) for length in block)]
+    finite = sample[np.isfinite(sample)]
+    median = np.median(finite) if finite.size else 0
+    lowest = highest = array
+    for axis, length in enumerate(block):
+        if length > 1:
+            starts = np.arange(0, array.shape[axis], length)
+            lowest = np.minimum.reduceat(lowest, starts, axis)
+            highest = np.maximum.reduceat(highest, starts, axis)
+    return np.where(median - lowest > highest - median, lowest, highest)
+
+
+def block_middles(coordinates: NDArray[Any], length: int) -> NDArray[np.float64]:
+    """The coordinate halfway along each block of `length` cells."""
+    starts = np.arange(0, len(coordinates), length)
+    lasts = np.minimum(starts + length, len(coordinates)) - 1
+    return np.asarray(coordinates[starts] / 2 + coordinates[lasts] / 2, np.float64)

@@ -1,0 +1,72 @@
+"""Taking a result's value apart, and putting it into words."""
+
+import dataclasses
+import reprlib
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import islice
+
+import numpy as np
+
+from tailrace.analyses.values import PCA, Alert
+
+SUMMARY_MEMBERS = 8
+"""How many members of a container a one-line summary names."""
+
+
+def number(value: complex) -> str:
+    return f"{value:.4g}"
+
+
+def counted(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'s' * (count != 1)}"
+
+
+@np.errstate(all="ignore")
+def summary(value: object) -> str:
+    if isinstance(value, Alert):
+        state = f"FIRED in {value.count} cell{'s' * (value.count != 1)}" if value.fired else "quiet"
+        return f"{state}, peak {number(value.peak)} at {value.index}"
+    if isinstance(value, PCA):
+        shares = " ".join(f"{share:.0%}" for share in value.explained_variance_ratio[:SUMMARY_MEMBERS])
+        return f"variance {shares} of {value.n_samples:,} samples"
+    parts = members(value)
+    words = [f"{name} {describe(part)}".strip() for name, part in islice(parts, SUMMARY_MEMBERS)]
+    if more := sum(1 for _ in parts):
+        words.append(f"and {more} more")
+    return "; ".join(words)
+
+
+def members(value: object, name: str = "", depth: int = 3) -> Iterator[tuple[str, object]]:
+    """The named leaves of nested containers, with numbers as arrays."""
+    items: Iterable[tuple[object, object]]
+    if isinstance(value, list) and all(isinstance(item, int | float | np.number) for item in value):
+        value = np.asarray(value)
+    if depth and isinstance(value, Mapping):
+        items = value.items()
+    elif depth and isinstance(value, tuple | list):
+        items = zip(getattr(value, "_fields", range(len(value))), value, strict=True)
+    elif depth and dataclasses.is_dataclass(value):
+        items = ((field.name, getattr(value, field.name)) for field in dataclasses.fields(value))
+    else:
+        if isinstance(value, int | float | complex) or hasattr(value, "__array__"):
+            array = np.asarray(value)
+            value = array if array.dtype.kind in "biufc" else reprlib.repr(value)
+        yield name, value
+        return
+    for key, item in items:
+        yield from members(item, f"{name}.{key}" if name else str(key), depth - 1)
+
+
+def describe(part: object) -> str:
+    if not isinstance(part, np.ndarray):
+        return part[:200] if isinstance(part, str) else reprlib.repr(part)
+    if part.size == 1:
+        return f"{part.item():.7g}" if part.dtype.kind in "fc" else str(part.item())
+    described = f"{' x '.join(map(str, part.shape))} {part.dtype}"
+    values = abs(part) if part.dtype.kind == "c" else part
+    if not (finite := np.isfinite(values)).all():
+        values = values[finite]
+        described += f", {part.size - values.size} not finite,"
+    if not values.size:
+        return described.rstrip(",")
+    return f"{described} from {number(values.min().item())} to {number(values.max().item())}"

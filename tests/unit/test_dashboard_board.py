@@ -1,0 +1,194 @@
+"""The states that the dashboard reports, on a clock that the tests move."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from prometheus_client import generate_latest
+
+from tailrace import Result
+from tailrace.analyses.values import Alert
+from tailrace.dashboard import board, plots
+from tailrace.dashboard.history import Span
+from tailrace.dashboard.metrics import SnapshotCollector
+from tailrace.protocol.jobs import Steps
+from tailrace.protocol.status import AnalysisStatus, JobStatus, RunStatus, Status
+
+
+class Room:
+    """A board that watches a run with one job, of one analysis."""
+
+    def __init__(self, published=0):
+        self.now = 0.0
+        self.board = board.Board(self.now)
+        self.run = RunStatus(
+            id="run",
+            state="running",
+            ranks=1,
+            arrays=[],
+            step=published,
+            accepted=published,
+            skipped=0,
+            stall_s=0,
+        )
+        analyses = [AnalysisStatus("hot", Steps(), published)]
+        self.job = JobStatus(
+            name="job",
+            run="run",
+            state="running",
+            first_step=0,
+            contract_bytes=8,
+            contract_share=1,
+            analyses=analyses,
+        )
+        ((self.panel,),) = self.wait(0).values()
+
+    def wait(self, seconds, scheduler_answers=True):
+        self.now += seconds
+        if scheduler_answers:
+            self.board.scheduler_heard_at = self.now
+        status = Status(state="healthy", epoch=1, waiting_for="", run=self.run, jobs=[self.job], workers=[])
+        return self.board.update(status, self.now)
+
+    def put(self, value=None, status="ok", interval_s=1, publish=True):
+        run, skipped = self.run, status == "skipped"
+        self.run = replace(
+            run, step=run.step + 1, accepted=run.accepted + (not skipped), skipped=run.skipped + skipped
+        )
+        self.wait(interval_s)
+        if publish:
+            self.publish(run.step, value, status)
+
+    def publish(self, step, value, status="ok"):
+        result = Result(step=step, time=step / 2, status=status, value=value, reason="why" * (status != "ok"))
+        self.board.record(self.panel, result, plots.draw(value) if status == "ok" else None, self.now)
+
+    @property
+    def snapshot(self):
+        return self.board.snapshot(self.now)
+
+    @property
+    def states(self):
+        return self.snapshot.run.state, self.snapshot.banner.state
+
+    def sheet(self, step=10**9):
+        return self.board.sheet(self.panel.key, step, Span(), whole=False)
+
+    def metric(self, name):
+        lines = generate_latest(SnapshotCollector(self.snapshot)).decode().splitlines()
+        (line,) = [line for line in lines if line.split("{")[0].split()[0] == f"tailrace_{name}"]
+        return float(line.split()[-1])
+
+
+def alert(peak, above=10, count=1):
+    return Alert(peak > above, count * (peak > above), float(peak), (3, 4))
+
+
+@pytest.mark.parametrize(("interval_s", "patience_s"), [(0.25, 5), (5, 10), (60, 120)])
+def test_a_run_that_stops_stepping_makes_a_quiet_alert_unknown(interval_s, patience_s):
+    room = Room()
+    for _ in range(5):
+        room.put(alert(1), interval_s=interval_s)
+    room.wait(patience_s)
+    assert room.states == ("running", "No alert is firing") and room.metric("alert_fired") == 0
+    room.wait(1)
+    assert room.states == ("stalled", "Alerts unknown") and math.isnan(room.metric("alert_fired"))
+    assert room.snapshot.cluster.state == "healthy"
+    assert room.metric("run_last_step_age_seconds") == patience_s + 1
+    room.put(alert(1))
+    assert room.states == ("running", "No alert is firing")
+
+
+def test_a_run_that_skips_is_never_green():
+    room = Room()
+    for step in range(60):
+        room.put(alert(1), "ok" if step % 6 == 5 else "skipped")
+        assert room.states == ("skipping", "Alerts unknown")
+    assert room.snapshot.jobs[0].share == pytest.approx(1 / 6)
+    assert room.snapshot.skip_reason == "why"
+    assert room.sheet().plots[0].x.values.tolist() == list(range(5, 60, 6))
+    for _ in range(board.STRIP_STEPS):
+        room.put(alert(1))
+    assert room.states == ("running", "No alert is firing") and room.snapshot.skip_reason == ""
+
+
+def test_an_alert_that_falls_behind_is_unknown():
+    room = Room()
+    room.put(alert(1))
+    for _ in range(8):
+        room.put(publish=False)
+    assert room.states == ("running", "Alerts unknown")
+    assert room.snapshot.jobs[0].delay_s == 7
+
+
+def test_a_silent_scheduler_is_reported_even_while_the_workers_answer():
+    room = Room()
+    room.put(alert(1), interval_s=5)
+    room.wait(board.SCHEDULER_SILENT_S + 0.1, scheduler_answers=False)
+    assert (room.snapshot.cluster.state, room.snapshot.banner.state) == ("no scheduler", "Alerts unknown")
+    assert room.metric("up") == 0
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_a_stretch_shows_its_peak_and_every_fired_step_is_shaded(sign):
+    room = Room()
+    for peak, count in [(1, 0), (11, 5), (13, 1), (12, 9)] * 50:
+        room.put(Alert(count > 0, count, 100.0 + sign * peak, (peak,)))
+    stretches = room.snapshot.alerts
+    assert [(each.first_step, each.worst.step, each.latest.step) for each in stretches] == [
+        (first, first + 1, first + 2) for first in range(197, 0, -4)
+    ]
+    assert {(each.worst.peak, each.worst.place) for each in stretches} == {(str(100 + sign * 13), "(13,)")}
+    assert room.sheet().plots[0].fired == [(first, first + 2) for first in range(1, 200, 4)]
+    assert (room.metric("alert_fired"), room.metric("alert_fired_steps_total")) == (1, 150)
+
+
+def test_a_late_start_claims_only_what_it_has_read():
+    room = Room(published=400)
+    room.panel.miss(range(387))
+    for step in range(387, 400):
+        assert room.states == ("unknown", "Alerts unknown")
+        room.publish(step, alert(11))
+    room.put(alert(11))
+    assert room.snapshot.banner.detail.endswith("since step 387 or earlier")
+    assert room.snapshot.panels[0].known_from == 387
+
+
+@pytest.mark.parametrize(
+    ("run_state", "job_state", "banner", "tone"),
+    [
+        ("running", "cancelled", "No longer watched", "neutral"),
+        ("ended", "finished", "The run has ended", "neutral"),
+        ("aborted", "finished", "The run was aborted", "warning"),
+    ],
+)
+def test_an_alert_that_ends_keeps_its_history_and_is_neither_red_nor_green(
+    run_state, job_state, banner, tone
+):
+    room = Room()
+    room.put(alert(11))
+    room.run, room.job = replace(room.run, state=run_state), replace(room.job, state=job_state)
+    room.panel.ended = True
+    room.wait(100)
+    assert (room.snapshot.banner.state, room.snapshot.banner.tone) == (banner, tone)
+    assert room.snapshot.banner.detail.endswith("at step 0 while firing")
+    assert len(room.snapshot.alerts) == len(room.sheet().plots) == 1
+
+
+def test_a_picture_keeps_its_own_step_after_a_failure():
+    room = Room()
+    room.put(np.eye(3))
+    room.put(status="failed")
+    assert (room.sheet().step, room.snapshot.panels[0].condition.state) == (0, "failing")
+
+
+def test_earlier_pictures_stay_within_the_budget(monkeypatch):
+    monkeypatch.setattr(board, "FRAME_BYTES", 10**6)
+    room = Room()
+    for step in range(300):
+        room.put(np.full((64, 64), float(step)))
+        assert room.panel.reel.size_bytes <= 10**6
+    for wanted in 0, 150, 299:
+        sheet = room.sheet(wanted)
+        assert wanted - 100 < sheet.step <= wanted and (sheet.plots[0].values == sheet.step).all()

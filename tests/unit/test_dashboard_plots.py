@@ -1,0 +1,87 @@
+"""What the dashboard draws of a value, and what it keeps of a long campaign."""
+
+import numpy as np
+import pytest
+
+from tailrace.dashboard import history, plots
+from tailrace.dashboard.history import Frame, Reel, Series, Span
+
+
+@pytest.mark.parametrize(
+    ("value", "numbers", "kinds"),
+    [
+        (np.array([[3 + 4j]]), {"magnitude": 5}, []),
+        ({"mean": 2, "extremes": (np.True_, 1.5)}, {"mean": 2, "extremes.0": 1, "extremes.1": 1.5}, []),
+        (list(range(100)), {}, ["Lines"]),
+        (np.full((2000, 3000), np.nan, np.float32), {}, ["Image"]),
+        (np.ones((2, 10**6), np.int64), {}, ["Image"]),
+        (np.ones((3, 1, 4, 5), bool), {}, ["Image", "Image"]),
+        ((np.zeros((0, 3)), "words", np.array(["a"]), 10**400), {}, ["Words"] * 4),
+        (object(), {}, ["Words"]),
+    ],
+)
+def test_any_value_gets_a_plot_of_bounded_size(value, numbers, kinds):
+    drawing = plots.draw(value)
+    assert drawing.numbers == numbers
+    assert [type(plot).__name__ for plot in drawing.plots] == kinds
+    assert drawing.size_bytes < 600_000
+
+
+def test_members_beyond_the_limit_are_announced():
+    drawing = plots.draw({f"m{n}": n for n in range(40)})
+    assert len(drawing.numbers) == plots.MOST_NUMBERS
+    assert drawing.left_out == "Not shown: 8 more members, from 'm32' on."
+    assert drawing.summary.endswith("m7 7; and 32 more")
+
+
+def test_thinning_a_curve_keeps_its_spikes():
+    values = np.zeros(10**6)
+    values[[123_457, 765_431, -1]] = 7, -3, 2
+    drawing = plots.draw(values)
+    (curve,) = drawing.plots
+    assert len(curve.x.values) <= plots.CURVE_POINTS
+    points = set(zip(curve.x.values, curve.lines[0].values, strict=True))
+    assert {(123_457, 7), (765_431, -3), (999_999, 2)} <= points
+    assert set(drawing.bands[""].values) == {0, 7, -3, 2}
+
+
+@pytest.mark.parametrize("spike", [1100.0, 900.0, np.nan, -np.inf])
+@pytest.mark.parametrize("place", [(777, 333), (1000, 998), (777, 333, 1)])
+def test_thinning_a_picture_keeps_a_single_cell_that_stands_out(spike, place):
+    field = np.random.default_rng(0).normal(1000, 1, (1001, 999, 5)[: len(place)]).astype(np.float32)
+    field[place] = spike
+    image = plots.draw(field).plots[-1]
+    row, column = (index // length for index, length in zip(place, image.block, strict=False))
+    np.testing.assert_equal(image.values[row, column], spike)
+    assert abs(image.y.values[row] - place[0]) <= image.block[0] / 2
+
+
+def test_a_series_covers_a_long_campaign_in_bounded_memory(monkeypatch):
+    monkeypatch.setattr(history, "SERIES_ROWS", 4096)
+    values = np.random.default_rng(0).random(50_000)
+    values[[17, 20_001]] = 9, -9
+    series = Series()
+    for step, value in enumerate(values):
+        series.append(step, step / 2, value, fired=value > 1)
+    held, shown = series.plot("", Span(), whole=True), series.plot("", Span())
+    assert len(held.x.values) <= 4096
+    for plot in held, shown:
+        np.testing.assert_array_equal(plot.lines[0].values, values[plot.x.values])
+        np.testing.assert_array_equal(plot.x.times, plot.x.values / 2)
+        assert {0, 17, 20_001, 49_999} <= set(plot.x.values)
+        assert np.diff(plot.x.values).max() < 1000
+        assert plot.fired == [(17, 17)]
+    assert series.plot("", Span(49_000, 49_099)).x.values.tolist() == list(range(49_000, 49_100))
+
+
+def test_a_thinned_reel_keeps_the_latest_the_favoured_and_an_even_spread():
+    reel = Reel()
+    for step in range(10_000):
+        reel.append(Frame(step, None, plots.Drawing("", {}, [])))
+        if len(reel.frames) > 100:
+            reel.thin({1234})
+    steps = [frame.step for frame in reel.frames]
+    assert {0, 1234, *range(9975, 10_000)} <= set(steps)
+    assert np.diff(steps).max() < 1500
+    assert reel.size_bytes == len(steps) * history.FRAME_OVERHEAD_BYTES
+    assert reel.at(1235).step == 1234
