@@ -134,7 +134,7 @@ def test_a_silent_scheduler_is_reported_even_while_the_workers_answer():
 def test_a_stretch_shows_its_peak_and_every_fired_step_is_shaded(sign):
     room = Room()
     for peak, count in [(1, 0), (11, 5), (13, 1), (12, 9)] * 50:
-        room.put(Alert(count > 0, count, 100.0 + sign * peak, (peak,)))
+        room.put(Alert(count > 0, count, 100.0 + sign * peak, (peak,), excess=peak - 10))
     stretches = room.snapshot.alerts
     assert [(each.first_step, each.worst.step, each.latest.step) for each in stretches] == [
         (first, first + 1, first + 2) for first in range(197, 0, -4)

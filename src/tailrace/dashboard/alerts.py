@@ -1,6 +1,5 @@
 """Folds an alert's results into stretches of firing."""
 
-import math
 from collections import deque
 
 from msgspec import Struct, structs
@@ -39,7 +38,7 @@ class AlertLog:
         self._job, self._analysis = job, analysis
         self.stretches: deque[Stretch] = deque(maxlen=MOST_STRETCHES)
         self.fired_steps = 0
-        self._worst_excess = self._quiet_peak = 0.0
+        self._worst_excess = 0.0
 
     @property
     def firing(self) -> Stretch | None:
@@ -49,17 +48,15 @@ class AlertLog:
         if after_gap or not alert.fired:
             self.close()
         if not alert.fired:
-            self._quiet_peak = alert.peak
             return
         self.fired_steps += 1
         found = Finding(step, number(alert.peak), str(alert.index), int(alert.count))
-        excess = math.inf if math.isnan(alert.peak) else abs(alert.peak - self._quiet_peak)
         if not (stretch := self.firing):
             self.stretches.append(Stretch(self._job, self._analysis, step, after_gap, found, found))
-            self._worst_excess = excess
+            self._worst_excess = alert.excess
             return
-        worst = found if excess > self._worst_excess else stretch.worst
-        self._worst_excess = max(excess, self._worst_excess)
+        worst = found if alert.excess > self._worst_excess else stretch.worst
+        self._worst_excess = max(alert.excess, self._worst_excess)
         self.stretches[-1] = structs.replace(stretch, worst=worst, latest=found)
 
     def close(self) -> None:
