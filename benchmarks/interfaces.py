@@ -11,6 +11,7 @@ import statistics
 import subprocess
 import sys
 import time
+from base64 import b64decode
 from collections import defaultdict
 from contextlib import ExitStack, contextmanager
 from tempfile import TemporaryDirectory
@@ -44,6 +45,12 @@ def get(url, cluster):
     request = Request(url, headers={"Authorization": f"Bearer {cluster.token}"})
     with build_opener(ProxyHandler({})).open(request) as response:
         return response.read()
+
+
+def reload(url, cluster):
+    """The plots of every panel, as a page with all of them in sight would ask for them."""
+    panels = json.loads(get(f"{url}state", cluster))["panels"]
+    return [json.loads(get(f"{url}sheet?panel={each['key']}", cluster)) for each in panels]
 
 
 def await_panels(url, cluster, count, step):
@@ -128,8 +135,10 @@ def overview(timed, workers, ranks, jobs, steps):
                 return url
 
             url = timed("dashboard, start to last step", catch_up)
-            panels = json.loads(timed("dashboard, reload", lambda: get(f"{url}state", cluster)))["panels"]
-            assert_array_equal(panels[0]["plots"][0]["lines"][0]["values"], data[:, 0].max(axis=1))
+            top = timed("dashboard, reload", lambda: reload(url, cluster))[0]["plots"][0]["lines"][0][
+                "values"
+            ]
+            assert_array_equal(np.frombuffer(b64decode(top["bytes"]), top["dtype"]), data[:, 0].max(axis=1))
             metrics = timed("/metrics", lambda: get(f"{url}metrics", cluster))
             assert metrics.count(b'state="serving"') == workers
 
