@@ -16,15 +16,19 @@ from msgspec import msgpack
 
 from tailrace.protocol.jobs import MAX_RESULT_BYTES, Program
 
-CALL, PIECE, STAMP, RECALL, SAVE, PUBLISH = range(6)
+CALL, ALWAYS, PIECE, STAMP, STEPS, RECALL, SAVE, PUBLISH = range(8)
 """The kinds of task, and what their `details` hold:
 
-CALL     (function, *constants), called with the constants and then the inputs
+CALL     (function, *constants), called with the constants and then the inputs, unless one is ABSENT
+ALWAYS   the same, but called with ABSENT inputs too
 PIECE    (array, dtype, box, lag), where the lag of a static array is None
 STAMP    (lag,)
-RECALL   (slot, depth, formula of the initial value): one chunk of the state before the step
-SAVE     a (slot, depth) for each input: the home's state after the step
-PUBLISH  (depth,). The first input is the result, and the others follow from every SAVE.
+STEPS    (lag,): the step's number, and those of the accepted steps before it, back to that lag at least
+RECALL   (slot, formula of the initial value): one chunk of the state before the step. The inputs are those
+         of the formula, and then the slot's gates.
+SAVE     a (slot, positions of its gates among the inputs) for each of the first inputs: the home's state
+         after the step. A slot stays as it was if its new value or one of its gates is ABSENT.
+PUBLISH  (). The first input is the result, and the others are its gates, or follow from every SAVE.
 """
 
 Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int, ...], int]
@@ -36,7 +40,7 @@ Formula: TypeAlias = tuple[Any, ...]
 
 
 class Absent(Enum):
-    """The value of a lag that reaches before the first step, and of whatever is computed from it."""
+    """The value of a lag or window that is still warming up, and of whatever is computed from it."""
 
     ABSENT = 0
 

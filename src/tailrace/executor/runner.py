@@ -17,7 +17,7 @@ from typing import Any, TypeAlias
 import numpy as np
 
 from tailrace.executor import nested, parcels, pieces, program
-from tailrace.executor.program import ABSENT, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP
+from tailrace.executor.program import ABSENT, ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS
 from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES, Part
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.tasks import (
@@ -178,7 +178,7 @@ class Runner:
                 self._users[number].append(task)
                 if number in tasks and tasks[number].kind == PIECE:
                     task.nbytes += tasks[number].nbytes
-            external = task.kind not in (CALL, PUBLISH)
+            external = task.kind not in (CALL, ALWAYS, STEPS, PUBLISH)
             self._missing[task.number] = len(task.inputs) + external
             if external:
                 self._external.append(task)
@@ -294,10 +294,12 @@ class Runner:
             step.uses[number] -= 1
             if not step.uses[number]:
                 del step.values[number]
-        if task.kind == CALL:
-            value = ABSENT if absent else task.details[0](*task.details[1:], *inputs)
+        if task.kind == CALL and absent:
+            value = ABSENT
+        elif task.kind in (CALL, ALWAYS):
+            value = task.details[0](*task.details[1:], *inputs)
         else:
-            value = self._exchange(step, task, inputs)
+            value = self._exchange(step, task, inputs, absent)
         if task.leaves_home:
             value = nested.apply(_as_if_sent, value)
             for worker in task.workers:
@@ -311,11 +313,12 @@ class Runner:
             for user in self._users[number]:
                 _count_down(step, user)
 
-    def _exchange(self, step: _Step, task: _Task, inputs: list[Any]) -> Any:
+    def _exchange(self, step: _Step, task: _Task, inputs: list[Any], absent: bool) -> Any:
         """Runs a task that takes something from the store, or gives something to it."""
-        history = len(step.window or ())
         if task.kind == PUBLISH:
-            return self._publish(step, ABSENT if history < task.details[0] else inputs[0])
+            return self._publish(step, ABSENT if absent else inputs[0])
+        if task.kind == STEPS:
+            return step.number, *(step.window or ())
         arrival = self._needs(step, task)
         if arrival is None:
             return ABSENT
@@ -330,14 +333,14 @@ class Runner:
         step.state_uses[task.home] -= 1
         state = step.states[task.home] if step.state_uses[task.home] else step.states.pop(task.home)
         if task.kind == RECALL:
-            slot, depth, initial = task.details
-            if history < depth:
+            slot, initial = task.details
+            if absent:
                 return ABSENT
             return state[slot] if slot in state else deepcopy(program.evaluate(initial, *inputs))
         updates = {
             slot: value
-            for (slot, depth), value in zip(task.details, inputs, strict=True)
-            if history >= depth and value is not ABSENT
+            for (slot, gates), value in zip(task.details, inputs, strict=False)
+            if value is not ABSENT and all(inputs[gate] is not ABSENT for gate in gates)
         }
         carried = parcels.pack(state | updates, "the state of a scan", step.opened.pop(task.home))
         if step.number > self._last_state.get(task.home, (-1,))[0]:

@@ -5,20 +5,20 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
-from math import prod
 from threading import Lock
 
 import numpy as np
 
 from tailrace.executor import kernels, nested, program
-from tailrace.executor.program import CALL, PIECE, PUBLISH, RECALL, SAVE, Record
-from tailrace.graph import foreign
+from tailrace.executor.program import CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS, Record
+from tailrace.graph import foreign, history
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, View
 from tailrace.graph.fields import MOST_STAGES
 from tailrace.graph.lowering import gather
 from tailrace.graph.tasks import ANYWHERE, Graph, Task, without_collecting
 from tailrace.graph.timeline import one_run
+from tailrace.graph.warmup import together
 from tailrace.protocol import boxes, documents
 from tailrace.protocol.boxes import Box
 from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read
@@ -53,23 +53,33 @@ def compile_job(name: str, analyses: Mapping[str, VirtualArray], deadline_s: flo
 def _compile(name: str, array: VirtualArray, dtypes: dict[str, str]) -> AnalysisSpec:
     """Notes in `dtypes` those of the arrays that it reads."""
     skeleton, expressions = nested.split(array.step, Expression)
-    nbytes = sum(prod(x.shape) * x.dtype.itemsize for x in expressions)
+    nbytes = sum(x.nbytes for x in expressions)
     if nbytes > MAX_RESULT_BYTES:
         raise ValueError(f"analysis {name!r}: {program.too_large(nbytes)}")
-    depth = max((x.depth for x in expressions), default=0)
-    graph = Graph()
+    steps, warmup = array.timeline.steps, together(x.warmup for x in expressions)
+    graph = Graph(steps.stride, max((x.read_bytes for x in expressions), default=0))
+    graph.leased_lag = history.longest_leased_lag(graph, expressions)
     with _room_to_recurse():
         values = [gather(graph, _published(x), tuple(map(range, x.shape)), 0, KEEPER) for x in expressions]
         result = graph.add(CALL, (nested.fill, skeleton), values, 0, KEEPER)
+        gates = history.gates(graph, warmup)
         saved = graph.narrow(kernels.nothing, _save_state(graph), 0)
     graph.end_trees_at_keeper()
-    tasks = graph.needed_by(graph.add(PUBLISH, (depth,), [result, *saved], 0, KEEPER))
+    tasks = graph.needed_by(graph.add(PUBLISH, (), [result, *gates, *saved], 0, KEEPER))
     dtypes.update(task.details[:2] for task in tasks if task.kind == PIECE)
     records = _records(tasks)
     pickled = foreign.sent(program.dump, records, f"analysis {name!r}")
-    steps = array.timeline.steps
+    depth = max((task.details[-1] or 0 for task in tasks if task.kind in (PIECE, STAMP, STEPS)), default=0)
     return AnalysisSpec(
-        name, steps, depth, _reads(tasks), sorted(records), _state(tasks), _scratch(tasks), pickled
+        name,
+        steps,
+        depth,
+        _reads(tasks),
+        sorted(records),
+        _state(tasks),
+        _scratch(tasks),
+        pickled,
+        warmup.stretch,
     )
 
 
@@ -104,10 +114,13 @@ def _save_state(graph: Graph) -> list[Task]:
     numbers = defaultdict(list)
     for number, slot in enumerate(graph.slots):
         numbers[_home(slot.recall)].append(number)
-    return [
-        graph.add(SAVE, tuple((n, graph.slots[n].depth) for n in held), [updates[n] for n in held], 0, home)
-        for home, held in sorted(numbers.items())
-    ]
+    saves = []
+    for home, held in sorted(numbers.items()):
+        gates = dict.fromkeys(gate for n in held for gate in graph.slots[n].gates)
+        positions = {gate: position for position, gate in enumerate(gates, len(held))}
+        details = tuple((n, tuple(positions[gate] for gate in graph.slots[n].gates)) for n in held)
+        saves.append(graph.add(SAVE, details, [*(updates[n] for n in held), *gates], 0, home))
+    return saves
 
 
 def _records(tasks: list[Task]) -> dict[int, list[Record]]:

@@ -19,11 +19,12 @@ from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
 
-from tailrace.executor import kernels
+from tailrace.executor import histories, kernels
 from tailrace.executor.nested import Leaf
-from tailrace.executor.program import CALL
+from tailrace.executor.program import ALWAYS, CALL, LITERAL
 from tailrace.graph.origins import Origin
 from tailrace.graph.tasks import Graph, Task
+from tailrace.graph.warmup import Warmup, together
 
 T = TypeVar("T")
 Region: TypeAlias = tuple[range, ...]
@@ -36,6 +37,10 @@ LONGEST_CHAIN = 300
 """Expressions are rewritten recursively, within Python's limit of 1,000 frames."""
 SLIVER = 0.25
 """A share of a cell's width."""
+CARRY_RATIO = 8
+"""A lagged value is carried as state if it is this many times smaller than what a lease would keep."""
+LEAST_LEASE_BYTES = 512
+"""About what it costs to lease a step, however little is read of it."""
 
 
 def cells(edges: Sequence[int]) -> list[range]:
@@ -67,8 +72,13 @@ def count(region: Region) -> int:
 class Field(ABC):
     edges: Edges
     dtype: np.dtype[Any]
-    depth = 0
-    """How many earlier steps it takes to have a value."""
+    warmup = Warmup()
+    read_bytes = 0.0
+    """The size of the largest part of a changing simulation array that it is computed from."""
+    replayable = True
+    """Whether `build` takes a lag. The earlier values of other fields are always carried as state."""
+    keeps_own_past = False
+    """Whether `build` answers a lag from state of its own, rather than from earlier pieces."""
     static = False
     weak = False
     """Whether it adopts the precision of the array that it meets, as a Python number does."""
@@ -95,6 +105,34 @@ class Field(ABC):
             )
             graph.known[key] = task
         return task
+
+    def remembered(self, graph: Graph, region: Region, lag: int) -> Task:
+        """The same value as `chunk` gives, from one slot that keeps the region's latest values."""
+        key, nbytes = (self, region, lag, "remembered"), self.nbytes(region)
+        if key not in graph.known:
+            past, update = self._history(graph, region, lag)
+            if lag > update.details[1]:
+                update.details = (histories.remember, lag, graph.stride)
+                past.nbytes = update.nbytes = nbytes and nbytes * lag
+            details = (histories.look_back, lag, graph.stride)
+            graph.known[key] = graph.add(CALL, details, [past, graph.step_numbers(1)], nbytes)
+        return graph.known[key]
+
+    def _history(self, graph: Graph, region: Region, length: int) -> tuple[Task, Task]:
+        """The tasks for a slot's value before and after the step. `length` counts only on the first call."""
+        key, nbytes = (self, region, "history"), self.nbytes(region)
+        if key not in graph.known:
+            value, nbytes = self.chunk(graph, region, 0), nbytes and nbytes * length
+            past = graph.carry(
+                (LITERAL, None), (), lambda: graph.known[key], gates=(), nbytes=nbytes, chunked=self.chunked
+            )
+            details, inputs = (histories.remember, length, graph.stride), [past, graph.step_numbers(1), value]
+            graph.known[key] = graph.add(ALWAYS, details, inputs, nbytes, past.fixed_home)
+        return graph.known[key].inputs[0], graph.known[key]
+
+    @property
+    def chunked(self) -> bool:
+        return any(len(edges) > 2 for edges in self.edges)
 
     def enclosing(self, region: Region, lag: int) -> Region:
         """The smallest region around this one that `build` takes."""
@@ -142,8 +180,25 @@ class Expression(Leaf, ABC):
     height = 0
 
     @property
-    def depth(self) -> int:
-        return max(view.field.depth + view.lag for view in self.views)
+    def warmup(self) -> Warmup:
+        return together(
+            view.field.warmup.lagged(view.lag, not view.field.keeps_own_past)
+            if view.lag
+            else view.field.warmup
+            for view in self.views
+        )
+
+    @property
+    def nbytes(self) -> int:
+        return prod(self.shape) * self.dtype.itemsize
+
+    @property
+    def read_bytes(self) -> float:
+        """A slice of a field is taken to read a like share of what the whole field does."""
+        return max(
+            view.field.read_bytes * count(view.ranges) / prod(edges[-1] for edges in view.field.edges)
+            for view in self.views
+        )
 
     @property
     def opaque(self) -> bool:
@@ -227,7 +282,17 @@ class View(Expression):
 
     def chunk(self, graph: Graph, part: Region, lag: int) -> Task:
         """`part` is a region of the field, within one of its cells."""
-        return self.field.chunk(graph, part, 0 if self.field.static else self.lag + lag)
+        lag = 0 if self.field.static else self.lag + lag
+        if lag and self.is_carried(graph, lag):
+            return self.field.remembered(graph, part, lag)
+        return self.field.chunk(graph, part, lag)
+
+    def is_carried(self, graph: Graph, lag: int) -> bool:
+        """Whether its value `lag` steps ago is better kept as state than computed again."""
+        if not self.field.replayable:
+            return True
+        small = CARRY_RATIO * self.nbytes <= max(graph.read_bytes, LEAST_LEASE_BYTES)
+        return small and lag > graph.leased_lag and not (self.field.opaque or self.field.keeps_own_past)
 
     @cached_property
     def plain(self) -> bool:

@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from functools import cache, partial
 from itertools import accumulate, product
 from math import ceil, prod
@@ -19,6 +20,7 @@ from tailrace.graph.expressions import (
     Field,
     Places,
     Region,
+    View,
     as_slice,
     cells,
     count,
@@ -29,6 +31,7 @@ from tailrace.graph.fusing import kernel
 from tailrace.graph.lowering import KernelCall, compute, gather
 from tailrace.graph.origins import Origin
 from tailrace.graph.tasks import ANYWHERE, Graph, Task
+from tailrace.graph.warmup import together
 from tailrace.protocol import boxes
 from tailrace.protocol.arrays import Layout, tiling
 
@@ -49,6 +52,7 @@ class Source(Field):
         self.edges, self.dtype = tuple(map(tuple, edges)), np.dtype(layout.dtype)
         self.origin = Origin(tuple(map(range, layout.shape)), tuple(range(len(layout.shape))))
         self.places = self.origin.ranges
+        self.read_bytes = 0 if self.static else prod(layout.shape) * self.dtype.itemsize
         self._finders = [cache(partial(_find, axis)) for axis in self.edges]
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
@@ -95,7 +99,9 @@ class Derived(Field):
 
     def __init__(self, arguments: Sequence[Expression]) -> None:
         fields = [view.field for argument in arguments for view in argument.views]
-        self.depth = max((argument.depth for argument in arguments), default=0)
+        self.arguments = arguments
+        self.warmup = together(argument.warmup for argument in arguments)
+        self.read_bytes = max((argument.read_bytes for argument in arguments), default=0)
         self.static = all(field.static for field in fields)
         self.stateful = any(field.stateful for field in fields)
         self.shifted = any(field.shifted for field in fields)
@@ -139,6 +145,9 @@ class Reduction(Derived):
     def __init__(
         self, argument: Expression, reducer: Reducer, dtype: np.dtype[Any], wide: Expression | None = None
     ) -> None:
+        self._lag = _common_lag(argument)
+        if self._lag:
+            argument, wide = argument.lagged(-self._lag), wide and wide.lagged(-self._lag)
         super().__init__([argument])
         self._argument, self._axes, self.dtype = argument, reducer.axes, dtype
         self._merge, self._finish = reducer.merge, reducer.finish
@@ -159,6 +168,17 @@ class Reduction(Derived):
         axes = [cells(self._argument.edges[n]) if n in self._axes else [x] for n, x in enumerate(region)]
         partials = [self._start.task(graph, cell, lag, nbytes) for cell in product(*axes)]
         return graph.add(CALL, (self._finish,), graph.narrow(self._merge, partials, nbytes), nbytes)
+
+    def view(self) -> View:
+        """A lag of the whole argument moves to the result, which is the smaller one to keep."""
+        return replace(super().view(), lag=self._lag)
+
+
+def _common_lag(x: Expression) -> int:
+    """A scan's lag counts other steps than a reduction's does, so it stays where it is."""
+    return min(
+        (0 if view.field.stateful else view.lag for view in x.views if not view.field.static), default=0
+    )
 
 
 def _places_except(argument: Expression, axes: Sequence[int]) -> Places:

@@ -1,6 +1,7 @@
 """State that is carried from step to step, one slot for each chunk."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
+from dataclasses import replace
 from itertools import product
 from typing import Any
 
@@ -9,11 +10,13 @@ import numpy as np
 from dask.delayed import Delayed, delayed
 
 from tailrace.executor import nested
-from tailrace.executor.program import ABSENT, APPLY, CALL, INPUT, LITERAL, Formula
+from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula
 from tailrace.graph.chunks import map_chunks
 from tailrace.graph.expressions import Expression, Region
+from tailrace.graph.history import Ticks, earlier_output, gates
 from tailrace.graph.tasks import Graph, Task
 from tailrace.graph.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
+from tailrace.graph.warmup import Gate, Warmup
 
 MOST_TRACES = 4
 
@@ -24,8 +27,8 @@ class State(Shaped):
     stateful = True
     updates: Trace
 
-    def __init__(self, initials: Trace, number: int, depth: int) -> None:
-        self._initials, self._number, self.depth = initials, number, depth
+    def __init__(self, initials: Trace, number: int, warmup: Warmup) -> None:
+        self._initials, self._number, self.warmup = initials, number, warmup
         self.shape_like(initials.collections[number])
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
@@ -36,7 +39,7 @@ class State(Shaped):
             formula or (INPUT, 0),
             () if formula else [first],
             lambda: self.updates.task(graph, self._number, position, 0),
-            depth=self.depth,
+            gates=gates(graph, self.warmup),
             nbytes=self.nbytes(region),
             chunked=self.chunked,
         )
@@ -52,11 +55,18 @@ def _deferred(task: Task, done: dict[Task, Formula | None]) -> Formula | None:
 
 
 class Scanned(Traced):
-    """An output of a scan. Its past cannot be computed again, so a lag carries it along."""
+    """An output of a scan. Its past cannot be computed again, so a lag carries it along.
 
-    def __init__(self, arguments: Sequence[Expression], trace: Trace, number: int) -> None:
-        super().__init__(arguments, trace, number)
-        self.static, self.stateful = False, True
+    After a window there is not an output for each step, so there a lag counts steps, as that of time does.
+    """
+
+    def __init__(self, ticks: Ticks, trace: Trace, number: int) -> None:
+        super().__init__(ticks.arguments, trace, number)
+        self.static, self.stateful, self._ticks = False, True, ticks
+        if self.warmup.windowed:
+            self.replayable = False
+        else:
+            self.keeps_own_past, self.warmup = True, replace(self.warmup, gates=(Gate(ticks, 0),))
 
     def enclosing(self, region: Region, lag: int) -> Region:
         return region if lag else super().enclosing(region, 0)
@@ -64,20 +74,13 @@ class Scanned(Traced):
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         if not lag:
             return super().build(graph, region, 0)
-        return graph.carry(
-            (LITERAL, ABSENT),
-            (),
-            lambda: self.chunk(graph, region, lag - 1),
-            depth=self.depth,
-            nbytes=self.nbytes(region),
-            chunked=self.chunked,
-        )
+        return earlier_output(graph, self, self._ticks.warmup, region, lag)
 
 
 def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     """Traces again while the state widens, as it does from `0` to an array of floats."""
     _, arguments = nested.split(value, Expression)
-    depth = max(argument.depth for argument in arguments)
+    ticks = Ticks(arguments)
     with tracing(arguments):
         if callable(initial) and not isinstance(initial, Delayed):
             initial = initial(stand_in(value))
@@ -85,7 +88,7 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
         for _ in range(MOST_TRACES):
             skeleton, firsts = nested.split(start, LAZY)
             initials = Trace(firsts)
-            states = [State(initials, number, depth) for number in range(len(firsts))]
+            states = [State(initials, number, ticks.warmup) for number in range(len(firsts))]
             before = nested.fill(skeleton, *(state.view() for state in states))
             returned = f(stand_in(before), stand_in(value))
             if not isinstance(returned, tuple) or len(returned) != 2:
@@ -101,7 +104,7 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     for state in states:
         state.updates = trace
     numbers = range(len(updates), len(trace.collections))
-    return nested.fill(skeleton, *(Scanned(arguments, trace, number).view() for number in numbers))
+    return nested.fill(skeleton, *(Scanned(ticks, trace, number).view() for number in numbers))
 
 
 def _lazy(value: Any) -> Any:

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 
-from tailrace.executor.program import CALL, PIECE, RECALL, Formula
+from tailrace.executor.program import CALL, PIECE, RECALL, STEPS, Formula
 from tailrace.protocol.jobs import KEEPER
 
 ANYWHERE = -2
@@ -55,6 +55,10 @@ class Task:
         self.home, self.pinned = home, True
         self.pull = 1e-9 if home == KEEPER else self.nbytes or 1
 
+    @property
+    def fixed_home(self) -> int | None:
+        return self.home if self.pinned else None
+
     def follow_inputs(self) -> None:
         pulls: dict[int, float] = {}
         for task in self.inputs:
@@ -82,19 +86,23 @@ class Task:
 
 @dataclass
 class Slot:
-    """One chunk of carried state. It is left as it was until `depth` earlier steps have been used."""
+    """One chunk of carried state. It is left as it was on a step where one of its gates is ABSENT."""
 
     recall: Task
-    depth: int
-    spread: bool
-    """Whether it belongs beside the data, rather than with the keeper."""
+    gates: Sequence[Task]
     find_update: Callable[[], Task]
 
 
 class Graph:
     """Tasks in an order where each comes after its inputs."""
 
-    def __init__(self) -> None:
+    def __init__(self, stride: int, read_bytes: float) -> None:
+        self.stride = stride
+        """The difference between the numbers of the analysis' neighbouring steps."""
+        self.read_bytes = read_bytes
+        """About how much of the simulation's data it reads on each step."""
+        self.leased_lag = 1
+        """Values up to this lag are computed again from leased pieces, whatever their size."""
         self.tasks: list[Task] = []
         self.slots: list[Slot] = []
         self.known: dict[Hashable, Task] = {}
@@ -125,14 +133,23 @@ class Graph:
         inputs: Sequence[Task],
         find_update: Callable[[], Task],
         *,
-        depth: int,
+        gates: Sequence[Task],
         nbytes: int | None,
         chunked: bool,
     ) -> Task:
-        """The task that gives a new slot's value before the step."""
-        recall = self.add(RECALL, (len(self.slots), depth, initial), inputs, nbytes)
-        self.slots.append(Slot(recall, depth, chunked or (nbytes or 0) > SMALL_BYTES, find_update))
+        """The task that gives a new slot's value before the step.
+
+        Small state in one chunk lives at the keeper. `place_state` puts the rest beside the data.
+        """
+        home = None if chunked or (nbytes or 0) > SMALL_BYTES else KEEPER
+        recall = self.add(RECALL, (len(self.slots), initial), [*inputs, *gates], nbytes, home)
+        self.slots.append(Slot(recall, gates, find_update))
         return recall
+
+    def step_numbers(self, lag: int) -> Task:
+        if (STEPS, lag) not in self.known:
+            self.known[STEPS, lag] = self.add(STEPS, (lag,), (), 0, ANYWHERE)
+        return self.known[STEPS, lag]
 
     def narrow(self, merge: Callable[..., Any], tasks: list[Task], nbytes: int | None) -> list[Task]:
         """Merges the values of consecutive ranks, which mostly share a worker, until few are left."""
@@ -149,9 +166,6 @@ class Graph:
 
     def place_state(self, updates: list[Task]) -> None:
         """Puts each slot where its update is computed, which can in turn settle other slots' updates."""
-        for slot in self.slots:
-            if not slot.spread:
-                slot.recall.pin(KEEPER)
         unsettled = [(slot.recall, update) for slot, update in zip(self.slots, updates, strict=True)]
         while unsettled:
             for recall, update in unsettled:

@@ -256,7 +256,6 @@ class Shaped(Field):
         self.opaque = not is_sized(collection)
         self.dtype = np.dtype(object) if self.opaque else collection.dtype
         self.edges = () if self.opaque else tuple((0, *accumulate(map(int, n))) for n in collection.chunks)
-        self.chunked = any(len(edges) > 2 for edges in self.edges)
 
 
 class Traced(Shaped, Derived):

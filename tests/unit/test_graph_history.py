@@ -1,0 +1,203 @@
+"""Long lags, windows and time averages, across skipped and failed steps."""
+
+import dask
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from tailrace import alert, derivative, scan
+from tailrace.graph import history, source
+from tailrace.graph.compiler import compile_job
+from tailrace.protocol.arrays import Layout
+from tests.unit.harness import Simulation, grid
+
+STEPS = 24
+DATA = np.random.default_rng(0).normal(size=(STEPS, 12, 10))
+TIMES = np.cumsum(np.random.default_rng(1).uniform(0.5, 2, STEPS))
+SIM = Simulation({"x": DATA}, (3, [4]), times=TIMES)
+X = SIM["x"]
+SPACE = (1, 2)
+SOME_STEPS = st.sets(st.integers(0, STEPS - 1), max_size=5)
+
+
+def window(x, n, hop=1):
+    return x.derive(history.window(x.expression, n, hop))
+
+
+def failing_at(steps, analysis):
+    """The same values, except that some steps fail, whether or not the analysis is warming up."""
+
+    def check(time):
+        if time in TIMES[sorted(steps)]:
+            raise ArithmeticError
+
+    return analysis.map(dask.delayed(lambda value, _: value), analysis.time.map(dask.delayed(check)))
+
+
+def by_step(analysis, **options):
+    return {result.step: result.value for result in SIM.run(analysis, **options) if result.status == "ok"}
+
+
+def assert_same(actual, expected):
+    assert list(actual) == list(expected)
+    np.testing.assert_allclose(list(actual.values()), list(expected.values()), atol=1e-12)
+
+
+def large(analysis):
+    """Compiles an analysis of 16 ranks of 48 MB."""
+    shape = (16 * 12, 1000, 1000)
+    x = source("run", Layout("x", shape, "float32", grid(shape, (16,))))
+    return compile_job("job", {"it": analysis(x)}, 1.0).analyses[0]
+
+
+def peak(x):
+    return x.max(axis=(1, 2, 3))
+
+
+@pytest.mark.parametrize(
+    "analysis",
+    [
+        lambda x: peak(x) - peak(x).lag(64),
+        lambda x: peak(x.lag(64)),
+        lambda x: x[:, 5, 0, 0].lag(64),
+        lambda x: peak(x) + x[:, 5, 0, 0].lag(64),
+    ],
+)
+def test_a_long_lag_of_a_number_keeps_numbers(analysis):
+    spec = large(analysis)
+    assert spec.depth == 1
+    assert 64 * 4 <= sum(spec.state_bytes.values()) <= 64 * (4 + 8)  # The values, and the steps' times.
+
+
+def test_the_lags_of_a_reduction_do_not_compute_it_again():
+    def lags(x):
+        highest = peak(x)
+        return np.stack([highest.lag(k) for k in (0, *range(2, 65))], axis=1)
+
+    assert len(large(lags).program.tasks[7]) < 1.1 * len(large(peak).program.tasks[7])
+
+
+@pytest.mark.parametrize("lag", [1, 3])
+def test_a_lag_of_a_whole_field_leases_its_pieces(lag):
+    spec = large(lambda x: peak(np.roll(x, 1, 1).lag(lag) - x) + peak(x).lag(lag))
+    assert (spec.depth, spec.state_bytes) == (lag, {})
+
+
+LAGGED = [lambda x: x.max(SPACE), lambda x: x[:, 5, 3:5], lambda x: x.mean(2), lambda x: x]
+
+
+@settings(max_examples=40, deadline=None)
+@given(st.sampled_from(LAGGED), st.integers(1, 7), st.integers(1, 2), SOME_STEPS, st.integers(0, 9))
+def test_a_lag_counts_accepted_steps_however_it_is_kept(f, lag, stride, skipped, seed):
+    used = [step for step in range(0, STEPS, stride) if step not in skipped]
+    y, values = f(X[::stride]), f(DATA)
+    actual = by_step((y - y.lag(lag)) * X[::stride].time.lag(lag), skipped=skipped, seed=seed)
+    assert_same(
+        actual, {n: (values[n] - values[m]) * TIMES[m] for m, n in zip(used, used[lag:], strict=False)}
+    )
+
+
+@settings(max_examples=40, deadline=None)
+@given(st.integers(1, 5), SOME_STEPS, SOME_STEPS)
+def test_a_failure_never_makes_a_lag_give_another_step(lag, skipped, failed):
+    used = [step for step in range(STEPS) if step not in skipped]
+    expected = {n: DATA[m].max() for m, n in zip(used, used[lag:], strict=False)}
+    actual = by_step(failing_at(failed, X.max(SPACE).lag(lag)), skipped=skipped)
+    assert actual.items() <= expected.items()
+    assert {n for n in expected if max(failed, default=-1) < used[used.index(n) - lag]} <= actual.keys()
+
+
+def test_one_failed_step_costs_a_carried_lag_one_more_result():
+    actual = by_step(failing_at({8}, X.max(SPACE).lag(5)))
+    assert set(range(5, STEPS)) - set(actual) == {8, 13}
+
+
+def count_steps(x):
+    return scan(lambda count, step: (count + 1,) * 2, 0, x)
+
+
+def test_a_scan_waits_for_a_carried_lag_or_a_window():
+    assert by_step(count_steps(X.max(SPACE).lag(20))) == {20: 1, 21: 2, 22: 3, 23: 4}
+    counts = count_steps(window(X, 6, hop=8))
+    assert by_step(counts) == {5: 1, 13: 2, 21: 3}
+    assert by_step(counts + 10 * counts.lag(8)) == {13: 12, 21: 23}
+
+
+def test_a_long_lag_of_a_scan_leases_nothing():
+    assert SIM.compile(count_steps(X).lag(20)).depth == 0
+    assert by_step(count_steps(X).lag(20)) == {20: 1, 21: 2, 22: 3, 23: 4}
+
+
+def windows(values, asked, broken, n, hop):
+    expected, stretch = {}, []
+    for step in asked:
+        stretch = [] if step in broken else [*stretch, step]
+        if len(stretch) >= n and (len(stretch) - n) % hop == 0:
+            expected[step] = values[stretch[-n:]]
+    return expected
+
+
+@settings(max_examples=60, deadline=None)
+@given(
+    st.sampled_from(LAGGED),
+    st.tuples(st.integers(1, 5), st.integers(1, 4)),
+    st.sampled_from([np.s_[:], np.s_[1::2], np.s_[2:20:3]]),
+    st.tuples(SOME_STEPS, SOME_STEPS),
+    st.booleans(),
+)
+def test_a_window_holds_only_unbroken_steps(f, size, times, broken, leased):
+    skipped, failed = broken
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(history, "SMALL_BYTES", 0 if leased else 1 << 20)
+        actual = by_step(failing_at(failed, window(f(X[times]), *size)), skipped=skipped, seed=1)
+    assert_same(actual, windows(f(DATA), range(STEPS)[times], skipped | failed, *size))
+
+
+def test_a_window_follows_the_pace_of_a_sparse_array():
+    sim = Simulation({"x": DATA, "y": DATA}, every={"y": 3})
+    results = sim.run((window(sim["x"], 2)[:, :, 0, 0] + 0 * sim["y"][:, :1, 0])[:13], skipped={6})
+    assert [result.status for result in results] == ["warmup", "ok", "warmup", "ok"]
+    np.testing.assert_array_equal(results[-1].value, DATA[[9, 12], 0, 0])
+
+
+def test_a_window_keeps_its_own_values_and_says_how_many_steps_it_needs():
+    spec = large(lambda x: window(x.mean(axis=(2, 3)), 32))
+    assert (spec.depth, spec.stretch) == (0, 32)
+    assert sum(spec.state_bytes.values()) == 32 * (16 * 12 * 8 + 1)
+
+
+def test_a_window_of_the_pieces_themselves_is_a_lease():
+    spec = large(lambda x: window(x, 8).max(axis=(1, 2, 3, 4)))
+    assert (spec.depth, spec.stretch, sum(spec.state_bytes.values())) == (7, 8, 8)
+
+
+def test_slices_and_places_pass_through_a_window():
+    edge = window(X[:, 8:], 3)[:, 1:, :, 2]
+    assert SIM.mask(edge, "x").sum() == 4
+    found = by_step(alert(edge, above=0))[2]
+    age, radius = np.unravel_index(DATA[1:3, 8:, 2].argmax(), (2, 4))
+    assert (found.index, found.is_global) == ((age, 8 + radius), (False, True))
+
+
+def test_windows_can_be_lagged_nested_and_taken_of_lags():
+    means = window(X[:, 0, 0], 4, hop=3).mean(axis=1)
+    expected = {n: DATA[n - 3 : n + 1, 0, 0].mean() for n in range(3, STEPS, 3)}
+    assert_same(by_step(means - means.lag(3)), {n: expected[n] - expected[n - 3] for n in range(6, STEPS, 3)})
+    nested = window(means, 2)
+    assert_same(by_step(nested), {n: [expected[n - 3], expected[n]] for n in range(6, STEPS, 3)})
+    assert SIM.compile(nested).stretch == 7
+    rates = np.diff(DATA[:, 0, 0], prepend=0) / np.diff(TIMES, prepend=0)
+    assert_same(by_step(window(derivative(X[:, 0, 0]), 3, 2)), windows(rates, range(1, STEPS), (), 3, 2))
+    assert_same(by_step(window(X.time, 3)), windows(TIMES, range(STEPS), (), 3, 1))
+
+
+def test_windows_that_never_meet_are_refused():
+    with pytest.raises(ValueError, match="never at the same step"):
+        SIM.compile(derivative(window(X, 4, hop=2)))
+
+
+@pytest.mark.parametrize("size", [(0, 1), (2, 0), (2.5, 1), (-1, 1), ("3", 1)])
+def test_a_window_needs_whole_positive_numbers(size):
+    with pytest.raises(ValueError, match="whole number of steps"):
+        window(X, *size)
