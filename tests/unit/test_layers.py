@@ -19,6 +19,7 @@ MAY_IMPORT = {
     "worker": BASE,
     "scheduler": BASE,
     "client": BASE | {"graph"},
+    "executor": {"protocol", "net", "simd"},
     "graph": {"protocol", "executor"},
     "analyses": {"protocol", "graph", "simd"},
 }

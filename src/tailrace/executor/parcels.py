@@ -9,9 +9,9 @@ from collections.abc import Callable
 from itertools import accumulate
 from typing import Any
 
-import cloudpickle
 import numpy as np
 
+from tailrace.executor import bytecode
 from tailrace.protocol.machine import Payload
 
 APART_BYTES = 64 << 10
@@ -23,7 +23,7 @@ _NUMBER = struct.Struct("<Q")
 def pickled(value: Any, what: str, keep_inside: Callable[[pickle.PickleBuffer], bool] | None = None) -> bytes:
     """`what` names the value in the error."""
     try:
-        return bytes(cloudpickle.dumps(value, 5, keep_inside))
+        return bytecode.dumps(value, keep_inside)
     except (TypeError, pickle.PicklingError) as error:
         raise TypeError(f"{what} cannot be pickled: {error}") from None
 

@@ -11,9 +11,9 @@ from enum import Enum
 from functools import cache
 from typing import Any, TypeAlias
 
-import cloudpickle
 from msgspec import msgpack
 
+from tailrace.executor import bytecode
 from tailrace.protocol.jobs import MAX_RESULT_BYTES, Program
 
 CALL, ALWAYS, PIECE, STAMP, STEPS, RECALL, SAVE, PUBLISH = range(8)
@@ -84,7 +84,7 @@ def dump(homes: Mapping[int, list[Record]]) -> Program:
     for home, records in homes.items():
         Pickler(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(records)
         pickled[home] = file.getvalue()
-    return Program(pickled, uses, {number: cloudpickle.dumps(value) for number, value in shared.values()})
+    return Program(pickled, uses, {number: bytecode.dumps(value) for number, value in shared.values()})
 
 
 def load(packed: bytes | memoryview, homes: Iterable[int]) -> Iterator[tuple[int, Record]]:
