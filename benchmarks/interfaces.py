@@ -135,7 +135,8 @@ def overview(timed, workers, ranks, jobs, steps):
                 return url
 
             url = timed("dashboard, start to last step", catch_up)
-            top = timed("dashboard, reload", lambda: reload(url, cluster))[0]["plots"][0]["lines"][0][
+            sheets = timed("dashboard, reload", lambda: reload(url, cluster))
+            top = sheets[0]["plots"][0]["lines"][0][
                 "values"
             ]
             assert_array_equal(np.frombuffer(b64decode(top["bytes"]), top["dtype"]), data[:, 0].max(axis=1))
