@@ -26,6 +26,8 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [pca.md](pca.md) | How is the PCA kept exact, and how does POD stay spread out? |
 | [embedding.md](embedding.md) | How do C and Fortran reach the Python bridge? |
 | [fortran-arrays.md](fortran-arrays.md) | How do Fortran's axes appear to the analyst? |
+| [retained-results.md](retained-results.md) | How are a day's results retained, and served to many readers? |
+| [recording.md](recording.md) | How does a recording survive its recorder? |
 | [live-view.md](live-view.md) | How does the dashboard get its data? |
 | [command-line.md](command-line.md) | What parses the commands, and what writes their JSON? |
 | [demo-solver.md](demo-solver.md) | What stands in for the simulation? |

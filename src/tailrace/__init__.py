@@ -27,6 +27,7 @@ if TYPE_CHECKING:
     from tailrace.graph import without_copies as without_copies
     from tailrace.local import LocalCluster as LocalCluster
     from tailrace.protocol.arrays import Block as Block
+    from tailrace.recording import open_results as open_results
 
 _MODULES = {
     "alert": "analyses.alerts",
@@ -47,6 +48,7 @@ _MODULES = {
     "without_copies": "graph",
     "LocalCluster": "local",
     "Block": "protocol.arrays",
+    "open_results": "recording",
 }
 __all__ = list(_MODULES)
 

@@ -7,6 +7,8 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import tailrace
+from tailrace.net.calls import Caller
+from tailrace.protocol.messages import Poll
 from tests.cluster.commands import one_rank, run
 from tests.cluster.test_benchmarks import benchmark
 
@@ -54,6 +56,26 @@ def test_a_value_that_comes_in_slices_is_whole(cluster, client):
         if step % 2 == 0
     ]
     assert_array_equal([each.value for each in job.results("all") if each.status == "ok"], expected)
+
+
+def test_a_reader_that_cannot_reach_the_keeper_reads_from_the_second(cluster, client, monkeypatch):
+    with one_rank(cluster.address) as put:
+        job = client.submit({"top": client.array("phi").max(axis=(1, 2))})
+        results = (each.value for each in job.results("top", timeout=60) if each.status == "ok")
+        ask, asked = Caller.ask, []
+
+        async def cut_off_from_the_first(caller, address, question, *rest, **options):
+            if isinstance(question, Poll):
+                asked.append(address)
+                if address == asked[0]:
+                    raise tailrace.ClusterError("no route")
+            return await ask(caller, address, question, *rest, **options)
+
+        monkeypatch.setattr(Caller, "ask", cut_off_from_the_first)
+        for value in (1.0, 2.0):
+            put(value)
+            assert next(results) == value
+    assert list(results) == []
 
 
 @pytest.mark.parametrize(("error", "kept"), [(KeyboardInterrupt, [1, 2, 3]), (ImportError, [1, 3])])

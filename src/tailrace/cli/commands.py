@@ -206,9 +206,20 @@ def status(address: str, json: bool, timeout: float) -> None:
     "--start", type=int, metavar="STEP", help="The first step; a negative one counts back from the latest."
 )
 @flag("--json", help="Print a JSON object on each line.")
+@click.option(
+    "--on-alert",
+    metavar="COMMAND",
+    help="A shell command to run when an alert begins. It gets the result as JSON on standard input.",
+)
 @options.timeout(default=60)
 def watch(
-    address: str, job: str, analysis: tuple[str, ...], start: int | None, json: bool, timeout: float
+    address: str,
+    job: str,
+    analysis: tuple[str, ...],
+    start: int | None,
+    json: bool,
+    on_alert: str | None,
+    timeout: float,
 ) -> None:
     """Print a line for each result of a job, until the job ends."""
     _interrupt_once()
@@ -216,7 +227,45 @@ def watch(
     from tailrace.cli.watch import print_results
 
     with _connect(address, timeout) as client:
-        print_results(client, job, list(analysis), start, json)
+        print_results(client, job, list(analysis), start, json, on_alert)
+
+
+@app.command(epilog=ADDRESS)
+@click.argument("address")
+@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.option("--name", metavar="JOB", help="The job's name. Default: the file's name without its ending.")
+@click.option(
+    "--keep",
+    type=click.Path(file_okay=False, path_type=Path),
+    metavar="DIR",
+    help="Stay, and record the results in this directory.",
+)
+@options.timeout(default=60)
+def submit(address: str, file: Path, name: str | None, keep: Path | None, timeout: float) -> None:
+    """Submit the analyses that FILE's function analyses(arrays) returns."""
+    _interrupt_once()
+    log_as("submit")
+    from tailrace.cli.submit import load_recipe, submit, submit_and_record
+
+    recipe, name = load_recipe(file), name or file.stem
+    with _connect(address, timeout) as client:
+        if keep is None:
+            submit(client, recipe, name)
+        else:
+            submit_and_record(client, recipe, name, file, keep)
+
+
+@app.command(epilog=f"{ADDRESS} JOB is the name that the job was submitted under.")
+@click.argument("address")
+@click.argument("job")
+@options.timeout(default=60)
+def cancel(address: str, job: str, timeout: float) -> None:
+    """End a job. Its results stay readable."""
+    log_as("cancel")
+    from tailrace.cli.submit import cancel
+
+    with _connect(address, timeout) as client:
+        cancel(client, job)
 
 
 @app.command(epilog=ADDRESS)

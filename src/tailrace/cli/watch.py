@@ -2,78 +2,70 @@
 
 import time
 from collections.abc import Iterable
-from queue import Queue
-from threading import Thread
 
 from tailrace.cli.json_lines import print_json
+from tailrace.cli.on_alert import AlertCommand
 from tailrace.cli.text import note, say
 from tailrace.client import Client, Job, Result
+from tailrace.client.streams import merged, with_gaps
 from tailrace.dashboard.figures import latest_jobs
 from tailrace.dashboard.plots import summary
 from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.protocol.status import JobStatus
 
 POLL_S = 0.25
+JSON_FIELDS = ("step", "time", "status", "value", "reason", "run")
 
 
-def print_results(client: Client, name: str, analyses: list[str], start: int | None, as_json: bool) -> None:
-    """Each analysis has its own reader, so that a slow one holds back no other."""
-    state, job = _await_job(client, name).state, client.job(name)
+def print_results(
+    client: Client, name: str, analyses: list[str], start: int | None, as_json: bool, on_alert: str | None
+) -> None:
+    (status, was_there), job = _await_job(client, name), client.job(name)
     if unknown := set(analyses) - set(job.analyses):
         raise ValueError(f"job {name!r} has no analysis {min(unknown)!r}; it has {_listed(job.analyses)}")
-    reading = set(analyses or job.analyses)
-    if state in ("finished", "cancelled"):
-        note(f"Job {name!r} is already {state}. These are its retained results.")
+    reading = sorted(set(analyses or job.analyses))
+    if status.state in ("finished", "cancelled"):
+        note(f"Job {name!r} is already {status.state}. These are its retained results.")
     else:
-        note(f"Waiting for results of {_listed(sorted(reading))}")
-    arrivals: Queue[tuple[str, Result | Exception | None]] = Queue(maxsize=len(reading))
-    for analysis in reading:
-        Thread(target=_read, args=(job, analysis, start, arrivals), daemon=True).start()
-    while reading:
-        analysis, result = arrivals.get()
-        if result is None:
-            reading.remove(analysis)
-        elif isinstance(result, ResultsMissed):
+        note(f"Waiting for results of {_listed(reading)}")
+    history = {each.name: each.committed for each in status.analyses} if was_there and start is None else {}
+    command = AlertCommand(on_alert, {each: history.get(each, 0) for each in reading}) if on_alert else None
+    for analysis, result in merged({each: with_gaps(job.results(each, start=start)) for each in reading}):
+        if isinstance(result, ResultsMissed):
             note(f"{analysis}: steps {result.steps[0]} to {result.steps[-1]} are no longer retained")
-        elif isinstance(result, Exception):
-            raise result
-        elif as_json:
-            fields = {
-                field: getattr(result, field) for field in ("step", "time", "status", "value", "reason")
-            }
-            print_json({"job": name, "analysis": analysis} | fields)
+            continue
+        details = {"job": name, "analysis": analysis} | {key: getattr(result, key) for key in JSON_FIELDS}
+        if command:
+            command.see(analysis, result, details)
+        if as_json:
+            print_json(details)
         else:
-            when = "" if result.time is None else f"t={result.time:.6g}"
-            detail = summary(result.value) if result.status == "ok" else result.reason or ""
-            say(f"step {result.step:<6} {when:<12} {analysis:<12} {result.status:<8} {detail}".rstrip())
+            say(_line(analysis, result))
+    if command and (failures := command.finish()):
+        raise ChildProcessError(f"the --on-alert command failed for {failures} of the alerts")
+    fail_if_aborted(job)
+
+
+def fail_if_aborted(job: Job) -> None:
     if job.aborted:
-        raise ClusterError(f"the results of job {name!r} stop short, because its run was aborted")
+        raise ClusterError(f"the results of job {job.name!r} stop short, because its run was aborted")
 
 
-def _await_job(client: Client, name: str) -> JobStatus:
+def _line(analysis: str, result: Result) -> str:
+    when = "" if result.time is None else f"t={result.time:.6g}"
+    detail = summary(result.value) if result.status == "ok" else result.reason or ""
+    return f"step {result.step:<6} {when:<12} {analysis:<12} {result.status:<8} {detail}".rstrip()
+
+
+def _await_job(client: Client, name: str) -> tuple[JobStatus, bool]:
+    """The job, and whether it was there from the start."""
     told = None
     while name not in (known := latest_jobs(client.status())):
         if known.keys() != told:
             note(f"Waiting for a job named {name!r}; the cluster has {_listed(known) or 'none'}")
             told = known.keys()
         time.sleep(POLL_S)
-    return known[name]
-
-
-def _read(
-    job: Job, analysis: str, start: int | None, arrivals: Queue[tuple[str, Result | Exception | None]]
-) -> None:
-    try:
-        results = job.results(analysis, start=start)
-        while True:
-            try:
-                arrivals.put((analysis, next(results)))
-            except ResultsMissed as missed:
-                arrivals.put((analysis, missed))
-    except StopIteration:
-        arrivals.put((analysis, None))
-    except Exception as error:
-        arrivals.put((analysis, error))
+    return known[name], told is None
 
 
 def _listed(names: Iterable[str]) -> str:

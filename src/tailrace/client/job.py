@@ -2,7 +2,7 @@
 
 import pickle
 from collections import deque
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
@@ -16,6 +16,7 @@ from tailrace.net import loops
 from tailrace.net.waiting import logger
 from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import FOREVER, JobSpec, ResultStatus
+from tailrace.protocol.labels import Labels
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.placement import JobEntry, Lane
 
@@ -42,6 +43,7 @@ class Result:
 class Job:
     def __init__(self, directory: Directory, entry: JobEntry) -> None:
         self.name = entry.name
+        self.run = entry.run
         self.analyses = [lane.name for lane in entry.lanes]
         self.aborted = ""
         """Why the job's run was cut short. It is known once one of the job's analyses is read to its end."""
@@ -52,18 +54,23 @@ class Job:
         """What the job reads from each array."""
         from tailrace.graph import Contract  # Reading results needs no Dask.
 
-        spec = loops.call(self._directory.fetch(self._entry.document, JobSpec))
-        return Contract(spec, loops.call(self._directory.run(spec.run)).layouts)
+        return Contract(self._spec, loops.call(self._directory.run(self.run)).layouts)
+
+    @cached_property
+    def _spec(self) -> JobSpec:
+        return loops.call(self._directory.fetch(self._entry.document, JobSpec))
+
+    def labels(self, analysis: str) -> dict[str, Labels]:
+        """The labels of the arrays in the analysis' values, by key or field. The value's own are under ""."""
+        return self._spec.analyses[self._place(analysis)].labels
 
     def results(self, analysis: str, start: int | None = None, timeout: float | None = None) -> "Results":
         """Each step that the analysis asked for, in order, until the run or the job ends.
 
         A negative `start` counts back from the latest result. `timeout` bounds the wait for each one.
         """
-        if analysis not in self.analyses:
-            raise KeyError(f"job {self.name!r} has no analysis {analysis!r}; it has {self.analyses}")
-        lane = self._entry.lanes[self.analyses.index(analysis)]
-        return Results(self._directory, lane, self._entry.run, start or 0, timeout, self._explain_end)
+        lane = self._entry.lanes[self._place(analysis)]
+        return Results(self, lane, start or 0, Poller(self._directory, lane, timeout, self._explain_end))
 
     def cancel(self) -> None:
         """Ends the job. What it has published stays readable."""
@@ -72,6 +79,11 @@ class Job:
 
     def __repr__(self) -> str:
         return f"Job({self.name!r}, analyses={self.analyses})"
+
+    def _place(self, analysis: str) -> int:
+        if analysis not in self.analyses:
+            raise KeyError(f"job {self.name!r} has no analysis {analysis!r}; it has {self.analyses}")
+        return self.analyses.index(analysis)
 
     async def _explain_end(self, keeper: str, end: int) -> None:
         """The results of a simulation that crashed would otherwise pass for those of a whole run."""
@@ -90,17 +102,8 @@ class Results:
     `_step` alone says how far it has come, and moves last, so an interrupt anywhere loses no result.
     """
 
-    def __init__(
-        self,
-        directory: Directory,
-        lane: Lane,
-        run: str,
-        step: int,
-        timeout_s: float | None,
-        at_end: Callable[[str, int], Coroutine[Any, Any, None]],
-    ) -> None:
-        self._lane, self._run, self._step = lane, run, int(step)
-        self._poller = Poller(directory, lane, timeout_s, at_end)
+    def __init__(self, job: Job, lane: Lane, step: int, poller: Poller) -> None:
+        self._job, self._lane, self._step, self._poller = job, lane, int(step), poller
         self._ready: deque[tuple[m.Record, Payload]] = deque()
         self._tabulated: list[Result] = []
         self._ended = False
@@ -125,7 +128,7 @@ class Results:
 
     def to_xarray(self, wait: bool = True) -> "xr.Dataset":
         """Reads as `to_pandas` does."""
-        return tables.to_xarray(self._rows(wait))
+        return tables.to_xarray(self._rows(wait), self._job.labels(self._lane.name))
 
     def _rows(self, wait: bool) -> Iterator[Result]:
         self._tabulated.extend(self if wait else self.so_far())
@@ -154,7 +157,7 @@ class Results:
         except Exception:  # A value that cannot be loaded here must not bar the way to later ones.
             self._step = steps[0] + 1
             raise
-        result = Result(steps[0], record.time, record.status, loaded, record.reason, self._run)
+        result = Result(steps[0], record.time, record.status, loaded, record.reason, self._job.run)
         self._step = steps[0] + 1
         return result
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
-from tailrace.net.connection import allocate
+from tailrace.net.frames import allocate
 from tailrace.net.waiting import Waiting
 from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import FOREVER

@@ -1,11 +1,13 @@
 """Results as pandas and xarray objects, with a row for each step. Both need the `tables` extra."""
 
-import dataclasses
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+
+from tailrace.client.columns import ROW_LABELS, Axes, fields_of, row_labels
+from tailrace.protocol.labels import Labels
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -13,11 +15,9 @@ if TYPE_CHECKING:
 
     from tailrace.client.job import Result
 
-_LABELS = ("step", "time", "status", "reason")
-
 
 class _Column(NamedTuple):
-    dims: tuple[str, ...] | None
+    labels: Labels | None
     cells: dict[int, Any]
     """By row. A step without a value has no cell."""
 
@@ -27,15 +27,15 @@ def to_pandas(results: Iterable["Result"]) -> "pd.DataFrame":
     import pandas as pd
 
     rows = list(results)
-    frame = pd.DataFrame(_labels(rows))
-    for name, column in _columns(rows).items():
+    frame = pd.DataFrame(row_labels(rows))
+    for name, column in _columns(rows, {}).items():
         cells = pd.Series(column.cells)
         # Nullable types keep counts whole and flags boolean on the steps that have no value.
         frame[name] = cells.convert_dtypes() if cells.dtype.kind in "biu" else cells
     return frame.set_index("step")
 
 
-def to_xarray(results: Iterable["Result"]) -> "xr.Dataset":
+def to_xarray(results: Iterable["Result"], labels: Mapping[str, Labels] | None = None) -> "xr.Dataset":
     """A dataset along `step`, with a variable for each field of the value.
 
     A missing number is NaN. A missing flag is False, since NaN would count as true.
@@ -43,48 +43,26 @@ def to_xarray(results: Iterable["Result"]) -> "xr.Dataset":
     import xarray as xr
 
     rows = list(results)
-    labels = _labels(rows)
-    variables = {}
-    for name, column in _columns(rows).items():
+    along_step, columns = row_labels(rows), _columns(rows, labels or {})
+    axes, variables = Axes(), {}
+    for name, column in columns.items():
         stack = _stack(name, column, rows)
-        dims = column.dims or [f"{name}_dim_{axis}" for axis in range(stack.ndim - 1)]
-        steps = labels["step"][list(column.cells)]
-        present = xr.DataArray(stack, {"step": steps}, ("step", *dims))
+        dims = axes.name(name, stack.shape[1:], column.labels, reserved={*ROW_LABELS, *columns})
+        steps = along_step["step"][list(column.cells)]
+        units = {"units": column.labels.units} if column.labels and column.labels.units else {}
+        present = xr.DataArray(stack, {"step": steps}, ("step", *dims), attrs=units)
         missing = False if stack.dtype == bool else np.nan
-        variables[name] = present.reindex(step=labels["step"], fill_value=missing)
-    return xr.Dataset(variables, {name: ("step", label) for name, label in labels.items()})
+        variables[name] = present.reindex(step=along_step["step"], fill_value=missing)
+    coords = {dim: (dim, list(axis.coords), axis.attrs) for dim, axis in axes.known.items() if axis.coords}
+    return xr.Dataset(variables, {name: ("step", label) for name, label in along_step.items()} | coords)
 
 
-def _labels(rows: list["Result"]) -> dict[str, NDArray[Any]]:
-    types = (np.int64, np.float64, np.str_, np.str_)
-    labels = [(row.step, row.time, row.status, row.reason) for row in rows]
-    return {name: np.array([row[i] for row in labels], types[i]) for i, name in enumerate(_LABELS)}
-
-
-def _columns(rows: list["Result"]) -> dict[str, _Column]:
+def _columns(rows: list["Result"], labels: Mapping[str, Labels]) -> dict[str, _Column]:
     columns: dict[str, _Column] = {}
     for position, row in enumerate(rows):
-        for path, dims, cell in _leaves(row.value, (), None):
-            name = ".".join(path) or "value"
-            name = f"value.{name}" if name in _LABELS else name
-            columns.setdefault(name, _Column(dims, {})).cells[position] = cell
+        for field in fields_of(row.value, labels):
+            columns.setdefault(field.name, _Column(field.labels, {})).cells[position] = field.value
     return columns
-
-
-def _leaves(
-    value: Any, path: tuple[str, ...], dims: tuple[str, ...] | None
-) -> Iterator[tuple[tuple[str, ...], tuple[str, ...] | None, Any]]:
-    if dataclasses.is_dataclass(value):
-        for field in dataclasses.fields(value):
-            yield from _leaves(getattr(value, field.name), (*path, field.name), field.metadata.get("dims"))
-    elif isinstance(value, Mapping):
-        for key, part in value.items():
-            yield from _leaves(part, (*path, str(key)), None)
-    elif isinstance(value, tuple | list) and any(map(np.ndim, value)):
-        for key, part in zip(getattr(value, "_fields", range(len(value))), value, strict=True):
-            yield from _leaves(part, (*path, str(key)), None)
-    elif value is not None:
-        yield path, dims, value[()] if isinstance(value, np.ndarray) else value
 
 
 def _stack(name: str, column: _Column, rows: list["Result"]) -> NDArray[Any]:

@@ -1,0 +1,65 @@
+"""`tailrace watch --on-alert`."""
+
+import subprocess
+import sys
+from collections.abc import Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
+
+from tailrace.analyses.values import Alert
+from tailrace.cli.json_lines import to_json
+from tailrace.cli.text import note
+from tailrace.client import Result
+
+COMMANDS_AT_ONCE = 8
+
+
+class AlertCommand:
+    """A shell command that runs in the background each time that an alert goes from quiet to fired."""
+
+    def __init__(self, command: str, live_from: Mapping[str, int]) -> None:
+        """`live_from` has each watched analysis' first step that counts. Earlier alerts are history."""
+        self._command, self._live_from = command, live_from
+        self._firing: dict[str, set[tuple[Any, ...]]] = {}
+        self._may_alert = set(live_from)
+        self._pool = ThreadPoolExecutor(COMMANDS_AT_ONCE)
+        self._runs: list[Future[bool]] = []
+
+    def see(self, analysis: str, result: Result, details: object) -> None:
+        """A step without a value neither begins an alert nor ends one."""
+        if result.status != "ok" or result.step < self._live_from[analysis]:
+            return
+        alerts = _alerts(result.value)
+        firing = {path for path, alert in alerts.items() if alert.fired}
+        if firing - self._firing.get(analysis, set()):
+            self._runs.append(self._pool.submit(self._run, b"".join([*to_json(details), b"\n"])))
+        self._firing[analysis] = firing
+        if not alerts and analysis in self._may_alert:
+            self._may_alert.remove(analysis)
+            if not self._may_alert:
+                note("None of these analyses is a tailrace.alert, so the --on-alert command will not run.")
+
+    def finish(self) -> int:
+        """Waits for the commands, and returns how many of them failed."""
+        return sum(not run.result() for run in self._runs)
+
+    def _run(self, details: bytes) -> bool:
+        """The command's output goes to standard error, which leaves standard output to the results."""
+        code = subprocess.run(self._command, shell=True, input=details, stdout=sys.stderr).returncode
+        if code:
+            note(f"The --on-alert command ended with exit code {code}.")
+        return code == 0
+
+
+def _alerts(value: Any) -> dict[tuple[Any, ...], Alert]:
+    """The alerts in a value, by the keys that lead to them."""
+    if isinstance(value, Alert):
+        return {(): value}
+    parts = (
+        value.items()
+        if isinstance(value, Mapping)
+        else enumerate(value)
+        if isinstance(value, tuple | list)
+        else ()
+    )
+    return {(key, *path): alert for key, part in parts for path, alert in _alerts(part).items()}

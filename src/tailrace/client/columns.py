@@ -1,0 +1,83 @@
+"""How a result is split into named columns, and how their axes are named, in tables and in recordings."""
+
+import dataclasses
+from collections.abc import Container, Iterator, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.protocol.labels import Coordinates, Labels
+
+if TYPE_CHECKING:
+    from tailrace.client.job import Result
+
+ROW_LABELS = {"step": np.int64, "time": np.float64, "status": np.str_, "reason": np.str_, "run": np.str_}
+
+
+class ValueField(NamedTuple):
+    """One number, array or other object inside a result's value."""
+
+    name: str
+    value: Any
+    labels: Labels | None
+
+
+class Axis(NamedTuple):
+    size: int
+    coords: Coordinates = ()
+    units: str | None = None
+
+    @property
+    def attrs(self) -> dict[str, Any]:
+        return {"units": self.units} if self.units else {}
+
+
+class Axes:
+    """The dimensions of one dataset. Variables share a dimension only if its size and coordinates agree."""
+
+    def __init__(self) -> None:
+        self.known: dict[str, Axis] = {}
+
+    def name(
+        self, variable: str, shape: tuple[int, ...], labels: Labels | None, reserved: Container[str]
+    ) -> list[str]:
+        """The variable's dimensions. One whose name is taken gets the variable's name in front."""
+        if labels is None or len(labels.dims) != len(shape):
+            labels = Labels((None,) * len(shape))
+        names = []
+        for number, (dim, size) in enumerate(zip(labels.dims, shape, strict=True)):
+            name = dim or f"{variable}_dim_{number}"
+            axis = Axis(size, labels.coords.get(name, ()), labels.coord_units.get(name))
+            while name in reserved or self.known.setdefault(name, axis) != axis:
+                name = f"{variable}_{name}"
+            names.append(name)
+        return names
+
+
+def row_labels(rows: Sequence["Result"]) -> dict[str, NDArray[Any]]:
+    return {name: np.array([getattr(row, name) for row in rows], kind) for name, kind in ROW_LABELS.items()}
+
+
+def fields_of(value: Any, labels: Mapping[str, Labels]) -> Iterator[ValueField]:
+    """Nested keys are joined by dots. A value that has no parts is called `value`."""
+    for path, dims, leaf in _leaves(value, (), None):
+        key = ".".join(path)
+        name = f"value.{key}" if key in ROW_LABELS else key or "value"
+        yield ValueField(name, leaf, labels.get(key, Labels(dims) if dims else None))
+
+
+def _leaves(
+    value: Any, path: tuple[str, ...], dims: tuple[str, ...] | None
+) -> Iterator[tuple[tuple[str, ...], tuple[str, ...] | None, Any]]:
+    if dataclasses.is_dataclass(value):
+        for field in dataclasses.fields(value):
+            yield from _leaves(getattr(value, field.name), (*path, field.name), field.metadata.get("dims"))
+    elif isinstance(value, Mapping):
+        for key, part in value.items():
+            yield from _leaves(part, (*path, str(key)), None)
+    elif isinstance(value, tuple | list) and any(map(np.ndim, value)):
+        for key, part in zip(getattr(value, "_fields", range(len(value))), value, strict=True):
+            yield from _leaves(part, (*path, str(key)), None)
+    elif value is not None:
+        yield path, dims, value[()] if isinstance(value, np.ndarray) else value

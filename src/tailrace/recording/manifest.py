@@ -1,0 +1,71 @@
+"""A recording's directory: `recording.json`, and a Zarr store for each analysis."""
+
+from pathlib import Path
+from urllib.parse import quote, unquote
+
+import msgspec
+from msgspec import Struct
+
+FORMAT = 1
+FILE_NAME = "recording.json"
+ROW = "row"
+"""The dimension that results are appended along."""
+SUPERSEDED = "superseded"
+"""The flag of each row that a later run has gone back over."""
+
+
+class RecordedRun(Struct, frozen=True):
+    id: str
+    first_step: int
+    """The run supersedes the results of all earlier runs from this step on."""
+
+
+class Manifest(Struct, frozen=True):
+    format: int
+    runs: list[RecordedRun] = []
+    """Oldest first."""
+    job: str = ""
+    """The name of the job that was last submitted for this directory."""
+    recipe: str = ""
+    """A digest of that job's source file."""
+
+
+class _Version(Struct):
+    format: int
+
+
+def read(directory: Path) -> Manifest:
+    path = directory / FILE_NAME
+    if not path.exists():
+        raise FileNotFoundError(
+            f"{directory} has no {FILE_NAME}: name a directory that was given to `tailrace submit --keep`"
+        )
+    text = path.read_bytes()
+    try:
+        if (found := msgspec.json.decode(text, type=_Version).format) == FORMAT:
+            return msgspec.json.decode(text, type=Manifest)
+    except msgspec.DecodeError as error:
+        raise ValueError(f"{path} is damaged ({error}): restore it, or use another directory") from None
+    raise ValueError(f"{path} has format {found}, and this Tailrace reads format {FORMAT}: upgrade Tailrace")
+
+
+def write(directory: Path, manifest: Manifest) -> None:
+    draft = directory / f"{FILE_NAME}.partial"
+    draft.write_bytes(msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
+    draft.replace(directory / FILE_NAME)
+
+
+def store_path(directory: Path, analysis: str) -> Path:
+    return directory / f"{escape(analysis)}.zarr"
+
+
+def stores(directory: Path) -> dict[str, Path]:
+    """By the name of the analysis."""
+    return {unquote(path.name.removesuffix(".zarr")): path for path in sorted(directory.glob("*.zarr"))}
+
+
+def escape(name: str) -> str:
+    """The name as one component of a path, with the characters that cannot be in one written as in a URL."""
+    return "".join(
+        quote(char, safe="") if char in "/\\%" or not char.isprintable() else char for char in name
+    )

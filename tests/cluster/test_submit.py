@@ -1,0 +1,92 @@
+"""`tailrace submit`, `cancel` and `watch --on-alert`, as a user runs them."""
+
+import json
+import shlex
+
+import pytest
+
+import tailrace
+from tailrace.cli.submit import load_recipe
+from tests.cluster.commands import Command, one_rank, run
+from tests.system import eventually
+
+RECIPE = """import tailrace
+LEVEL = 5
+
+def halve(block):
+    return block / 2
+
+def analyses(arrays):
+    phi = arrays["phi"]
+    return {"half": phi.map_blocks(halve).max(axis=(1, 2)), "$(high)": tailrace.alert(phi, above=LEVEL)}
+"""
+
+
+@pytest.fixture
+def recipe(tmp_path):
+    (path := tmp_path / "edge.py").write_text(RECIPE)
+    return path
+
+
+def recorded(directory):
+    """The values of `half` by step."""
+    data = tailrace.open_results(directory).get("half") if (directory / "recording.json").exists() else None
+    return {} if data is None or "value" not in data else data.value.dropna("step").to_series().to_dict()
+
+
+def test_a_recording_is_readable_during_the_run_and_whole_after_its_recorder_was_killed(
+    cluster, client, recipe
+):
+    kept = recipe.parent / "kept"
+    arguments, expected = ("submit", cluster.address, recipe, "--keep", kept), {}
+    with Command(*arguments) as first, one_rank(cluster.address) as put:
+        expected |= {put(2 * value): value for value in range(3)}
+        assert eventually(lambda: recorded(kept) == expected)
+        expected[put(6)] = 3
+        first.process.kill()
+        expected[put(8)] = 4
+        second = Command(*arguments)
+        assert second.line("Recording job 'edge'")
+        last = put(10)
+    with second:
+        assert second.wait() == 0
+    assert recorded(kept) == expected | {last: 5}
+    alerts = tailrace.open_results(kept)["$(high)"]
+    assert list(alerts.step) == list(range(last + 1))
+    assert (int(alerts.fired.sum()), set(alerts.run.values)) == (3, {client.job("edge").run})
+
+
+def test_a_command_runs_once_for_each_new_alert_until_the_job_is_cancelled(cluster, client, recipe):
+    log = recipe.parent / "alerts.log"
+    with one_rank(cluster.address) as put:
+        assert run("submit", cluster.address, recipe, "--name", "guard")[:2] == (0, "guard\n")
+        history = [put(9), put(0)]
+        eventually(lambda: client.status().jobs[-1].analyses[1].committed > history[-1])
+        action = f"cat >> {shlex.quote(str(log))}; echo acted"
+        with Command("watch", cluster.address, "guard", "--json", "--on-alert", action) as watch:
+            assert watch.line("Waiting for results")
+            steps = [put(value) for value in (6, 7, 0, 8, 8)]
+            next(client.job("guard").results("$(high)", start=steps[-1]))
+            assert run("cancel", cluster.address, "guard")[0] == 0
+            assert watch.wait() == 0
+    details = sorted(map(json.loads, log.read_text().splitlines()), key=lambda each: each["step"])
+    assert [(each["step"], each["value"]["peak"]) for each in details] == [(steps[0], 6), (steps[3], 8)]
+    assert all(json.loads(line)["job"] == "guard" for line in watch.out)
+    code, _, err = run("watch", cluster.address, "guard", "--start", 0, "--on-alert", "exit 3")
+    assert (code, err.count("exit code 3")) == (1, 3)
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("def analysis(arrays): ...", "must define a function `analyses"),
+        ("def analyses(arrays):\n    return arrays['psi']", "edge.py, line 2: KeyError: 'psi'"),
+        ("def analyses(arrays): ...", "must return a dict"),
+        ("def analyses(", "SyntaxError.*line 1"),
+    ],
+)
+def test_a_mistake_in_the_file_is_named(recipe, monkeypatch, text, message):
+    monkeypatch.syspath_prepend(recipe.parent)  # This restores the path afterwards.
+    recipe.write_text(text)
+    with pytest.raises(ValueError, match=message):
+        load_recipe(recipe)({})

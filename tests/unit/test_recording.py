@@ -1,0 +1,195 @@
+"""Recordings, written from made-up jobs. `tests/cluster/test_submit.py` records real ones."""
+
+import shutil
+from dataclasses import replace
+from itertools import count
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr.storage
+from numpy.testing import assert_array_equal
+
+import tailrace
+from tailrace import Result, ResultsMissed
+from tailrace.analyses.values import Alert
+from tailrace.client.tables import to_xarray
+from tailrace.protocol.labels import Labels
+from tailrace.recording import archive
+from tailrace.recording.recorder import Recorder
+
+SAMPLE = Path(__file__).parent / "samples" / "recording-1"
+RADIUS = Labels(("r",), {"r": (0.5, 1.0)}, "V", {"r": "m"})
+
+
+class Stream:
+    def __init__(self, items, batch):
+        self.items, self.batch = items, batch
+
+    def __next__(self):
+        if not self.items:
+            raise StopIteration
+        if isinstance(item := self.items.pop(0), Exception):
+            raise item
+        return item
+
+    def so_far(self):
+        return (next(self) for _ in range(min(self.batch - 1, len(self.items))))
+
+
+class Job:
+    def __init__(self, run, analyses, labels=None, batch=100):
+        self.run, self.analyses, self.batch, self._labels = run, analyses, batch, labels or {}
+
+    def labels(self, analysis):
+        return self._labels
+
+    def results(self, analysis, start):
+        items = [
+            each if isinstance(each, Exception) else replace(each, run=self.run)
+            for each in self.analyses[analysis]
+            if getattr(each, "step", start) >= start
+        ]
+        return Stream(items, self.batch)
+
+
+def ok(values, first=0):
+    return [Result(step, step / 2, "ok", value) for step, value in enumerate(values, first)]
+
+
+def record(directory, job, first_step=0):
+    with Recorder(directory) as recorder:
+        recorder.record(job, first_step)
+
+
+def write_sample(directory):
+    first = [
+        *ok([[1.0, 2.0], [3.0, 4.0]]),
+        Result(2, None, "skipped", reason="overload"),
+        *ok([[5.0, 6.0]], 3),
+    ]
+    record(directory, Job("first", {"profile": first}, {"": RADIUS}))
+    record(directory, Job("second", {"profile": ok([[7.0, 8.0]], 3)}, {"": RADIUS}), first_step=3)
+
+
+def test_the_sample_of_format_1_opens_and_takes_more_rows(tmp_path):
+    write_sample(tmp_path / "new")
+    old = shutil.copytree(SAMPLE, tmp_path / "old")
+    data = tailrace.open_results(old)["profile"]
+    xr.testing.assert_identical(data, tailrace.open_results(tmp_path / "new")["profile"])
+    assert_array_equal(data.value, [[1, 2], [3, 4], [np.nan, np.nan], [7, 8]])
+    assert list(data.run.values) == ["first"] * 3 + ["second"]
+    assert (data.value.sel(step=1, r=1.0), data.value.units, data.r.units) == (4, "V", "m")
+    record(old, Job("second", {"profile": ok([[7.0, 8.0], [9.0, 10.0]], 3)}, {"": RADIUS}))
+    assert_array_equal(tailrace.open_results(old)["profile"].value.sel(r=0.5), [1, 3, np.nan, 7, 9])
+
+
+def test_plain_xarray_opens_it(tmp_path):
+    alerts = [Result(0, 0.0, "warmup"), *ok([Alert(True, 3, 2.5, (4, 5))], 1)]
+    record(tmp_path, Job("a", {"blobs": alerts}, batch=1))
+    data = xr.open_zarr(tmp_path / "blobs.zarr")
+    assert set(data.coords) == {"step", "time", "status", "reason", "run", "superseded"}
+    assert list(data.status.values) == ["warmup", "ok"]
+    assert_array_equal(data.fired, [False, True])
+    assert_array_equal(data["index"], [[np.nan, np.nan], [4, 5]])
+
+
+def test_later_runs_hide_the_steps_that_they_go_back_over_and_delete_none(tmp_path):
+    def history(analysis, **options):
+        return list(tailrace.open_results(tmp_path, **options)[analysis].value.values)
+
+    record(tmp_path, Job("a", {"x": ok([0, 1, 2, 3]), "dropped": ok([0, 1, 2, 3])}))
+    record(tmp_path, Job("b", {"x": ok([13, 14], 3)}), first_step=3)
+    assert (history("x"), history("dropped")) == ([0, 1, 2, 13, 14], [0, 1, 2])
+    record(tmp_path, Job("c", {"x": []}), first_step=2)
+    record(tmp_path, Job("a", {"x": ok([0, 1, 2, 3])}))
+    assert history("x") == [0, 1]
+    record(tmp_path, Job("forgot first_step", {"x": ok([20])}))
+    assert (history("x"), history("x", superseded=True)) == ([20], [0, 1, 2, 3, 13, 14, 20])
+
+
+class Killed(Exception):
+    pass
+
+
+@pytest.mark.parametrize("writes", range(1, 42, 4))
+def test_a_recorder_that_dies_at_any_write_leaves_a_readable_store_and_no_gap(tmp_path, monkeypatch, writes):
+    results = [Result(0, 0.0, "warmup"), Result(1, 0.5, "warmup"), *ok([[2.0, 2.0], [3.0, 3.0]], 2)]
+    job, put, written = Job("a", {"x": results}, {"": RADIUS}, batch=2), zarr.storage._local._put, count()
+
+    def die(*arguments, **options):
+        if next(written) >= writes:
+            raise Killed
+        return put(*arguments, **options)
+
+    with monkeypatch.context() as patch, pytest.raises(Killed):
+        patch.setattr(zarr.storage._local, "_put", die)
+        record(tmp_path, job)
+    assert [list(each.step) for each in tailrace.open_results(tmp_path).values()] in ([], [[]], [[0, 1]])
+    record(tmp_path, job)
+    data = tailrace.open_results(tmp_path)["x"]
+    assert list(data.step) == [0, 1, 2, 3]
+    assert_array_equal(data.value.sel(r=1.0), [np.nan, np.nan, 2, 3])
+
+
+def test_missed_steps_get_rows_that_take_no_room(tmp_path):
+    picture = np.ones((1000, 1000))
+    record(tmp_path, Job("a", {"x": [ResultsMissed("x", range(3000)), *ok([picture], 3000)]}))
+    data = tailrace.open_results(tmp_path)["x"]
+    assert list(data.status.values) == ["missed"] * 3000 + ["ok"]
+    assert_array_equal(data.value[-1], picture)
+    assert data.value[0].isnull().all()
+
+
+def test_any_name_and_any_value_is_recorded(tmp_path):
+    value = {
+        "../a": 1j,
+        "row": np.uint8(255),
+        "zarr.json": "=text",
+        "step": {1},
+        "..": np.zeros(0),
+        "f": np.float16(2),
+    }
+    record(tmp_path / "kept", Job("a", {"../é %2F": ok([value])}))
+    assert [each.name for each in tmp_path.iterdir()] == ["kept"]
+    data = tailrace.open_results(tmp_path / "kept")["../é %2F"].sel(step=0)
+    assert {name: each.values.tolist() for name, each in data.items()} == {
+        "value...%2Fa": 1j,
+        "value.row": 255,
+        "value.zarr.json": "=text",
+        "value.step": "{1}",
+        "value...": [],
+        "f": 2,
+    }
+
+
+def test_a_value_that_changes_its_shape_type_or_coordinates_gets_another_variable(tmp_path, monkeypatch):
+    monkeypatch.setattr(archive, "MOST_FORMS", 3)
+    record(tmp_path, Job("a", {"x": ok([[1, 2], [0.5, 1.5], [3, 4]])}, {"": RADIUS}))
+    moved = Labels(("r",), {"r": (2.0, 3.0)})
+    record(tmp_path, Job("b", {"x": ok([[5, 6], 7], 3)}, {"": moved}), first_step=3)
+    data = tailrace.open_results(tmp_path)["x"]
+    assert [list(data[name].dropna("step").step) for name in sorted(data)] == [[0, 2], [1], [3]]
+    assert list(data["value#3_r"]) == [2, 3]
+    assert "is not recorded" in data.reason.values[4]
+
+
+def test_to_xarray_labels_the_axes_and_keeps_different_coordinates_apart():
+    labels = {"inner": RADIUS, "outer": Labels(("r",), {"r": (2.0, 3.0)}), "trace": Labels(("time",))}
+    data = to_xarray(ok([{"inner": np.ones(2), "outer": np.arange(2), "trace": np.ones(3)}]), labels)
+    assert [data[name].dims[1] for name in labels] == ["r", "outer_r", "trace_time"]
+    assert (data.outer.sel(step=0, outer_r=3.0), data.inner.units, data.r.units) == (1, "V", "m")
+
+
+def test_what_is_not_this_recorders_is_refused(tmp_path):
+    with pytest.raises(FileNotFoundError, match="--keep"):
+        tailrace.open_results(tmp_path)
+    with Recorder(tmp_path / "busy"), pytest.raises(OSError, match="another recorder"):
+        Recorder(tmp_path / "busy")
+    (tmp_path / "theirs.zarr").mkdir()
+    with pytest.raises(ValueError, match=r"has theirs\.zarr"):
+        Recorder(tmp_path)
+    (tmp_path / "recording.json").write_text('{"format": 2, "runs": 0}')
+    with pytest.raises(ValueError, match="has format 2"):
+        tailrace.open_results(tmp_path)
