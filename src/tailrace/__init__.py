@@ -10,6 +10,7 @@ __version__ = "0.3.0"
 
 if TYPE_CHECKING:
     from tailrace.analyses.alerts import alert as alert
+    from tailrace.analyses.averages import time_average as time_average
     from tailrace.analyses.derivatives import derivative as derivative
     from tailrace.analyses.pca import incremental_pca as incremental_pca
     from tailrace.bridge import Bridge as Bridge
@@ -26,6 +27,7 @@ if TYPE_CHECKING:
     from tailrace.graph import scan as scan
     from tailrace.graph import without_copies as without_copies
     from tailrace.local import LocalCluster as LocalCluster
+    from tailrace.offline import evaluate as evaluate
     from tailrace.protocol.arrays import Block as Block
     from tailrace.recording import open_results as open_results
 
@@ -46,6 +48,8 @@ _MODULES = {
     "map_chunks": "graph",
     "reduce_chunks": "graph",
     "without_copies": "graph",
+    "time_average": "analyses.averages",
+    "evaluate": "offline",
     "LocalCluster": "local",
     "Block": "protocol.arrays",
     "open_results": "recording",

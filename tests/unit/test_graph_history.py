@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tailrace import alert, derivative, scan
+from tailrace import alert, derivative, scan, time_average
 from tailrace.graph import history, source
 from tailrace.graph.compiler import compile_job
 from tailrace.protocol.arrays import Layout
@@ -201,3 +201,22 @@ def test_windows_that_never_meet_are_refused():
 def test_a_window_needs_whole_positive_numbers(size):
     with pytest.raises(ValueError, match="whole number of steps"):
         window(X, *size)
+
+
+@pytest.mark.parametrize("f", LAGGED)
+@pytest.mark.parametrize("dtype", ["f4", "c8", "u1", "?"])
+def test_a_time_average_is_the_trapezoidal_rule_over_the_used_steps(f, dtype):
+    data = (200 * abs(DATA[:8]) % 250 * (DATA[:8] > 0)).astype(dtype)
+    sim, used = Simulation({"x": data}, (3, [4]), times=1e9 + TIMES), [1, 2, 5, 6, 7]
+    values, times = f(data.astype(np.result_type(dtype, float)))[used], (1e9 + TIMES)[used]
+    means = [np.trapezoid(values[:n], times[:n], axis=0) / (times[n - 1] - times[0]) for n in range(2, 6)]
+    actual = sim.values(time_average(f(sim["x"])), skipped={0, 3, 4}, seed=2)
+    assert np.array(actual).dtype == values.dtype
+    np.testing.assert_allclose(actual, [values[0], *means], atol=1e-12)
+
+
+def test_a_time_average_fails_only_while_time_is_behind():
+    sim = Simulation({"x": np.array([[9.0], [2], [4], [99], [6]])}, times=[1, 1, 2, 0, 3])
+    results = sim.run(time_average(sim["x"])[:, 0])
+    assert [result.value for result in results] == [9, 2, 3, None, 4]
+    assert "0 follows 2" in results[3].reason

@@ -302,3 +302,13 @@ def test_the_reason_of_a_failure_can_always_be_sent(error, words):
 
     reason = SIM.run(X.map_blocks(fail, meta=np.empty((0, 0))))[0].reason
     assert words in reason.encode().decode()
+
+
+def test_a_batch_ends_when_its_caller_runs_out_of_time():
+    spec, runner = SIM.compile(X.time + X.time**2), Runner()
+    runner.receive(Load(0, 0, [0, 0, 0], STATIC_STEP), spec.program.pack())
+    runner.receive(Begin(0, []))
+    runner.receive(Stamped(0, 1.0))
+    runner.take()
+    assert runner.work(out_of_time=lambda: True) == []
+    assert runner.work()[-1][0] == Finished(0, 0)

@@ -10,6 +10,7 @@ import linecache
 import sys
 import traceback
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from copy import deepcopy
 from dataclasses import dataclass, field
 from typing import Any, TypeAlias
@@ -115,15 +116,18 @@ class Runner:
         """The step that `work` would run tasks of."""
         return min(self._runnable, default=None)
 
-    def work(self) -> Emitted:
-        """Runs a small batch of one step's tasks, and returns what to emit."""
+    def work(self, out_of_time: Callable[[], bool] = lambda: False) -> Emitted:
+        """Runs a small batch of one step's tasks, and returns what to emit.
+
+        `out_of_time` is asked after each task, and ends the batch early.
+        """
         number = self.next_step()
         if number is None:
             return self.take()
         step = self._steps[number]
         try:
             with np.errstate(all="ignore"):
-                self._advance(step)
+                self._advance(step, out_of_time)
         except (Exception, SystemExit) as error:
             self._emit(Outcome(self._load.epoch, number, "failed", _explain(error)))
             step.unfinished = 0
@@ -268,7 +272,7 @@ class Runner:
             return None
         return task.kind, window[lag - 1] if lag else step.number, task.home if task.kind == PIECE else 0
 
-    def _advance(self, step: _Step) -> None:
+    def _advance(self, step: _Step, out_of_time: Callable[[], bool]) -> None:
         while step.inbox:
             for number, value in parcels.unpack(step.inbox.pop()).items():
                 if number not in step.received:
@@ -280,6 +284,8 @@ class Runner:
             self._run(step, task)
             tasks += 1
             nbytes += task.nbytes
+            if out_of_time():
+                break
         if not step.ready:
             for worker in list(step.outbox):
                 values = parcels.pack(step.outbox.pop(worker), "a value that goes to another worker")

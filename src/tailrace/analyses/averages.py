@@ -1,0 +1,64 @@
+"""The mean over simulation time of the steps that an analysis used."""
+
+from functools import partial
+from operator import itemgetter
+from typing import Any, TypeAlias
+
+import dask.array as da
+import numpy as np
+from dask.delayed import delayed
+from numpy.typing import NDArray
+
+from tailrace.analyses.arguments import require_numbers
+from tailrace.analyses.moments import precise
+from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
+
+State: TypeAlias = tuple[Any, da.Array, da.Array]
+"""The first and the latest time, the mean so far, and the latest step."""
+
+
+def time_average(x: VirtualArray) -> VirtualArray:
+    """The mean of all steps so far, weighted by simulation time, in float64 or complex128.
+
+    It is the integral by the trapezoidal rule divided by the time since the first step, so uneven and skipped
+    steps need no care. The first step's mean is that step. A step whose time goes back is `failed`.
+    """
+    require_numbers("time_average", x)
+    if x.static:
+        raise TypeError("a static array has no time axis, and so no time_average")
+    return scan(_advance, _initial, (x, x.time))
+
+
+def _initial(first: tuple[da.Array, da.Array]) -> State:
+    step, _ = first
+    zeros = partial(da.zeros, step.shape, chunks=step.chunks)
+    return np.full(2, np.nan), zeros(dtype=precise(step.dtype)), zeros(dtype=step.dtype)
+
+
+def _advance(state: State, now: tuple[da.Array, da.Array]) -> tuple[State, da.Array]:
+    (times, mean, previous), (step, time) = state, now
+    interval = delayed(without_copies(_next_interval))(times, time)
+    times = map_chunks(itemgetter(0), interval, chunks=times.chunks, dtype=times.dtype)
+    update = without_copies(_next_mean)
+    mean = map_chunks(update, mean, previous, step, interval[1], chunks=mean.chunks, dtype=mean.dtype)
+    return (times, mean, step), mean
+
+
+def _next_interval(times: NDArray[np.float64], time: float) -> tuple[NDArray[np.float64], float | None]:
+    """The new times, and the latest interval's share of all time. That is None until some has passed."""
+    start, latest = (time, time) if np.isnan(times[0]) else times
+    if not latest <= time < np.inf or start == -np.inf:
+        raise ValueError(
+            f"a time average needs finite times that do not go back, but {time:g} follows {latest:g}: "
+            "have rank 0 pass an increasing `time` to put"
+        )
+    return np.array([start, time]), float((time - latest) / (time - start)) if time > start else None
+
+
+def _next_mean(mean: NDArray[Any], previous: NDArray[Any], step: NDArray[Any], share: float | None) -> Any:
+    if share is None:
+        return np.array(step, mean.dtype)
+    updated = np.add(previous, step, dtype=mean.dtype)
+    updated *= share / 2
+    updated += (1 - share) * mean
+    return updated

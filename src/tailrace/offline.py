@@ -1,0 +1,156 @@
+"""Runs a recipe on recorded arrays, in this process, with the cluster's own compiler and runner."""
+
+import pickle
+from collections.abc import Callable, Collection, Iterator, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from tailrace.client import Result
+from tailrace.executor.runner import Runner
+from tailrace.graph import VirtualArray, compile_job, source
+from tailrace.protocol import tasks
+from tailrace.protocol.arrays import Block, assemble
+from tailrace.protocol.jobs import AnalysisSpec, Part
+from tailrace.protocol.machine import Payload
+
+Recipe = Callable[[Mapping[str, VirtualArray]], Mapping[str, VirtualArray]]
+
+_STATIC_STEP = -1
+_TIME_NAMES = ("time", "t", "step")
+
+
+def evaluate(
+    recipe: Recipe,
+    arrays: Mapping[Any, Any],
+    time: ArrayLike | None = None,
+    *,
+    static: Collection[str] = (),
+) -> dict[str, list[Result]]:
+    """Each analysis' results, as a cluster would publish them if one rank put these arrays step by step.
+
+    `arrays` maps names to NumPy arrays with time first, or to xarray arrays. It can be an xarray Dataset.
+    `time` has each step's simulation time. By default that is xarray's coordinate, or the step's number.
+    `static` names arrays that have no time axis. With xarray, those that lack the time dimension do too.
+    """
+    if not callable(recipe):
+        raise TypeError('evaluate takes a function such as lambda arrays: {"low": arrays["phi"].min(axis=1)}')
+    recording = _Recording(arrays, time, static)
+    layouts = assemble([{name: recording.block(name) for name in recording.arrays}])
+    analyses = recipe(_VirtualArrays({name: source("", layout) for name, layout in layouts.items()}))
+    job = compile_job("evaluate", analyses, deadline_s=np.inf)
+    return {spec.name: list(_results(spec, recording)) for spec in job.analyses}
+
+
+class _VirtualArrays(dict[str, VirtualArray]):
+    def __missing__(self, name: str) -> VirtualArray:
+        raise KeyError(f"the recipe asks for the array {name!r}, but evaluate was given only {list(self)}")
+
+
+class _Recording:
+    """The given arrays. They are read one step at a time, so they may be files larger than memory."""
+
+    def __init__(self, arrays: Mapping[Any, Any], time: ArrayLike | None, static: Collection[str]) -> None:
+        if not isinstance(arrays, Mapping):
+            raise TypeError('evaluate takes its arrays by name, as in {"phi": history}')
+        self.arrays: dict[str, Any] = {
+            str(name): x if hasattr(x, "dtype") else np.asarray(x) for name, x in arrays.items()
+        }
+        self.static = {static} if isinstance(static, str) else set(static)
+        if unknown := self.static - self.arrays.keys():
+            raise KeyError(f"`static` names {sorted(unknown)}, but the arrays are {list(self.arrays)}")
+        self.static |= {name for name, x in self.arrays.items() if not x.shape}
+        coordinate = self._put_time_first()
+        lengths = {name: x.shape[0] for name, x in self.arrays.items() if name not in self.static}
+        if len(set(lengths.values())) != 1:
+            raise ValueError(
+                f"the arrays must have one number of steps on their first axes, but have {lengths}: "
+                "name those that have no time axis in `static`"
+            )
+        self.times = _times(coordinate if time is None else time, max(lengths.values()))
+
+    def _put_time_first(self) -> Any:
+        """Finds the time dimension of the xarray arrays, and returns its coordinate, if there is one."""
+        labelled = {
+            name: x for name, x in self.arrays.items() if hasattr(x, "dims") and name not in self.static
+        }
+        if not labelled:
+            return None
+        dims = [dim for x in sorted(labelled.values(), key=lambda x: -x.ndim) for dim in x.dims]
+        dim = next((name for name in _TIME_NAMES if name in dims), dims[0])
+        coordinate = None
+        for name, x in labelled.items():
+            if dim not in x.dims:
+                self.static.add(name)
+                continue
+            self.arrays[name] = x = x.transpose(dim, ...)
+            # A table of results has a `time` for each `step`.
+            if found := [x.coords[n] for n in ("time", dim) if n in x.coords and x.coords[n].dims == (dim,)]:
+                if coordinate is not None and not np.array_equal(coordinate, found[0]):
+                    raise ValueError(f"{name!r} has other times than the arrays before it: use xarray.align")
+                coordinate = found[0]
+        return coordinate
+
+    def block(self, name: str) -> Block:
+        x, static = self.arrays[name], name in self.static
+        shape = x.shape if static else x.shape[1:]
+        return Block(shape, (0,) * len(shape), shape, self._dtype(name), static=static)
+
+    def piece(self, spec: AnalysisSpec, step: int) -> Iterator[tuple[tasks.Arrived, Payload]]:
+        """What an analysis reads of one step, with a tile for each box."""
+        reads = [r for r in spec.reads.get(0, ()) if (r.array in self.static) == (step == _STATIC_STEP)]
+        for tile, read in enumerate(reads):
+            key = [slice(*span) for span in read.box]
+            values = self.arrays[read.array][(*key, ...) if step == _STATIC_STEP else (step, *key, ...)]
+            if np.ma.is_masked(values):
+                raise ValueError(f"{read.array!r} has masked elements: pass its filled(np.nan)")
+            payload = np.asarray(values, self._dtype(read.array)).tobytes()
+            yield tasks.Arrived(step, 0, [Part(read.array, read.box, 0, "C")], tile, len(reads)), payload
+
+    def _dtype(self, name: str) -> np.dtype[Any]:
+        dtype: np.dtype[Any] = np.dtype(self.arrays[name].dtype).newbyteorder("=")
+        return dtype
+
+
+def _times(given: Any, steps: int) -> NDArray[np.float64]:
+    """Dates become the seconds since the first, and durations become seconds."""
+    times: NDArray[Any] = np.arange(steps) if given is None else np.asarray(given)
+    if times.dtype.kind in "Mm":
+        times = (times - times[:1] if times.dtype.kind == "M" else times) / np.timedelta64(1, "s")
+    if times.shape != (steps,) or times.dtype.kind not in "iuf":
+        raise ValueError(
+            f"`time` must have one real number for each of the {steps} steps, "
+            f"but has the shape {times.shape} and the type {times.dtype}"
+        )
+    return times.astype(np.float64)
+
+
+def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
+    """Plays the store of a cluster that has one worker and one rank."""
+    runner = Runner()
+    runner.receive(tasks.Load(0, 0, [0, 0], _STATIC_STEP), spec.program.pack())
+    ((loaded, _),) = runner.take()
+    if isinstance(loaded, tasks.Loaded) and loaded.error:
+        raise ValueError(f"analysis {spec.name!r} cannot be loaded: {loaded.error}")
+    for arrived, payload in recording.piece(spec, _STATIC_STEP):
+        runner.receive(arrived, payload)
+    state: dict[int, bytes] = dict.fromkeys(spec.state_bytes, b"")
+    earlier: list[int] = []
+    for step in spec.steps.between(0, len(recording.times)):
+        time = float(recording.times[step])
+        runner.receive(tasks.Retain(step, earlier))
+        runner.receive(tasks.Begin(step, earlier))
+        runner.receive(tasks.Stamped(step, time))
+        for arrived, payload in recording.piece(spec, step):
+            runner.receive(arrived, payload)
+        for home, payload in state.items():
+            runner.receive(tasks.Carry(step, home), payload)
+        emitted = []
+        while runner.next_step() is not None:
+            emitted += runner.work()
+        outcome, value = next((each, load) for each, load in emitted if isinstance(each, tasks.Outcome))
+        if outcome.status != "failed":
+            state = {each.home: bytes(load) for each, load in emitted if isinstance(each, tasks.Carried)}
+        yield Result(step, time, outcome.status, pickle.loads(value) if value else None, outcome.reason)
+        earlier = [step, *earlier][: spec.depth]
