@@ -136,9 +136,7 @@ def overview(timed, workers, ranks, jobs, steps):
 
             url = timed("dashboard, start to last step", catch_up)
             sheets = timed("dashboard, reload", lambda: reload(url, cluster))
-            top = sheets[0]["plots"][0]["lines"][0][
-                "values"
-            ]
+            top = sheets[0]["plots"][0]["lines"][0]["values"]
             assert_array_equal(np.frombuffer(b64decode(top["bytes"]), top["dtype"]), data[:, 0].max(axis=1))
             metrics = timed("/metrics", lambda: get(f"{url}metrics", cluster))
             assert metrics.count(b'state="serving"') == workers

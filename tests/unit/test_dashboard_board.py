@@ -113,6 +113,14 @@ def test_a_run_that_skips_is_never_green():
     assert room.states == ("running", "No alert is firing") and room.snapshot.skip_reason == ""
 
 
+def test_results_count_as_steps_while_the_status_stands_still():
+    room = Room()
+    for step in range(10):
+        room.wait(1)
+        room.publish(step, alert(1))
+    assert (room.snapshot.run.state, room.snapshot.last_step_age_s) == ("running", 0)
+
+
 def test_an_alert_that_falls_behind_is_unknown():
     room = Room()
     room.put(alert(1))

@@ -126,6 +126,8 @@ class Board:
         panel.record(result, drawing)
         panel.version = self._tick()
         if self._pace and drawing:
+            # Steps that were admitted ahead still flow while the status stands still for want of a scheduler.
+            self._pace.note_reached(result.step + 1, now)
             panel.delay_s = self._pace.waited_s(result.step, now)
         if panel.alerts and panel.alerts.firing:  # Pictures of this step now have a place to mark.
             for other in self._panels():

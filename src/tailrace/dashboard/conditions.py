@@ -1,5 +1,6 @@
 """The states that the page shows, and their rules. Nothing is called good without fresh evidence."""
 
+from collections.abc import Callable
 from typing import Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct
@@ -86,9 +87,11 @@ def of_analysis(
         since = f"since step {firing.first_step}{' or earlier' * firing.maybe_earlier}"
         found = firing.latest
         detail = f"peak {found.peak} at {found.place}, {counted(found.count, 'cell')}, {since}"
-        return Condition("firing", "bad", f"{detail} (as of step {found.step}; {doubt})" if doubt else detail)
+        return Condition(
+            "firing", "bad", f"{detail} (as of step {found.step}; {doubt.detail})" if doubt else detail
+        )
     if doubt:
-        return Condition("failing" if panel.failing else "unknown", "warning", doubt)
+        return Condition("unknown", "warning", doubt.detail) if panel.alerts else doubt
     if not panel.latest:
         return Condition("waiting", "neutral", "no value yet")
     return Condition("quiet" if panel.alerts else "live", "good")
@@ -97,41 +100,43 @@ def of_analysis(
 def banner(watches: list[Watch], cluster: Condition, run: RunStatus | None) -> Condition:
     """The one line that sums up all alerts."""
 
-    def listed(*states: str) -> list[str]:
+    def listed(keep: Callable[[Panel, Condition], object]) -> list[str]:
         return [
             f"{panel.job} / {panel.analysis}: {condition.detail}"
             for panel, condition in watches
-            if condition.state in states and (panel.alerts or condition.tone == "warning")
+            if keep(panel, condition)
         ]
 
-    if firing := listed("firing"):
+    if firing := listed(lambda _, condition: condition.tone == "bad"):
         return Condition("ALERT" if len(firing) == 1 else f"{len(firing)} ALERTS", "bad", " · ".join(firing))
     over = run is not None and run.state != "running"
     if cluster.tone == "bad" and not over:
         return Condition("Alerts unknown", "warning", cluster.detail)
-    if blind := listed("unknown", "failing"):
+    if blind := listed(lambda _, condition: condition.tone == "warning"):
         return Condition("Alerts unknown", "warning", " · ".join(blind))
-    stopped = " · ".join(listed("ended", "cancelled"))
+    stopped = " · ".join(listed(lambda panel, condition: panel.alerts and condition.tone == "neutral"))
     if run and run.state == "aborted":
         return Condition("The run was aborted", "warning", " · ".join(filter(None, [run.reason, stopped])))
     if over:
         return Condition("The run has ended", "neutral", stopped)
     if stopped:
         return Condition("No longer watched", "neutral", stopped)
-    if quiet := listed("quiet"):
+    if quiet := listed(lambda _, condition: condition.tone == "good"):
         return Condition("No alert is firing", "good", f"{counted(len(quiet), 'alert')} watching")
     return Condition("No alert is watching", "neutral")
 
 
-def _doubt(panel: Panel, run: Condition, waited_s: float, patience_s: float) -> str:
-    """Why the analysis may not know what the simulation is doing now. Empty if it does."""
-    if run.state in ("stalled", "unknown"):
-        return run.detail[0].lower() + run.detail[1:]
+def _doubt(panel: Panel, run: Condition, waited_s: float, patience_s: float) -> Condition | None:
+    """Why the analysis may not know what the simulation is doing now. None if it does."""
     if panel.failing:
-        return "it is failing"
+        return Condition("failing", "warning", "it is failing")
+    if run.state in ("stalled", "unknown"):
+        return Condition("no steps", "warning", run.detail[0].lower() + run.detail[1:])
     if waited_s > patience_s:
-        return f"it is {duration(waited_s)} behind"
+        return Condition("behind", "warning", f"it is {duration(waited_s)} behind")
     recent = list(panel.statuses)[-WATCHED_RESULTS:]
     if missed := sum(status not in ("ok", "warmup") for status in recent):
-        return f"it missed {missed} of its last {counted(len(recent), 'step')}"
-    return ""
+        return Condition(
+            "with gaps", "warning", f"it missed {missed} of {counted(len(recent), 'recent step')}"
+        )
+    return None

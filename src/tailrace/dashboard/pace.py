@@ -30,8 +30,12 @@ class Pace:
 
     def note(self, run: RunStatus, now: float) -> None:
         self._counts = run.accepted, run.skipped
-        if run.step > self._samples[-1].step:
-            self._samples.append(_Sample(run.step, run.accepted, run.skipped, now))
+        self.note_reached(run.step, now)
+
+    def note_reached(self, step: int, now: float) -> None:
+        """Every step before this one has been put."""
+        if step > self._samples[-1].step:
+            self._samples.append(_Sample(step, *self._counts, now))
             self.has_stepped = True
 
     def age_s(self, now: float) -> float:

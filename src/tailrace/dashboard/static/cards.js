@@ -18,7 +18,8 @@ class Card {
   #sheet = null;
 
   constructor(panel) {
-    const name = element("span", "name", element("small", "", `${panel.job} / `), panel.analysis);
+    const job = [element("small", "job", panel.job), element("small", "", " / ")];
+    const name = element("span", "name", ...job, element("span", "analysis", panel.analysis));
     name.title = named(panel);
     const enlarge = button("⤢", "Enlarge", () => {
       enlarge.ariaPressed = this.box.classList.toggle("large");

@@ -100,7 +100,10 @@ export class Chart {
     const scale = this.#scene?.[name];
     if (!scale) return [];
     const labelPx = 24 + CHARACTER_PX * Math.max(...scale.ticks(5).map((tick) => scale.spell(tick).length), 3);
-    return scale.ticks(name === "x" ? Math.max(1, this.sizePx.x / labelPx) : Math.max(3, this.sizePx.y / Y_TICK_PX));
+    const room = name === "x" ? Math.max(1, this.sizePx.x / labelPx) : Math.max(3, this.sizePx.y / Y_TICK_PX);
+    // One tick alone tells nothing of the scale, so two may stand a little closer than usual.
+    const ticks = scale.ticks(room);
+    return ticks.length < 2 && room > 1.5 ? scale.ticks(1.6 * room) : ticks;
   }
 
   // The painter works in CSS pixels, from the top left corner of the plot.

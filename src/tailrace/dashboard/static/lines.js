@@ -89,7 +89,8 @@ export function drawBars(tile) {
         const top = height * (1 - y.share(100 * share));
         ctx.fillStyle = COLOURS[Math.min(mode, COLOURS.length - 1)];
         ctx.fillRect(slot * (mode + 0.1), top, slot * 0.8, Math.max(1, height - top));
-        if (slot > 28) ctx.fillText(`${number(100 * share, 2)}%`, slot * (mode + 0.5), top - 8);
+        const label = `${number(100 * share, 2)}%`;
+        if (ctx.measureText(label).width < slot) ctx.fillText(label, slot * (mode + 0.5), top - 8);
       });
     };
     const describe = (share) => {

@@ -17,7 +17,7 @@ let latest = null;
 function show(snapshot) {
   latest = snapshot;
   byId("room").hidden = false;
-  document.body.classList.remove("stale");
+  document.body.classList.toggle("stale", !snapshot.up);
   for (const part of [showStates, showFlow, showAlerts, showJobs, showWorkers]) part(snapshot);
   showToolbar(snapshot.held);
   showPanels(snapshot.panels);

@@ -98,5 +98,5 @@ export function showWorkers({ status, departed }) {
   }));
   fillTable(byId("workers"), rows);
   write(byId("serving"), `${serving.length} of ${workers.length - departed.length} serving`);
-  write(byId("workers-note"), isMany ? "A square fills with its worker's memory. Listed: the troubled and the fullest." : "");
+  write(byId("workers-note"), isMany ? "Squares show memory. Listed: the troubled and the fullest." : "");
 }
