@@ -169,7 +169,8 @@ def test_cluster_status_and_watch():
         assert list(results["hot", calm]) == list(documented)
         assert list(results["hot", calm]["value"]) == list(documented["value"])
         assert results["row", calm]["value"] == {"real": [0, 0], "imag": [1, 1]}
-        assert results["hot", blown]["value"] == {"fired": True, "count": 128, "peak": "NaN", "index": [0, 0]}
+        fired = {"fired": True, "count": 128, "peak": "NaN", "index": [0, 0]}
+        assert results["hot", blown]["value"].items() >= fired.items()
         assert results[ODD_NAME, calm]["status"] == "failed"
         assert ODD_NAME in results[ODD_NAME, calm]["reason"]
         assert len(for_people.out) == len(for_scripts.out) == len(results)

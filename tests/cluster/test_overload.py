@@ -11,6 +11,7 @@ from benchmarks import overload
 from benchmarks.overload import TINY, small_run
 from benchmarks.simulation import Pace
 from benchmarks.workload import THRESHOLD, Field
+from tests.cluster.commands import one_rank
 
 
 def alert_only(x):
@@ -37,25 +38,22 @@ def test_admission_follows_a_change_of_pace():
 
 
 def test_a_reader_that_falls_behind_is_told_exactly_what_it_missed():
-    with (
-        small_run(Field(1, TINY, seed=3), workers=1, analyses=alert_only) as run,
-        tailrace.Client(run.cluster.address) as idler,
-    ):
-        neglected = idler.job("main").results("alert", start=0, timeout=30)
-        phases = [run.play(Pace([0.0]))]
-        told = [next(neglected).step]
-        while sum(len(phase.accepted) for phase in phases) < 6000:
-            phases.append(run.play(Pace([0.001] * 1000)))
-        steps, missed = phases[-1].played.steps.stop, 0
-        while len(told) < steps:
+    """The worker has room for 45 MB of results, and each has 2 MB."""
+    with tailrace.LocalCluster(1, memory_limit="1GB") as cluster, tailrace.Client(cluster.address) as client:
+        with one_rank(cluster.address, (500, 500)) as put:
+            neglected = client.submit({"all": client.array("phi")}).results("all", start=0, timeout=30)
+            put(0)
+            told, missed = [next(neglected).step], 0
+            values = {put(value): value for value in range(1, 60)}
+        while len(told) <= max(values):
             try:
-                told.append(next(neglected).step)
+                told.append((result := next(neglected)).step)
+                assert result.step not in values or (result.value == values[result.step]).all()
             except tailrace.ResultsMissed as error:
                 told += error.steps
                 missed += len(error.steps)
-    assert run.checker.errors == []
-    assert told == list(range(steps))
-    assert 0 < missed < steps - 1000
+    assert told == list(range(max(values) + 1))
+    assert 0 < missed <= len(told) - 20
 
 
 def test_a_job_that_cannot_fit_is_refused_with_the_figures():
