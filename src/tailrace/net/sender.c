@@ -24,6 +24,7 @@
 #define NEVER INT64_MAX
 #define NS_PER_S 1000000000
 #define BUFFERS_PER_WRITE 64
+#define FIRST_SOCKET 2
 #define CAPSULE_NAME "tailrace.net._sender.Queue"
 
 typedef struct Item {
@@ -31,6 +32,7 @@ typedef struct Item {
     Py_buffer view;
     Py_ssize_t written_bytes;
     int64_t due_ns; /* The earliest time at which it may be written. */
+    bool ends_push;
 } Item;
 
 typedef struct Queue {
@@ -47,7 +49,8 @@ typedef struct Queue {
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static Queue *active;
 static Item *finished;
-static int alarm_fd = -1, finished_fd = -1;
+static bool release_due; /* Python is woken once for each push, and not for each of its buffers. */
+static int alarm_fd = -1, nudge_fd = -1, finished_fd = -1;
 static int64_t alarm_ns = NEVER;
 
 static int64_t now_ns(void) {
@@ -56,7 +59,7 @@ static int64_t now_ns(void) {
     return (int64_t)now.tv_sec * NS_PER_S + now.tv_nsec;
 }
 
-/* The thread is woken by a timer, so that a send with a delay wakes nobody while `put` is running. */
+/* The timer ends a delay, so that a send with one wakes nobody while `put` is running. */
 static void set_alarm(int64_t at_ns) {
     struct itimerspec when = {0};
     if (at_ns != NEVER) when.it_value = (struct timespec){at_ns / NS_PER_S, at_ns % NS_PER_S};
@@ -66,6 +69,7 @@ static void set_alarm(int64_t at_ns) {
 
 static void finish_first(Queue *queue) {
     Item *item = queue->first;
+    release_due |= item->ends_push;
     queue->first = item->next;
     item->next = finished;
     finished = item;
@@ -86,15 +90,20 @@ static void tidy(Queue *queue) {
     if (queue->abandoned) free(queue);
 }
 
-/* Has the thread look at the queue when its first item is due. */
-static void activate(Queue *queue) {
-    if (queue->fd < 0 || !queue->first) return;
-    if (!queue->active) {
-        queue->active = true;
-        queue->next_active = active;
-        active = queue;
-    }
+/* Has the thread look at the queue when its first item is due. Returns whether that takes a `nudge`. */
+static bool activate(Queue *queue) {
+    if (queue->active || queue->fd < 0 || !queue->first) return false;
+    queue->active = true;
+    queue->next_active = active;
+    active = queue;
+    if (queue->first->due_ns <= now_ns()) return true;
     set_alarm(Py_MIN(alarm_ns, queue->first->due_ns));
+    return false;
+}
+
+/* Wakes the thread now, which costs less than a timer. It is called without the mutex. */
+static void nudge(void) {
+    eventfd_write(nudge_fd, 1);
 }
 
 /* Writes as much as the socket takes now. The mutex is let go of during the write. */
@@ -122,7 +131,7 @@ static void write_some(Queue *queue) {
     }
 }
 
-/* What the thread waits for: the alarm in place 0, and then the sockets that have something due. */
+/* What the thread waits for: the nudge, the alarm, and then the sockets that have something due. */
 typedef struct {
     struct pollfd *fds;
     Queue **queues;
@@ -147,7 +156,7 @@ static bool add_wait(Waits *waits, int fd, short events, Queue *queue) {
 /* Takes idle queues off the list, adds those that are due to `waits`, and sets the alarm for the others. */
 static void plan(Waits *waits) {
     int64_t now = now_ns(), next_ns = NEVER;
-    waits->count = 1;
+    waits->count = FIRST_SOCKET;
     for (Queue **place = &active, *queue; (queue = *place);) {
         if (is_over(queue) || !queue->first) {
             *place = queue->next_active;
@@ -170,12 +179,14 @@ static void *run(void *argument) {
     pthread_mutex_lock(&mutex);
     for (;;) {
         plan(waits);
-        bool has_finished = finished != NULL;
+        bool wake_python = release_due;
+        release_due = false;
         pthread_mutex_unlock(&mutex);
-        if (has_finished) eventfd_write(finished_fd, 1);
+        if (wake_python) eventfd_write(finished_fd, 1);
         poll(waits->fds, waits->count, -1);
+        if (waits->fds[0].revents) eventfd_read(nudge_fd, &(eventfd_t){0});
         pthread_mutex_lock(&mutex);
-        for (size_t i = 1; i < waits->count; i++)
+        for (size_t i = FIRST_SOCKET; i < waits->count; i++)
             if (waits->fds[i].revents && !is_over(waits->queues[i])) write_some(waits->queues[i]);
     }
     return NULL;
@@ -185,8 +196,9 @@ static void *run(void *argument) {
 static int start_thread(void) {
     static Waits waits;
     if (alarm_fd < 0 && (alarm_fd = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) < 0) return errno;
+    if (nudge_fd < 0 && (nudge_fd = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) < 0) return errno;
     waits.count = 0;
-    if (!add_wait(&waits, alarm_fd, POLLIN, NULL)) return ENOMEM;
+    if (!add_wait(&waits, nudge_fd, POLLIN, NULL) || !add_wait(&waits, alarm_fd, POLLIN, NULL)) return ENOMEM;
     if ((finished_fd = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) < 0) return errno;
     sigset_t all, before;
     pthread_t thread;
@@ -212,8 +224,9 @@ static void after_fork_in_parent(void) {
 /* A child has no thread, and must not set its parent's alarm. It starts afresh if it ever sends. */
 static void after_fork_in_child(void) {
     close(alarm_fd);
+    close(nudge_fd);
     close(finished_fd);
-    alarm_fd = finished_fd = -1;
+    alarm_fd = nudge_fd = finished_fd = -1;
     alarm_ns = NEVER;
     active = NULL;
     pthread_mutex_unlock(&mutex);
@@ -241,9 +254,10 @@ static void end(Queue *queue, bool abandoned) {
     pthread_mutex_lock(&mutex);
     queue->closed = true;
     queue->abandoned = abandoned;
-    if (queue->active) set_alarm(now_ns());
+    bool was_active = queue->active;
     tidy(queue);
     pthread_mutex_unlock(&mutex);
+    if (was_active) nudge();
     release_finished();
 }
 
@@ -261,8 +275,7 @@ static PyObject *start(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)
 }
 
 static PyObject *release(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
-    eventfd_t count;
-    eventfd_read(finished_fd, &count);
+    eventfd_read(finished_fd, &(eventfd_t){0});
     release_finished();
     Py_RETURN_NONE;
 }
@@ -285,8 +298,9 @@ static PyObject *attach(PyObject *Py_UNUSED(module), PyObject *arguments) {
     if (fd < 0) return PyErr_SetFromErrno(PyExc_OSError);
     pthread_mutex_lock(&mutex);
     queue->fd = fd;
-    activate(queue);
+    bool is_due = activate(queue);
     pthread_mutex_unlock(&mutex);
+    if (is_due) nudge();
     return PyLong_FromLong(fd);
 }
 
@@ -312,14 +326,17 @@ static PyObject *push(PyObject *Py_UNUSED(module), PyObject *arguments) {
         else if (last) last = last->next = item;
         else first = last = item;
     }
+    bool is_due = false;
     pthread_mutex_lock(&mutex);
     if (first && !is_over(queue)) {
+        last->ends_push = true;
         *(queue->first ? &queue->last->next : &queue->first) = first;
         queue->last = last;
         first = NULL;
-        activate(queue);
+        is_due = activate(queue);
     }
     pthread_mutex_unlock(&mutex);
+    if (is_due) nudge();
     int status = PyList_SetSlice(buffers, 0, PY_SSIZE_T_MAX, NULL);
     release_items(first);
     return status < 0 ? NULL : PyLong_FromSsize_t(size_bytes);
