@@ -14,7 +14,7 @@ def wheel(folder):
     """By way of the source distribution, so that a file missing from either shows."""
     source = folder / "source"
     shutil.copytree(ROOT / "src", source / "src", ignore=shutil.ignore_patterns("*.so", "*.egg-info"))
-    for name in ("pyproject.toml", "README.md"):
+    for name in ("pyproject.toml", "setup.py", "README.md"):
         shutil.copy(ROOT / name, source)
     run("uv", "build", "--python", sys.executable, "--out-dir", folder, source)
     shutil.rmtree(source)
