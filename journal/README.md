@@ -19,6 +19,8 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [stall.md](stall.md) | What does `put` cost beyond its copy? |
 | [reservations.md](reservations.md) | How does `put` keep its bound when the contract changes? |
 | [transport.md](transport.md) | How do 48 MB get from a rank to a worker? |
+| [links.md](links.md) | How do pieces go out while the solver holds the GIL, and what does a link's end prove? |
+| [priorities.md](priorities.md) | How does an ordinary user's worker give its core to the urgent analysis? |
 | [small-pieces.md](small-pieces.md) | What limits the rate and the alert on 1 MiB pieces? |
 | [task-batching.md](task-batching.md) | A task for each piece, or one batch for each worker? |
 | [kernels.md](kernels.md) | Tiled NumPy or native kernels? |

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 import tailrace
+from tailrace.protocol import pythons
 from tests.cluster.playing import published, run, values
 
 LIMIT_BYTES = 400_000_000
@@ -117,3 +118,43 @@ def test_no_two_executors_draw_the_same_numbers(cluster, client):
         job = client.submit({"one": noise, "other": noise})
         ranks.put(3)
     assert len(np.unique([values(results) for results in published(job).values()])) == 2 * 3 * 4
+
+
+def test_only_a_job_with_bytecode_needs_the_workers_python(cluster, client, monkeypatch):
+    workers_python = pythons.VERSION
+    monkeypatch.setattr(pythons, "VERSION", "3.99")
+    with run(cluster, ones(4), {"x": (4,)}) as ranks:
+        x = client.array("x")
+        with pytest.raises(tailrace.JobRefused, match=f"Python 3.99, which Python {workers_python} cannot"):
+            client.submit({"own": x.map_blocks(lambda block: 2 * block + 1)})
+        job = client.submit({"sum": (2 * x + 1).sum(axis=1), "alert": tailrace.alert(x, above=5)})
+        ranks.put(1)
+    assert values(published(job)["sum"]) == [12]
+
+
+def test_a_costly_analysis_stands_behind_a_cheap_one_only_while_that_runs(cluster, client):
+    def niceness(block):
+        until = time.thread_time() + 0.02
+        while block.size and time.thread_time() < until:
+            pass
+        return 0 * block + os.getpriority(os.PRIO_PROCESS, 0)
+
+    with run(cluster, ones(4), {"x": (4,)}) as ranks:
+        x = client.array("x")
+        costly = client.submit({"nice": x.map_blocks(niceness, dtype="float32").max(axis=1)})
+        results = costly.results("nice", timeout=60)
+
+        def comes_to(wanted):
+            for _ in range(30):
+                ranks.put(1)
+                if wanted(next(results).value):
+                    return True
+                time.sleep(0.1)
+            return False
+
+        usual = min(19, os.getpriority(os.PRIO_PROCESS, 0) + 2)
+        assert comes_to(lambda nice: nice == usual)
+        cheap = client.submit({"sum": x.sum(axis=1)})
+        assert comes_to(lambda nice: nice == min(19, usual + 10))
+        cheap.cancel()
+        assert comes_to(lambda nice: nice == usual)

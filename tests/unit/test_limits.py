@@ -10,11 +10,13 @@ import psutil
 import pytest
 
 from tailrace.net import hosts, loops
-from tailrace.net.progress import MOST_DEMOTION, Progress
+from tailrace.net.progress import IDLE, MOST_DEMOTION, Progress
 from tailrace.protocol.placement import Member
 from tailrace.scheduler.placing import with_limits
+from tailrace.worker.executors import Executor
 from tailrace.worker.limits import ceilings
 from tailrace.worker.precedence import HUNG_S, Claim, demotions
+from tests.system import eventually
 
 
 def limits_of(*members):
@@ -104,3 +106,31 @@ def test_a_new_thread_undoes_a_demotion_without_any_privilege():
         thread.submit(executor.take_over).result()
         assert thread.submit(standing).result() == standing()
     assert not executor.is_promoted()
+
+
+def test_a_task_is_stuck_while_it_sleeps_or_has_a_core_but_not_while_it_waits_for_one():
+    executor = Executor(0, 0, deadline_s=None)
+    words = Progress(os.dup(executor._progress.fd))
+    executor._gauge = psutil.Process()
+    used_s = []
+    executor.cpu_s = lambda: sum(used_s)
+    executor.kill = lambda *_, **__: pytest.fail("a slow task was killed")
+
+    def stuck_s_after(seconds, core_share=0.0):
+        for _ in range(10 * seconds):
+            used_s.append(core_share / 10)
+            executor.watch()
+        return executor.stuck_s()
+
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(words.take_over).result()
+        eventually(lambda: psutil.Process(words.thread()).status() == psutil.STATUS_SLEEPING)
+        words.mark(IDLE)
+        assert stuck_s_after(30) == 0
+        words.mark(7)
+        assert stuck_s_after(200) == 200
+    words.mark(7)  # The next task of the same step.
+    assert executor.stuck_s() == 0
+    words.take_over()  # This thread is runnable whenever it looks at itself.
+    assert stuck_s_after(30, core_share=0) == 0
+    assert stuck_s_after(30, core_share=0.5) == pytest.approx(15)

@@ -41,6 +41,9 @@ def report_errors(command: Callable[[], int | None]) -> int:
 
 def _interrupt_once() -> None:
     """Makes any request to stop unwind the command like Ctrl-C, and lets no second one cut that short."""
+    from tailrace.net.loops import ignore_warnings
+
+    ignore_warnings()
     requests = [
         request
         for request in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)

@@ -10,7 +10,7 @@ import select
 import signal
 import socket
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from itertools import groupby
 from typing import cast
@@ -28,6 +28,8 @@ UNTOUCHED_BYTES = 104 << 20
 """The kernel's limit is on address space, of which BLAS and a thread's stack reserve more than they use."""
 NICENESS = 2
 """Stores come first: they acknowledge pushes, and their silence is taken for a failure."""
+BATCH_S = 0.05
+"""No more tasks join a batch after this long, so a batch that lasts much longer is one long task."""
 INBOX_BYTES = 256 << 10
 JOIN_BYTES = 64 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
@@ -66,12 +68,18 @@ def _run_tasks(store: socket.socket, inbox: "_Inbox", runner: Runner, progress: 
             _send(store, outputs)
         if (step := runner.next_step()) is not None and not progress.is_promoted():
             progress.mark(step)
-            if outputs := runner.work():
+            if outputs := runner.work(_timer(BATCH_S)):
                 _send(store, outputs)
                 if type(outputs[-1][0]) is tasks.Finished:
                     before, cpu_ns = cpu_ns, time.process_time_ns()
                     progress.charge(cpu_ns - before)
     progress.step_down()
+
+
+def _timer(seconds: float) -> Callable[[], bool]:
+    """A test of whether that much time has passed."""
+    deadline = time.monotonic() + seconds
+    return lambda: time.monotonic() > deadline
 
 
 class _Inbox:
