@@ -54,15 +54,16 @@ class Job:
         """What the job reads from each array."""
         from tailrace.graph import Contract  # Reading results needs no Dask.
 
-        return Contract(self._spec, loops.call(self._directory.run(self.run)).layouts)
+        return Contract(self.spec, loops.call(self._directory.run(self.run)).layouts)
 
     @cached_property
-    def _spec(self) -> JobSpec:
+    def spec(self) -> JobSpec:
+        """The compiled job, as the cluster has it."""
         return loops.call(self._directory.fetch(self._entry.document, JobSpec))
 
     def labels(self, analysis: str) -> dict[str, Labels]:
         """The labels of the arrays in the analysis' values, by key or field. The value's own are under ""."""
-        return self._spec.analyses[self._place(analysis)].labels
+        return self.spec.analyses[self._place(analysis)].labels
 
     def results(self, analysis: str, start: int | None = None, timeout: float | None = None) -> "Results":
         """Each step that the analysis asked for, in order, until the run or the job ends.
