@@ -14,11 +14,13 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
+import tailrace
 from tailrace.errors import ClusterError
 from tailrace.net import connection, contact, frames, handshake, loops
 from tailrace.net.locator import Locator
 from tailrace.protocol.machine import Ending, Use
 from tailrace.protocol.messages import Beat, Wait
+from tests.system import eventually
 
 WAIT_S = 20
 BIG_BYTES = 64 << 20
@@ -242,3 +244,12 @@ def test_reads_of_a_missing_contact_file_grow_rare(tmp_path, monkeypatch):
 
     asyncio.run(dial())
     assert 5 <= sum(at >= 60 for at in reads) <= 12
+
+
+def test_a_rank_names_a_stale_contact_file(tmp_path):
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        contact.write(path := tmp_path / "old.json", contact.Contact(*unused.getsockname(), "token"))
+        bridge = tailrace.Bridge(path, rank=0, size=1, arrays={"x": tailrace.Block((1,), (0,), (1,), "f8")})
+        eventually(lambda: f"contact file {path} left over" in bridge.statistics().waiting_for)
+        bridge.close(timeout=0)

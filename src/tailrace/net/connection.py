@@ -13,7 +13,6 @@ from typing import Protocol, cast
 
 from tailrace.errors import ClusterError
 from tailrace.net import _sender, contact, frames, handshake, sockets
-from tailrace.net.frames import allocate as allocate
 from tailrace.protocol.machine import TICK_S, Ending, Message, Payload, Use
 
 LOOK_S = 0.5
@@ -54,7 +53,7 @@ class Connection(asyncio.BufferedProtocol):
         *,
         dialled: bool,
         lifeline: bool = False,
-        allocate: frames.Allocate = allocate,
+        allocate: frames.Allocate = frames.allocate,
     ) -> None:
         self.token = token
         """It may be changed until `open`. It is None only on a socket pair with a child process."""
@@ -271,7 +270,9 @@ class Connection(asyncio.BufferedProtocol):
 class BulkConnection(Connection):
     """Writes through the native sender, which needs no GIL. Any thread may call `send` and `drain`."""
 
-    def __init__(self, listener: Listener, token: str, *, allocate: frames.Allocate = allocate) -> None:
+    def __init__(
+        self, listener: Listener, token: str, *, allocate: frames.Allocate = frames.allocate
+    ) -> None:
         super().__init__(listener, token, dialled=True, allocate=allocate)
         self._native = _sender.create()
 
