@@ -332,3 +332,10 @@ def test_each_home_gets_only_its_own_part_of_a_large_constant(multiply):
     program = sim.compile(analysis).program
     assert max(program.share([rank]).nbytes for rank in range(8)) < weights.nbytes / 7
     np.testing.assert_allclose(sim.values(analysis, workers=8), [weights.sum()])
+
+
+def test_a_spec_says_where_a_published_slice_lies():
+    sim = Simulation({"x": np.ones((1, 9, 8, 7))})
+    picture = abs(sim["x"][:, 4:, 3, None, ::-2]).transpose(0, 3, 2, 1)
+    assert sim.compile(picture).origin == ((2, 6, -1, -2), None, (0, 4, 9, 1))
+    assert sim.compile(picture.max(axis=1)).origin == ()

@@ -80,6 +80,16 @@ def _compile(name: str, array: VirtualArray, dtypes: dict[str, str]) -> Analysis
         _scratch(tasks),
         pickled,
         warmup.stretch,
+        origin=_origin(array),
+    )
+
+
+def _origin(array: VirtualArray) -> tuple[tuple[int, int, int, int] | None, ...]:
+    if (origin := array.origin) is None:
+        return ()
+    return tuple(
+        None if axis is None or place is None else (axis, place.start, place.stop, place.step)
+        for axis, place in zip(origin.axes, origin.places, strict=True)
     )
 
 

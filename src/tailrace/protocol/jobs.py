@@ -82,6 +82,8 @@ class AnalysisSpec(Struct, frozen=True):
     """How many of its steps in a row must be accepted before its longest window is full."""
     labels: dict[str, Labels] = {}
     """For each labelled array in the value, by its key: "" for the value itself, and "a.b" if nested."""
+    origin: tuple[tuple[int, int, int, int] | None, ...] = ()
+    """For each axis of a published slice: the simulation array's axis, and the `range` of indices on it."""
 
 
 class JobSpec(Struct, frozen=True):
