@@ -10,8 +10,9 @@ from prometheus_client import generate_latest
 from tailrace import Result
 from tailrace.analyses.values import Alert
 from tailrace.dashboard import board, plots
-from tailrace.dashboard.history import Span
 from tailrace.dashboard.metrics import SnapshotCollector
+from tailrace.dashboard.sheets import View
+from tailrace.dashboard.snapshots import STRIP_STEPS
 from tailrace.protocol.jobs import Steps
 from tailrace.protocol.status import AnalysisStatus, JobStatus, RunStatus, Status
 
@@ -61,7 +62,14 @@ class Room:
             self.publish(run.step, value, status)
 
     def publish(self, step, value, status="ok"):
-        result = Result(step=step, time=step / 2, status=status, value=value, reason="why" * (status != "ok"))
+        result = Result(
+            run=self.run.id,
+            step=step,
+            time=step / 2,
+            status=status,
+            value=value,
+            reason="why" * (status != "ok"),
+        )
         self.board.record(self.panel, result, plots.draw(value) if status == "ok" else None, self.now)
 
     @property
@@ -73,7 +81,7 @@ class Room:
         return self.snapshot.run.state, self.snapshot.banner.state
 
     def sheet(self, step=10**9):
-        return self.board.sheet(self.panel.key, step, Span(), whole=False)
+        return self.board.sheet(self.panel.key, View(step))
 
     def metric(self, name):
         lines = generate_latest(SnapshotCollector(self.snapshot)).decode().splitlines()
@@ -108,7 +116,7 @@ def test_a_run_that_skips_is_never_green():
     assert room.snapshot.jobs[0].share == pytest.approx(1 / 6)
     assert room.snapshot.skip_reason == "why"
     assert room.sheet().plots[0].x.values.tolist() == list(range(5, 60, 6))
-    for _ in range(board.STRIP_STEPS):
+    for _ in range(STRIP_STEPS):
         room.put(alert(1))
     assert room.states == ("running", "No alert is firing") and room.snapshot.skip_reason == ""
 

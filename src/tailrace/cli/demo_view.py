@@ -10,9 +10,9 @@ from rich.text import Text
 from tailrace.cli.text import duration, plain, say
 from tailrace.dashboard import plots
 from tailrace.dashboard.alerts import Stretch
-from tailrace.dashboard.board import PanelView, Snapshot
-from tailrace.dashboard.history import Span
 from tailrace.dashboard.monitor import Monitor
+from tailrace.dashboard.sheets import View
+from tailrace.dashboard.snapshots import PanelView, Snapshot
 
 SPARK_WIDTH = 16
 STRIP_WIDTH = 72
@@ -34,7 +34,7 @@ def screen(monitor: Monitor) -> RenderableType:
     results.add_column(style="cyan", width=SPARK_WIDTH)
     results.add_column(no_wrap=True, ratio=1)
     for panel in snapshot.panels:
-        spark = _spark(monitor.sheet(panel.key, Span().last, Span()).plots)
+        spark = _spark(monitor.sheet(panel.key, View()).plots)
         results.add_row(Text(plain(panel.analysis)), spark, Text(plain(_result(panel))))
     alerts = [
         Text(plain(_alert(stretch)), "bold red" if stretch.open else "dim")

@@ -1,6 +1,7 @@
 """Folds an alert's results into stretches of firing."""
 
 from collections import deque
+from collections.abc import Mapping
 
 from msgspec import Struct, structs
 
@@ -50,15 +51,28 @@ class AlertLog:
         if not alert.fired:
             return
         self.fired_steps += 1
+        self._extend(step, alert, after_gap)
+
+    def forget_from(self, step: int, earlier: Mapping[int, Alert]) -> None:
+        """A stretch that is cut short is folded again from the `earlier` steps that fired."""
+        self.close()
+        while self.stretches and self.stretches[-1].latest.step >= step:
+            cut = self.stretches.pop()
+            if cut.first_step < step:
+                for each in filter(lambda each: each >= cut.first_step, earlier):
+                    self._extend(each, earlier[each], cut.maybe_earlier)
+                self.close()
+
+    def close(self) -> None:
+        if stretch := self.firing:
+            self.stretches[-1] = structs.replace(stretch, open=False)
+
+    def _extend(self, step: int, alert: Alert, maybe_earlier: bool) -> None:
         found = Finding(step, number(alert.peak), str(alert.index), int(alert.count))
         if not (stretch := self.firing):
-            self.stretches.append(Stretch(self._job, self._analysis, step, after_gap, found, found))
+            self.stretches.append(Stretch(self._job, self._analysis, step, maybe_earlier, found, found))
             self._worst_excess = alert.excess
             return
         worst = found if alert.excess > self._worst_excess else stretch.worst
         self._worst_excess = max(alert.excess, self._worst_excess)
         self.stretches[-1] = structs.replace(stretch, worst=worst, latest=found)
-
-    def close(self) -> None:
-        if stretch := self.firing:
-            self.stretches[-1] = structs.replace(stretch, open=False)

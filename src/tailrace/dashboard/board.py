@@ -3,22 +3,19 @@
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import Literal
-
-from msgspec import Struct, structs
 
 from tailrace.client import Result
 from tailrace.dashboard import conditions, plots
 from tailrace.dashboard.alerts import Stretch
 from tailrace.dashboard.conditions import Condition, Watch
 from tailrace.dashboard.figures import latest_jobs
-from tailrace.dashboard.history import MOST_FRAMES, Series, Span
+from tailrace.dashboard.history import MOST_FRAMES, Series
 from tailrace.dashboard.pace import Pace
-from tailrace.dashboard.panel import Panel, Sheet
+from tailrace.dashboard.panel import Panel
+from tailrace.dashboard.sheets import Sheet, View, compose
+from tailrace.dashboard.snapshots import Counts, JobView, PanelView, Snapshot, Strip, latest_stretches
 from tailrace.protocol.status import JobStatus, Status
 
-STRIP_STEPS = 200
-LISTED_STRETCHES = 200
 DEPARTED_WORKERS = 8
 WORKERS_SILENT_S = 8.0
 SCHEDULER_SILENT_S = 5.0
@@ -26,56 +23,6 @@ FRAME_BYTES = 512 << 20
 """For the earlier pictures and curves of all analyses together."""
 STALLS = "stalls"
 """The key of the one series that belongs to no analysis."""
-
-Verdict = Literal["accepted", "partly", "skipped", "lost"]
-
-
-class PanelView(Struct, frozen=True):
-    key: str
-    version: int
-    """Changes whenever the panel's plots do."""
-    job: str
-    analysis: str
-    condition: Condition
-    step: int | None
-    """Of the latest result, which has `status`."""
-    status: str
-    problem: str
-    known_from: int
-    fired_steps: int | None
-    """None unless the analysis is an alert."""
-    fired: bool
-    """On the latest step that had a value."""
-    summary: str
-    numbers: dict[str, float]
-
-
-class JobView(Struct, frozen=True):
-    status: JobStatus
-    share: float | None
-    """Of its latest steps, those that were neither skipped nor lost."""
-    delay_s: float | None
-    """From a step's put to the result of its slowest analysis."""
-
-
-class Snapshot(Struct, frozen=True):
-    up: bool
-    """The scheduler and the workers answer. Otherwise `status` may be stale."""
-    cluster: Condition
-    run: Condition
-    banner: Condition
-    status: Status | None
-    last_step_age_s: float | None
-    departed: list[str]
-    """Workers that left during this run, and that the status therefore no longer lists."""
-    verdicts: list[tuple[int, Verdict]]
-    skip_reason: str
-    """Of the latest skip among the verdicts."""
-    held: tuple[int, int] | None
-    """The first and the last step that can be looked at."""
-    jobs: list[JobView]
-    alerts: list[Stretch]
-    panels: list[PanelView]
 
 
 @dataclass
@@ -93,8 +40,7 @@ class Board:
         self._jobs: dict[object, _Job] = {}
         self._pace: Pace | None = None
         self._departed: list[str] = []
-        self._verdicts: dict[int, Verdict] = {}
-        self._latest_skip = (-1, "")
+        self._strip = Strip()
         self._stalls = Series()
 
     def finished(self, now: float) -> bool:
@@ -117,7 +63,7 @@ class Board:
                 self._stalls.append(run.step - 1, None, run.stall_s * 1000)
         elif run:
             self._pace = Pace(run, now, watched_from_start=earlier is not None)
-            self._departed, self._verdicts, self._latest_skip, self._stalls = [], {}, (-1, ""), Series()
+            self._departed, self._strip, self._stalls = [], Strip(), Series()
         return self._update_jobs(status)
 
     def record(self, panel: Panel, result: Result, drawing: plots.Drawing | None, now: float) -> None:
@@ -125,7 +71,10 @@ class Board:
             return
         panel.record(result, drawing)
         panel.version = self._tick()
-        if self._pace and drawing:
+        is_current = bool(self.status and self.status.run and self.status.run.id == result.run)
+        if is_current:
+            self._strip.record(result.step, result.status, result.reason)
+        if is_current and self._pace and drawing:
             # Steps that were admitted ahead still flow while the status stands still for want of a scheduler.
             self._pace.note_reached(result.step + 1, now)
             panel.delay_s = self._pace.waited_s(result.step, now)
@@ -133,7 +82,6 @@ class Board:
             for other in self._panels():
                 if other.step == result.step:
                     other.version = self._tick()
-        self._record_verdict(result)
         self._make_room(panel)
 
     def snapshot(self, now: float) -> Snapshot:
@@ -154,31 +102,31 @@ class Board:
                 views.append(_panel_view(panel, condition))
                 if current[panel.job] is job and (panel.alerts or not panel.latest):
                     watches.append(Watch(panel, condition))
-        stretches = sorted(self._stretches(), key=lambda stretch: stretch.latest.step, reverse=True)
         frames = [panel.reel.frames for panel in self._panels() if panel.latest]
-        skipped_step, skip_reason = self._latest_skip
+        put = status and status.run
         return Snapshot(
             up=bool(status) and workers_answer and scheduler_answers,
             cluster=cluster,
             run=run,
             banner=conditions.banner(watches, cluster, status.run if status else None),
             status=status,
+            counts=Counts(put.step, put.accepted, put.skipped) if put else Counts(),
             last_step_age_s=pace.age_s(now) if pace else None,
             departed=list(self._departed),
-            verdicts=sorted(self._verdicts.items()),
-            skip_reason=skip_reason if skipped_step in self._verdicts else "",
+            verdicts=self._strip.verdicts,
+            skip_reason=self._strip.skip_reason,
             held=(min(f[0].step for f in frames), max(f[-1].step for f in frames)) if frames else None,
             jobs=jobs,
-            alerts=stretches[:LISTED_STRETCHES],
+            alerts=latest_stretches(panel.alerts for panel in self._panels()),
             panels=views,
         )
 
-    def sheet(self, key: str, step: int, span: Span, whole: bool) -> Sheet:
-        """See `Panel.sheet`. Raises KeyError for a panel that is no longer shown."""
+    def sheet(self, key: str, view: View) -> Sheet:
+        """Raises KeyError for a panel that is no longer shown."""
         if key == STALLS:
-            return Sheet(None, None, "", "", [], [self._stalls.plot("", span, whole)])
-        sheet = {panel.key: panel for panel in self._panels()}[key].sheet(step, span, whole)
-        return structs.replace(sheet, plots=[self._marked(plot, sheet.step) for plot in sheet.plots])
+            return Sheet([self._stalls.plot("", view.span, view.whole)])
+        panels = {panel.key: panel for panel in self._panels()}
+        return compose(panels[key], view, [panel for panel in panels.values() if panel.alerts])
 
     def _update_jobs(self, status: Status) -> dict[str, list[Panel]]:
         # A cancelled job's name can be used again, and then only the first step tells the two apart.
@@ -202,19 +150,6 @@ class Board:
                 self._jobs[key] = _Job(job, fresh[job.name])
         return fresh
 
-    def _record_verdict(self, result: Result) -> None:
-        verdict: Verdict = "accepted"
-        if result.status == "skipped" or result.status == "lost":
-            verdict = result.status
-        if verdict == "skipped":
-            self._latest_skip = max(self._latest_skip, (result.step, result.reason))
-        others = self._verdicts.get(result.step, verdict)
-        if others != verdict:
-            verdict = "lost" if "lost" in (others, verdict) else "partly"
-        self._verdicts[result.step] = verdict
-        if len(self._verdicts) > STRIP_STEPS:
-            del self._verdicts[min(self._verdicts)]
-
     def _make_room(self, grown: Panel) -> None:
         """The largest reel gives way, and keeps the steps that the alerts' table leads to."""
         reels = [panel.reel for panel in self._panels()]
@@ -225,9 +160,6 @@ class Board:
         else:
             return
         full.thin({stretch.worst.step for stretch in self._stretches()})
-
-    def _marked(self, plot: plots.Plot, step: int | None) -> plots.Plot:
-        return plot
 
     def _waited_s(self, panel: Panel, job: _Job, now: float) -> float:
         due = panel.next_step(job.status.first_step or 0)

@@ -7,19 +7,20 @@ evenly over its steps. So the start of a campaign is as well covered as its midd
 from bisect import bisect_left, bisect_right
 from collections.abc import Collection
 from operator import attrgetter
-from typing import NamedTuple
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.analyses.values import Alert
 from tailrace.dashboard import plots, thinning
+from tailrace.dashboard.axes import Axis
 
 SERIES_ROWS = 65_536
 SHOWN_POINTS = 1500
 MOST_FRAMES = 4096
 FRAME_OVERHEAD_BYTES = 2000
 """What a frame's Python objects take, roughly."""
-WATERFALL_COLUMNS = 320
 
 _ROW = np.dtype([("step", np.int64), ("time", np.float64), ("value", np.float64), ("fired", np.float32)])
 _step_of = attrgetter("step")
@@ -38,6 +39,13 @@ class Series:
     def __init__(self) -> None:
         self._room = np.empty(64, _ROW)
         self._count = 0
+
+    @classmethod
+    def of(cls, *columns: NDArray[Any]) -> Self:
+        """A finished series of any length, from its steps, times, values and whether an alert fired."""
+        series = cls()
+        series._room, series._count = np.asarray(np.rec.fromarrays(columns, _ROW)), len(columns[0])
+        return series
 
     def append(self, step: int, time: float | None, value: float, fired: bool = False) -> None:
         if self._count == SERIES_ROWS:
@@ -60,7 +68,7 @@ class Series:
         fired = list(
             zip(rows["step"][turns[::2]].tolist(), rows["step"][turns[1::2] - 1].tolist(), strict=True)
         )
-        x = plots.Axis("step", rows["step"], times=rows["time"])
+        x = Axis("step", rows["step"], times=rows["time"])
         return plots.Lines("series", title, x, [plots.Line("", rows["value"])], fired=fired)
 
     @property
@@ -83,8 +91,8 @@ class Frame(NamedTuple):
     step: int
     time: float | None
     drawing: plots.Drawing
-    fired_at: tuple[int | None, ...] | None = None
-    """The place of an alert's peak, if the value is an alert that fired."""
+    fired: Alert | None = None
+    """The value, if it is an alert that fired."""
 
     @property
     def size_bytes(self) -> int:
@@ -109,7 +117,7 @@ class Reel:
         """Drops a quarter of the frames or more. Those of the latest `favoured` steps stay."""
         quarter = len(self.frames) // 4
         older, newer = self.frames[: -max(1, quarter)], self.frames[-max(1, quarter) :]
-        kept = {frame.step: frame for frame in _evenly(older, quarter)}
+        kept = {frame.step: frame for frame in _spread(older, quarter)}
         wanted = [frame for frame in reversed(older) if frame.step in favoured]
         kept |= {frame.step: frame for frame in wanted[:quarter]}
         self._keep(sorted(kept.values(), key=_step_of) + newer)
@@ -119,30 +127,21 @@ class Reel:
         place = bisect_right(self.frames, step, key=_step_of)
         return self.frames[place - 1] if place else None
 
-    def waterfall(self, curve: plots.Lines, band: plots.Band, span: Span) -> plots.Image:
-        """The curve's earlier values side by side, as far as they have the length of `band`."""
+    def across(self, span: Span, most: int) -> list[Frame]:
         first = bisect_left(self.frames, span.first, key=_step_of)
-        within = self.frames[first : bisect_right(self.frames, span.last, key=_step_of)]
-        frames = [
-            frame
-            for frame in _evenly(within, WATERFALL_COLUMNS)
-            if (own := frame.drawing.bands.get(curve.title)) and len(own.values) == len(band.values)
-        ]
-        columns = np.array([frame.drawing.bands[curve.title].values for frame in frames])
-        times = np.array([frame.time for frame in frames], np.float64)
-        x = plots.Axis("step", np.array([frame.step for frame in frames]), times=times)
-        values = columns.reshape(len(frames), len(band.values)).T
-        return plots.Image("waterfall", curve.title, band.y, x, values, (band.length, 1), curve.logarithmic)
+        return _spread(self.frames[first : bisect_right(self.frames, span.last, key=_step_of)], most)
 
     def _keep(self, frames: list[Frame]) -> None:
         self.frames = frames
         self.size_bytes = sum(frame.size_bytes for frame in frames)
 
 
-def _evenly(frames: list[Frame], most: int) -> list[Frame]:
-    if len(frames) <= most:
-        return frames
-    steps = np.array([frame.step for frame in frames])
-    return [
-        frames[place] for place in np.unique(np.searchsorted(steps, np.linspace(steps[0], steps[-1], most)))
-    ]
+def _spread(frames: list[Frame], most: int) -> list[Frame]:
+    return [frames[place] for place in evenly(np.array([frame.step for frame in frames]), most)]
+
+
+def evenly(steps: NDArray[np.int64], most: int) -> NDArray[np.intp]:
+    """The places of up to `most` of these rising steps, as evenly spaced as they allow."""
+    if len(steps) <= most:
+        return np.arange(len(steps))
+    return np.unique(np.searchsorted(steps, np.linspace(steps[0], steps[-1], most)))

@@ -7,8 +7,8 @@ from dataclasses import dataclass
 from prometheus_client.metrics_core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from tailrace.dashboard.board import PanelView, Snapshot
 from tailrace.dashboard.figures import Figure, Row, tables
+from tailrace.dashboard.snapshots import PanelView, Snapshot
 
 
 @dataclass(frozen=True)

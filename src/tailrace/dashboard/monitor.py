@@ -9,9 +9,11 @@ from typing import Self
 
 from tailrace.client import Client, Job
 from tailrace.dashboard import plots
-from tailrace.dashboard.board import Board, Snapshot
-from tailrace.dashboard.history import Span
-from tailrace.dashboard.panel import Panel, Sheet
+from tailrace.dashboard.axes import Legend
+from tailrace.dashboard.board import Board
+from tailrace.dashboard.panel import Panel
+from tailrace.dashboard.sheets import Sheet, View
+from tailrace.dashboard.snapshots import Snapshot
 from tailrace.errors import ClusterError, ResultsMissed
 
 POLL_S = 0.25
@@ -44,9 +46,9 @@ class Monitor:
         with self._lock:
             return self._board.snapshot(time.monotonic())
 
-    def sheet(self, key: str, step: int, span: Span, whole: bool = False) -> Sheet:
+    def sheet(self, key: str, view: View) -> Sheet:
         with self._lock:
-            return self._board.sheet(key, step, span, whole)
+            return self._board.sheet(key, view)
 
     @property
     def finished(self) -> bool:
@@ -88,6 +90,8 @@ class Monitor:
         while self._wanted(panels[0]):
             try:
                 job = self._client.job(name)
+                for panel in panels:
+                    panel.legend = Legend(job.labels(panel.analysis))
             except TROUBLE as error:
                 log.debug("Cannot open job %r: %s", name, error)
                 self._closed.wait(1)
@@ -101,7 +105,7 @@ class Monitor:
         while self._wanted(panel):
             try:
                 result = next(results)
-                drawing = plots.draw(result.value) if result.status == "ok" else None
+                drawing = plots.draw(result.value, panel.legend) if result.status == "ok" else None
                 with self._lock:
                     self._board.record(panel, result, drawing, time.monotonic())
             except StopIteration:

@@ -3,13 +3,12 @@
 import math
 from collections import deque
 
-from msgspec import Struct
-
 from tailrace.analyses.values import Alert
 from tailrace.client import Result
 from tailrace.dashboard import plots
 from tailrace.dashboard.alerts import AlertLog
-from tailrace.dashboard.history import Frame, Reel, Series, Span
+from tailrace.dashboard.axes import Legend
+from tailrace.dashboard.history import Frame, Reel, Series
 from tailrace.protocol.jobs import ResultStatus, Steps
 
 RECENT_RESULTS = 200
@@ -17,22 +16,12 @@ REASON_CHARACTERS = 1000
 MOST_RESTARTS = 1000
 
 
-class Sheet(Struct, frozen=True):
-    """A panel's plots. `step` and `time` are those of the drawn value, which need not be the latest."""
-
-    step: int | None
-    time: float | None
-    summary: str
-    left_out: str
-    restarts: list[int]
-    plots: list[plots.Plot]
-
-
 class Panel:
     def __init__(self, key: str, job: str, analysis: str, steps: Steps, backlog_end: int = 0) -> None:
         """The results before `backlog_end` were published before the dashboard came."""
         self.key, self.job, self.analysis = key, job, analysis
         self._steps, self._backlog_end = steps, backlog_end
+        self.legend = Legend()
         self.version = 0
         self.dropped = False
         """The board no longer shows it, so its reader should stop."""
@@ -52,8 +41,9 @@ class Panel:
         self.reel = Reel()
         self.alerts: AlertLog | None = None
         """None unless a value has shown that the analysis is an alert."""
-        self._series: dict[str, Series] = {}
+        self.series: dict[str, Series] = {}
         self._after_gap = False
+        self._run: str | None = None
 
     @property
     def latest(self) -> Frame | None:
@@ -70,7 +60,9 @@ class Panel:
 
     def record(self, result: Result, drawing: plots.Drawing | None) -> None:
         """`drawing` is that of the result's value, if it has one."""
-        self.step = result.step
+        if self._run not in (None, result.run):
+            self._restart(result.step)
+        self.step, self._run = result.step, result.run
         self.statuses.append(result.status)
         if result.status in ("failed", "lost"):
             self.complain(f"Step {result.step} {result.status}: {result.reason}")
@@ -83,9 +75,9 @@ class Panel:
             self.alerts = self.alerts or AlertLog(self.job, self.analysis)
             self.alerts.record(result.step, alert, self._after_gap)
         self._after_gap = False
-        fired_at = alert.index if alert and alert.fired else None
-        self._plot_numbers(result.step, result.time, drawing.numbers, fired_at is not None)
-        self.reel.append(Frame(result.step, result.time, drawing, fired_at))
+        fired = alert if alert and alert.fired else None
+        self._plot_numbers(result.step, result.time, drawing.numbers, fired is not None)
+        self.reel.append(Frame(result.step, result.time, drawing, fired))
 
     def miss(self, steps: range) -> None:
         """Takes note of results that the cluster no longer retains."""
@@ -95,27 +87,29 @@ class Panel:
     def complain(self, problem: str) -> None:
         self.problem, self.failing = problem[:REASON_CHARACTERS], True
 
-    def sheet(self, step: int, span: Span, whole: bool = False) -> Sheet:
-        """The value at `step` or just before, and the numbers over `span`. See `Series.plot` for `whole`."""
-        drawn: list[plots.Plot] = [each.plot(name, span, whole) for name, each in self._series.items()]
-        if not (frame := self.reel.at(step)):
-            return Sheet(None, None, "", "", list(self.restarts), drawn)
-        for plot in frame.drawing.plots:
-            drawn.append(plot)
-            if isinstance(plot, plots.Lines) and (band := frame.drawing.bands.get(plot.title)):
-                drawn.append(self.reel.waterfall(plot, band, span))
-        drawing = frame.drawing
-        return Sheet(frame.step, frame.time, drawing.summary, drawing.left_out, list(self.restarts), drawn)
+    def _restart(self, step: int) -> None:
+        """A new run has gone back to this step, so the earlier runs' results from there on no longer count."""
+        while self.restarts and self.restarts[-1] >= step:
+            self.restarts.pop()
+        self.restarts.append(step)
+        self.known_from = min(self.known_from, step)
+        self.statuses.clear()
+        for history in self.reel, *self.series.values():
+            history.forget_from(step)
+        if self.alerts:
+            self.alerts.forget_from(
+                step, {frame.step: frame.fired for frame in self.reel.frames if frame.fired}
+            )
 
     def _plot_numbers(
         self, step: int, time: float | None, numbers: dict[str, float], fired: bool = False
     ) -> None:
         """A value whose members keep changing their names keeps the series of the latest ones."""
         for name in numbers:
-            if name not in self._series:
-                self._series[name] = Series()
-        absent = [name for name in self._series if name not in numbers]
-        for name in absent[: max(0, len(self._series) - plots.MOST_NUMBERS)]:
-            del self._series[name]
-        for name, series in self._series.items():
+            if name not in self.series:
+                self.series[name] = Series()
+        absent = [name for name in self.series if name not in numbers]
+        for name in absent[: max(0, len(self.series) - plots.MOST_NUMBERS)]:
+            del self.series[name]
+        for name, series in self.series.items():
             series.append(step, time, numbers.get(name, math.nan), fired)

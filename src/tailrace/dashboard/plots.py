@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from tailrace.analyses.values import PCA, Alert
 from tailrace.dashboard import thinning
+from tailrace.dashboard.axes import Axis, Legend
 from tailrace.dashboard.values import counted, describe, members
 from tailrace.dashboard.values import summary as summary
 
@@ -21,17 +22,7 @@ MOST_ARRAYS = 8
 MOST_BARS = 32
 MOST_MODES = 8
 LOG_DECADES = 3
-
-
-class Axis(Struct, frozen=True):
-    name: str
-    values: NDArray[Any]
-    """The coordinate of each point, row or column."""
-    units: str = ""
-    is_index: bool = True
-    """The values count cells or steps, for want of physical coordinates."""
-    times: NDArray[np.float64] | None = None
-    """On an axis of steps, their simulation times."""
+NO_LEGEND = Legend()
 
 
 class Line(Struct, frozen=True):
@@ -66,7 +57,7 @@ class Mark(Struct, frozen=True):
 
 class Image(Struct, frozen=True, tag=True):
     kind: Literal["picture", "waterfall"]
-    """A picture shows one step, with its first axis downwards. A waterfall has a curve for each column."""
+    """A picture shows one step. A waterfall has a curve for each column."""
     title: str
     y: Axis
     x: Axis
@@ -116,7 +107,7 @@ class Drawing(NamedTuple):
 
 
 @np.errstate(all="ignore")
-def draw(value: object) -> Drawing:
+def draw(value: object, legend: Legend = NO_LEGEND) -> Drawing:
     if isinstance(value, Alert):
         return Drawing(summary(value), {"peak": float(value.peak)}, [])
     if isinstance(value, PCA):
@@ -124,10 +115,9 @@ def draw(value: object) -> Drawing:
     numbers: dict[str, float] = {}
     others: list[tuple[str, object]] = []
     for name, part in members(value):
-        if isinstance(part, np.ndarray) and part.dtype.kind == "c":
-            name, part = f"magnitude of {name}" if name else "magnitude", np.asarray(abs(part))
         if isinstance(part, np.ndarray) and part.size == 1:
-            numbers[name] = float(part.item())
+            title, number = real(name, part)
+            numbers[title] = float(number.item())
         else:
             others.append((name, part))
     plots: list[Plot] = []
@@ -136,24 +126,21 @@ def draw(value: object) -> Drawing:
         if not isinstance(part, np.ndarray) or not part.size:
             plots.append(Words(name, describe(part)))
             continue
-        array, axes = _floats(part), _axes(part.shape)
-        plots += _array(name, array, axes)
+        title, array = real(legend.title(name), part)
+        array, axes = legend.arrange(name, array)
+        plots += _array(title, array, axes)
         if array.ndim == 1:
-            bands[name] = _band(array, axes[0])
+            bands[title] = _band(array, axes[0])
     hidden = [*list(numbers)[MOST_NUMBERS:], *(name for name, _ in others[MOST_ARRAYS:])]
     left_out = f"Not shown: {counted(len(hidden), 'more member')}, from {hidden[0]!r} on." if hidden else ""
     return Drawing(summary(value), dict(islice(numbers.items(), MOST_NUMBERS)), plots, left_out, bands)
 
 
-def _axes(shape: tuple[int, ...]) -> list[Axis]:
-    """Those that are longer than one."""
-    return [Axis(f"axis {axis}", np.arange(length)) for axis, length in enumerate(shape) if length > 1]
-
-
-def _floats(array: NDArray[Any]) -> NDArray[Any]:
-    """Without axes of length one. Single precision is kept where it is exact, which halves what is sent."""
-    exact = np.float32 if np.can_cast(array.dtype, np.float32) else np.float64
-    return array.squeeze().astype(exact, copy=False)
+def real(name: str, array: NDArray[Any]) -> tuple[str, NDArray[Any]]:
+    """A complex member is drawn as its magnitude, under a name that says so."""
+    if array.dtype.kind != "c":
+        return name, array
+    return f"magnitude of {name}" if name else "magnitude", np.asarray(abs(array))
 
 
 def _band(values: NDArray[Any], x: Axis) -> Band:
@@ -171,11 +158,12 @@ def _array(title: str, array: NDArray[Any], axes: list[Axis]) -> list[Plot]:
     if array.ndim == 2:
         return [_picture(title, array, axes)]
     middle = tuple(length // 2 for length in array.shape[2:])
-    plane = f"{title} plane [:, :, {', '.join(map(str, middle))}]".strip()
+    places = [f"{axis.name} = {axis.values[at]:g}" for axis, at in zip(axes[2:], middle, strict=True)]
+    plane = f"{title} at {', '.join(places)}".strip()
     furthest = thinning.outliers(array, (1, 1, *array.shape[2:])).reshape(array.shape[:2])
     return [
         _picture(plane, array[:, :, *middle], axes),
-        _picture(f"{title} extremes of all planes".strip(), furthest, axes),
+        _picture(f"{title} extremes".strip(), furthest, axes),
     ]
 
 
@@ -209,14 +197,14 @@ def _pca(value: PCA) -> Drawing:
     bars = Bars("share of the variance, %", value.explained_variance_ratio[:MOST_BARS].tolist())
     if value.components is None:
         return Drawing(summary(value), {}, [bars])
-    real = " (real part)" * (value.components.dtype.kind == "c")
+    part = " (real part)" * (value.components.dtype.kind == "c")
     modes = {
-        f"mode {rank}{real}": mode.real.reshape(value.feature_shape)
+        f"mode {rank}{part}": mode.real.reshape(value.feature_shape)
         for rank, mode in enumerate(value.components[:MOST_MODES])
     }
     drawn: list[Plot]
     if sum(length > 1 for length in value.feature_shape) > 1:
-        drawn = [_array(name, _floats(mode), _axes(mode.shape))[0] for name, mode in modes.items()]
+        drawn = [_array(name, *NO_LEGEND.arrange("", mode))[0] for name, mode in modes.items()]
     else:
         x = Axis("feature", np.arange(value.components.shape[1]))
         drawn = [_curves("modes", x, {name: mode.ravel() for name, mode in modes.items()})]

@@ -1,11 +1,12 @@
 """The web server. The page itself is public; everything about the run needs a token."""
 
+import asyncio
 import hmac
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Protocol
 
 import msgspec
 import numpy as np
@@ -15,7 +16,8 @@ from yarl import URL
 
 from tailrace.dashboard.history import Span
 from tailrace.dashboard.metrics import SnapshotCollector
-from tailrace.dashboard.monitor import Monitor
+from tailrace.dashboard.sheets import Sheet, View
+from tailrace.dashboard.snapshots import Snapshot
 from tailrace.net import loops
 
 STATIC = Path(__file__).with_name("static")
@@ -28,8 +30,17 @@ HEADERS = {
 Step = Annotated[int, msgspec.Meta(ge=0, le=Span().last)]
 
 
+class Source(Protocol):
+    """A monitor of a cluster, or a recording."""
+
+    def snapshot(self) -> Snapshot: ...
+
+    def sheet(self, key: str, view: View) -> Sheet:
+        """Raises KeyError for a panel that is not shown."""
+
+
 class SheetQuery(msgspec.Struct, frozen=True):
-    """What the page asks of `/sheet`. `Panel.sheet` says what each part means."""
+    """What the page asks of `/sheet`. `View` says what each part means."""
 
     panel: str
     step: Step = Span().last
@@ -47,7 +58,7 @@ def link(url: str, token: str) -> str:
     return f"{url}#token={viewing_token(token)}"
 
 
-def application(monitor: Monitor, token: str) -> web.Application:
+def application(source: Source, token: str) -> web.Application:
     viewing = viewing_token(token)
 
     def authorise(request: web.Request) -> None:
@@ -65,7 +76,7 @@ def application(monitor: Monitor, token: str) -> web.Application:
 
     async def state(request: web.Request) -> web.Response:
         authorise(request)
-        return answer(monitor.snapshot())
+        return answer(source.snapshot())
 
     async def sheet(request: web.Request) -> web.Response:
         authorise(request)
@@ -73,15 +84,15 @@ def application(monitor: Monitor, token: str) -> web.Application:
             query = msgspec.convert(dict(request.query), SheetQuery, strict=False)
         except msgspec.ValidationError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from None
-        span = Span(query.first, query.last)
+        view = View(query.step, Span(query.first, query.last), query.whole)
         try:
-            return answer(monitor.sheet(query.panel, query.step, span, query.whole))
+            return answer(await asyncio.to_thread(source.sheet, query.panel, view))
         except KeyError:
             raise web.HTTPNotFound(text="No such panel is shown. /state lists their keys.\n") from None
 
     async def metrics(request: web.Request) -> web.Response:
         authorise(request)
-        body = generate_latest(SnapshotCollector(monitor.snapshot()))
+        body = generate_latest(SnapshotCollector(source.snapshot()))
         return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
 
     async def add_headers(_: web.Request, response: web.StreamResponse) -> None:
@@ -110,9 +121,9 @@ def _encode_array(array: object) -> object:
 
 
 @contextmanager
-def serving(monitor: Monitor, token: str, host: str, port: int) -> Iterator[str]:
+def serving(source: Source, token: str, host: str, port: int) -> Iterator[str]:
     """Serves from the process's background loop, and yields the page's URL."""
-    runner = web.AppRunner(application(monitor, token), access_log=None, shutdown_timeout=1)
+    runner = web.AppRunner(application(source, token), access_log=None, shutdown_timeout=1)
     with loops.listen(host, port) as listener:
         loops.call(runner.setup())
         try:

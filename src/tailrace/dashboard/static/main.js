@@ -17,11 +17,12 @@ let latest = null;
 function show(snapshot) {
   latest = snapshot;
   byId("room").hidden = false;
-  document.body.classList.toggle("stale", !snapshot.up);
+  document.body.classList.toggle("stale", !snapshot.up && !snapshot.recorded);
+  document.body.classList.toggle("recorded", snapshot.recorded);
   for (const part of [showStates, showFlow, showAlerts, showJobs, showWorkers]) part(snapshot);
   showToolbar(snapshot.held);
   showPanels(snapshot.panels);
-  stalls.refresh([snapshot.status?.run?.id, snapshot.status?.run?.step]);
+  if (!snapshot.recorded) stalls.refresh([snapshot.status?.run?.id, snapshot.status?.run?.step]);
 }
 
 function showSilence() {
@@ -42,7 +43,7 @@ function askForToken(refusal) {
 async function poll() {
   if (!hasToken()) return askForToken("");
   const answer = await ask("state").catch((error) => error);
-  if (answer instanceof TokenRefused) return askForToken("That is not this cluster's token.");
+  if (answer instanceof TokenRefused) return askForToken("That is not this dashboard's token.");
   setTimeout(poll, POLL_MS);
   if (answer instanceof Error) showSilence();
   else show(answer);

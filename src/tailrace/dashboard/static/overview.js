@@ -19,14 +19,12 @@ export function showStates({ banner, cluster, run }) {
   showCondition(byId("run-state"), byId("run-detail"), run);
 }
 
-export function showFlow({ status, verdicts, skip_reason }) {
+export function showFlow({ status, counts, verdicts, skip_reason }) {
   const run = status?.run;
   const arrays = run?.arrays.map((array) => `${array.name} ${array.shape.join("×")}`).join(", ");
   write(byId("run"), run ? `run ${run.id} · ${counted(run.ranks, "rank")} · ${arrays}` : "");
-  for (const [id, value] of Object.entries({ steps: run?.step, accepted: run?.accepted, skipped: run?.skipped })) {
-    write(byId(id), count(value ?? 0));
-  }
-  byId("skipped").className = run?.skipped ? "warning" : "";
+  ["steps", "accepted", "skipped"].forEach((id, place) => write(byId(id), count(counts[place])));
+  byId("skipped").className = counts.at(-1) ? "warning" : "";
   children(byId("strip"), STRIP_CELLS, "i").forEach((cell, place) => {
     const [step, verdict = ""] = verdicts[place] ?? [];
     cell.className = verdict;
@@ -53,8 +51,8 @@ export function showAlerts({ alerts, panels }) {
   const fired = watched.reduce((sum, panel) => sum + panel.fired_steps, 0);
   write(byId("alerts-total"), fired ? `fired on ${counted(fired, "step")}` : "");
   const knownFrom = Math.max(0, ...watched.map((panel) => panel.known_from));
-  const gap = knownFrom ? `Results before step ${knownFrom} were no longer retained.` : "";
-  const none = !watched.length ? "No alert has had a value." : knownFrom ? "None since then." : "None has fired.";
+  const gap = knownFrom ? `Some results before step ${knownFrom} were no longer retained.` : "";
+  const none = !watched.length ? "No alert has had a value." : knownFrom ? "None of the others fired." : "None has fired.";
   write(byId("alerts-note"), `${gap} ${rows.length ? "" : none}`.trim());
 }
 
