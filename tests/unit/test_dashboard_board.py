@@ -90,7 +90,7 @@ class Room:
 
 
 def alert(peak, above=10, count=1):
-    return Alert(peak > above, count * (peak > above), float(peak), (3, 4))
+    return Alert(peak > above, count * (peak > above), float(peak), (3, 4), excess=peak - above)
 
 
 @pytest.mark.parametrize(("interval_s", "patience_s"), [(0.25, 5), (5, 10), (60, 120)])
@@ -208,3 +208,15 @@ def test_earlier_pictures_stay_within_the_budget(monkeypatch):
     for wanted in 0, 150, 299:
         sheet = room.sheet(wanted)
         assert wanted - 100 < sheet.step <= wanted and (sheet.plots[0].values == sheet.step).all()
+
+
+def test_a_restart_hides_the_steps_that_it_goes_back_over():
+    room = Room()
+    for peak in 1, 11, 12, 15, 1, 11:
+        room.put(alert(peak))
+    room.run = replace(room.run, id="second", step=3)
+    room.job = replace(room.job, run="second")
+    room.publish(3, alert(2))
+    sheet, (stretch,) = room.sheet(), room.snapshot.alerts
+    assert (sheet.restarts, sheet.step, sheet.plots[0].lines[0].values.tolist()) == ([3], 3, [1, 11, 12, 2])
+    assert (stretch.first_step, stretch.latest.step, stretch.worst.peak) == (1, 2, "12")

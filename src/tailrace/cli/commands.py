@@ -271,7 +271,7 @@ def cancel(address: str, job: str, timeout: float) -> None:
         cancel(client, job)
 
 
-@app.command(epilog=ADDRESS)
+@app.command(epilog=f"{ADDRESS} A directory in its place is a recording to show.")
 @click.argument("address")
 @options.host
 @options.interface
@@ -282,15 +282,14 @@ def dashboard(address: str, host: str | None, interface: str | None, port: int, 
     host = listen_on(host, interface) or LOOPBACK
     _interrupt_once()
     log_as("dashboard")
-    from tailrace.dashboard.monitor import Monitor
-    from tailrace.dashboard.server import link, serving
-    from tailrace.net import contact
+    from tailrace.cli.dashboard import of_cluster, of_recording
 
-    with _connect(address, timeout) as client, Monitor(client) as monitor:
-        token = contact.read(address).token
-        with serving(monitor, token, host, port) as url:
-            shown = link(url, token) if sys.stdout.isatty() else url  # Others can often read a log.
-            _stay_up(shown, "The page needs the token in its link, or the one in the contact file.")
+    if (directory := Path(address).expanduser()).is_dir():
+        with of_recording(directory, host, port) as link:
+            _stay_up(link, "The page needs the token in its link, or else the one in TAILRACE_TOKEN.")
+        return
+    with _connect(address, timeout) as client, of_cluster(client, address, host, port) as link:
+        _stay_up(link, "The page needs the token in its link, or the one in the contact file.")
 
 
 @app.command()

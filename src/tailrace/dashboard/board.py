@@ -1,6 +1,7 @@
 """All that the dashboard knows, and the snapshots that the page asks for. Time is an input."""
 
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -40,7 +41,8 @@ class Board:
         self._jobs: dict[object, _Job] = {}
         self._pace: Pace | None = None
         self._departed: list[str] = []
-        self._strip = Strip()
+        self._strips: defaultdict[str, Strip] = defaultdict(Strip)
+        """By run, since a run's first results can come before the status that names it."""
         self._stalls = Series()
 
     def finished(self, now: float) -> bool:
@@ -56,14 +58,15 @@ class Board:
         present = {worker.name for worker in status.workers}
         self._departed = [name for name in known if name not in present][-DEPARTED_WORKERS:]
         before, run = earlier and earlier.run, status.run
-        if run and self._pace and before and before.id == run.id:
+        if run and before and self._pace and self._pace.run == run.id:
             self._pace.note(run, now)
             if run.step > before.step:
                 self._stalls.forget_from(run.step - 1)
                 self._stalls.append(run.step - 1, None, run.stall_s * 1000)
         elif run:
             self._pace = Pace(run, now, watched_from_start=earlier is not None)
-            self._departed, self._strip, self._stalls = [], Strip(), Series()
+            self._departed, self._stalls = [], Series()
+            self._strips = defaultdict(Strip, {run.id: self._strips[run.id]})
         return self._update_jobs(status)
 
     def record(self, panel: Panel, result: Result, drawing: plots.Drawing | None, now: float) -> None:
@@ -71,10 +74,8 @@ class Board:
             return
         panel.record(result, drawing)
         panel.version = self._tick()
-        is_current = bool(self.status and self.status.run and self.status.run.id == result.run)
-        if is_current:
-            self._strip.record(result.step, result.status, result.reason)
-        if is_current and self._pace and drawing:
+        self._strips[result.run].record(result.step, result.status, result.reason)
+        if drawing and self._pace and self._pace.run == result.run:
             # Steps that were admitted ahead still flow while the status stands still for want of a scheduler.
             self._pace.note_reached(result.step + 1, now)
             panel.delay_s = self._pace.waited_s(result.step, now)
@@ -103,7 +104,8 @@ class Board:
                 if current[panel.job] is job and (panel.alerts or not panel.latest):
                     watches.append(Watch(panel, condition))
         frames = [panel.reel.frames for panel in self._panels() if panel.latest]
-        put = status and status.run
+        put = status.run if status else None
+        strip = self._strips[put.id] if put else Strip()
         return Snapshot(
             up=bool(status) and workers_answer and scheduler_answers,
             cluster=cluster,
@@ -113,8 +115,8 @@ class Board:
             counts=Counts(put.step, put.accepted, put.skipped) if put else Counts(),
             last_step_age_s=pace.age_s(now) if pace else None,
             departed=list(self._departed),
-            verdicts=self._strip.verdicts,
-            skip_reason=self._strip.skip_reason,
+            verdicts=strip.verdicts,
+            skip_reason=strip.skip_reason,
             held=(min(f[0].step for f in frames), max(f[-1].step for f in frames)) if frames else None,
             jobs=jobs,
             alerts=latest_stretches(panel.alerts for panel in self._panels()),

@@ -23,6 +23,7 @@ class _Sample(NamedTuple):
 
 class Pace:
     def __init__(self, run: RunStatus, now: float, watched_from_start: bool) -> None:
+        self.run = run.id
         self._samples = deque([_Sample(run.step, run.accepted, run.skipped, now)], maxlen=MOST_SAMPLES)
         self._counts = run.accepted, run.skipped
         self.has_stepped = watched_from_start and run.accepted + run.skipped > 0

@@ -88,14 +88,15 @@ class Panel:
         self.problem, self.failing = problem[:REASON_CHARACTERS], True
 
     def _restart(self, step: int) -> None:
-        """A new run has gone back to this step, so the earlier runs' results from there on no longer count."""
+        """A new run has gone back to this step, so earlier runs' results from there on no longer count."""
         while self.restarts and self.restarts[-1] >= step:
             self.restarts.pop()
         self.restarts.append(step)
         self.known_from = min(self.known_from, step)
         self.statuses.clear()
-        for history in self.reel, *self.series.values():
-            history.forget_from(step)
+        self.reel.forget_from(step)
+        for series in self.series.values():
+            series.forget_from(step)
         if self.alerts:
             self.alerts.forget_from(
                 step, {frame.step: frame.fired for frame in self.reel.frames if frame.fired}

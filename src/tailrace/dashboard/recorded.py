@@ -1,4 +1,4 @@
-"""Shows a recording, with no cluster. Numbers are held in memory, and arrays are read when they are wanted."""
+"""Shows a recording, with no cluster. Numbers are held in memory, and arrays are read when wanted."""
 
 import dataclasses
 import logging
@@ -108,7 +108,7 @@ class _Analysis:
         shown = (statuses != "skipped") & (statuses != "warmup")
         steps, times = self.data["step"].values[shown], self.data["time"].values[shown]
         fired = self.data["fired"].values[shown] if self.alerts else np.zeros(len(steps))
-        series = {}
+        series: dict[str, Series] = {}
         for name in ["peak"] if self.alerts else map(str, self.data.data_vars):
             variable = self.data[name]
             if (
@@ -241,7 +241,7 @@ def _rebuilt(cells: dict[str, Any]) -> Any:
         fired, count, peak = bool(cells["fired"]), int(cells["count"]), float(cells["peak"])
         return Alert(fired, count, peak, index, is_global, float(cells.get("excess", 0)))
     if _holds(PCA, cells):
-        whole = {
+        whole: dict[str, Any] = {
             "feature_shape": tuple(map(int, cells["feature_shape"])),
             "n_samples": int(cells["n_samples"]),
         }

@@ -1,0 +1,40 @@
+"""`tailrace dashboard`."""
+
+import os
+import secrets
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from importlib.util import find_spec
+from pathlib import Path
+
+from tailrace.client import Client
+from tailrace.dashboard.monitor import Monitor
+from tailrace.dashboard.server import link, serving
+from tailrace.net import contact
+
+
+@contextmanager
+def of_cluster(client: Client, address: str, host: str, port: int) -> Iterator[str]:
+    """Serves the page, and yields the link to print."""
+    token = contact.read(address).token
+    with Monitor(client) as monitor, serving(monitor, token, host, port) as url:
+        yield _printable(url, token)
+
+
+@contextmanager
+def of_recording(directory: Path, host: str, port: int) -> Iterator[str]:
+    """A recording has no token of its own. Unless the user gives one, only the link can tell the new one."""
+    if not (find_spec("xarray") and find_spec("zarr")):
+        raise ValueError("showing a recording needs xarray and zarr: install tailrace[tables]")
+    from tailrace.dashboard.recorded import Recording
+
+    given = os.environ.get(contact.TOKEN_VARIABLE)
+    token = given or secrets.token_hex()
+    with Recording(directory) as recording, serving(recording, token, host, port) as url:
+        yield _printable(url, token) if given else link(url, token)
+
+
+def _printable(url: str, token: str) -> str:
+    """Only a terminal gets the token, since others can often read a log."""
+    return link(url, token) if sys.stdout.isatty() else url
