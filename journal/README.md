@@ -31,5 +31,6 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [retained-results.md](retained-results.md) | How are a day's results retained, and served to many readers? |
 | [recording.md](recording.md) | How does a recording survive its recorder? |
 | [live-view.md](live-view.md) | How does the dashboard get its data? |
+| [dashboard-states.md](dashboard-states.md) | When may the dashboard be green, and how does it hold a whole campaign? |
 | [command-line.md](command-line.md) | What parses the commands, and what writes their JSON? |
 | [demo-solver.md](demo-solver.md) | What stands in for the simulation? |
