@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from tailrace.executor import nested
 from tailrace.executor.program import Formula, evaluate
 
 
@@ -20,12 +21,17 @@ def as_promised(shape: tuple[int, ...], dtype: np.dtype[Any] | None, block: Any)
         raise ValueError("a mask cannot leave map or scan: return da.ma.filled(result, np.nan)")
     if dtype is None or dtype.kind not in "biufc" or (block := np.asarray(block)).dtype == dtype:
         return block
+    return _cast(block, dtype, "have it always return one type, or give map_blocks the `dtype`")
+
+
+def _cast(block: Any, dtype: np.dtype[Any], way_out: str) -> Any:
+    """Floats may be rounded. Any other change of a value is an error."""
     cast = (block if dtype.kind == "c" else block.real).astype(dtype)
     rounds = dtype.kind in "fc" and np.can_cast(block.dtype, dtype, "same_kind")
     if not rounds and not np.array_equal(cast, block, equal_nan=block.dtype.kind in "fc"):
         raise TypeError(
             f"a function returned {block.dtype} values that do not fit {dtype}, the type that was expected: "
-            "have it always return one type, or give map_blocks the `dtype`"
+            + way_out
         )
     return cast
 
@@ -46,6 +52,23 @@ def evaluate_on_copies(formula: Formula, *inputs: Any) -> Any:
 
 def call_on_copies(function: Callable[..., Any], *operands: Any) -> Any:
     return function(*map(_private, operands))
+
+
+def call_on_steps(
+    function: Callable[..., Any], skeleton: Any, shape: tuple[int, ...], dtype: np.dtype[Any], *steps: Any
+) -> Any:
+    """The call behind `apply`. The function may overwrite its arguments, as it could in plain NumPy."""
+    returned = function(*nested.fill(skeleton, *map(_private, steps)))
+    if np.ma.is_masked(returned):
+        raise ValueError("a mask cannot leave apply: return result.filled(np.nan)")
+    if isinstance(returned, tuple | list) and len({np.shape(item) for item in returned}) > 1:
+        raise TypeError("the function given to apply returned several values: have it return one of them")
+    values = np.asarray(returned)
+    if values.dtype.kind not in "biufc":
+        raise TypeError(f"the function given to apply returned a {type(returned).__name__}, not numbers")
+    if values.shape != shape:
+        raise ValueError(f"the function given to apply returned the shape {values.shape}, not shape={shape}")
+    return values if values.dtype == dtype else _cast(values, dtype, "give apply that `dtype`")
 
 
 def call_checked(function: Callable[..., Any], dtype: np.dtype[Any], *operands: Any) -> Any:

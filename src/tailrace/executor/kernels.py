@@ -6,22 +6,20 @@ tile of its inputs at a time, so that the intermediate values stay in the proces
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property, lru_cache
-from itertools import islice, product
+from functools import cached_property, reduce
+from itertools import islice
 from math import prod
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from tailrace.executor.chains import DTYPES, IDENTITY, Chain
 from tailrace.executor.reducers import Array, Fold, Reducer, Variance
+from tailrace.executor.tiles import TILE_ELEMENTS, Index, tiles
 
-TILE_ELEMENTS = 1 << 16
-ROW_ELEMENTS = 64
 MERGE_ELEMENTS = 1 << 10
 """Tiles' partial results pile up to this size, since merging few numbers at a time is all overhead."""
 
-Index: TypeAlias = tuple[slice, ...]
 _ALL = slice(None)
 _SIDES = {np.minimum: 0, np.maximum: 1}
 
@@ -66,9 +64,8 @@ class Kernel:
             if (whole := chain.natively(*[registers[n] for n in operands])) is not None:
                 return whole
         largest = max(registers[: len(chunks)], key=np.size)
-        tiles = _tiles(shape, largest.strides, (), TILE_ELEMENTS)
         result = np.empty_like(largest, self.dtype, shape=shape)
-        for tile, values in self._each(registers, tiles):
+        for tile, values in self._each(registers, tiles(shape, TILE_ELEMENTS, largest.strides)):
             result[tile] = values
         return result
 
@@ -82,9 +79,9 @@ class Kernel:
         if prod(shape) <= TILE_ELEMENTS:
             return reducer.start(self._run(registers, shape))
         strides = max(registers[: len(chunks)], key=np.size).strides
-        tiles = _tiles(shape, strides, reducer.axes * isinstance(reducer, Variance), TILE_ELEMENTS)
+        parts = tiles(shape, TILE_ELEMENTS, strides, reducer.axes * isinstance(reducer, Variance))
         groups: dict[tuple[int, ...], tuple[Index, list[Array]]] = {}
-        for tile, values in self._each(registers, tiles):
+        for tile, values in self._each(registers, parts):
             _, partials = groups.setdefault(tuple([tile[axis].start for axis in kept]), (tile, []))
             partials.append(partial := reducer.start(values))
             if len(partials) * partial.size > MERGE_ELEMENTS:
@@ -118,9 +115,9 @@ class Kernel:
         _perform(self.once, registers)
         return registers, shape
 
-    def _each(self, registers: list[Any], tiles: list[Index]) -> Iterator[tuple[Index, Array]]:
+    def _each(self, registers: list[Any], parts: list[Index]) -> Iterator[tuple[Index, Array]]:
         arrays = [(n, array) for n, array in enumerate(registers[: len(self.arrangements)]) if array.size > 1]
-        for tile in tiles:
+        for tile in parts:
             for number, array in arrays:
                 registers[number] = array[_within(tile, array.shape)]
             yield tile, self._run(registers, tuple([axis.stop - axis.start for axis in tile]))
@@ -143,25 +140,6 @@ def _within(tile: Index, shape: Sequence[int]) -> Index:
     return tuple([axis if length > 1 else _ALL for axis, length in zip(tile, shape, strict=True)])
 
 
-@lru_cache(64)
-def _tiles(
-    shape: tuple[int, ...], strides: tuple[int, ...], whole: tuple[int, ...], room: int
-) -> list[Index]:
-    """Cuts the axes that are slowest in memory, into tiles of up to `room` elements.
-
-    Once a tile has long rows, it keeps the `whole` axes first: a variance's partial results merge slowly.
-    """
-    cuts: list[list[slice]] = [[] for _ in shape]
-    order = sorted(range(len(shape)), key=lambda axis: abs(strides[axis]))
-    row = sum(prod(shape[axis] for axis in order[:n]) < ROW_ELEMENTS for n in range(len(order)))
-    for axis in order[:row] + sorted(order[row:], key=lambda axis: axis not in whole):
-        length = shape[axis]
-        width = min(length, room)
-        room //= width
-        cuts[axis] = [slice(start, min(start + width, length)) for start in range(0, length, width)]
-    return list(product(*cuts))
-
-
 def reduce_or_widen(narrow: Kernel, wide: Kernel, reducer: Reducer, *chunks: Any) -> Array:
     """A partial result in the type of `wide`, which runs only if `narrow` overflows."""
     try:
@@ -182,6 +160,9 @@ def contract(kernels: Sequence[Kernel], axes: tuple[int, ...], dtype: np.dtype[A
     """The sum of the kernels' product over some axes, which stay with length 1. BLAS does the work."""
     unused = iter(chunks)
     factors = [kernel.compute(*islice(unused, len(kernel.arrangements))) for kernel in kernels]
+    if any(np.isinf(factor).any() for factor in factors):
+        # BLAS may add before it multiplies, which would hide the NaN of infinity minus infinity.
+        return _sum_of_products(factors, axes, dtype)
     shape = np.broadcast_shapes(*(factor.shape for factor in factors))
     terms: list[Any] = []
     for factor in factors:
@@ -195,11 +176,48 @@ def contract(kernels: Sequence[Kernel], axes: tuple[int, ...], dtype: np.dtype[A
     )
 
 
-def gradient(spacing: Array, axis: int, edge_order: Any, start: int, kept: slice, chunk: Array) -> Array:
+def _sum_of_products(factors: Sequence[Array], axes: tuple[int, ...], dtype: np.dtype[Any]) -> Array:
+    """Multiplies first and adds afterwards, as NumPy would, one tile at a time."""
+    spread = np.broadcast_arrays(*factors)
+    total = np.zeros([1 if n in axes else length for n, length in enumerate(spread[0].shape)], dtype)
+    for tile in tiles(spread[0].shape, TILE_ELEMENTS):
+        terms = reduce(np.multiply, [factor[tile].astype(dtype) for factor in spread])
+        total[_within(tile, total.shape)] += terms.sum(axes, keepdims=True)
+    return total
+
+
+def gradient(axis: int, edge_order: Any, start: int, kept: slice, chunk: Array, spacing: Any) -> Array:
     """The chunk begins at `start` on the axis, and has a plane more than is kept on each inner side."""
-    own = spacing[start : start + chunk.shape[axis]] if spacing.ndim else spacing.item()
-    slopes: Array = np.gradient(chunk, own, axis=axis, edge_order=edge_order)
+    if not np.ndim(spacing):
+        own = np.asarray(spacing).item()
+    elif _is_even(own := spacing[start : start + chunk.shape[axis]]) and not _is_even(spacing):
+        # NumPy's formula for even spacing passes over the middle point, and so over a NaN there. One more
+        # plane, at another distance, makes it take the formula that it would for the whole axis.
+        own, widths = own.astype(float) if own.dtype.kind != "f" else own, (1, 0) if start else (0, 1)
+        own = np.pad(own, widths, "edge")
+        own[0 if start else -1] = np.inf
+        chunk = np.pad(chunk, [widths if n == axis else (0, 0) for n in range(chunk.ndim)], "edge")
+        kept = slice(kept.start + widths[0], kept.stop + widths[0], kept.step)
+    with np.errstate(invalid="ignore"):
+        slopes: Array = np.gradient(chunk, own, axis=axis, edge_order=edge_order)
     return slopes[(*[_ALL] * axis, kept)]
+
+
+def _is_even(coordinates: Array) -> bool:
+    distances = np.diff(coordinates)
+    return bool((distances == distances[0]).all())
+
+
+def histogram(options: dict[str, Any], samples: int, *inputs: Any) -> Array:
+    """The inputs are `samples` chunks, of values and perhaps weights, and then perhaps the range's ends."""
+    values, *weights = inputs[:samples]
+    limits: Any = (
+        {"range": tuple(np.asarray(end)[()] for end in inputs[samples:])} if inputs[samples:] else {}
+    )
+    if weights:
+        return np.histogram(values, **options, **limits, weights=weights[0])[0]
+    # Counts do not depend on the elements' order, so a Fortran piece needs no copy.
+    return np.histogram(np.ravel(values, "K"), **options, **limits)[0]
 
 
 def pick(index: Index, chunk: Array) -> Array:

@@ -1,10 +1,10 @@
 """The virtual array: a simulation field with an unbounded time axis in front, and no data."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from copy import copy
 from dataclasses import replace
-from functools import partial, partialmethod
+from functools import partial
 from html import escape
-from inspect import signature
 from itertools import zip_longest
 from math import inf, prod
 from operator import index
@@ -12,36 +12,45 @@ from typing import Any, NoReturn, TypeAlias
 
 import dask.array as da
 import numpy as np
-from dask.delayed import delayed
+from dask.delayed import Delayed, delayed
 from numpy.lib.array_utils import normalize_axis_tuple
-from numpy.lib.mixins import NDArrayOperatorsMixin
 
 from tailrace.executor import guards, nested
-from tailrace.graph import foreign, indexing, operations, precision, trials
-from tailrace.graph.expressions import Expression
+from tailrace.graph import calls, dask_adapter, foreign, indexing, labelling, precision, trials
+from tailrace.graph.expressions import Expression, Places
 from tailrace.graph.fields import TIME, Source
+from tailrace.graph.labelled import Labelled
+from tailrace.graph.labelling import Axis
+from tailrace.graph.methods import ArrayMethods
+from tailrace.graph.numpy_in_dask import with_numpy_meanings
 from tailrace.graph.origins import Origin
 from tailrace.graph.scans import trace_scan
 from tailrace.graph.timeline import USE_LAG, Timeline, combine
-from tailrace.graph.tracing import LAZY, trace_map
+from tailrace.graph.tracing import trace_map
+from tailrace.graph.wholes import Applied
 from tailrace.protocol.arrays import Layout
 from tailrace.protocol.jobs import FOREVER
 
-Axes: TypeAlias = int | Sequence[int] | None
+Axes: TypeAlias = int | str | Sequence[int | str] | None
 
-FUNCTIONS: dict[Callable[..., Any], Callable[..., Any]] = {}
-"""What stands for each NumPy function. `tailrace.graph.functions` fills it."""
-
-_PASS_IT = "to use a second virtual array inside a function, pass it in, as in x.map(f, y)"
+PASS_IT = "to use a second virtual array inside a function, pass it in, as in x.map(f, y)"
 
 
-class VirtualArray(NDArrayOperatorsMixin):
+class VirtualArray(ArrayMethods, Labelled):
     """Behaves like a NumPy array whose first axis is the simulation's steps. A static one lacks that axis."""
 
-    def __init__(self, step: Any, timeline: Timeline) -> None:
+    picked = False
+    """Whether it was taken by key out of a Python object. It may be numbers, of unknown shape."""
+
+    def __init__(
+        self, step: Any, timeline: Timeline, axes: Iterable[Axis] | None = None, units: str | None = None
+    ) -> None:
         self.step = step
         """The expression of one step, or a dict, tuple or dataclass that holds expressions."""
         self.timeline = timeline
+        unnamed = () if self.opaque else (Axis(),) * len(step.shape)
+        self.axes, self.units = unnamed if axes is None else labelling.distinct(axes), units
+        precision.require_portable(self.dtype)
 
     @property
     def static(self) -> bool:
@@ -54,10 +63,12 @@ class VirtualArray(NDArrayOperatorsMixin):
 
     @property
     def expression(self) -> Expression:
+        if (items := nested.children(self.step)) is not None:
+            raise TypeError(f"each step of this holds the items {list(items)}: take one out by its key")
         if self.opaque:
             raise TypeError(
-                "each step of this is a Python object, not an array: publish it, pass it to map or scan, "
-                "or take an array out of it by its key"
+                "each step of this is a Python object of unknown shape: publish it, or make an array of it "
+                "with x.apply(f, shape=..., dtype=...), where f can be np.asarray or take out a field"
             )
         expression: Expression = self.step
         return expression
@@ -81,13 +92,30 @@ class VirtualArray(NDArrayOperatorsMixin):
         return None if self.opaque else self.expression.origin
 
     @property
+    def places(self) -> Places:
+        """For each spatial axis, its elements' indices in the simulation's array, if they have any."""
+        return () if self.opaque else self.expression.places
+
+    @property
     def time(self) -> "VirtualArray":
         """Each step's simulation time. Like a Python float, it leaves a float32 array float32."""
         self._require_time("time")
         return self.derive(TIME.view())
 
-    def derive(self, step: Any) -> "VirtualArray":
-        return VirtualArray(step, self.timeline)
+    def derive(self, step: Any, axes: Iterable[Axis] | None = None) -> "VirtualArray":
+        """Another array on the same steps. It has no labels but the `axes` that it is given."""
+        return VirtualArray(step, self.timeline, axes)
+
+    def altered(self, **attributes: Any) -> "VirtualArray":
+        """A copy that keeps its labels, and whatever else is not named."""
+        twin = copy(self)
+        vars(twin).update(attributes)
+        return twin
+
+    def __copy__(self) -> "VirtualArray":
+        twin = object.__new__(VirtualArray)
+        vars(twin).update(vars(self))
+        return twin
 
     def lag(self, k: int = 1) -> "VirtualArray":
         """The value `k` steps back, among the steps that the analysis used."""
@@ -95,9 +123,7 @@ class VirtualArray(NDArrayOperatorsMixin):
         if index(k) < 0:
             raise ValueError(f"lag({k}) would look into the future: lag the other operand instead")
         skeleton, expressions = nested.split(self.step, Expression)
-        return self.derive(
-            nested.fill(skeleton, *(expression.lagged(index(k)) for expression in expressions))
-        )
+        return self.altered(step=nested.fill(skeleton, *(x.lagged(index(k)) for x in expressions)))
 
     def map(self, f: Callable[..., Any], *others: Any, elementwise: bool = False) -> "VirtualArray":
         """Calls `f` once, now, with a Dask array of one step for this and each other virtual array.
@@ -107,10 +133,10 @@ class VirtualArray(NDArrayOperatorsMixin):
         """
         if elementwise:
             safe = partial(guards.call_on_copies, foreign.frozen(f)) if foreign.is_foreign(f) else f
-            result = apply_elementwise(safe, self, *others)
-            return result.derive(trials.checked(result.expression))
+            result: VirtualArray = dispatch.apply_elementwise(safe, self, *others)
+            return result.altered(step=trials.checked(result.expression))
         steps, timeline = _unwrap([self, *others])
-        return VirtualArray(trace_map(f, steps), timeline)
+        return VirtualArray(trace_map(with_numpy_meanings(f), steps), timeline)
 
     def map_blocks(self, f: Callable[..., Any], *others: Any, **options: Any) -> "VirtualArray":
         """Runs a NumPy function on each piece of one step, with the options of `dask.array.map_blocks`."""
@@ -120,28 +146,43 @@ class VirtualArray(NDArrayOperatorsMixin):
             lengths = zip_longest(*(array.shape[::-1] for array in arrays), fillvalue=1)
             if all(len(set(axis) - {1}) <= 1 for axis in lengths):
                 labelled = [item for array in arrays for item in (array, tuple(range(-array.ndim, 0)))]
-                unified = iter(da.unify_chunks(*labelled)[1])
+                unified = iter(dask_adapter.unify_chunks(*labelled))
                 args = tuple(next(unified) if isinstance(arg, da.Array) else arg for arg in args)
             return da.map_blocks(f, *args, **options)
 
         return self.map(blockwise, *others)
 
+    def apply(self, f: Callable[..., Any], *others: Any, shape: Any, dtype: Any) -> "VirtualArray":
+        """Runs plain NumPy or SciPy code on each whole step of this and the other arrays, on one worker.
+
+        `shape` and `dtype` are those of what `f` returns for one step.
+        """
+        lengths = calls.lengths_of(shape)
+        lengths = tuple(map(index, lengths[1:] if lengths[:1] == (inf,) else lengths))
+        if min(lengths, default=1) < 1:
+            raise ValueError(f"apply needs the whole shape of one step's result, with no -1 or 0: {shape}")
+        steps, timeline = _unwrap([self, *others])
+        skeleton, arguments = nested.split(steps, Expression)
+        dtype = precision.number_type(dtype)
+        call = partial(guards.call_on_steps, *foreign.frozen((f, skeleton)), lengths, dtype)
+        return VirtualArray(Applied(call, arguments, lengths, dtype).view(), timeline)
+
     def __getitem__(self, key: Any) -> "VirtualArray":
         if (items := nested.children(self.step)) is not None and isinstance(key, str | int):
             if key not in items:
                 raise KeyError(f"{key!r} is not among the items {list(items)}")
-            return self.derive(items[key])
+            return self.derive(items[key]).labelled(self.item_labels.get(str(key)))
         if self.opaque and isinstance(key, str):
-            return self.map(delayed(partial(nested.item, key)))
-        if listed := indexing.take_out_list(key, self.shape):
-            basic, axis, indices = listed
-            taken: VirtualArray = FUNCTIONS[np.take](self[basic], indices, axis)
+            return self.map(delayed(partial(nested.item, key))).altered(picked=True)
+        if indexing.has_lists(key):
+            taken: VirtualArray = dispatch.index_by_lists(self, key)
             return taken
-        spatial = indexing.spell_out(key, self.ndim)
+        spatial = indexing.spell_out(key, self.ndim, self.opaque)
         timeline = self.timeline if self.static else self._slice_time(spatial.pop(0))
         if self.opaque and not spatial:
-            return VirtualArray(self.step, timeline)
-        return VirtualArray(indexing.take(self.expression, spatial, not self.static), timeline)
+            return self.altered(timeline=timeline)
+        step = indexing.take(self.expression, spatial, not self.static)
+        return VirtualArray(step, timeline, labelling.indexed(self.axes, spatial), self.units)
 
     def _slice_time(self, key: Any) -> Timeline:
         if key is None:
@@ -168,11 +209,13 @@ class VirtualArray(NDArrayOperatorsMixin):
 
     def spatial_axes(self, axis: Axes, action: str) -> tuple[int, ...]:
         """Numbers the axes as in one step. `action` is named in the error if time is among them."""
-        axes = tuple(range(self.ndim)) if axis is None else normalize_axis_tuple(axis, self.ndim)
+        self.expression  # noqa: B018 (It raises for a Python object, which has no axes.)
+        axes = range(self.ndim) if axis is None else normalize_axis_tuple(self.axis_numbers(axis), self.ndim)
         if self.static:
-            return axes
+            return tuple(axes)
         if 0 in axes:
-            spatial = f"name spatial axes, as in axis={tuple(range(1, self.ndim))}, or " * (self.ndim > 1)
+            others = 1 if isinstance(axis, int | str) else tuple(range(1, self.ndim))
+            spatial = f"name spatial axes, as in axis={others}, or " * (self.ndim > 1)
             raise ValueError(
                 f"{action} would run over the time axis, which has no end: {spatial}use x.lag(k) "
                 "for earlier steps and tailrace.scan for a running value"
@@ -181,135 +224,34 @@ class VirtualArray(NDArrayOperatorsMixin):
 
     def without(self, kept: Expression, axes: Sequence[int], keepdims: bool = False) -> "VirtualArray":
         """Wraps the result of a reduction that kept its axes."""
-        return self.derive(
-            kept if keepdims else kept.arrange([n for n in range(len(kept.shape)) if n not in axes])
-        )
+        labels = [axis.name_only() if n in axes else axis for n, axis in enumerate(self.axes)]
+        left = [n for n in range(len(kept.shape)) if keepdims or n not in axes]
+        return self.derive(kept if keepdims else kept.arrange(left), [labels[n] for n in left])
 
-    def reduce(
-        self,
-        name: str,
-        axis: Axes = None,
-        dtype: Any = None,
-        *,
-        out: None = None,
-        keepdims: bool = False,
-        ddof: float = 0,
-        **others: Any,
+    def astype(
+        self, dtype: Any, order: str = "K", casting: Any = "unsafe", subok: bool = True, copy: bool = True
     ) -> "VirtualArray":
-        refuse_writing(out)
-        if others:
-            raise TypeError(
-                f"{name} on a virtual array has no {', '.join(others)} argument: "
-                "leave elements out with np.where, or use x.map(f)"
-            )
-        axes = self.spatial_axes(axis, name)
-        return self.without(operations.reduce(self.expression, name, axes, dtype, ddof), axes, keepdims)
-
-    sum = partialmethod(reduce, "sum")
-    prod = partialmethod(reduce, "prod")
-    mean = partialmethod(reduce, "mean")
-    var = partialmethod(reduce, "var")
-    min = partialmethod(reduce, "min")
-    max = partialmethod(reduce, "max")
-    any = partialmethod(reduce, "any")
-    all = partialmethod(reduce, "all")
-
-    def std(self, axis: Axes = None, dtype: Any = None, **options: Any) -> "VirtualArray":
-        self.spatial_axes(axis, "std")
-        operations.require_inexact("std", self.dtype, dtype)
-        root = apply_elementwise(np.sqrt, self.var(axis, **options))
-        return root if dtype is None else root.astype(dtype)
-
-    def astype(self, dtype: Any, *, copy: bool = True) -> "VirtualArray":
-        return self.derive(precision.cast(self.expression, dtype))
-
-    @property
-    def real(self) -> "VirtualArray":
-        return apply_elementwise(np.real, self)
-
-    @property
-    def imag(self) -> "VirtualArray":
-        return apply_elementwise(np.imag, self)
-
-    def conj(self) -> "VirtualArray":
-        return apply_elementwise(np.conjugate, self)
-
-    def transpose(self, *axes: Any) -> "VirtualArray":
-        given = axes[0] if len(axes) == 1 and not isinstance(axes[0], int) else axes
-        order = normalize_axis_tuple(
-            range(self.ndim)[::-1] if given is None or not len(given) else given, self.ndim
-        )
-        if len(order) != self.ndim:
-            raise ValueError(f"transpose needs all {self.ndim} axes, but got {order}")
-        if not self.static and order[0] != 0:
-            raise ValueError(
-                f"time must stay the first axis, as in x.transpose{(0, *range(self.ndim - 1, 0, -1))}"
-            )
-        return self.derive(self.expression.arrange(order if self.static else [n - 1 for n in order[1:]]))
-
-    T = property(transpose)
-
-    def __getattr__(self, name: str) -> Any:
-        """The other methods of a NumPy array are the functions of the same names."""
-        if hasattr(np.ndarray, name) and name != "sort" and (function := vars(np).get(name)) in FUNCTIONS:
-            return partial(FUNCTIONS[function], self)
-        raise AttributeError(
-            f"a virtual array has no {name!r}; x.map(f) runs any dask.array code on each step"
-        )
+        if casting not in ("no", "equiv", "safe", "same_kind", "unsafe"):
+            calls.refuse_argument(np.astype, "casting")
+        if not np.can_cast(self.expression.dtype, dtype, casting):
+            raise TypeError(f"cannot cast {self.dtype} to {np.dtype(dtype)} by the rule {casting!r}")
+        return self.altered(step=precision.cast(self.expression, dtype))
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
-        refuse_writing(options.get("out"))
-        if method == "__call__" and options.pop("where", True) is not True:
-            raise TypeError("`where` would leave elements unset: write np.where(condition, value, otherwise)")
-        names = {fold: name for name, fold in reversed(operations.FOLDS.items())}
-        if method == "reduce" and ufunc in names:
-            return self.reduce(names[ufunc], **{"axis": 0, **options})
-        if method != "__call__" or ufunc.signature:
-            return self.__array_function__(
-                ufunc if method == "__call__" else getattr(ufunc, method), (), inputs, options
-            )
-        function = partial(ufunc, **options) if options else ufunc
-        if ufunc.nout == 1:
-            return apply_elementwise(function, *inputs)
-        return tuple(apply_elementwise(partial(_nth, function, n), *inputs) for n in range(ufunc.nout))
+        return dispatch.call_ufunc(ufunc, method, inputs, options)
 
     def __array_function__(self, function: Any, types: Any, args: Any, options: dict[str, Any]) -> Any:
-        if function not in FUNCTIONS:
-            raise TypeError(
-                f"numpy's {function.__name__} does not take virtual arrays: call it, or its dask.array "
-                "twin, on one step inside x.map(f)"
-            )
-        try:
-            signature(FUNCTIONS[function]).bind(*args, **options)
-        except TypeError as error:
-            raise TypeError(
-                f"{function.__name__} on a virtual array {error}: leave that out, or use x.map(f)"
-            ) from None
-        return FUNCTIONS[function](*args, **options)
-
-    def __setitem__(self, key: Any, value: Any) -> None:
-        refuse_writing(self)
-
-    def _rebind(self, other: Any) -> Any:
-        """Makes Python read `x += y` as `x = x + y`."""
-        return NotImplemented
-
-    __iadd__ = __isub__ = __imul__ = __itruediv__ = __ifloordiv__ = __imod__ = __ipow__ = _rebind
-    __iand__ = __ior__ = __ixor__ = __ilshift__ = __irshift__ = __imatmul__ = _rebind
-
-    def _no_data(self, *_: Any, **__: Any) -> NoReturn:
-        raise TypeError(
-            "a virtual array holds no data: submit it with client.submit and read the job's results; "
-            "for a condition use np.where, & and |"
-        )
-
-    __array__ = __bool__ = __float__ = __int__ = __iter__ = _no_data
+        return dispatch.call_function(function, args, options)
 
     def __reduce__(self) -> NoReturn:
-        raise TypeError(f"a virtual array cannot be pickled: {_PASS_IT}")
+        raise TypeError(f"a virtual array cannot be pickled: {PASS_IT}")
 
     def _facts(self) -> dict[str, str]:
         facts = {"shape": str(self.shape), "dtype": str(self.dtype), "steps": str(self.timeline)}
+        if any(axis.name for axis in self.axes):
+            facts["dims"] = str(self.dims)
+        if self.units:
+            facts["units"] = self.units
         if not self.opaque:
             facts["chunks"] = f"{prod(len(edges) - 1 for edges in self.expression.edges):,}"
         return facts
@@ -322,20 +264,8 @@ class VirtualArray(NDArrayOperatorsMixin):
         return f"<table><caption>VirtualArray</caption>{''.join(rows)}</table>"
 
 
-def refuse_writing(target: Any) -> None:
-    if target is not None:
-        raise TypeError(
-            "a virtual array cannot be written to, or into a NumPy array: name the result instead, "
-            "as in x = np.where(x < 0, 0, x)"
-        )
-
-
 def common_timeline(arrays: Sequence[VirtualArray]) -> Timeline:
     return combine([x.timeline for x in arrays])
-
-
-def _nth(function: Callable[..., Any], n: int, *args: Any) -> Any:
-    return function(*args)[n]
 
 
 def _unwrap(value: Any) -> tuple[Any, Timeline]:
@@ -343,39 +273,6 @@ def _unwrap(value: Any) -> tuple[Any, Timeline]:
     if not arrays:
         raise TypeError(f"expected a virtual array, or a tuple of them, but got a {type(value).__name__}")
     return nested.fill(skeleton, *(x.step for x in arrays)), common_timeline(arrays)
-
-
-def apply_elementwise(function: Callable[..., Any], *operands: Any) -> VirtualArray:
-    """Broadcasts as NumPy does, except that one number a step goes with an array of any shape."""
-    arrays = [x for x in operands if isinstance(x, VirtualArray)]
-    timeline = common_timeline(arrays)
-    ndims = {x.ndim - 1 for x in arrays if not x.static}
-    steps = [_operand(x) for x in operands]
-    if max(ndims, default=0):
-        ndim = max(ndims)
-        for n, (x, step) in enumerate(zip(operands, steps, strict=True)):
-            shape = getattr(step, "shape", ())
-            if getattr(x, "static", True) and shape[: len(shape) - ndim] == (1,) and len(shape) > ndim:
-                steps[n] = _operand(step[0, ...] if isinstance(step, np.ndarray) else x[0])
-            elif len(shape) > ndim or len(ndims - {0}) > 1:
-                shapes = " and ".join(str(np.shape(x)) for x in operands if np.ndim(x))
-                raise ValueError(
-                    f"the shapes {shapes} would line time up with another axis: "
-                    "reduce with keepdims=True, or add axes as in x[:, None]"
-                )
-    return VirtualArray(operations.elementwise(function, steps), timeline)
-
-
-def _operand(x: Any) -> Any:
-    if isinstance(x, VirtualArray):
-        return x.expression
-    if isinstance(x, LAZY):
-        raise TypeError(f"a virtual array met a Dask collection: {_PASS_IT}")
-    if x is None or np.isscalar(x):
-        return x
-    if np.ma.is_masked(x):
-        raise TypeError("a virtual array has no mask: use mine.filled(np.nan), and reduce with np.nanmean")
-    return np.asarray(x)
 
 
 def source(run: str, layout: Layout) -> VirtualArray:
@@ -392,4 +289,11 @@ def scan(f: Callable[[Any, Any], tuple[Any, Any]], initial: Any, x: Any) -> Virt
     step, timeline = _unwrap(x)
     if timeline.window is None:
         timeline = replace(timeline, window=range(FOREVER))
-    return VirtualArray(trace_scan(f, initial, step), timeline)
+    initial = calls.without_masks(initial)
+    if callable(initial) and not isinstance(initial, Delayed):
+        initial = with_numpy_meanings(initial)
+    return VirtualArray(trace_scan(with_numpy_meanings(f), initial, step), timeline)
+
+
+# NumPy's functions are written in terms of the class above, so they are imported after it.
+from tailrace.graph import dispatch  # noqa: E402

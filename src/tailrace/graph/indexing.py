@@ -6,48 +6,42 @@ from typing import Any
 
 import numpy as np
 
+from tailrace.graph.calls import USE_APPLY
 from tailrace.graph.expressions import Expression
 
 
-def spell_out(key: Any, ndim: int) -> list[Any]:
+def items_of(key: Any) -> list[Any]:
+    """An array with no axes indexes as an integer does."""
+    items = key if isinstance(key, tuple) else [key]
+    return [item[()] if isinstance(item, np.ndarray) and not item.ndim else item for item in items]
+
+
+def is_list(item: Any) -> bool:
+    return isinstance(item, list | tuple | range | np.ndarray)
+
+
+def has_lists(key: Any) -> bool:
+    return any(map(is_list, items_of(key)))
+
+
+def spell_out(key: Any, ndim: int, opaque: bool = False) -> list[Any]:
     """An integer or a slice for each axis, and None for each new one."""
-    items = list(key) if isinstance(key, tuple) else [key]
+    items = items_of(key)
     for item in items:
         basic = item is None or item is ... or isinstance(item, slice | int | np.integer)
         if not basic or isinstance(item, bool):
             raise IndexError(
-                f"an index must be an integer, a slice, ... or None, not a {type(item).__name__}: "
-                "one axis can also take a list; use np.where for a mask, or index inside x.map(f)"
+                f"an index must be an integer, a slice, a list, ... or None, not a {type(item).__name__}: "
+                f"use np.where for a mask that depends on the data, x.sel for coordinates, or {USE_APPLY}"
             )
     named = sum(item is not None and item is not ... for item in items)
     if named > ndim:
-        raise IndexError(f"too many indices: the array has {ndim} axes, but {named} were indexed")
+        unknown = ": give a Python object a shape with x.apply(np.asarray, shape=..., dtype=...)" * opaque
+        raise IndexError(f"too many indices: the array has {ndim} axes, but {named} were indexed{unknown}")
     if items.count(...) > 1:
         raise IndexError("an index can only have a single ellipsis")
     at = items.index(...) if ... in items else len(items)
     return [*items[:at], *[slice(None)] * (ndim - named), *items[at + 1 :]]
-
-
-def take_out_list(key: Any, shape: tuple[Any, ...]) -> tuple[tuple[Any, ...], int, Any] | None:
-    """For an index with one list or flat array: the index without it, its axis in the result, and it."""
-    items = list(key) if isinstance(key, tuple) else [key]
-    places = [n for n, item in enumerate(items) if isinstance(item, list | range | np.ndarray)]
-    if len(places) != 1 or (listed := np.asarray(items[places[0]])).ndim != 1:
-        return None
-    fancy = [n for n, item in enumerate(items) if n in places or isinstance(item, int | np.integer)]
-    if fancy[-1] - fancy[0] >= len(fancy):
-        raise IndexError(
-            "NumPy would move the list's axis before time, because a slice lies between it and an integer: "
-            "index in two steps, as in x[..., 3][:, [1, 5]]"
-        )
-    items[places[0]] = whole = slice(None)
-    spelt = spell_out(tuple(items), len(shape))
-    before = spelt[: next(n for n, item in enumerate(spelt) if item is whole)]
-    if listed.dtype == bool:
-        if len(listed) != (length := shape[sum(item is not None for item in before)]):
-            raise IndexError(f"the mask has {len(listed)} elements, and its axis has {length}")
-        listed = np.flatnonzero(listed)
-    return tuple(items), sum(item is None or isinstance(item, slice) for item in before), listed
 
 
 def take(x: Expression, items: Sequence[Any], first_axis: int) -> Expression:

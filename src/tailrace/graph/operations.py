@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor.reducers import Fold, Variance
+from tailrace.graph.calls import USE_APPLY
 from tailrace.graph.expressions import Elementwise, Expression
 from tailrace.graph.fields import Constant, Reduction
 from tailrace.graph.precision import as_item, cast, double, is_item, widen_products
@@ -23,6 +24,8 @@ FOLDS: dict[str, np.ufunc] = {
     "all": np.logical_and,
 }
 _EXTREMES = ("min", "max", "nanmin", "nanmax")
+_WEAK_TYPES = (np.dtype(bool), np.dtype(float), np.dtype(complex))
+"""What is computed from times acts as a Python number only in these types: an integer would wrap."""
 
 
 def elementwise(function: Callable[..., Any], operands: Sequence[Any]) -> Expression:
@@ -42,8 +45,8 @@ def elementwise(function: Callable[..., Any], operands: Sequence[Any]) -> Expres
     with np.errstate(all="ignore"):
         trial = np.asarray(function(*samples(aligned, lambda x: np.ones((1,) * ndim, x.dtype))))
     if trial.size != 1 or trial.dtype.kind not in "biufc":
-        raise TypeError("an elementwise function must return one number for each element; use x.map(f)")
-    return Elementwise(function, aligned, trial.dtype, weak)
+        raise TypeError(f"an elementwise function must return one number for each element: {USE_APPLY}")
+    return Elementwise(function, aligned, trial.dtype, weak and trial.dtype in _WEAK_TYPES)
 
 
 def samples(operands: Sequence[Any], values: Callable[[Expression], Any]) -> list[Any]:
@@ -59,8 +62,8 @@ def require_inexact(name: str, given: np.dtype[Any], asked: Any) -> None:
     """In another type NumPy would measure from a mean that has lost its fraction or its imaginary part."""
     if asked is not None and np.dtype(asked).kind not in ("c" if given.kind == "c" else "fc"):
         raise TypeError(
-            f"{name} of {given} cannot be taken in {np.dtype(asked)}: "
-            "leave `dtype` out, and convert the result with astype"
+            f"np.{name} of {given} in {np.dtype(asked)} would round its mean on the way: leave `dtype` out "
+            f"for the unrounded value, or for NumPy's own numbers {USE_APPLY}"
         )
 
 

@@ -14,6 +14,7 @@ from typing import Any, Literal
 import numpy as np
 
 from tailrace.executor.reducers import Array, Reducer
+from tailrace.executor.tiles import stretches
 from tailrace.graph.expressions import with_axis
 
 SLAB_ELEMENTS = 1 << 15
@@ -74,25 +75,24 @@ class Patchwork:
         along, length, width = _slabs(*max(inputs, key=lambda pair: prod(pair[0].shape)))
         whole = [None if along in axes else patches.joined() for patches, axes in inputs]
 
-        def answer(start: int) -> Array:
-            stop = min(start + width, length)
+        def answer(slab: slice) -> Array:
             return self.function(
                 *(
-                    patches.slab(*axes[along], start, stop) if joined is None else joined
+                    patches.slab(*axes[along], slab.start, slab.stop) if joined is None else joined
                     for (patches, axes), joined in zip(inputs, whole, strict=True)
                 )
             )
 
-        if width == length:
-            return answer(0)
-        starts = range(0, length, width)
+        slabs = stretches(length, width)
+        if len(slabs) == 1:
+            return answer(slabs[0])
         if self.reducer and along in self.reducer.axes:
-            return reduce(self.reducer.merge, map(answer, starts))
-        first = answer(0)
+            return reduce(self.reducer.merge, map(answer, slabs))
+        first = answer(slabs[0])
         axis = first.ndim - self.ndim + along
         result = np.empty_like(first, shape=with_axis(first.shape, axis, length))
-        for start in starts:
-            result[_along(axis, start, start + width)] = answer(start) if start else first
+        for slab in slabs:
+            result[_along(axis, slab.start, slab.stop)] = answer(slab) if slab.start else first
         return result
 
 

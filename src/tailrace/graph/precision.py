@@ -9,7 +9,17 @@ from tailrace.graph.expressions import Elementwise, Expression, in_order
 
 _PRODUCTS = (np.multiply, np.square, np.power)
 _PARTS = (np.absolute, np.conjugate, np.real, np.imag)
-_ARITHMETIC = (*_PRODUCTS, *_PARTS, np.add, np.subtract, np.divide, np.negative, np.sqrt, np.where)
+_ARITHMETIC = (
+    *_PRODUCTS,
+    *_PARTS,
+    np.add,
+    np.subtract,
+    np.divide,
+    np.reciprocal,
+    np.negative,
+    np.sqrt,
+    np.where,
+)
 _ITEM = methodcaller("item")
 
 
@@ -22,8 +32,24 @@ def is_item(x: Any) -> TypeGuard[Elementwise]:
     return isinstance(x, Elementwise) and x.function is _ITEM
 
 
+def number_type(given: Any) -> np.dtype[Any]:
+    dtype: np.dtype[Any] = np.dtype(given).newbyteorder("=")
+    if dtype.kind not in "biufc":
+        raise TypeError(f"a virtual array holds numbers, not {dtype}: convert its results once you have them")
+    require_portable(dtype)
+    return dtype
+
+
+def require_portable(dtype: np.dtype[Any]) -> None:
+    if dtype.char in "gG":
+        raise TypeError(
+            "longdouble means different bits on different processors, so it cannot pass between machines: "
+            "use float64 or complex128"
+        )
+
+
 def cast(x: Expression, dtype: Any) -> Expression:
-    dtype = np.dtype(dtype).newbyteorder("=")
+    dtype = number_type(dtype)
     if x.dtype == dtype and not x.weak:
         return x
     return Elementwise(methodcaller("astype", dtype), [x], dtype)

@@ -6,6 +6,11 @@ from msgspec import Struct
 
 Coordinates: TypeAlias = tuple[float | int | str, ...]
 
+TIME_DIM = "time"
+"""The name of a virtual array's first axis, which no spatial axis may have."""
+MOST_COORDINATES = 1 << 16
+"""The longest axis that can have coordinates. They pass through the scheduler, which takes no bulk data."""
+
 
 class Labels(Struct, frozen=True):
     """The labels of one step of an array, so there is no time axis among them."""

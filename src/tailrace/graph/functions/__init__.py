@@ -1,5 +1,25 @@
 """NumPy's functions on virtual arrays. Axes are numbered as in the virtual array, time being 0."""
 
-from tailrace.graph.functions import axes, calculus, elementwise, lines, products, reductions
+from tailrace.graph.functions import (
+    axes,
+    calculus,
+    elementwise,
+    histograms,
+    joins,
+    lines,
+    lists,
+    products,
+    reductions,
+)
 
-__all__ = ["axes", "calculus", "elementwise", "lines", "products", "reductions"]
+__all__ = [
+    "axes",
+    "calculus",
+    "elementwise",
+    "histograms",
+    "joins",
+    "lines",
+    "lists",
+    "products",
+    "reductions",
+]

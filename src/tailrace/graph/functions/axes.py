@@ -1,136 +1,86 @@
-"""Functions that move, choose, join or pad the elements along axes."""
+"""Functions that reorder, add, drop or reshape axes."""
 
-from collections.abc import Iterable, Sequence
-from functools import partial
+from collections.abc import Sequence
+from dataclasses import replace
+from math import inf, prod
+from operator import index
 from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
-from tailrace.graph.array import Axes, VirtualArray, common_timeline
-from tailrace.graph.expressions import as_slice
-from tailrace.graph.fields import Along, Joined, Stored
-from tailrace.graph.functions.registry import implements
-from tailrace.graph.origins import Origin
+from tailrace.graph.array import VirtualArray
+from tailrace.graph.calls import constant, implements, lengths_of, refuse_argument
+from tailrace.graph.chunkwise import Repeated, reshaped
+from tailrace.graph.dispatch import apply_elementwise
+from tailrace.graph.expressions import with_axis
+from tailrace.graph.labelling import Axis
+from tailrace.protocol.jobs import FOREVER
 
 
 def along(x: VirtualArray, axis: int, key: slice | int) -> VirtualArray:
     return x[(*[slice(None)] * normalize_axis_index(axis, x.ndim), key)]
 
 
-def _end_to_end(arrays: Sequence[VirtualArray], axis: int, origin: Origin | None = None) -> VirtualArray:
-    (spatial,) = arrays[0].spatial_axes(axis, "joining arrays")
-    if len({(*x.shape[:axis], *x.shape[axis:][1:]) for x in arrays}) > 1 or len({x.ndim for x in arrays}) > 1:
-        raise ValueError(f"the shapes {[x.shape for x in arrays]} must be equal except on axis {axis}")
-    dtype = np.result_type(*{x.dtype for x in arrays})
-    parts = [x.astype(dtype).expression for x in arrays]
-    return VirtualArray(Joined(parts, spatial, origin).view(), common_timeline(arrays))
-
-
-@implements(np.take)
-def _take(_: Any, x: VirtualArray, indices: Any, axis: int | None = None) -> VirtualArray:
-    """Joins slices, so that only the chosen elements are read."""
-    chosen = np.asarray(indices)
-    if axis is None or chosen.ndim > 1 or chosen.dtype.kind not in "iu" or not chosen.size:
-        raise IndexError("take needs an axis, and an integer or a flat list of one or more; use x.map(f)")
-    x.spatial_axes(axis, "a list of indices")
-    chosen = np.arange(x.shape[axis])[chosen]
-    if not chosen.ndim:
-        return along(x, axis, int(chosen))
-    strides = np.diff(chosen)
-    stride = int(strides[0]) if len(set(strides)) == 1 and strides[0] else 1
-    runs = np.split(chosen, np.flatnonzero(strides != stride) + 1)
-    return _end_to_end(
-        [along(x, axis, as_slice(range(run[0], run[-1] + stride, stride))) for run in runs], axis
-    )
-
-
-@implements(np.concatenate, np.stack)
-def _join(function: Any, arrays: Sequence[Any], axis: int = 0) -> VirtualArray:
-    if not all(isinstance(x, VirtualArray) and x.static == arrays[0].static for x in arrays):
-        raise TypeError(
-            f"{function.__name__} takes virtual arrays that all have a time axis, or all lack one"
+def one_spatial_axis(x: VirtualArray, axis: Any, action: str) -> tuple[VirtualArray, int]:
+    """The array and the axis of its step, for a function that takes one axis and flattens without one."""
+    if axis is None and not x.static and x.ndim > 1:
+        raise ValueError(
+            f"{action} without an axis would run over the time axis, which has no end: name one spatial "
+            "axis, or for all of each step pass x.ravel() and axis=1"
         )
-    if function is np.stack:
-        arrays = [np.expand_dims(x, axis) for x in arrays]
-    return _end_to_end(arrays, axis)
-
-
-@implements(np.roll)
-def _roll(_: Any, x: VirtualArray, shift: Any, axis: Axes = None) -> Any:
-    if axis is None and x.static:
-        return np.roll(x.reshape(-1), shift, 0).reshape(x.shape)
-    if any(view.field.stage for view in x.expression.views):
-        x = x.derive(Stored(x.expression).view())  # A stencil would compute it again for each shift.
-    return _rolled(x, np.broadcast(shift, 0 if axis is None else axis))
-
-
-def _rolled(x: VirtualArray, shifts: Iterable[tuple[Any, Any]]) -> VirtualArray:
-    for distance, n in shifts:
-        x.spatial_axes(n, "roll")
-        if cut := -int(distance) % x.shape[n]:
-            x = _end_to_end([along(x, n, slice(cut, None)), along(x, n, slice(cut))], n, x.origin)
-    return x
-
-
-@implements(np.fft.fftshift, np.fft.ifftshift)
-def _shift(function: Any, x: VirtualArray, axes: Axes = None) -> Any:
-    chosen = [n + (not x.static) for n in x.spatial_axes(axes, function.__name__)]
-    sign = 1 if function is np.fft.fftshift else -1
-    return _rolled(x, [(sign * (x.shape[n] // 2), n) for n in chosen])
-
-
-@implements(np.pad)
-def _pad(pad: Any, x: Any, pad_width: Any, mode: str = "constant", **options: Any) -> Any:
-    if any(map(np.ndim, options.values())):
-        raise TypeError("np.pad on a virtual array takes one number for each option: pad each side apart")
-    pad(np.ones(1, x.dtype), np.min(pad_width), mode, **options)  # Has NumPy check the arguments.
-    for n, widths in enumerate(np.broadcast_to(pad_width, (x.ndim, 2)).tolist()):
-        if not any(widths):
-            continue
-        (spatial,) = x.spatial_axes(n, "pad")
-        if mode in ("edge", "wrap", "reflect", "symmetric") and not options:
-            x = np.take(x, pad(np.arange(x.shape[n]), widths, mode), n)
-        elif mode == "constant":
-            blank = np.full_like(x, options.get("constant_values", 0))
-            before, after = ([along(blank, n, at)] for at in (slice(1), slice(-1, None)))
-            x = _end_to_end([*before * widths[0], x, *after * widths[1]], n)
-        else:
-            own = [widths if each == spatial else (0, 0) for each in range(len(x.expression.shape))]
-            line = partial(pad, pad_width=own, mode=mode, **options)
-            x = x.derive(Along(x.expression, line, [spatial]).view())
-    return x
+    axes = x.spatial_axes(None if axis is None else index(axis), action)
+    return (x.ravel(), 0) if axis is None else (x, axes[0])
 
 
 @implements(np.reshape)
-def _reshape(_: Any, x: VirtualArray, *shape: Any) -> VirtualArray:
-    lengths = tuple(shape[0]) if np.ndim(shape[0]) else shape
+def _reshape(function: Any, x: VirtualArray, shape: Any, order: Any = "C", copy: Any = None) -> VirtualArray:
+    if order not in ("C", "F", None):  # The others depend on how the ranks keep the array in memory.
+        refuse_argument(function, "order")
+    before, lengths = x.expression.shape, lengths_of(shape)
     if not x.static:
-        if lengths[0] not in (-1, x.shape[0]) or (lengths[0] == -1 and -1 in lengths[1:]):
+        if lengths[:1] not in ((-1,), (inf,)) or (lengths[0] == -1 and -1 in lengths[1:]):
             raise ValueError("time must stay the first axis, as in x.reshape(x.shape[0], -1)")
         lengths = lengths[1:]
-    return x.map(_reshaped, lengths)
+    lengths = np.broadcast_to(False, before).reshape(lengths).shape
+    if order == "F":
+        backwards = reshaped(x.expression.arrange(range(len(before))[::-1]), lengths[::-1])
+        step = backwards.arrange(range(len(lengths))[::-1])
+    else:
+        step = reshaped(x.expression, lengths)
+    return x.derive(step, _unchanged_axes(x.axes, before, lengths))
 
 
-def _reshaped(step: Any, lengths: Sequence[int]) -> Any:
-    try:
-        return step.reshape(lengths)
-    except NotImplementedError:  # Dask only merges axes or splits them.
-        return step.ravel().reshape(lengths)
+def _unchanged_axes(axes: Sequence[Axis], before: Sequence[int], after: Sequence[int]) -> list[Axis]:
+    """An axis keeps its labels if it keeps its length, and the number of elements before it."""
+    kept = {(prod(before[:n]), length): axes[n] for n, length in enumerate(before) if length > 1}
+    return [kept.get((prod(after[:n]), length), Axis()) for n, length in enumerate(after)]
+
+
+@implements(np.ravel)
+def _ravel(function: Any, x: VirtualArray, order: Any = "C") -> Any:
+    """Flattens each step."""
+    return _reshape(function, x, (-1,) if x.static else (inf, -1), order)
 
 
 @implements(np.transpose)
-def _transpose(_: Any, x: VirtualArray, axes: Axes = None) -> VirtualArray:
-    return x.transpose(axes)
+def _transpose(_: Any, x: VirtualArray, axes: Any = None) -> VirtualArray:
+    order = normalize_axis_tuple(range(x.ndim)[::-1] if axes is None else axes, x.ndim)
+    if len(order) != x.ndim:
+        raise ValueError(f"transpose needs all {x.ndim} axes, time included, but got {order}")
+    if not x.static and order[0] != 0:
+        raise ValueError(f"time must stay the first axis, as in x.transpose{(0, *range(x.ndim - 1, 0, -1))}")
+    spatial = order if x.static else [n - 1 for n in order[1:]]
+    return x.derive(x.expression.arrange(spatial), [x.axes[n] for n in spatial])
 
 
 @implements(np.swapaxes, np.moveaxis)
-def _permute(function: Any, x: VirtualArray, *args: Any, **options: Any) -> VirtualArray:
-    return x.transpose(function(np.empty(range(x.ndim)), *args, **options).shape)
+def _permute(function: Any, x: VirtualArray, **options: Any) -> Any:
+    return x.transpose(function(np.empty(range(x.ndim)), **options).shape)
 
 
 @implements(np.flip)
-def _flip(_: Any, x: VirtualArray, axis: Axes = None) -> VirtualArray:
+def _flip(_: Any, x: VirtualArray, axis: Any = None) -> VirtualArray:
     for spatial in x.spatial_axes(axis, "flip"):
         x = along(x, spatial + (not x.static), slice(None, None, -1))
     return x
@@ -144,8 +94,44 @@ def _expand_dims(_: Any, x: VirtualArray, axis: int | Sequence[int]) -> VirtualA
 
 
 @implements(np.squeeze)
-def _squeeze(_: Any, x: VirtualArray, axis: Axes = None) -> VirtualArray:
+def _squeeze(_: Any, x: VirtualArray, axis: Any = None) -> VirtualArray:
     axes = x.spatial_axes([n for n in range(x.ndim) if x.shape[n] == 1] if axis is None else axis, "squeeze")
     if any(x.expression.shape[n] != 1 for n in axes):
         raise ValueError(f"only axes of length 1 can be squeezed out of the shape {x.shape}")
     return x.without(x.expression, axes)
+
+
+@implements(np.repeat)
+def _repeat(_: Any, x: VirtualArray, repeats: Any, axis: Any = None) -> VirtualArray:
+    x, spatial = one_spatial_axis(x, axis, "repeat")
+    length = x.expression.shape[spatial]
+    if not (chosen := np.repeat(np.arange(length), constant(repeats))).size:
+        raise ValueError("these `repeats` leave no element, and a virtual array cannot be empty")
+    field = Repeated(x.expression, spatial, np.bincount(chosen, minlength=length))
+    return x.derive(field.view(), with_axis(x.axes, spatial, x.axes[spatial].take(chosen)))
+
+
+@implements(np.broadcast_to)
+def _broadcast_to(_: Any, x: VirtualArray, shape: Any) -> VirtualArray:
+    lengths = lengths_of(shape)
+    timed = lengths[:1] == (inf,) or (lengths[:1] == (-1,) and not x.static)
+    if not x.static and (not timed or x.ndim not in (1, len(lengths))):
+        raise ValueError(
+            f"the shape {x.shape} cannot be broadcast to {lengths}, since time must stay the first axis: "
+            "start the shape with x.shape[0], and add axes after it as in x[:, None]"
+        )
+    lengths = tuple(map(index, lengths[timed:]))
+    if x.static and timed and x.ndim > len(lengths):
+        x = x.squeeze(0)
+    if not np.broadcast_to(np.broadcast_to(False, x.expression.shape), lengths).size:
+        raise ValueError(f"a virtual array cannot have the empty shape {lengths}")
+    # One short constant for each axis gives the result its shape, and none is as large as the result.
+    spans = [np.zeros((length, *[1] * n), bool) for n, length in enumerate(lengths[::-1])]
+    spread = apply_elementwise(_first, x.astype(x.dtype), *spans)
+    if x.static and timed:
+        return spread.altered(timeline=replace(x.timeline, window=range(FOREVER)))
+    return spread
+
+
+def _first(values: Any, *_: Any) -> Any:
+    return values

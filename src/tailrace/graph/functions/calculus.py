@@ -4,47 +4,68 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor import nested
-from tailrace.graph.array import Axes, VirtualArray
-from tailrace.graph.fields import Gradient
+from tailrace.graph.array import VirtualArray, common_timeline
+from tailrace.graph.calls import constant, implements
+from tailrace.graph.dispatch import virtual_among
+from tailrace.graph.expressions import Expression
+from tailrace.graph.fields import Constant
 from tailrace.graph.functions.axes import along
-from tailrace.graph.functions.registry import implements
+from tailrace.graph.functions.joins import extended
+from tailrace.graph.gradients import Gradient
 
 
-@implements(np.diff)
-def _diff(_: Any, x: VirtualArray, n: int = 1, axis: int = -1) -> VirtualArray:
+@implements(np.diff, virtual=("prepend", "append"))
+def _diff(
+    _: Any, x: VirtualArray, n: int = 1, axis: int = -1, prepend: Any = None, append: Any = None
+) -> VirtualArray:
+    """A difference has the coordinate of its later element, as in xarray."""
     x.spatial_axes(axis, "diff")
     if n < 0:
         raise ValueError(f"the order of a difference cannot be {n}")
+    if n and (prepend is not None or append is not None):
+        x = extended(x, axis, prepend, append)
     for _ in range(n):
-        later, earlier = along(x, axis, slice(1, None)), along(x, axis, slice(-1))
+        later, earlier = along(x, axis, slice(1, None)), along(x, axis, slice(-1)).labelled(None)
         x = later != earlier if x.dtype == bool else later - earlier
     return x
 
 
-@implements(np.trapezoid)
-def _trapezoid(_: Any, y: VirtualArray, x: Any = None, dx: float = 1.0, axis: int = -1) -> Any:
+@implements(np.trapezoid, virtual=("x", "dx"))
+def _trapezoid(_: Any, y: VirtualArray, x: Any = None, dx: Any = 1.0, axis: int = -1) -> Any:
     (spatial,) = y.spatial_axes(axis, "trapezoid")
+    if y.shape[axis] == 1:
+        return np.zeros_like(y, np.result_type(y.dtype, 1.0)).sum(axis)
     widths = dx
     if x is not None:
-        trailing = [None] * (len(y.expression.shape) - spatial - 1)
+        trailing = [None] * (len(y.axes) - spatial - 1)
         widths = np.diff(x)[:, *trailing] if np.ndim(x) == 1 else np.diff(x, axis=-1 - len(trailing))
-    return ((along(y, axis, slice(1, None)) + along(y, axis, slice(-1))) * widths / 2).sum(axis)
+    return ((along(y, axis, slice(1, None)) + along(y, axis, slice(-1))) * widths / 2.0).sum(axis)
 
 
 @implements(np.gradient)
-def _gradient(_: Any, x: VirtualArray, *spacings: Any, axis: Axes = None, edge_order: int = 1) -> Any:
+def _gradient(_: Any, x: VirtualArray, *spacings: Any, axis: Any = None, edge_order: int = 1) -> Any:
     axes = x.spatial_axes(axis, "gradient")
     x = x.astype(float) if x.dtype == bool else x
-    spacings = spacings or (1.0,)
-    if len(spacings) == 1 and np.ndim(spacings[0]) == 0:
-        spacings *= len(axes)
-    if len(spacings) != len(axes):
+    timeline = common_timeline([x, *virtual_among(spacings)])
+    steps = [*map(_spacing, spacings or [1.0])]
+    if len(steps) == 1 and not steps[0].shape:
+        steps *= len(axes)
+    if len(steps) != len(axes):
         raise TypeError(f"gradient takes one spacing, or one for each of the {len(axes)} axes")
-    if nested.split(spacings, VirtualArray)[1]:
-        raise TypeError("gradient takes its coordinates as a NumPy array; use x.map(f, r)")
+    if x.static and timeline.window is not None:
+        raise TypeError("a static array needs static coordinates: give it steps with np.broadcast_to")
     slopes = tuple(
-        x.derive(Gradient(x.expression, spacing, n, edge_order).view())
-        for spacing, n in zip(spacings, axes, strict=True)
+        VirtualArray(Gradient(x.expression, spacing, n, edge_order).view(), timeline, x.axes)
+        for spacing, n in zip(steps, axes, strict=True)
     )
     return slopes[0] if len(slopes) == 1 else slopes
+
+
+def _spacing(given: Any) -> Expression:
+    step = given.expression if isinstance(given, VirtualArray) else Constant(constant(given)).view()
+    if len(step.shape) > 1:
+        raise ValueError(
+            f"a spacing of gradient is one number or the coordinates of one axis, not of the shape "
+            f"{step.shape}: take one line of the mesh, as in r[:, 0]"
+        )
+    return step

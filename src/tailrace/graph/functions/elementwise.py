@@ -1,72 +1,95 @@
 """Functions that treat each element apart, and those that need no element."""
 
 from collections.abc import Sequence
+from copy import deepcopy
 from functools import partial
-from inspect import signature
+from math import prod
 from typing import Any
 
 import numpy as np
 
 from tailrace.executor import nested
-from tailrace.graph.array import VirtualArray, apply_elementwise, refuse_writing
-from tailrace.graph.functions.registry import by_name, implements
+from tailrace.graph.array import VirtualArray
+from tailrace.graph.calls import USE_APPLY, constant, implements, refuse_argument, refuse_writing
+from tailrace.graph.dispatch import apply_elementwise, refuse_where, virtual_among
+
+_KEEP_THE_SHAPE = (np.zeros_like, np.ones_like, np.full_like, np.nan_to_num)
 
 
-@implements(np.shape, np.ndim, np.real, np.imag)
-def _attribute(function: Any, *args: Any, **options: Any) -> Any:
-    x, _ = by_name(function, args, options)
+@implements(np.shape, np.ndim)
+def _attribute(function: Any, x: VirtualArray) -> Any:
     return getattr(x, function.__name__)
 
 
-@implements(np.result_type, np.iscomplexobj, np.isrealobj)
+@implements(np.size)
+def _size(_: Any, x: VirtualArray, axis: Any = None) -> int:
+    """Without an axis, the number of elements in one step."""
+    shape = x.expression.shape
+    return prod(shape if axis is None else [shape[n] for n in x.spatial_axes(axis, "size")])
+
+
+@implements(np.result_type, np.iscomplexobj, np.isrealobj, virtual=None)
 def _of_types(function: Any, *args: Any) -> Any:
     return function(*(np.empty(0, x.dtype) if isinstance(x, VirtualArray) else x for x in args))
 
 
-@implements(np.where)
-def _where(_: Any, *args: Any) -> VirtualArray:
-    if len(args) != 3:
+@implements(np.real, np.imag, np.where, virtual=None)
+def _by_position(function: Any, *args: Any) -> VirtualArray:
+    if function is np.where and len(args) != 3:
         raise TypeError("np.where on a virtual array takes a condition and two values; use x.map(da.nonzero)")
-    return apply_elementwise(np.where, *args)
+    return apply_elementwise(function, *args)
 
 
-@implements(np.select)
+@implements(np.select, virtual=None)
 def _select(_: Any, condlist: Sequence[Any], choicelist: Sequence[Any], default: Any = 0) -> Any:
-    for condition, choice in reversed(list(zip(condlist, choicelist, strict=True))):
-        default = np.where(condition, choice, default)
-    return default
+    if isinstance(condlist, VirtualArray) or isinstance(choicelist, VirtualArray):
+        raise TypeError("np.select takes a list of conditions and a list of choices")
+    return apply_elementwise(partial(_selected, len(condlist)), *condlist, *choicelist, default)
 
 
-@implements(np.polyval)
+def _selected(conditions: int, *operands: Any) -> Any:
+    return np.select(operands[:conditions], operands[conditions:-1], operands[-1])
+
+
+@implements(np.polyval, virtual=None)
 def _polyval(_: Any, p: Any, x: VirtualArray) -> VirtualArray:
-    return apply_elementwise(partial(np.polyval, np.array(p)), x)
+    if virtual_among(p) or (coefficients := constant(p)).ndim != 1:
+        raise TypeError(f"np.polyval takes its coefficients as a flat list of numbers: {USE_APPLY}")
+    return apply_elementwise(partial(np.polyval, coefficients.copy()), x)
 
 
 @implements(np.copy)
-def _copy(_: Any, x: VirtualArray) -> VirtualArray:
+def _copy(_: Any, x: VirtualArray, order: Any = "K") -> VirtualArray:
     return x
 
 
-def _call(function: Any, skeleton: Any, *arrays: Any) -> Any:
-    args, options = nested.fill(skeleton, *arrays)
-    return function(*args, **options)
-
-
-@implements(np.clip, np.angle, np.round, np.around, np.nan_to_num, np.isclose)
-@implements(np.sinc, np.i0, np.isposinf, np.isneginf, np.zeros_like, np.ones_like, np.full_like)
-def _elementwise(function: Any, *args: Any, **options: Any) -> VirtualArray:
-    named = signature(function).bind(*args, **options).arguments
-    refuse_writing(named.get("out") if named.get("copy", True) else "in place")
-    given = [*map(_as_array, args)], {name: _as_array(option) for name, option in options.items()}
+@implements(np.clip, np.angle, np.round, np.around, np.nan_to_num, np.isclose, virtual=None)
+@implements(np.sinc, np.i0, np.isposinf, np.isneginf, np.zeros_like, np.ones_like, np.full_like, virtual=None)
+def _elementwise(function: Any, x: Any, **options: Any) -> VirtualArray:
+    """NumPy's own function runs on the workers, and arrays among its options are broadcast against `x`."""
+    refuse_writing(None if options.get("copy", True) else "in place")
+    refuse_where(options.pop("where", True))
+    if "shape" in options:
+        refuse_argument(function, "shape")
+    given = [_as_array(x), {name: _as_array(option) for name, option in options.items()}]
     skeleton, arrays = nested.split(given, (VirtualArray, np.ndarray))
-    return apply_elementwise(partial(_call, function, skeleton), *arrays)
+    result = apply_elementwise(partial(_call, function, skeleton), *arrays)
+    if function in _KEEP_THE_SHAPE and result.shape != np.shape(x):
+        raise ValueError(f"values of the shape {result.shape} cannot fill the shape {np.shape(x)}")
+    return result
+
+
+def _call(function: Any, skeleton: Any, *arrays: Any) -> Any:
+    x, options = nested.fill(skeleton, *arrays)
+    return function(x, **options)
 
 
 def _as_array(value: Any) -> Any:
-    return np.asarray(value) if isinstance(value, list | tuple) else value
+    is_array = isinstance(value, list | tuple | range) or hasattr(type(value), "__array__")
+    return constant(value) if is_array and not isinstance(value, VirtualArray | np.generic) else value
 
 
 @implements(np.interp, np.digitize, np.isin)
-def _lookup(function: Any, *args: Any, **options: Any) -> VirtualArray:
-    x, named = by_name(function, args, options)
-    return apply_elementwise(partial(function, **named), x)
+def _lookup(function: Any, x: VirtualArray, **options: Any) -> VirtualArray:
+    tables = {name: deepcopy(_as_array(option)) for name, option in options.items()}
+    return apply_elementwise(partial(function, **tables), x)

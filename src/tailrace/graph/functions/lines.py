@@ -1,48 +1,67 @@
 """Functions that need whole lines: transforms, sorting and quantiles."""
 
 from collections.abc import Sequence
+from copy import deepcopy
 from functools import partial
-from inspect import signature
 from typing import Any
 
 import numpy as np
 
 from tailrace.graph.array import VirtualArray
+from tailrace.graph.calls import USE_APPLY, implements, signature_of
+from tailrace.graph.expressions import Expression
 from tailrace.graph.fields import Along, joins_at_once
-from tailrace.graph.functions.registry import by_name, implements
+from tailrace.graph.functions.axes import one_spatial_axis
 
 
 @implements(np.fft.fft, np.fft.ifft, np.fft.rfft, np.fft.irfft, np.fft.hfft, np.fft.ihfft)
+@implements(np.sort, np.argsort, np.unwrap)
+def _along_one_axis(function: Any, x: VirtualArray, axis: Any = -1, **options: Any) -> Any:
+    x, spatial = one_spatial_axis(x, axis, function.__name__)
+    step = Along(x.expression, partial(function, axis=spatial, **deepcopy(options)), [spatial]).view()
+    return x.derive(step, x.axes) if function is np.unwrap else x.without(step, [spatial], keepdims=True)
+
+
 @implements(np.fft.fft2, np.fft.ifft2, np.fft.rfft2, np.fft.irfft2)
-@implements(np.fft.fftn, np.fft.ifftn, np.fft.rfftn, np.fft.irfftn, np.sort, np.argsort, np.unwrap)
-@implements(np.median, np.nanmedian, np.percentile, np.nanpercentile, np.quantile, np.nanquantile)
-def _on_whole_lines(function: Any, *args: Any, **options: Any) -> Any:
-    x, named = by_name(function, args, options)
-    parameters = signature(function).parameters
-    keyword = "axes" if "axes" in parameters else "axis"
-    axes = x.spatial_axes(named.get(keyword, parameters[keyword].default), function.__name__)
-    if np.ndim(named.get("q", 0)):
-        raise ValueError(
-            f"several levels would put their axis before time: np.stack one {function.__name__} for each"
-        )
-    named[keyword] = axes[0] if keyword == "axis" and len(axes) == 1 else axes
-    if "s" in parameters and not joins_at_once(x.expression, axes):
-        return _in_pencils(function.__name__[:-1], x, **named)
-    keepdims = True
-    if "keepdims" in parameters:
-        keepdims, named["keepdims"] = named.get("keepdims", False), True
-    reduces = "keepdims" in parameters and named.get("weights") is None
-    lines = Along(x.expression, partial(function, **named), axes, reduces=reduces)
-    return x.without(lines.view(), axes, keepdims)
+@implements(np.fft.fftn, np.fft.ifftn, np.fft.rfftn, np.fft.irfftn)
+def _transform(function: Any, x: VirtualArray, s: Any = None, norm: Any = None, **options: Any) -> Any:
+    given = options.get("axes", signature_of(function).parameters["axes"].default)
+    axes = x.spatial_axes(range(-len(s), 0) if given is None and s is not None else given, function.__name__)
+    if s is not None:
+        if len(s) != len(axes):
+            raise ValueError(f"`s` has {len(s)} lengths for {len(axes)} axes")
+        s = [
+            x.expression.shape[axis] if length == -1 else length for axis, length in zip(axes, s, strict=True)
+        ]
+    if joins_at_once(x.expression, axes):
+        step: Expression = Along(x.expression, partial(function, s=s, axes=axes, norm=norm), axes).view()
+    else:
+        step = _in_pencils(function.__name__[:-1], x.expression, axes, s, norm)
+    return x.without(step, axes, keepdims=True)
 
 
-def _in_pencils(name: str, x: VirtualArray, axes: Sequence[int], s: Any = None, norm: Any = None) -> Any:
+def _in_pencils(name: str, step: Expression, axes: Sequence[int], s: Any, norm: Any) -> Expression:
     """A transform of several axes as one for each, in NumPy's order. `name` is that of the last axis'."""
     names = [*[name.replace("r", "")] * (len(axes) - 1), name]
     stages = list(zip(names, axes, [None] * len(axes) if s is None else s, strict=True))
-    step = x.expression
     while stages:
         stage, axis, length = stages.pop(0 if name == "irfft" else -1)
         function = partial(getattr(np.fft, stage), n=length, axis=axis, norm=norm)
         step = Along(step, function, [axis], [later for _, later, _ in stages]).view()
-    return x.derive(step)
+    return step
+
+
+@implements(np.median, np.nanmedian, np.percentile, np.nanpercentile, np.quantile, np.nanquantile)
+def reduce_lines(
+    function: Any, x: VirtualArray, axis: Any = None, keepdims: bool = False, **options: Any
+) -> Any:
+    axes = x.spatial_axes(axis, function.__name__)
+    if np.ndim(options.get("q", 0)):
+        raise ValueError(
+            f"several levels would put their axis before time: np.stack one {function.__name__} for each"
+        )
+    weighted = options.get("weights") is not None
+    if weighted and np.shape(options["weights"]) != tuple(x.expression.shape[n] for n in axes):
+        raise ValueError(f"the `weights` must have the shape of the axes that are reduced: {USE_APPLY}")
+    line = partial(function, axis=axes[0] if len(axes) == 1 else axes, keepdims=True, **deepcopy(options))
+    return x.without(Along(x.expression, line, axes, reduces=not weighted).view(), axes, keepdims)

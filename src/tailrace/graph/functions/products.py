@@ -1,68 +1,155 @@
 """NumPy's sums of products on virtual arrays. Each is elementwise maths and a sum, so slices pass through."""
 
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from functools import reduce
 from operator import mul
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
+from numpy.lib.array_utils import normalize_axis_index
 
-from tailrace.graph.array import Axes, VirtualArray
-from tailrace.graph.functions.registry import implements
+from tailrace.graph import labelling
+from tailrace.graph.array import VirtualArray
+from tailrace.graph.calls import USE_APPLY, constant, implements, public_name
+from tailrace.graph.spellings import tensordot_terms
+
+Term: TypeAlias = list[Hashable]
+"""A symbol for each axis of an array, as in einsum. Axes with the same symbol are paired."""
 
 
-@implements(np.matmul, np.dot)
-def _product(function: Any, x: Any, weights: Any) -> Any:
-    if not isinstance(x, VirtualArray) or np.ndim(weights) > 2 or not getattr(weights, "static", True):
-        raise TypeError(
-            f"{function.__name__} takes a virtual array and then a fixed vector or matrix; use x.map"
-        )
-    x.spatial_axes(-1, function.__name__)
-    if np.shape(weights)[:1] != x.shape[-1:]:
+def _operand(x: Any) -> Any:
+    return x if isinstance(x, VirtualArray) else constant(x)
+
+
+def _numbers(x: Any, axis: Any) -> Any:
+    return x.axis_numbers(axis) if isinstance(x, VirtualArray) else axis
+
+
+@implements(np.matmul, virtual=None)
+def _matmul(function: Any, a: Any, b: Any) -> Any:
+    a, b = _operand(a), _operand(b)
+    if not a.ndim or not b.ndim:
+        raise ValueError("np.matmul takes no single numbers: multiply with *")
+    left: Term = [*range(2 - a.ndim, 0), "row", "inner"][-a.ndim :]
+    right: Term = [*range(2 - b.ndim, 0), "inner", "column"] if b.ndim > 1 else ["inner"]
+    kept: Term = [*range(2 - max(a.ndim, b.ndim), 0), *["row"] * (a.ndim > 1), *["column"] * (b.ndim > 1)]
+    return _contract(function, [a, b], [left, right], kept)
+
+
+@implements(np.dot, virtual=None)
+def _dot(function: Any, a: Any, b: Any) -> Any:
+    a, b = _operand(a), _operand(b)
+    return _tensordot(function, a, b, (-1, max(0, b.ndim - 2))) if a.ndim and b.ndim else a * b
+
+
+@implements(np.tensordot, virtual=None)
+def _tensordot(function: Any, a: Any, b: Any, axes: Any = 2) -> Any:
+    a, b = _operand(a), _operand(b)
+    if not isinstance(axes, int | np.integer):
+        axes = [_numbers(x, own) for x, own in zip((a, b), axes, strict=True)]
+    left, right, kept = tensordot_terms(axes, a.ndim, b.ndim)
+    return _contract(function, [a, b], [left, right], kept)
+
+
+@implements(np.vecdot, virtual=None)
+def _vecdot(function: Any, a: Any, b: Any, axis: Any = -1) -> Any:
+    a, b = _operand(a), _operand(b)
+    terms: list[Term] = [[*range(1 - x.ndim, 0)] for x in (a, b)]
+    kept: Term = [*range(1 - max(a.ndim, b.ndim), 0)]
+    for x, term in zip((a, b), terms, strict=True):
+        named = isinstance(axis, str) and not isinstance(x, VirtualArray)
+        term.insert(normalize_axis_index(-1 if named else _numbers(x, axis), x.ndim), "inner")
+    return _contract(function, [np.conj(a) if np.iscomplexobj(a) else a, b], terms, kept)
+
+
+@implements(np.einsum, virtual=None)
+def _einsum(function: Any, subscripts: Any, *given: Any, order: Any = "K") -> Any:
+    """It costs as much as the product of all the axes' lengths."""
+    if not isinstance(subscripts, str):
+        raise TypeError("np.einsum on virtual arrays takes its subscripts as a string, such as 'trz,z->tr'")
+    operands = [*map(_operand, given)]
+    np.einsum(subscripts, *(np.empty((1,) * x.ndim) for x in operands))  # NumPy checks the subscripts.
+    inputs, arrow, output = subscripts.replace(" ", "").partition("->")
+    terms = [_term(text, x.ndim) for text, x in zip(inputs.split(","), operands, strict=True)]
+    if any(len(set(term)) < len(term) for term in terms):
         raise ValueError(
-            f"the shapes {x.shape} and {np.shape(weights)} do not line up for {function.__name__}"
+            "np.einsum on virtual arrays takes a letter once in each term: "
+            "take a diagonal with lists, as in x[:, range(n), range(n)]"
         )
-    if np.ndim(weights) == 1:
-        return _sum_of_products([x, weights], -1)
-    return _sum_of_products([x[..., None], weights], -2)
+    if not arrow:
+        output = "..." + "".join(sorted(s for s in inputs if s.isalpha() and inputs.count(s) == 1))
+    dotted = len({symbol for term in terms for symbol in term if isinstance(symbol, int)})
+    return _contract(function, operands, terms, _term(output, len(output.replace("...", "")) + dotted))
 
 
-@implements(np.vecdot)
-def _vecdot(_: Any, x: Any, y: Any, *, axis: int = -1) -> Any:
-    if axis >= 0 and np.ndim(x) != np.ndim(y):
-        raise ValueError("vecdot of arrays with unequal numbers of axes needs the default axis")
-    return _sum_of_products([np.conj(x) if np.iscomplexobj(x) else x, y], axis)
+def _term(text: str, ndim: int) -> Term:
+    """The axes under `...` are numbered from their end, which is where they line up."""
+    before, dots, after = text.partition("...")
+    return [*before, *(range(len(before + after) - ndim, 0) if dots else ()), *after]
 
 
-@implements(np.einsum)
-def _einsum(_: Any, subscripts: str, *operands: Any, optimize: Any = False) -> Any:
-    """Lines the operands up, and so costs as much as the product of all the axes' lengths."""
-    given, arrow, kept = str(subscripts).replace(" ", "").partition("->")
-    terms = given.split(",")
-    if not arrow or "." in subscripts or any(len(set(term)) < len(term) for term in [*terms, kept]):
-        raise ValueError(
-            "einsum on virtual arrays needs '->' and a letter for every axis, once in each term, "
-            "as in 'trz,z->tr'; use x.map(f) for other forms"
-        )
-    labels = [*kept, *sorted(set("".join(terms)) - set(kept))]
+def _contract(function: Any, operands: Sequence[Any], terms: Sequence[Term], kept: Term) -> Any:
+    """The operands' product, summed over the axes whose symbols are not `kept`."""
+    name, shapes = public_name(function), " and ".join(str(x.shape) for x in operands)
     timed = [not getattr(x, "static", True) for x in operands]
+    symbols = list(dict.fromkeys([*kept, *(symbol for term in terms for symbol in term)]))
+    lengths: dict[Hashable, list[Any]] = {symbol: [] for symbol in symbols}
+    labels: dict[Hashable, list[tuple[Any, int]]] = {symbol: [] for symbol in symbols}
     aligned = []
-    for term, operand, has_time in zip(terms, operands, timed, strict=True):
-        if len(term) != np.ndim(operand) or not set(kept) <= set(given):
-            raise ValueError(f"{subscripts!r} does not fit an operand of the shape {np.shape(operand)}")
-        if any(timed) and (not kept or term.find(kept[0]) != (0 if has_time else -1)):
+    for term, x, has_time in zip(terms, operands, timed, strict=True):
+        if any(timed) and (not kept or (term[0] != kept[0] if has_time else kept[0] in term)):
             raise ValueError(
-                "time must be the first letter of einsum's result, and of the arrays that have it"
+                f"time must be the first axis of the result of {name}, and pair only with time, but the "
+                f"shapes are {shapes}: put the virtual array first, as in x @ matrix.T, or name the axes "
+                "as in np.einsum('mr,tr->tm', matrix, x)"
             )
-        order = sorted(range(len(term)), key=lambda n: labels.index(term[n]))
-        key = [slice(None) if label in term else None for label in labels[any(timed) and not has_time :]]
-        aligned.append(np.transpose(operand, order)[tuple(key)])
-    return _sum_of_products(aligned, range(len(kept), len(labels)))
+        for n, symbol in enumerate(term):
+            lengths[symbol].append(x.shape[n])
+            if isinstance(x, VirtualArray) and n >= has_time:
+                labels[symbol].append((x.axes[n - has_time], x.shape[n]))
+        order = sorted(range(len(term)), key=lambda n: symbols.index(term[n]))
+        key = [slice(None) if symbol in term else None for symbol in symbols[any(timed) and not has_time :]]
+        aligned.append(np.transpose(x.labelled(None) if isinstance(x, VirtualArray) else x, order)[*key, ...])
+    for symbol, each in lengths.items():
+        if len(set(each) - ({1} if symbol in kept or function is np.einsum else set())) > 1:
+            raise ValueError(f"the shapes {shapes} do not line up for {name}")
+    total = _sum_of_products(aligned, tuple(range(len(kept), len(symbols))))
+    axes = [
+        labelling.common([axis for axis, length in labels[symbol] if length == max(lengths[symbol])])
+        for symbol in kept[any(timed) :]
+    ]
+    return total.derive(total.step, axes)
 
 
-def _sum_of_products(factors: Sequence[Any], axis: Axes) -> Any:
+def _sum_of_products(factors: Sequence[Any], axes: tuple[int, ...]) -> Any:
     """Integers are multiplied in 64 bits, which is what they are added in."""
-    first, *others = [x if isinstance(x, VirtualArray) else np.asarray(x) for x in factors]
-    kind = np.result_type(first, *others).kind
-    product: Any = reduce(mul, others, first.astype(f"{kind}8") if kind in "iu" else first)
-    return product.any(axis) if kind == "b" else product.sum(axis)
+    first, *others = factors
+    dtype = np.result_type(*factors)
+    first = (
+        first.astype(f"{dtype.kind}8" if dtype.kind in "iu" else dtype)
+        if first.dtype.kind in "biu"
+        else first
+    )
+    product: Any = reduce(mul, others, first)
+    return product.any(axes) if dtype.kind == "b" else product.sum(axes)
+
+
+@implements(np.cross, virtual=None)
+def _cross(
+    _: Any, a: Any, b: Any, axisa: Any = -1, axisb: Any = -1, axisc: Any = -1, axis: Any = None
+) -> Any:
+    a, b = _operand(a), _operand(b)
+    if axis is not None:
+        axisa = axisb = axisc = axis
+    if isinstance(axisc, str):
+        axisc = _numbers(a if isinstance(a, VirtualArray) else b, axisc)
+    dtype = np.result_type(a, b)
+    u, v = _components(a.astype(dtype), axisa), _components(b.astype(dtype), axisb)
+    return np.stack([u[n - 2] * v[n - 1] - u[n - 1] * v[n - 2] for n in range(3)], axisc)
+
+
+def _components(x: Any, axis: Any) -> list[Any]:
+    axis = -1 if isinstance(axis, str) and not isinstance(x, VirtualArray) else _numbers(x, axis)
+    if x.shape[axis] != 3:
+        raise ValueError(f"np.cross needs vectors of 3 components, not {x.shape[axis]}: {USE_APPLY}")
+    return [np.take(x, n, axis) for n in range(3)]

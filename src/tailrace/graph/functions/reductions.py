@@ -1,108 +1,194 @@
 """Functions that sum up or accumulate along spatial axes."""
 
-from functools import partial
-from inspect import signature
-from math import prod
+from math import inf, prod
 from typing import Any
 
-import dask.array as da
 import numpy as np
 
 from tailrace.graph import operations, precision
-from tailrace.graph.array import Axes, VirtualArray, apply_elementwise
-from tailrace.graph.functions.registry import by_name, implements
+from tailrace.graph.array import VirtualArray
+from tailrace.graph.calls import constant, implements, public_name
+from tailrace.graph.chunkwise import Accumulated, PlaceOfExtreme
+from tailrace.graph.dispatch import apply_elementwise
+from tailrace.graph.functions.axes import one_spatial_axis
+from tailrace.graph.functions.lines import reduce_lines
+
+_NAMES = {np.amin: "min", np.amax: "max", np.nansum: "sum", np.nanprod: "prod"}
+_NEUTRAL = {"sum": 0, "prod": 1, "any": False, "all": True}
+"""The value that leaves each reduction as it is."""
 
 
-@implements(np.sum, np.prod, np.mean, np.var, np.min, np.max, np.amin, np.amax, np.any, np.all)
-@implements(np.nanmin, np.nanmax)
-def _reduction(function: Any, *args: Any, **options: Any) -> VirtualArray:
-    x, named = by_name(function, args, options)
-    result: VirtualArray = x.reduce(
-        {np.amin: "min", np.amax: "max"}.get(function, function.__name__), **named
-    )
-    return result
+def _reduce(x: VirtualArray, name: str, axis: Any, keepdims: bool, dtype: Any = None, ddof: Any = 0) -> Any:
+    axes = x.spatial_axes(axis, name)
+    return x.without(operations.reduce(x.expression, name, axes, dtype, ddof), axes, keepdims)
 
 
-@implements(np.std)
-def _std(function: Any, *args: Any, **options: Any) -> Any:
-    x, named = by_name(function, args, options)
-    return x.std(**named)
+def _mask(function: Any, x: VirtualArray, where: Any) -> Any:
+    """The elements that count: those that `where` chooses, less NaN if the function passes over it."""
+    if where is not True:
+        where = where if isinstance(where, VirtualArray) else constant(where)
+        if where.dtype != bool or (where := np.ones_like(x, bool) & where).shape != x.shape:
+            raise TypeError(
+                f"`where` of {public_name(function)} must be booleans that fit the shape {x.shape}"
+            )
+    if function in (np.nansum, np.nanprod, np.nanmean, np.nanvar, np.nanstd) and x.dtype.kind in "fc":
+        return x == x if where is True else (x == x) & where
+    return where
+
+
+@implements(np.sum, np.prod, np.nansum, np.nanprod, np.any, np.all, virtual=("where",))
+@implements(np.min, np.max, np.amin, np.amax, np.nanmin, np.nanmax, virtual=("where",))
+def _fold(
+    function: Any,
+    x: Any,
+    axis: Any = None,
+    dtype: Any = None,
+    keepdims: bool = False,
+    initial: Any = None,
+    where: Any = True,
+) -> Any:
+    name = _NAMES.get(function, function.__name__)
+    x.spatial_axes(axis, function.__name__)
+    if name in ("sum", "prod"):
+        x = _widened(x)
+    if (counted := _mask(function, x, where)) is not True:
+        if name not in _NEUTRAL and initial is None:
+            raise ValueError(f"{public_name(function)} with `where` needs an `initial`, as it does in NumPy")
+        x = apply_elementwise(np.where, counted, x, np.array(_NEUTRAL.get(name, initial), x.dtype)[()])
+    result = _reduce(x, name, axis, keepdims, dtype)
+    return result if initial is None else operations.FOLDS[name](result, np.array(initial, result.dtype)[()])
+
+
+@implements(np.mean, np.nanmean, virtual=("where",))
+def _mean(
+    function: Any, x: Any, axis: Any = None, dtype: Any = None, keepdims: bool = False, where: Any = True
+) -> Any:
+    x.spatial_axes(axis, function.__name__)
+    if (counted := _mask(function, _widened(x), where)) is True:
+        return _reduce(x, "mean", axis, keepdims, dtype)
+    operations.require_inexact(function.__name__, x.dtype, dtype)
+    result = _mean_of(_in_double(x), counted, axis, keepdims)
+    return result if dtype is None else result.astype(dtype)
+
+
+def _mean_of(x: Any, counted: Any, axis: Any, keepdims: bool) -> Any:
+    return np.where(counted, x, 0).sum(axis, keepdims=keepdims) / counted.sum(axis, keepdims=keepdims)
+
+
+@implements(np.var, np.std, np.nanvar, np.nanstd, virtual=("where", "mean"))
+def _spread(
+    function: Any,
+    x: Any,
+    axis: Any = None,
+    dtype: Any = None,
+    ddof: Any = 0,
+    keepdims: bool = False,
+    where: Any = True,
+    mean: Any = None,
+    correction: Any = None,
+) -> Any:
+    x.spatial_axes(axis, function.__name__)
+    operations.require_inexact(function.__name__, x.dtype, dtype)
+    if correction is not None and ddof:
+        raise ValueError("`ddof` and `correction` are two names for one thing: give one of them")
+    ddof = ddof if correction is None else correction
+    counted = _mask(function, _widened(x), where)
+    if counted is True and mean is None:
+        variance = _reduce(x, "var", axis, keepdims, ddof=ddof)
+    else:
+        passes_over_nan, x = function in (np.nanvar, np.nanstd) and x.dtype.kind in "fc", _in_double(x)
+        counted = np.ones_like(x, bool) if counted is True else counted
+        deviation = np.where(counted, x - (_mean_of(x, counted, axis, True) if mean is None else mean), 0)
+        freedom = counted.sum(axis, keepdims=keepdims) - ddof
+        freedom = np.where(freedom > 0, freedom, np.nan if passes_over_nan else 0)
+        variance = _squared_size(deviation).sum(axis, keepdims=keepdims) / freedom
+    result = np.sqrt(variance) if function in (np.std, np.nanstd) else variance
+    return result if dtype is None else result.astype(dtype)
+
+
+def _squared_size(x: Any) -> Any:
+    """`abs` of a complex number would hide a NaN in one part behind infinity in the other."""
+    return x.real * x.real + x.imag * x.imag if x.dtype.kind == "c" else x * x
 
 
 @implements(np.ptp)
-def _ptp(_: Any, x: VirtualArray, axis: Axes = None, *, keepdims: bool = False) -> Any:
+def _ptp(_: Any, x: VirtualArray, axis: Any = None, keepdims: bool = False) -> Any:
+    x.spatial_axes(axis, "ptp")
     return x.max(axis, keepdims=keepdims) - x.min(axis, keepdims=keepdims)
 
 
 @implements(np.count_nonzero)
-def _count_nonzero(_: Any, x: VirtualArray, axis: Axes = None, *, keepdims: bool = False) -> Any:
+def _count_nonzero(_: Any, x: VirtualArray, axis: Any = None, keepdims: bool = False) -> Any:
+    x.spatial_axes(axis, "count_nonzero")
     return x.astype(bool).sum(axis, keepdims=keepdims)
 
 
 @implements(np.linalg.norm)
-def _norm(_: Any, x: VirtualArray, ord: None = None, axis: Axes = None, keepdims: bool = False) -> Any:
+def _norm(function: Any, x: Any, ord: Any = None, axis: Any = None, keepdims: bool = False) -> Any:
+    axes = tuple(n + (not x.static) for n in x.spatial_axes(axis, "norm"))
+    x = _in_double(x)
     if ord is not None:
-        raise TypeError(
-            "only the default norm takes virtual arrays: write others out, as in abs(x).sum(axis)"
-        )
-    size = abs(_in_double(x))
-    return np.sqrt((size * size).sum(axis, keepdims=keepdims))
+        function(np.ones((1,) * len(axes)), ord)  # NumPy checks that this norm exists for so many axes.
+    if ord in (None, "fro", "f") or (ord == 2 and len(axes) == 1):
+        return np.sqrt(_squared_size(x).sum(axes, keepdims=keepdims))
+    if len(axes) == 2 and ord in (2, -2, "nuc"):
+        return reduce_lines(function, x, axes, keepdims, ord=ord)
+    if len(axes) == 2:
+        sums = abs(x).sum(axes[0] if abs(ord) == 1 else axes[1], keepdims=True)
+        return (np.max if ord > 0 else np.min)(sums, axes, keepdims=keepdims)
+    if ord in (inf, -inf):
+        return (np.max if ord > 0 else np.min)(abs(x), axes, keepdims=keepdims)
+    if ord == 0:
+        return (x != 0).sum(axes, keepdims=keepdims).astype(float)
+    return (abs(x) ** ord).sum(axes, keepdims=keepdims) ** (1 / ord)
 
 
-@implements(np.average)
+@implements(np.average, virtual=("weights",))
 def _average(
-    _: Any, x: VirtualArray, axis: Axes = None, weights: Any = None, *, keepdims: bool = False
+    _: Any, x: Any, axis: Any = None, weights: Any = None, returned: bool = False, keepdims: bool = False
 ) -> Any:
+    axes, units = x.spatial_axes(axis, "average"), x.units
+    count = prod(x.expression.shape[n] for n in axes)
     if weights is None:
-        return x.mean(axis, keepdims=keepdims)
-    axes = x.spatial_axes(axis, "average")
-    x = x if x.dtype.kind in "fc" else x.astype(float)
-    weights = weights if isinstance(weights, VirtualArray) else np.asarray(weights)
-    if getattr(weights, "static", True) and weights.ndim == len(axes):
-        copies = prod(x.expression.shape[n] for n in axes) // prod(weights.shape)
-        total = copies * weights.astype(precision.double(weights.dtype)).sum()
-        others = [n for n in range(len(x.expression.shape)) if n not in axes]
-        weights = np.expand_dims(np.transpose(weights, np.argsort(axes)), others)
+        average, total = x.mean(axis, keepdims=keepdims), count
     else:
-        total = (np.ones_like(x) * weights).sum(axis, keepdims=keepdims)
-    return (x * weights).sum(axis, keepdims=keepdims) / total
+        x = x if x.dtype.kind in "fc" else x.astype(float)
+        weights = weights if isinstance(weights, VirtualArray) else constant(weights)
+        if getattr(weights, "static", True) and weights.ndim == len(axes) and weights.shape != x.shape:
+            total = count // prod(weights.shape) * weights.astype(precision.double(weights.dtype)).sum()
+            if not isinstance(total, VirtualArray) and total == 0:
+                raise ZeroDivisionError("the weights of an average add up to zero")
+            others = [n for n in range(len(x.axes)) if n not in axes]
+            weights = np.expand_dims(np.transpose(weights, np.argsort(axes)), others)
+        else:
+            total = (np.ones_like(x, float) * weights).sum(axis, keepdims=keepdims)
+        average = (x * weights).sum(axis, keepdims=keepdims) / total
+    average = average.altered(units=units)
+    return (average, np.zeros_like(average) + total) if returned else average
 
 
-@implements(np.nansum, np.nanprod, np.nanmean, np.nanvar, np.nanstd)
-def _without_nan(function: Any, *args: Any, **options: Any) -> Any:
-    x, named = by_name(function, args, options)
-    name = function.__name__.removeprefix("nan")
-    x.spatial_axes(named.get("axis"), function.__name__)
-    if x.dtype.kind not in "fc":
-        return getattr(x, name)(**named)
-    x = x.derive(precision.widen_products(x.expression))
-    if name in ("sum", "prod"):
-        return apply_elementwise(np.where, x == x, x, int(name == "prod")).reduce(name, **named)
-    dtype, ddof = named.pop("dtype", None), named.pop("ddof", 0)
-    operations.require_inexact(function.__name__, x.dtype, dtype)
-    count = (x == x).sum(**named)
-    if name == "mean":
-        result = np.nansum(x, **named) / count
-    else:
-        deviation = np.where(x == x, abs(x - np.nanmean(x, named.get("axis"), keepdims=True)), 0)
-        result = (deviation * deviation).sum(**named) / np.where(count > ddof, count - ddof, np.nan)
-    result = np.sqrt(result) if name == "std" else result
-    return result if dtype is None else result.astype(dtype)
+@implements(np.cumsum, np.cumprod)
+def _accumulate(function: Any, x: VirtualArray, axis: Any = None, dtype: Any = None) -> Any:
+    x, spatial = one_spatial_axis(x, axis, function.__name__)
+    terms = x if dtype is None or np.dtype(dtype).kind == x.dtype.kind else x.astype(dtype)
+    terms = _in_double(terms) if terms.dtype.kind in "fc" else terms
+    field = Accumulated(terms.expression, spatial, np.add if function is np.cumsum else np.multiply)
+    totals = x.derive(field.view(), x.axes)
+    return totals if dtype is None else totals.astype(dtype)
 
 
-@implements(np.cumsum, np.cumprod, np.argmax, np.argmin, np.nanargmax, np.nanargmin, np.repeat)
-def _through_dask(function: Any, *args: Any, **options: Any) -> Any:
-    x, named = by_name(function, args, options)
+@implements(np.argmax, np.argmin, np.nanargmax, np.nanargmin)
+def _place_of_extreme(function: Any, x: VirtualArray, axis: Any = None, keepdims: bool = False) -> Any:
     name = function.__name__
-    axes = x.spatial_axes(named.get("axis"), name)
-    if named.get("axis") is None and x.ndim != 1:
-        flat = function(x.reshape(-1), **named | {"axis": 0})
-        return flat.reshape([1] * x.ndim) if named.get("keepdims") else flat
-    named["axis"] = axes[0] if len(axes) == 1 else axes
-    if x.dtype.kind in "fc" and "dtype" in signature(function).parameters:
-        x = _in_double(x)
-    return x.map(partial(getattr(da, name), **named))
+    line, spatial = one_spatial_axis(x, axis, name)
+    field = PlaceOfExtreme(line.expression, spatial, getattr(np, name.removeprefix("nan")), "nan" in name)
+    result = line.without(field.view(), [spatial], keepdims)
+    return result.reshape([1] * x.ndim) if keepdims and axis is None else result
+
+
+def _widened(x: VirtualArray) -> VirtualArray:
+    return x.altered(step=precision.widen_products(x.expression))
 
 
 def _in_double(x: VirtualArray) -> VirtualArray:
-    return x.derive(precision.widen_products(x.expression)).astype(precision.double(x.dtype))
+    return _widened(x).astype(precision.double(x.dtype))

@@ -1,0 +1,121 @@
+"""Indexing by lists and fixed masks. It joins slices, so that only the chosen elements are read."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.graph import indexing
+from tailrace.graph.array import VirtualArray
+from tailrace.graph.calls import USE_APPLY, constant, implements
+from tailrace.graph.dispatch import virtual_among
+from tailrace.graph.expressions import as_slice
+from tailrace.graph.functions.axes import along, one_spatial_axis
+from tailrace.graph.functions.joins import end_to_end
+
+MOST_POINTS = 10_000
+"""Each point of a probe is a read and a task of its own."""
+
+
+@implements(np.take)
+def _take(_: Any, x: VirtualArray, indices: Any, axis: Any = None, mode: Any = "raise") -> Any:
+    x, spatial = one_spatial_axis(x, axis, "a list of indices")
+    axis = spatial + (not x.static)
+    chosen = np.take(np.arange(x.shape[axis]), _indices(indices), mode=mode)
+    if not chosen.ndim:
+        return along(x, axis, int(chosen))
+    return _unflattened(_along_one_axis(x, axis, chosen.ravel()), axis, chosen.shape)
+
+
+def _indices(given: Any) -> NDArray[Any]:
+    if virtual_among(given):
+        raise IndexError(f"a list of indices cannot depend on the data: {USE_APPLY}")
+    indices = constant(given)
+    if not indices.size or indices.dtype.kind not in "biu":
+        raise IndexError("a list of indices must hold one or more integers; x.sel takes coordinates")
+    return indices
+
+
+def _along_one_axis(x: VirtualArray, axis: int, chosen: NDArray[Any]) -> VirtualArray:
+    strides = np.diff(chosen)
+    stride = int(strides[0]) if len(set(strides)) == 1 and strides[0] else 1
+    runs = np.split(chosen, np.flatnonzero(strides != stride) + 1)
+    slices = [along(x, axis, as_slice(range(run[0], run[-1] + stride, stride))) for run in runs]
+    return end_to_end(slices, axis)
+
+
+def _unflattened(x: VirtualArray, axis: int, shape: Sequence[int]) -> Any:
+    return x.reshape(*x.shape[:axis], *shape, *x.shape[axis + 1 :])
+
+
+@implements(np.ndarray.__getitem__)
+def _index(_: Any, x: VirtualArray, key: Any) -> VirtualArray:
+    """Takes the slices first, which leaves each axis that a list or an integer indexes whole."""
+    items, masked = _with_masks_as_lists(indexing.items_of(key))
+    places = [n for n, item in enumerate(items) if isinstance(item, np.ndarray | int | np.integer)]
+    wholes = {n: slice(None) for n in places}
+    basic = tuple(wholes.get(n, item) for n, item in enumerate(items))
+    spelt = indexing.spell_out(basic, x.ndim, x.opaque)
+    axes = [n for n, item in enumerate(spelt) if any(item is whole for whole in wholes.values())]
+    sliced = x[basic]
+    sliced.spatial_axes(axes, "a list of indices")
+    for place, axis in zip(places, axes, strict=True):
+        if masked.get(place, sliced.shape[axis]) != sliced.shape[axis]:
+            raise IndexError(f"the mask has {masked[place]} elements, and its axis has {sliced.shape[axis]}")
+    adjacent = places[-1] - places[0] < len(places)
+    if not adjacent and not x.static:
+        raise IndexError(
+            "NumPy would move the list's axis before time, because a slice lies between it and another list "
+            "or an integer: index in two steps, as in x[..., 3][:, [1, 5]], or bring the axes together with "
+            "np.moveaxis"
+        )
+    if not adjacent:
+        sliced, axes = np.moveaxis(sliced, axes, range(len(axes))), list(range(len(axes)))  # type: ignore
+    lists = [np.arange(sliced.shape[axis])[items[n]] for n, axis in zip(places, axes, strict=True)]
+    return _at_points(sliced, axes[0], lists).altered(units=x.units)
+
+
+def _with_masks_as_lists(given: Sequence[Any]) -> tuple[list[Any], dict[int, int]]:
+    """The items with one array of integers for each axis of a mask, and the mask's length at their places."""
+    items: list[Any] = []
+    masked: dict[int, int] = {}
+    for item in given:
+        if isinstance(item, bool):
+            raise IndexError("True and False are no indices here: add an axis with None")
+        if not indexing.is_list(item):
+            items.append(item)
+        elif (indices := _indices(item)).dtype == bool:
+            masked |= dict(enumerate(indices.shape, len(items)))
+            items += map(_indices, indices.nonzero())
+        else:
+            items.append(indices)
+    return items, masked
+
+
+def _at_points(x: VirtualArray, first: int, lists: Sequence[Any]) -> VirtualArray:
+    """The lists index the axes from `first` on, and are broadcast against each other."""
+    shape = np.broadcast_shapes(*map(np.shape, lists))
+    for n in reversed(range(len(lists))):
+        if not np.ndim(lists[n]):
+            x = along(x, first + n, int(lists[n]))
+    lists = [each for each in lists if np.ndim(each)]
+    if len(lists) == len(shape) and all(
+        each.size == shape[n] == np.broadcast_shapes(each.shape, (1,) * len(shape))[n]
+        for n, each in enumerate(lists)
+    ):  # Each list runs along an axis of its own, as those of np.ix_ do.
+        for n, each in enumerate(lists):
+            x = _along_one_axis(x, first + n, each.ravel())
+        return x
+    if len(lists) == 1:
+        flat = _along_one_axis(x, first, lists[0].ravel())
+    elif (count := np.prod(shape)) > MOST_POINTS:
+        raise IndexError(
+            f"{count:,} points are more than the {MOST_POINTS:,} that one index can probe: "
+            f"mask the array with np.where, or {USE_APPLY}"
+        )
+    else:
+        before = [slice(None)] * first
+        flat = end_to_end([x[(*before, *point, None)] for point in np.broadcast(*lists)], first)
+    unflattened: VirtualArray = _unflattened(flat, first, shape)
+    return unflattened
