@@ -243,7 +243,7 @@ def optional_parameters(function):
 
 
 def draw_call(draw, wanted=None):
-    """The arguments, each by position or by name at random. `wanted` is an optional one that must be there."""
+    """The arguments, each by position or by name at random. `wanted` names one that must be there."""
     parameters = signature_of(draw.function).parameters
     optional, given = optional_parameters(draw.function), {}
     for name in [*parameters, *UNDER_KWARGS.get(draw.name, [])]:
@@ -327,9 +327,7 @@ def compare(seed, function, place, wanted=None):
             getattr(filled[0], draw.name)(*filled[1:], **named) if as_method else function(*filled, **named)
         )
 
-    described = (
-        f"seed {seed}, {place}: {'x.' * bool(as_method)}{draw.name}{tuple(args)} {options} on {draw.arrays}"
-    )
+    described = f"seed {seed}, {place}: {draw.name}{tuple(args)} {options} on {draw.arrays}"
     with warnings.catch_warnings(action="ignore"), np.errstate(all="ignore"):
         try:
             expected = reference(draw, call)

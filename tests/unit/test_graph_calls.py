@@ -249,7 +249,7 @@ class Variable:
         lambda x, c: np.trapezoid(x, c),
         lambda x, c: np.histogram(x, c)[0],
         lambda x, c: np.quantile(x, 0.5, 3, method="inverted_cdf", weights=c),
-        lambda x, c: x + [[c]],
+        lambda x, c: np.add(x, [[c]]),
         lambda x, c: x.map(lambda step, c: np.where(step > 0, step, c), c),
         lambda x, c: tailrace.scan(lambda state, step: (state, step + state), c, x),
     ],

@@ -16,7 +16,7 @@ from dask.delayed import Delayed, delayed
 from numpy.lib.array_utils import normalize_axis_tuple
 
 from tailrace.executor import guards, nested
-from tailrace.graph import calls, dask_adapter, foreign, indexing, labelling, precision, trials
+from tailrace.graph import calls, dask_adapter, foreign, history, indexing, labelling, precision, trials
 from tailrace.graph.expressions import Expression, Places
 from tailrace.graph.fields import TIME, Source
 from tailrace.graph.labelled import Labelled
@@ -97,6 +97,11 @@ class VirtualArray(ArrayMethods, Labelled):
         return () if self.opaque else self.expression.places
 
     @property
+    def rolled_places(self) -> tuple[Any, ...]:
+        """Along an axis that a roll has shifted, the indices that its elements came from. Otherwise None."""
+        return tuple(axis.rolled_places for axis in self.axes)
+
+    @property
     def time(self) -> "VirtualArray":
         """Each step's simulation time. Like a Python float, it leaves a float32 array float32."""
         self._require_time("time")
@@ -124,6 +129,13 @@ class VirtualArray(ArrayMethods, Labelled):
             raise ValueError(f"lag({k}) would look into the future: lag the other operand instead")
         skeleton, expressions = nested.split(self.step, Expression)
         return self.altered(step=nested.fill(skeleton, *(x.lagged(index(k)) for x in expressions)))
+
+    def window(self, n: int, hop: int = 1) -> "VirtualArray":
+        """The last `n` steps as axis 1, oldest first, at the nth step and every `hop` steps from there."""
+        self._require_time("window")
+        named = any(axis.name for axis in self.axes) or self.units is not None
+        axes = [Axis("window" if named else None), *self.axes]
+        return VirtualArray(history.window(self.expression, n, hop), self.timeline, axes, self.units)
 
     def map(self, f: Callable[..., Any], *others: Any, elementwise: bool = False) -> "VirtualArray":
         """Calls `f` once, now, with a Dask array of one step for this and each other virtual array.

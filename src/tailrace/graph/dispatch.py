@@ -11,7 +11,6 @@ from tailrace.executor import nested
 from tailrace.graph import calls, labelling, operations
 from tailrace.graph.array import PASS_IT, VirtualArray, common_timeline
 from tailrace.graph.calls import FUNCTIONS, USE_APPLY, public_name
-from tailrace.graph.labelling import Axis
 from tailrace.graph.tracing import LAZY
 
 _UFUNC_METHODS: dict[tuple[np.ufunc, str], Callable[..., Any]] = {
@@ -119,9 +118,7 @@ def apply_elementwise(function: Callable[..., Any], *operands: Any) -> VirtualAr
     step = operations.elementwise(function, [getattr(x, "expression", x) for x in operands])
     labels = [(x.axes, x.expression.shape) for x in operands if isinstance(x, VirtualArray)]
     labelling.refuse_crossed(labels)
-    return VirtualArray(
-        step, timeline, labelling.broadcast([*labels, ([Axis()] * len(step.shape), step.shape)])
-    )
+    return VirtualArray(step, timeline, labelling.broadcast(labels, step.shape))
 
 
 def _has_time(x: Any) -> bool:

@@ -46,7 +46,7 @@ class Labelled:
             others = {name: each for name, each in self.item_labels.items() if name != key}
             return x.altered(item_labels=others if labels is None else others | {key: labels})
         if labels is None:
-            return x.altered(axes=(Axis(),) * len(self.axes), units=None)
+            return x.altered(axes=tuple(Axis(rolled_places=a.rolled_places) for a in self.axes), units=None)
         axes = labelling.from_plain(labels, x.expression.shape)
         return x.altered(axes=labelling.distinct(axes), units=labels.units)
 

@@ -5,7 +5,7 @@ A label that an operation would make untrue is dropped, so a label that remains 
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -34,18 +34,23 @@ class Axis:
     units: str | None = None
     unrolled: NDArray[Any] | None = None
     """The coordinates before a roll moved them with the data. A stencil of several rolls has these."""
+    rolled_places: NDArray[Any] | None = None
+    """After a roll: the index in the simulation's array that each element came from."""
 
     def take(self, key: Any) -> "Axis":
-        coords, unrolled = (None if each is None else each[key] for each in (self.coords, self.unrolled))
-        return replace(self, coords=coords, unrolled=unrolled)
+        coords, unrolled, places = (
+            None if each is None else each[key] for each in (self.coords, self.unrolled, self.rolled_places)
+        )
+        return Axis(self.name, coords, self.units, unrolled, places)
 
     def name_only(self) -> "Axis":
         return Axis(self.name)
 
-    def rolled(self, distance: int) -> "Axis":
-        if self.coords is None:
-            return self
-        return replace(self, coords=np.roll(self.coords, distance), unrolled=self.at_rest)
+    def rolled(self, distance: int, places: range | None) -> "Axis":
+        """`places` are the axis' indices in the simulation's array, leaving aside any earlier roll."""
+        before = places if self.rolled_places is None else self.rolled_places
+        coords, moved = (None if each is None else np.roll(each, distance) for each in (self.coords, before))
+        return Axis(self.name, coords, self.units, self.at_rest, moved)
 
     @property
     def at_rest(self) -> NDArray[Any] | None:
@@ -60,11 +65,15 @@ def _agreed(values: Iterable[Any]) -> Any:
 
 def common(axes: Sequence[Axis]) -> Axis:
     """The labels of an axis along which several arrays are combined element by element."""
+    rolls = [axis.rolled_places for axis in axes]
+    places = None if any(each is None for each in rolls) else _agreed(rolls)
     name = _agreed(axis.name for axis in axes)
     if name is None or len({axis.units for axis in axes if axis.coords is not None}) > 1:
-        return Axis(name)
+        return Axis(name, rolled_places=places)
     coords, at_rest = _agreed(axis.coords for axis in axes), _agreed(axis.at_rest for axis in axes)
-    return Axis(name, at_rest if coords is None else coords, _agreed(axis.units for axis in axes), at_rest)
+    if coords is None or (places is None and any(each is not None for each in rolls)):
+        coords = at_rest
+    return Axis(name, coords, _agreed(axis.units for axis in axes), at_rest, places)
 
 
 def end_to_end(axes: Sequence[Axis]) -> Axis:
@@ -80,12 +89,11 @@ def distinct(axes: Iterable[Axis]) -> tuple[Axis, ...]:
     """A name on two axes, as in an outer product, would identify neither."""
     axes = tuple(axes)
     counts = Counter(axis.name for axis in axes)
-    return tuple(axis if axis.name is not None and counts[axis.name] == 1 else Axis() for axis in axes)
+    return tuple(axis if axis.name is None or counts[axis.name] == 1 else Axis() for axis in axes)
 
 
-def broadcast(operands: Sequence[tuple[Sequence[Axis], Sequence[int]]]) -> list[Axis]:
-    """The labels of an elementwise result, from each operand's labels and shape."""
-    shape = np.broadcast_shapes(*(lengths for _, lengths in operands))
+def broadcast(operands: Sequence[tuple[Sequence[Axis], Sequence[int]]], shape: Sequence[int]) -> list[Axis]:
+    """The labels of an elementwise result of some shape, from each operand's labels and shape."""
     return [
         common([axes[n] for axes, lengths in operands if len(lengths) >= -n and lengths[n] == shape[n]])
         for n in range(-len(shape), 0)

@@ -20,8 +20,7 @@ from tailrace.graph.calls import USE_APPLY, WITHOUT_EFFECT, bind, public_name, s
 from tailrace.graph.operations import require_inexact
 from tailrace.graph.spellings import pad_each_axis, tensordot_terms
 
-
-_DASKS_OWN = da.Array.__array_function__
+_DASKS_OWN: Any = da.Array.__array_function__
 
 
 def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:

@@ -66,7 +66,7 @@ def _rolled(x: VirtualArray, shifts: Iterable[tuple[Any, Any]]) -> VirtualArray:
     for distance, n in shifts:
         (spatial,) = x.spatial_axes(n, "roll")
         if cut := -int(distance) % x.shape[n]:
-            labels = with_axis(x.axes, spatial, x.axes[spatial].rolled(-cut))
+            labels = with_axis(x.axes, spatial, x.axes[spatial].rolled(-cut, x.places[spatial]))
             joined = end_to_end([along(x, n, slice(cut, None)), along(x, n, slice(cut))], n, x.origin)
             x = x.derive(joined.step, labels)
     return x
