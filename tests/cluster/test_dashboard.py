@@ -3,6 +3,7 @@ import pty
 import re
 import shutil
 import time
+from io import BytesIO
 from itertools import islice
 from pathlib import Path
 from types import SimpleNamespace
@@ -159,7 +160,12 @@ def test_exploring_shows_and_saves_the_true_values(live, page):
     page.goto(link(live.url, live.cluster.token))
     with one_rank(live.cluster.address, shape=data.shape[1:]) as put:
         phi = live.client.array("phi")
-        analyses = {"field": phi, "row": phi[:, 301], "hot": tailrace.alert(phi, above=2)}
+        analyses = {
+            "field": phi,
+            "part": phi[:, 400:200:-1, ::3],
+            "row": phi[:, 301],
+            "hot": tailrace.alert(phi, above=2),
+        }
         job = live.client.submit(analyses | {"numbers": phi[:, :1, :1].map(numbers)})
         steps = [put(each) for each in data[:-1]]
         for name in job.analyses:
@@ -180,6 +186,7 @@ def test_exploring_shows_and_saves_the_true_values(live, page):
         expect(page.locator("#alerts tbody td").nth(2)).to_have_text("5")
         page.click("#alerts tbody tr")
         expect(when).to_contain_text(f"step {steps[5]}")
+        expect(card(page, "part").locator(".remark")).to_have_text("◯ hot")
         page.locator("#jobs").select_text()
         selected = page.evaluate("getSelection().toString()")
         steps.append(put(data[-1]))
@@ -192,9 +199,10 @@ def test_exploring_shows_and_saves_the_true_values(live, page):
 
         # Its one hot cell has a pixel, although the screen has fewer rows than the field.
         picture.get_by_role("button", name="1:1").click()
-        pixels = matplotlib.image.imread(save(picture, "PNG"), format="png")[..., :3]
+        pixels = matplotlib.image.imread(BytesIO(picture.screenshot()), format="png")[..., :3]
         brightest = np.isclose(pixels, np.array([253, 231, 37]) / 255, atol=0.01).all(axis=2)
         assert brightest[:, : brightest.shape[1] * 2 // 3].any()
+        assert matplotlib.image.imread(save(picture, "PNG"), format="png").shape[1] > 900
         drag(picture, (0.45, 0.55), (0.6, 0.62))
         expect(picture.get_by_role("button", name="unzoom")).to_be_visible()
         text = hover(picture, 0.5).inner_text()

@@ -68,7 +68,7 @@ def test_the_page_shows_a_growing_campaign_in_physical_coordinates(tmp_path):
     record(tmp_path, "first", first, 0)
     with Command("dashboard", tmp_path, "--port", 0) as dashboard, open_page() as page:
         page.goto(dashboard.line("http://"))
-        expect(page.locator("#alarm.neutral")).to_contain_text("Recording")
+        expect(page.locator("#alarm.neutral")).to_contain_text("Recorded results")
         expect(page.locator("#alerts tbody tr")).to_have_count(2)
 
         record(tmp_path, "second", second, 4)

@@ -3,8 +3,15 @@
 import numpy as np
 import pytest
 
+from tailrace import Result
+from tailrace.analyses.values import Alert
 from tailrace.dashboard import history, plots
+from tailrace.dashboard.axes import Legend
 from tailrace.dashboard.history import Frame, Reel, Series, Span
+from tailrace.dashboard.panel import Panel
+from tailrace.dashboard.sheets import View, compose
+from tailrace.protocol.jobs import Steps
+from tailrace.protocol.labels import Labels
 
 
 @pytest.mark.parametrize(
@@ -85,3 +92,44 @@ def test_a_thinned_reel_keeps_the_latest_the_favoured_and_an_even_spread():
     assert np.diff(steps).max() < 1500
     assert reel.size_bytes == len(steps) * history.FRAME_OVERHEAD_BYTES
     assert reel.at(1235).step == 1234
+
+
+def past(value, legend, name="hot"):
+    panel = Panel("key", "job", name, Steps())
+    panel.legend = legend
+    panel.record(Result(0, 0.0, "ok", value), plots.draw(value, legend))
+    return panel
+
+
+GRID = frozenset([(64, 64)])
+
+
+@pytest.mark.parametrize(
+    ("origin", "grids", "index", "marks"),
+    [
+        (((0, 0, 4, 1), (1, 10, 20, 2)), GRID, (3, 14), [(14, 3)]),
+        (((1, 0, 4, 1), (0, 20, 10, -2)), GRID, (14, 3), [(14, 3)]),
+        (((0, 0, 4, 1), (1, 10, 20, 2)), GRID, (5, 14), []),
+        (((0, 0, 4, 1), (1, 10, 20, 2)), frozenset([(32, 32)]), (3, 14), []),
+        ((), GRID, (3, 4), []),
+    ],
+    ids=["slice", "transposed and reversed", "outside", "another grid", "no place in the simulation"],
+)
+def test_an_alert_is_marked_only_where_its_place_is_certain(origin, grids, index, marks):
+    picture = past(np.zeros((4, 5)), Legend(origin=origin, grids=grids))
+    alert = past(Alert(True, 1, 9.0, index, (True, True)), Legend(grids=GRID))
+    (image,) = compose(picture, View(), [alert]).plots
+    assert [(mark.x, mark.y) for mark in image.marks] == marks
+
+
+@pytest.mark.parametrize(
+    ("coords", "x", "values"),
+    [
+        ((0.0, 1.0, -1.0), [-1, 0, 1], [7, 5, 6]),
+        (("a", "b", "c"), [0, 1, 2], [5, 6, 7]),
+        ((1, 1, 2), [0, 1, 2], [5, 6, 7]),
+    ],
+)
+def test_a_curve_lies_along_its_coordinates_if_they_can_be_put_in_order(coords, x, values):
+    (curve,) = plots.draw(np.array([5, 6, 7]), Legend({"": Labels(("k",), {"k": coords})})).plots
+    assert (curve.x.name, curve.x.values.tolist(), curve.lines[0].values.tolist()) == ("k", x, values)

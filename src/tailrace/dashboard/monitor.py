@@ -15,6 +15,8 @@ from tailrace.dashboard.panel import Panel
 from tailrace.dashboard.sheets import Sheet, View
 from tailrace.dashboard.snapshots import Snapshot
 from tailrace.errors import ClusterError, ResultsMissed
+from tailrace.protocol.jobs import AnalysisSpec
+from tailrace.protocol.status import ArrayStatus
 
 POLL_S = 0.25
 PROBES_PER_S = 256
@@ -83,15 +85,15 @@ class Monitor:
         with self._lock:
             fresh = self._board.update(status, time.monotonic())
         for name, panels in fresh.items():
-            _start(self._attach, name, panels)
+            _start(self._attach, name, panels, status.run.arrays if status.run else [])
 
-    def _attach(self, name: str, panels: list[Panel]) -> None:
+    def _attach(self, name: str, panels: list[Panel], arrays: list[ArrayStatus]) -> None:
         """Finding a job takes the scheduler, whose absence must not hold up the status."""
         while self._wanted(panels[0]):
             try:
                 job = self._client.job(name)
-                for panel in panels:
-                    panel.legend = Legend(job.labels(panel.analysis))
+                for panel, spec in zip(panels, job.spec.analyses, strict=True):
+                    panel.legend = _legend(spec, arrays)
             except TROUBLE as error:
                 log.debug("Cannot open job %r: %s", name, error)
                 self._closed.wait(1)
@@ -123,6 +125,11 @@ class Monitor:
 
     def _wanted(self, panel: Panel) -> bool:
         return not (self._closed.is_set() or panel.dropped)
+
+
+def _legend(spec: AnalysisSpec, arrays: list[ArrayStatus]) -> Legend:
+    read = {each.array for reads in spec.reads.values() for each in reads}
+    return Legend(spec.labels, spec.origin, frozenset(array.shape for array in arrays if array.name in read))
 
 
 def _start(work: Callable[..., None], *arguments: object) -> None:

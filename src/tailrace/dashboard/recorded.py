@@ -201,7 +201,7 @@ def _snapshot(analyses: list[_Analysis], views: list[PanelView], runs: int, dire
         recorded=True,
         cluster=Condition("none", "neutral", "This is a recording"),
         run=Condition("recorded", "neutral", counted(runs, "run")),
-        banner=Condition("Recording", "neutral", f"{directory}. No alert is watched from here."),
+        banner=Condition("Recorded results", "neutral", f"from {directory}. This page watches no alert."),
         counts=Counts(len(every), len(accepted), len(every - accepted)),
         verdicts=strip.verdicts,
         skip_reason=strip.skip_reason,

@@ -1,11 +1,21 @@
 // The frame of every plot: two axes, a value on hover, and zooming by a drag. uPlot draws it on one canvas.
 
-import { showTooltip } from "./dom.js";
+import { element, showTooltip } from "./dom.js";
 import { axisLabel, moment } from "./format.js";
 import { Scale } from "./scales.js";
 import { goTo, view, zoomTo } from "./view.js";
 
-export const COLOURS = ["#4cc2ff", "#ffb454", "#7ee0a3", "#d2a6ff", "#ff8fb1", "#e6e07a", "#8f9dff", "#c5ced9"];
+export const COLOURS = [
+  "#4cc2ff",
+  "#ffb454",
+  "#7ee0a3",
+  "#d2a6ff",
+  "#ff8fb1",
+  "#e6e07a",
+  "#8f9dff",
+  "#c5ced9",
+];
+export const BACKGROUND = "#151b25";
 export const MUTED = "#93a1b3";
 export const FONT = "11px system-ui, sans-serif";
 export const CHARACTER_PX = 7;
@@ -46,7 +56,11 @@ export class Chart {
       height: 100,
       padding: [TOP_PX, () => this.#rightPx, 0, 0],
       legend: { show: false },
-      cursor: { y: isArea, points: { show: !isArea && undefined }, drag: { y: isArea, setScale: false, dist: 6 } },
+      cursor: {
+        y: isArea,
+        points: { show: !isArea && undefined },
+        drag: { y: isArea, setScale: false, dist: 6 },
+      },
       scales: { x: { time: false, range: [0, 1] }, y: { range: [0, 1] } },
       axes: [axis("x", X_AXIS_PX), { ...axis("y", () => this.#leftPx), ...(!isArea && { label: null }) }],
       series: [{}, ...(series.length ? series : [{}])],
@@ -56,34 +70,50 @@ export class Chart {
         setSelect: [() => this.#zoom()],
       },
     };
-    this.#plot = new uPlot(options, options.series.map(() => []), area);
+    this.#plot = new uPlot(
+      options,
+      options.series.map(() => []),
+      area,
+    );
     this.#listen(this.#plot.over);
     this.#observer = new ResizeObserver(() => this.#scene && this.show(this.#scene));
     this.#observer.observe(area);
   }
 
-  get canvas() {
-    return this.#plot.ctx.canvas;
-  }
-
   // A scene has the scales `x` and `y`, their labels, and `data` in shares. The rest is optional:
   // `aspect` (width over height), `rightPx`, `paintBehind` and `paintOver` (given a context and the plot's
   // size), and `describe`, `click` and `zoom` (given shares, with y upwards).
-  show(scene) {
+  show(scene, room = { width: this.area.clientWidth, height: this.area.clientHeight }) {
     this.#scene = scene;
-    const labels = scene.y.ticks(Math.max(3, this.area.clientHeight / Y_TICK_PX)).map((tick) => scene.y.spell(tick));
+    const labels = scene.y.ticks(Math.max(3, room.height / Y_TICK_PX)).map((tick) => scene.y.spell(tick));
     this.#leftPx = 8 + CHARACTER_PX * Math.max(3, ...labels.map((label) => label.length));
     const besidePx = this.#leftPx + this.#rightPx + (scene.yLabel ? LABEL_PX : 0);
     const belowPx = TOP_PX + X_AXIS_PX + LABEL_PX;
-    let width = Math.max(20, this.area.clientWidth - besidePx);
-    let height = Math.max(20, this.area.clientHeight - belowPx);
-    if (scene.aspect) [width, height] = [Math.min(width, height * scene.aspect), Math.min(height, width / scene.aspect)];
+    let width = Math.max(20, room.width - besidePx);
+    let height = Math.max(20, room.height - belowPx);
+    if (scene.aspect)
+      [width, height] = [Math.min(width, height * scene.aspect), Math.min(height, width / scene.aspect)];
     this.sizePx = { x: Math.round(width), y: Math.round(height) };
     this.#plot.batch(() => {
       this.#plot.setSize({ width: this.sizePx.x + besidePx, height: this.sizePx.y + belowPx });
-      this.#plot.setData(scene.data ?? [[0, 1], [null, null]]);
+      this.#plot.setData(
+        scene.data ?? [
+          [0, 1],
+          [null, null],
+        ],
+      );
     });
     if (this.#pointer) this.#describe();
+  }
+
+  // A canvas with the same scene at another size.
+  copyAt(room) {
+    this.show(this.#scene, room);
+    const { canvas } = this.#plot.ctx;
+    const copy = Object.assign(element("canvas"), { width: canvas.width, height: canvas.height });
+    copy.getContext("2d").drawImage(canvas, 0, 0);
+    this.show(this.#scene);
+    return copy;
   }
 
   end() {
@@ -99,7 +129,8 @@ export class Chart {
   #ticks(name) {
     const scale = this.#scene?.[name];
     if (!scale) return [];
-    const labelPx = 24 + CHARACTER_PX * Math.max(...scale.ticks(5).map((tick) => scale.spell(tick).length), 3);
+    const labelPx =
+      24 + CHARACTER_PX * Math.max(...scale.ticks(5).map((tick) => scale.spell(tick).length), 3);
     const room = name === "x" ? Math.max(1, this.sizePx.x / labelPx) : Math.max(3, this.sizePx.y / Y_TICK_PX);
     // One tick alone tells nothing of the scale, so two may stand a little closer than usual.
     const ticks = scale.ticks(room);
@@ -176,7 +207,9 @@ export class Timeline {
     const [steps, times] = [this.steps, this.times].map((values) => timed.map((at) => values[at]));
     this.byTime = view.byTime && times.length > 0 && times.every((time, at) => !at || time > times[at - 1]);
     this.position = (step) => (this.byTime ? interpolate(steps, times, step) : step);
-    this.positions = this.steps.map((step, at) => (this.byTime && Number.isFinite(this.times[at]) ? this.times[at] : this.position(step)));
+    this.positions = this.steps.map((step, at) =>
+      this.byTime && Number.isFinite(this.times[at]) ? this.times[at] : this.position(step),
+    );
     this.label = this.byTime ? "time" : axisLabel(axis);
     this.scale = this.scaleFrom(this.positions[0] ?? 0, this.positions.at(-1) ?? 1);
   }
@@ -195,10 +228,15 @@ export class Timeline {
 
   // The parts of a scene that all plots over time have in common.
   get scene() {
-    const scene = { x: this.scale, xLabel: this.label, paintOver: (...frame) => this.#paintMarkers(...frame) };
+    const scene = {
+      x: this.scale,
+      xLabel: this.label,
+      paintOver: (...frame) => this.#paintMarkers(...frame),
+    };
     if (!this.steps.length) return scene;
     // A zoom that reaches the right edge stays open there, and so follows the run.
-    const zoom = ([left, right]) => zoomTo(this.#stepAt(left), right > 0.99 ? view.last : this.#stepAt(right));
+    const zoom = ([left, right]) =>
+      zoomTo(this.#stepAt(left), right > 0.99 ? view.last : this.#stepAt(right));
     return { ...scene, zoom, click: (share) => goTo(this.#stepAt(share)) };
   }
 
@@ -209,9 +247,13 @@ export class Timeline {
       ctx.strokeStyle = ctx.fillStyle = colour;
       ctx.setLineDash(dashes);
       ctx.stroke(new Path2D(`M ${Math.round(x) + 0.5} 0 v ${height}`));
-      if (x < width - 46) ctx.fillText(label, x + 4, 7);
+      if (x > width - 46) return;
+      ctx.setLineDash([]);
+      Object.assign(ctx, { strokeStyle: BACKGROUND, lineWidth: 3 }).strokeText(label, x + 4, 8);
+      Object.assign(ctx, { lineWidth: 1 }).fillText(label, x + 4, 8);
     };
-    for (const step of this.restarts) mark(step, "#d2a6ff", [4, 3], this.restarts.length < 4 ? "restart" : "");
+    for (const step of this.restarts)
+      mark(step, "#d2a6ff", [4, 3], this.restarts.length < 4 ? "restart" : "");
     if (view.step !== null) mark(view.step, "#ffffff", [], "");
   }
 }

@@ -5,9 +5,21 @@ import { element } from "./dom.js";
 import { axisLabel } from "./format.js";
 import { extent, Scale } from "./scales.js";
 
-const SEQUENTIAL = [[68, 1, 84], [59, 82, 139], [33, 145, 140], [94, 201, 98], [253, 231, 37]];
+const SEQUENTIAL = [
+  [68, 1, 84],
+  [59, 82, 139],
+  [33, 145, 140],
+  [94, 201, 98],
+  [253, 231, 37],
+];
 const DIVERGING = [
-  [205, 245, 255], [70, 175, 245], [25, 80, 160], [13, 17, 26], [165, 50, 45], [250, 135, 50], [255, 240, 170],
+  [205, 245, 255],
+  [70, 175, 245],
+  [25, 80, 160],
+  [13, 17, 26],
+  [165, 50, 45],
+  [250, 135, 50],
+  [255, 240, 170],
 ];
 const LEVELS = 255;
 const NOT_FINITE_COLOUR = [255, 0, 255];
@@ -27,7 +39,8 @@ function palette(stops) {
 // Values of both signs get a scale with zero in the middle.
 function colourScale(values, logarithmic) {
   const [low, high] = extent([values], logarithmic) ?? [1, 1];
-  if (logarithmic) return [new Scale(Math.max(low, high / 10 ** MOST_DECADES), high, { logarithmic }), SEQUENTIAL];
+  if (logarithmic)
+    return [new Scale(Math.max(low, high / 10 ** MOST_DECADES), high, { logarithmic }), SEQUENTIAL];
   const largest = Math.max(-low, high);
   return low < 0 && high > 0 ? [new Scale(-largest, largest), DIVERGING] : [new Scale(low, high), SEQUENTIAL];
 }
@@ -43,7 +56,9 @@ function borders(middles) {
 function cellsOfPixels(cellBorders, scale, pixels) {
   const cells = Array.from({ length: pixels }, () => [Infinity, -Infinity]);
   for (let cell = 0; cell < cellBorders.length - 1; cell++) {
-    const [start, end] = [cell, cell + 1].map((at) => scale.share(cellBorders[at]) * pixels).sort((a, b) => a - b);
+    const [start, end] = [cell, cell + 1]
+      .map((at) => scale.share(cellBorders[at]) * pixels)
+      .sort((a, b) => a - b);
     if (end <= 0 || start >= pixels) continue;
     const first = Math.min(pixels - 1, Math.max(0, Math.round(start)));
     for (let pixel = first; pixel < Math.min(pixels, Math.max(first + 1, Math.round(end))); pixel++) {
@@ -60,7 +75,9 @@ class Raster {
     const level = (value) => Math.round(Math.min(1, Math.max(0, colours.share(value))) * (LEVELS - 1));
     this.levels = Uint8Array.from(plot.values, (value) => (Number.isFinite(value) ? level(value) : LEVELS));
     const median = this.levels.toSorted()[this.levels.length >> 1];
-    this.prominence = Array.from({ length: LEVELS + 1 }, (_, at) => (at < LEVELS ? Math.abs(at - median) : LEVELS));
+    this.prominence = Array.from({ length: LEVELS + 1 }, (_, at) =>
+      at < LEVELS ? Math.abs(at - median) : LEVELS,
+    );
   }
 
   // The cell's place among the image's values, or -1.
@@ -79,9 +96,12 @@ class Raster {
     const [width, height] = [this.across.length, this.upwards.length];
     const image = new ImageData(width, height);
     const pixels = new Uint32Array(image.data.buffer);
-    const packed = new Uint32Array(Uint8ClampedArray.from(colours.flatMap((colour) => [...colour, 255])).buffer);
+    const packed = new Uint32Array(
+      Uint8ClampedArray.from(colours.flatMap((colour) => [...colour, 255])).buffer,
+    );
     for (let y = 0; y < height; y++) {
-      for (let x = 0; x < width; x++) pixels[(height - 1 - y) * width + x] = packed[this.levels[this.cellAt(x, y)]];
+      for (let x = 0; x < width; x++)
+        pixels[(height - 1 - y) * width + x] = packed[this.levels[this.cellAt(x, y)]];
     }
     const canvas = Object.assign(element("canvas"), { width, height });
     canvas.getContext("2d").putImageData(image, 0, 0);
@@ -96,7 +116,8 @@ function paintColourBar(ctx, left, height, colours, stops, ticks) {
   ctx.fillRect(left, 0, 8, height);
   ctx.fillStyle = MUTED;
   const roomy = height > 80 ? ticks : [ticks[0], ticks.at(-1)];
-  for (const tick of ticks.length ? roomy : []) ctx.fillText(colours.spell(tick), left + 12, height * (1 - colours.share(tick)));
+  for (const tick of ticks.length ? roomy : [])
+    ctx.fillText(colours.spell(tick), left + 12, height * (1 - colours.share(tick)));
 }
 
 function paintMarks(ctx, width, height, marks, x, y) {
@@ -105,7 +126,10 @@ function paintMarks(ctx, width, height, marks, x, y) {
     if (Math.min(across, up) < 0 || Math.max(across, up) > 1) continue;
     const ring = new Path2D();
     ring.arc(across * width, (1 - up) * height, 9, 0, 2 * Math.PI);
-    for (const [strokeStyle, lineWidth] of [["#000000", 4.5], ["#ffffff", 2]]) {
+    for (const [strokeStyle, lineWidth] of [
+      ["#000000", 4.5],
+      ["#ffffff", 2],
+    ]) {
       Object.assign(ctx, { strokeStyle, lineWidth }).stroke(ring);
     }
   }
@@ -119,18 +143,25 @@ export function drawImage(tile, first) {
   const chart = new Chart(tile.area, { isArea: true });
   const isLogarithmic = tile.addSwitch("log", "Logarithmic colours, of the magnitude", first.logarithmic);
   // A sliver would be unreadable at its true proportions, and axes in different units have none.
-  const aspect = proportions(...[first.x, first.y].map((axis) => wholeScale(axis, ends(borders(axis.values)))));
+  const aspect = proportions(
+    ...[first.x, first.y].map((axis) => wholeScale(axis, ends(borders(axis.values)))),
+  );
   const hasProportions = first.x.units === first.y.units && Math.max(aspect, 1 / aspect) <= MOST_ASPECT;
-  const isToScale = first.kind === "picture" && tile.addSwitch("1:1", "The same scale on both axes", hasProportions);
+  const isToScale =
+    first.kind === "picture" && tile.addSwitch("1:1", "The same scale on both axes", hasProportions);
 
   function picture(plot) {
     const [xBorders, yBorders] = [borders(plot.x.values), borders(plot.y.values)];
     const x = wholeScale(plot.x, tile.zoomed?.x ?? ends(xBorders));
     // Indices run downwards, as in a matrix, and coordinates upwards.
-    const y = wholeScale(plot.y, tile.zoomed?.y ?? (plot.y.is_index ? ends(yBorders).reverse() : ends(yBorders)));
+    const y = wholeScale(
+      plot.y,
+      tile.zoomed?.y ?? (plot.y.is_index ? ends(yBorders).reverse() : ends(yBorders)),
+    );
     return {
       ...{ x, y, xBorders, yBorders, xLabel: axisLabel(plot.x), aspect: isToScale() && proportions(x, y) },
-      zoom: (across, up) => tile.zoomTo({ x: across.map((at) => x.value(at)), y: up.map((at) => y.value(at)) }),
+      zoom: (across, up) =>
+        tile.zoomTo({ x: across.map((at) => x.value(at)), y: up.map((at) => y.value(at)) }),
       paintOver: (ctx, width, height) => paintMarks(ctx, width, height, plot.marks, x, y),
       column: (at) => `${plot.x.name} = ${x.spell(plot.x.values[at], 5)} ${plot.x.units}`.trim(),
     };
@@ -150,7 +181,9 @@ export function drawImage(tile, first) {
     const ticks = colours.ticks(4);
     let raster = null;
     const paintBehind = (ctx, width, height) => {
-      const [wide, high] = [width, height].map((length) => Math.max(1, Math.round(length * devicePixelRatio)));
+      const [wide, high] = [width, height].map((length) =>
+        Math.max(1, Math.round(length * devicePixelRatio)),
+      );
       const across = cellsOfPixels(scene.xBorders, scene.x, wide);
       raster = new Raster(plot, colours, across, cellsOfPixels(scene.yBorders, scene.y, high));
       if (plot.values.length) ctx.drawImage(raster.toCanvas(palette(stops)), 0, 0, width, height);
@@ -158,7 +191,8 @@ export function drawImage(tile, first) {
     };
     const describe = (across, up) => {
       if (!raster || !plot.values.length) return "";
-      const pixel = (share, pixels) => Math.min(pixels.length - 1, Math.max(0, Math.floor(share * pixels.length)));
+      const pixel = (share, pixels) =>
+        Math.min(pixels.length - 1, Math.max(0, Math.floor(share * pixels.length)));
       const cell = raster.cellAt(pixel(across, raster.across), pixel(up, raster.upwards));
       if (cell < 0) return "";
       const row = `${plot.y.name} = ${scene.y.spell(plot.y.values[Math.floor(cell / raster.columns)], 5)} ${plot.y.units}`;
@@ -173,7 +207,11 @@ export function drawImage(tile, first) {
   // One line for each cell, which any tool can read and pivot.
   function table({ x, y, values }) {
     const columns = x.values.length;
-    const rows = Array.from(values, (value, cell) => [y.values[Math.floor(cell / columns)], x.values[cell % columns], value]);
+    const rows = Array.from(values, (value, cell) => [
+      y.values[Math.floor(cell / columns)],
+      x.values[cell % columns],
+      value,
+    ]);
     return [[axisLabel(y), axisLabel(x), "value"], ...rows];
   }
 

@@ -21,6 +21,7 @@ export function drawLines(tile, first) {
   const series = first.lines.map((_, place) => ({
     stroke: COLOURS[place],
     width: 1.6,
+    pxAlign: 0,
     points: { size: 4, space: 12, fill: COLOURS[place], filter: dotted },
   }));
   const chart = new Chart(tile.area, { series });
@@ -40,7 +41,12 @@ export function drawLines(tile, first) {
         ctx.fillRect(left, 0, Math.max(1, right - left), height);
       }
     };
-    return { ...timeline.scene, paintBehind, positions: timeline.positions, place: (at) => timeline.moment(at) };
+    return {
+      ...timeline.scene,
+      paintBehind,
+      positions: timeline.positions,
+      place: (at) => timeline.moment(at),
+    };
   }
 
   function alongAxis({ x: axis }) {
@@ -57,7 +63,12 @@ export function drawLines(tile, first) {
     const lines = plot.lines.filter((_, place) => isShown[place]());
     const inView = lines.map((line) => line.values.filter((_, at) => across[at] >= 0 && across[at] <= 1));
     const y = Scale.around(inView, isLogarithmic());
-    const data = [across, ...plot.lines.map((line, place) => shares(line.values, y).map((share) => (isShown[place]() ? share : null)))];
+    const data = [
+      across,
+      ...plot.lines.map((line, place) =>
+        shares(line.values, y).map((share) => (isShown[place]() ? share : null)),
+      ),
+    ];
     const describe = (share) => {
       const at = nearest(across, share);
       const values = lines.map((line) => `${line.name} ${y.spell(line.values[at] ?? NaN, 7)}`.trim());

@@ -9,7 +9,11 @@ import { showToolbar } from "./view.js";
 
 const POLL_MS = 250;
 const UNKNOWN = { state: "unknown", tone: "warning", detail: "" };
-const NO_SERVER = { state: "Alerts unknown", tone: "warning", detail: "The dashboard's server does not answer." };
+const NO_SERVER = {
+  state: "Alerts unknown",
+  tone: "warning",
+  detail: "The dashboard's server does not answer.",
+};
 
 const stalls = new Figure(byId("stalls"), "stalls", "stall in ms");
 let latest = null;

@@ -14,7 +14,8 @@ const stateCell = (state) => ({ text: state, className: `state ${TONES[state] ??
 export function showStates({ banner, cluster, run }) {
   showCondition(byId("alarm-state"), byId("alarm-detail"), banner);
   byId("alarm").className = banner.tone;
-  document.title = banner.tone === "bad" || banner.tone === "warning" ? `${banner.state} · Tailrace` : "Tailrace";
+  document.title =
+    banner.tone === "bad" || banner.tone === "warning" ? `${banner.state} · Tailrace` : "Tailrace";
   showCondition(byId("cluster-state"), byId("cluster-detail"), cluster);
   showCondition(byId("run-state"), byId("run-detail"), run);
 }
@@ -52,7 +53,11 @@ export function showAlerts({ alerts, panels }) {
   write(byId("alerts-total"), fired ? `fired on ${counted(fired, "step")}` : "");
   const knownFrom = Math.max(0, ...watched.map((panel) => panel.known_from));
   const gap = knownFrom ? `Some results before step ${knownFrom} were no longer retained.` : "";
-  const none = !watched.length ? "No alert has had a value." : knownFrom ? "None of the others fired." : "None has fired.";
+  const none = !watched.length
+    ? "No alert has had a value."
+    : knownFrom
+      ? "None of the others fired."
+      : "None has fired.";
   write(byId("alerts-note"), `${gap} ${rows.length ? "" : none}`.trim());
 }
 

@@ -17,7 +17,10 @@ function drawWords(tile) {
 // There is one for each type of plot in plots.py. Each returns its `chart`, how to `update` it, and its `table`.
 const DRAWERS = { Lines: drawLines, Bars: drawBars, Image: drawImage, Words: drawWords };
 
-const formOf = (plot) => JSON.stringify([plot.type, plot.kind, plot.title, plot.lines?.map((line) => line.name)]);
+const SAVED_SIZE = { width: 960, height: 600 };
+
+const formOf = (plot) =>
+  JSON.stringify([plot.type, plot.kind, plot.title, plot.lines?.map((line) => line.name)]);
 
 class Tile {
   area = element("div", "area");
@@ -35,7 +38,12 @@ class Tile {
     this.#figure = figure;
     this.form = formOf(plot);
     this.title = plot.kind === "waterfall" ? `${plot.title} over time`.trim() : plot.title;
-    const caption = element("figcaption", "", element("span", "title", this.title, this.#remark), this.#tools);
+    const caption = element(
+      "figcaption",
+      "",
+      element("span", "title", this.title, this.#remark),
+      this.#tools,
+    );
     this.box = element("figure", plot.kind ?? plot.type.toLowerCase(), caption, this.area, this.#legend);
     this.#tools.append(Object.assign(this.#unzoom, { hidden: true }));
     this.#drawer = DRAWERS[plot.type](this, plot);
@@ -98,7 +106,8 @@ class Tile {
     const { step, time } = this.#shown[1];
     const caption = [this.title, !this.#isOverTime && moment(step, time), this.#remark.textContent];
     const legend = this.#lines.filter((line) => line.isOn()).map((line) => [line.name, line.colour]);
-    savePng(this.#fileName, this.#drawer.chart.canvas, this.#figure.name, caption.filter(Boolean).join(" · "), legend);
+    const canvas = this.#drawer.chart.copyAt(SAVED_SIZE);
+    savePng(this.#fileName, canvas, this.#figure.name, caption.filter(Boolean).join(" · "), legend);
   }
 
   // A series on the screen may be thinned, so its file has every step that the server holds.
@@ -121,7 +130,7 @@ export class Figure {
   #observer = new IntersectionObserver((entries) => (this.#isInSight = entries.at(-1).isIntersecting), {
     rootMargin: "300px",
   });
-  #onViewChange = () => this.refresh(this.#version);
+  #onViewChange = () => this.#version !== null && this.refresh(this.#version);
 
   // `key` names the panel to the server, and `name` to people. `onSheet` gets each answer that is drawn.
   constructor(box, key, name, onSheet = () => {}) {
@@ -163,7 +172,8 @@ export class Figure {
     this.#tiles = sheet.plots.map((plot) => reuse(plot) ?? new Tile(this, plot));
     for (const tile of unused) tile.end();
     this.#tiles.forEach((tile, place) => {
-      if (this.box.children[place] !== tile.box) this.box.insertBefore(tile.box, this.box.children[place] ?? null);
+      if (this.box.children[place] !== tile.box)
+        this.box.insertBefore(tile.box, this.box.children[place] ?? null);
     });
     this.onSheet(sheet);
     this.#tiles.forEach((tile, place) => tile.show(sheet.plots[place], sheet));

@@ -1,6 +1,6 @@
 // Saving a plot as a file. It happens in the browser, so the viewing token is all that it takes.
 
-import { FONT, MUTED } from "./chart.js";
+import { BACKGROUND, FONT, MUTED } from "./chart.js";
 import { element } from "./dom.js";
 
 const HEADING_PX = 50;
@@ -20,10 +20,11 @@ export function savePng(name, canvas, heading, caption, legend) {
   const texts = [[caption, MUTED], ...legend];
   const boldFont = "bold 14px system-ui, sans-serif";
   const widthOf = (text, font) => Object.assign(ctx, { font }).measureText(text).width;
-  const textPx = Math.max(widthOf(heading, boldFont), ...[texts.reduce((sum, [text]) => sum + widthOf(text, FONT) + MARGIN_PX, 0)]);
+  const captionPx = texts.reduce((sum, [text]) => sum + widthOf(text, FONT) + MARGIN_PX, 0);
+  const textPx = Math.max(widthOf(heading, boldFont), captionPx);
   sheet.width = Math.max(canvas.width, textPx * ratio) + 2 * MARGIN_PX * ratio;
   sheet.height = canvas.height + (HEADING_PX + MARGIN_PX) * ratio;
-  ctx.fillStyle = "#151b25";
+  ctx.fillStyle = BACKGROUND;
   ctx.fillRect(0, 0, sheet.width, sheet.height);
   ctx.drawImage(canvas, MARGIN_PX * ratio, HEADING_PX * ratio);
   ctx.scale(ratio, ratio);

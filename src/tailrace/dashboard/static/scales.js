@@ -63,7 +63,8 @@ export class Scale {
     const [low, high] = [this.value(0), this.value(1)].sort((a, b) => a - b);
     const decades = Math.log10(high) - Math.log10(low);
     if (!this.logarithmic || decades < 1) return roundNumbers(low, high, count, this.whole ? 1 : 0);
-    if (decades > count / 2.5) return roundNumbers(Math.log10(low), Math.log10(high), count, 1).map((n) => 10 ** n);
+    if (decades > count / 2.5)
+      return roundNumbers(Math.log10(low), Math.log10(high), count, 1).map((n) => 10 ** n);
     return roundNumbers(Math.log10(low) - 1, Math.log10(high), 2 * count, 1)
       .flatMap((power) => [1, 2, 5].map((lead) => lead * 10 ** power))
       .filter((tick) => low <= tick && tick <= high);

@@ -38,7 +38,7 @@ export function showToolbar(steps) {
   [slider.min, slider.max] = held ?? [0, 0];
   slider.value = view.step ?? slider.max;
   slider.disabled = byId("pause").disabled = !held && !paused;
-  write(byId("pause"), paused ? "Go live" : "Pause");
+  write(byId("pause"), paused ? "Resume" : "Pause");
   write(byId("position"), paused ? `Paused at step ${view.step}` : "Latest step");
   byId("toolbar").classList.toggle("paused", paused);
   byId("unzoom").disabled = view.first === null;
