@@ -126,7 +126,7 @@ def test_the_page_through_a_reload_failures_a_cancel_and_a_new_run(live, page):
 
     live.dashboard.process.terminate()
     assert live.dashboard.wait() == 0
-    expect(page.locator("#alarm.warning")).to_contain_text("does not answer")
+    expect(page.locator("#alarm.neutral")).to_contain_text("server has stopped")
     assert live.url.startswith("http://127.0.0.1:")
     assert all(url.startswith(live.url) and live.cluster.token not in url for url in requested)
 
@@ -147,6 +147,8 @@ def test_a_dead_scheduler_turns_the_page_and_the_metrics(live, page):
         expect(page.locator("#alarm.warning")).to_contain_text("Alerts unknown")
         assert scrape(live) == {("tailrace_up",): 0}
         assert page.locator("#alarm").bounding_box()["height"] == height
+        live.dashboard.process.terminate()
+        expect(page.locator("#alarm.warning")).to_contain_text("server does not answer")
 
 
 def test_exploring_shows_and_saves_the_true_values(live, page):

@@ -7,16 +7,19 @@ from contextlib import suppress
 
 import numpy as np
 import pytest
+from playwright.sync_api import expect
 
 import tailrace
 from tailrace.demo import analyses, solver
+from tests.cluster.browser import open_page
 from tests.cluster.commands import Command, run
 from tests.system import eventually
 from tests.unit.test_solver import run as solve
 
 
 def test_the_demo_analyses_a_real_run_and_leaves_nothing_behind():
-    with Command("demo", "--ranks", 3, "--steps", 45) as demo:
+    with open_page() as page, Command("demo", "--ranks", 3, "--steps", 45) as demo:
+        page.goto(demo.line("Dashboard: ").removeprefix("Dashboard: "))
         address = demo.line("Cluster: ").removeprefix("Cluster: ")
         demo.line("accepted")
         with tailrace.Client(address) as client:
@@ -25,6 +28,7 @@ def test_the_demo_analyses_a_real_run_and_leaves_nothing_behind():
             alert = next(job.results("blobs", start=picture.step)).value
         assert demo.wait() == 0
         assert demo.family() == []
+        expect(page.locator("#alarm.neutral")).to_contain_text("server has stopped")
     expected = solve(1, solver.ripples(), picture.step)["density"]
     np.testing.assert_allclose(picture.value, expected, atol=1e-8)
     assert alert.peak == pytest.approx(expected[analyses.EDGE :].max())

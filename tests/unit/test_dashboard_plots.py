@@ -25,6 +25,7 @@ from tailrace.protocol.labels import Labels
         (np.ones((3, 1, 4, 5), bool), {}, ["Image", "Image"]),
         ((np.zeros((0, 3)), "words", np.array(["a"]), 10**400), {}, ["Words"] * 4),
         (object(), {}, ["Words"]),
+        ({"\udc80": 1}, {"\\udc80": 1}, []),
     ],
 )
 def test_any_value_gets_a_plot_of_bounded_size(value, numbers, kinds):

@@ -17,6 +17,8 @@ from tailrace.demo.simulation import Simulation
 from tailrace.local import LocalCluster
 
 REFRESH_S = 0.2
+FAREWELL_S = 1.0
+"""How long the server outlives the run, so that an open page learns that the run has ended."""
 
 
 def run(ranks: int, workers: int, steps: int, port: int) -> None:
@@ -25,6 +27,7 @@ def run(ranks: int, workers: int, steps: int, port: int) -> None:
         client = stack.enter_context(Client(cluster.address))
         monitor = stack.enter_context(Monitor(client))
         url = stack.enter_context(serving(monitor, cluster.token, "127.0.0.1", port))
+        stack.callback(time.sleep, FAREWELL_S)
         say(f"Cluster: {cluster.address}")
         say(f"Dashboard: {link(url, cluster.token)}")
         note(f"Waiting for {ranks} rank{'s' * (ranks > 1)} of a Hasegawa-Wakatani turbulence solver")

@@ -11,6 +11,7 @@ from tailrace.analyses.values import PCA, Alert
 
 SUMMARY_MEMBERS = 8
 """How many members of a container a one-line summary names."""
+TEXT_CHARACTERS = 200
 
 
 def number(value: complex) -> str:
@@ -54,12 +55,12 @@ def members(value: object, name: str = "", depth: int = 3) -> Iterator[tuple[str
         yield name, value
         return
     for key, item in items:
-        yield from members(item, f"{name}.{key}" if name else str(key), depth - 1)
+        yield from members(item, _text(f"{name}.{key}" if name else str(key)), depth - 1)
 
 
 def describe(part: object) -> str:
     if not isinstance(part, np.ndarray):
-        return part[:200] if isinstance(part, str) else reprlib.repr(part)
+        return _text(part if isinstance(part, str) else reprlib.repr(part))
     if part.size == 1:
         return f"{part.item():.7g}" if part.dtype.kind in "fc" else str(part.item())
     described = f"{' x '.join(map(str, part.shape))} {part.dtype}"
@@ -70,3 +71,8 @@ def describe(part: object) -> str:
     if not values.size:
         return described.rstrip(",")
     return f"{described} from {number(values.min().item())} to {number(values.max().item())}"
+
+
+def _text(text: str) -> str:
+    """Of bounded length, and without the lone surrogates that UTF-8 cannot carry."""
+    return text[:TEXT_CHARACTERS].encode(errors="backslashreplace").decode()

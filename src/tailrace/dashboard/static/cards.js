@@ -3,6 +3,7 @@
 import { button, byId, element, showCondition, write } from "./dom.js";
 import { moment, named } from "./format.js";
 import { Figure } from "./plots.js";
+import { resetView } from "./view.js";
 
 const MOST_TILES_ABREAST = 4;
 
@@ -66,6 +67,8 @@ class Card {
 }
 
 export function showPanels(panels) {
+  // The steps that the viewer chose mean nothing to the jobs of another run.
+  if (cards.size && !panels.some((panel) => cards.has(panel.key))) resetView();
   for (const [key, card] of cards) {
     if (panels.some((panel) => panel.key === key)) continue;
     card.figure.end();

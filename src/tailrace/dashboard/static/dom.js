@@ -13,9 +13,16 @@ export function button(label, hint, onclick) {
   return Object.assign(element("button", "", label), { type: "button", title: hint, onclick });
 }
 
+// A selection that was forgotten must not freeze a part of the page for ever.
+const SELECTION_HOLDS_MS = 60000;
+let selectedAt = 0;
+for (const kind of ["selectstart", "pointerup"])
+  addEventListener(kind, () => (selectedAt = performance.now()));
+
 function isSelected(target) {
   const selection = getSelection();
-  return !selection.isCollapsed && selection.getRangeAt(0).intersectsNode(target);
+  const isRecent = performance.now() - selectedAt < SELECTION_HOLDS_MS;
+  return isRecent && !selection.isCollapsed && selection.getRangeAt(0).intersectsNode(target);
 }
 
 // Text that the viewer has selected stays as it is, so that it can be copied.

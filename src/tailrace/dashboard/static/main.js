@@ -29,8 +29,14 @@ function show(snapshot) {
   if (!snapshot.recorded) stalls.refresh([snapshot.status?.run?.id, snapshot.status?.run?.step]);
 }
 
+// A server that stops after its run has ended, as the demo's does, is no failure.
 function showSilence() {
   byId("room").hidden = false;
+  if (latest?.run.state === "ended" || latest?.recorded) {
+    const banner = { ...latest.banner, detail: "The dashboard's server has stopped." };
+    showStates({ banner, cluster: { state: "disconnected", tone: "neutral", detail: "" }, run: latest.run });
+    return;
+  }
   document.body.classList.add("stale");
   showStates({ banner: NO_SERVER, cluster: UNKNOWN, run: UNKNOWN });
   showPanels(latest?.panels.map((panel) => ({ ...panel, condition: UNKNOWN })) ?? []);
