@@ -15,8 +15,8 @@ from tailrace.analyses.basis import Layout
 from tailrace.analyses.moments import piece_moments
 from tailrace.analyses.pca import SPARE_DIRECTIONS
 from tailrace.analyses.peaks import Watch
-from tailrace.analyses.tiles import TILE_ELEMENTS, tiles
 from tailrace.executor.chains import Chain
+from tailrace.executor.tiles import TILE_ELEMENTS, tiles
 from tailrace.simd import _native
 
 PIECES = {"48 MB": ((500, 375, 64), 12), "1 MiB": ((64, 64, 64), 64)}

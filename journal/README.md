@@ -9,6 +9,8 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [baseline.md](baseline.md) | Which commit are later versions measured against? |
 | [own-scheduler.md](own-scheduler.md) | Why not Dask's scheduler, and how does ours stay quiet? |
 | [one-graph-for-all-steps.md](one-graph-for-all-steps.md) | How does one traced step serve a whole run? |
+| [lags-and-windows.md](lags-and-windows.md) | How are earlier steps kept for lags and windows? |
+| [dask-arrays.md](dask-arrays.md) | Which kind of Dask array does an analyst's function get? |
 | [admission.md](admission.md) | How do ranks agree on a skip without waiting for each other? |
 | [second-copy.md](second-copy.md) | Where is a piece's second copy? |
 | [state-copies.md](state-copies.md) | How often is carried state copied? |

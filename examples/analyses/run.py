@@ -1,13 +1,16 @@
 """Run every example on a local cluster, fed by a toy wave: `python examples/analyses/run.py`."""
 
 import numpy as np
+from dmd import dmd_rates
 from five_point import five_point_derivative
 from flux import radial_flux
 from gradient import radial_field
+from growth import growth_rate
 from histogram import histogram
 from moment import parallel_flow
 from picture import picture
 from running import running_statistics
+from spectrogram import spectrogram
 from spectrum import toroidal_spectrum
 
 import tailrace
@@ -38,6 +41,9 @@ def analyses(client):
         "histogram": histogram(phi, np.linspace(-1, 2, 7)),
         "running": running_statistics(phi[:, :, 0, 0]),
         "rate": five_point_derivative(phi)[:, :, 0, 0],
+        "spectrogram": spectrogram(phi[:, -2:, 0, 0], n=6, hop=2),
+        "growth": growth_rate(phi, n=4),
+        "dmd": dmd_rates(velocity, n=4, rank=2),
         "picture": picture(phi, zeta=0, factor=4),
     }
 

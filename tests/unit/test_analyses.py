@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 
-from tailrace import alert, derivative
+from tailrace import alert, derivative, incremental_pca, time_average
 from tailrace.analyses import Alert
 from tailrace.graph.expressions import in_order
+from tailrace.protocol.labels import Labels
 from tests.unit.harness import Simulation
 
 TIMES = np.array([0.0, 0.1, 0.35, 0.4, 1.0, 1.7])
@@ -192,6 +193,8 @@ def low_pass(x):
         (lambda edge: np.gradient(edge.sum(axis=3), axis=1) ** 2, (42, 4), (True, True)),
         (lambda edge: edge[:, :, [0, 4, 5]], (43, 1, 5), (True, False, True)),
         (lambda edge: np.stack([-edge, edge], axis=1), (1, 43, 4, 5), (False, True, True, True)),
+        (lambda edge: np.roll(edge, 4, axis=1), (43, 4, 5), (True, True, True)),
+        (lambda edge: np.roll(edge.max(axis=2), 4, axis=1), (43, 5), (True, True)),
         (lambda edge: edge.map(abs), (3, 4, 5), (False, False, False)),
     ],
 )
@@ -206,3 +209,13 @@ def test_each_axis_that_has_a_global_place_keeps_it_and_the_others_are_named(wat
 def test_the_excess_is_measured_from_the_nearer_level():
     sim = Simulation({"x": np.array([[1.0, 2], [0, 7], [-4, 0], [0, np.nan]])})
     assert [each.excess for each in sim.values(alert(sim["x"], above=3, below=-2))] == [-1, 4, 2, np.inf]
+
+
+def test_the_analyses_speak_in_names_and_coordinates():
+    field = np.zeros((2, 4, 3))
+    field[1, 2, 1] = 9
+    sim = Simulation({"phi": field})
+    phi = sim["phi"].labelled(Labels(("r", "zeta"), {"r": (0.1, 0.2, 0.4, 0.8)}, "V"))
+    assert sim.values(alert(phi.sel(r=slice(0.2, None)), above=1))[1].coords == {"r": 0.4}
+    assert sim.compile(time_average(phi)).labels == {"": phi.labels}
+    assert sim.values(incremental_pca(phi, 1, "zeta"))[1].feature_shape == (3,)

@@ -2,14 +2,18 @@
 
 import numpy as np
 import pytest
+from scipy.signal import periodogram
 
+from examples.analyses.dmd import dmd_rates
 from examples.analyses.five_point import five_point_derivative
 from examples.analyses.flux import radial_flux
 from examples.analyses.gradient import radial_field
+from examples.analyses.growth import growth_rate
 from examples.analyses.histogram import histogram
 from examples.analyses.moment import parallel_flow
 from examples.analyses.picture import picture
 from examples.analyses.running import running_statistics
+from examples.analyses.spectrogram import spectrogram
 from examples.analyses.spectrum import toroidal_spectrum
 from tests.unit.harness import Simulation
 
@@ -86,3 +90,30 @@ def test_picture_reads_one_plane(sim, phi):
     expected = phi[:, :12, :9, 5].reshape(5, 4, 3, 3, 3).mean(axis=(2, 4))
     np.testing.assert_allclose(sim.values(image), expected)
     assert not np.delete(sim.mask(image, "phi"), 5, axis=2).any()
+
+
+def test_a_spectrogram_finds_the_true_frequency_though_steps_are_skipped():
+    times = 0.5 * np.arange(80)
+    signals = 5 + np.sin(2 * np.pi * np.outer(times, [0.125, 0.5]))
+    sim = Simulation({"probes": signals}, times=times)
+    results = sim.run(spectrogram(sim["probes"], 16, hop=8), skipped={26, 28, 29})
+    spectra = {result.step: result.value for result in results if result.status == "ok"}
+    assert list(spectra) == [15, 23, 45, 53, 61, 69, 77]
+    for step, each in spectra.items():
+        assert each["frequencies"][each["power"].argmax(axis=0)].tolist() == [0.125, 0.5]
+        _, power = periodogram(signals[step - 15 : step + 1], 2, np.hanning(16), scaling="spectrum", axis=0)
+        np.testing.assert_allclose(2 * each["power"][1:-1], power[1:-1], atol=1e-12)
+
+
+def test_a_growth_rate_is_exact_on_uneven_times(phi):
+    times = np.array([0, 0.1, 0.35, 0.4, 1.0, 1.7, 1.75, 2.5, 2.6])
+    sim = Simulation({"phi": np.multiply.outer(np.exp(1.5 * times), phi[0])}, UNEVEN, times=times)
+    np.testing.assert_allclose(sim.values(growth_rate(sim["phi"], 3), skipped={4}), [1.5] * 4)
+
+
+def test_dmd_finds_the_rates_of_two_waves(phi):
+    times, rates = 0.1 * np.arange(12), np.array([0.3 + 2j, -0.5 + 7j])
+    field = np.tensordot(np.exp(np.outer(times, rates)), phi[:2] + 1j * phi[2:4], 1).real
+    sim = Simulation({"phi": field}, UNEVEN, times=times)
+    found = sim.values(dmd_rates(sim["phi"], n=8, rank=4, hop=4), seed=0)
+    np.testing.assert_allclose(found, [[*rates[::-1].conj(), *rates]] * 2, atol=1e-8)

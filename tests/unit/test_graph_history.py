@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tailrace import alert, derivative, scan, time_average
+from tailrace import VirtualArray, alert, derivative, scan, time_average
 from tailrace.graph import history, source
 from tailrace.graph.compiler import compile_job
 from tailrace.protocol.arrays import Layout
@@ -18,11 +18,8 @@ TIMES = np.cumsum(np.random.default_rng(1).uniform(0.5, 2, STEPS))
 SIM = Simulation({"x": DATA}, (3, [4]), times=TIMES)
 X = SIM["x"]
 SPACE = (1, 2)
+window = VirtualArray.window
 SOME_STEPS = st.sets(st.integers(0, STEPS - 1), max_size=5)
-
-
-def window(x, n, hop=1):
-    return x.derive(history.window(x.expression, n, hop))
 
 
 def failing_at(steps, analysis):
@@ -220,3 +217,8 @@ def test_a_time_average_fails_only_while_time_is_behind():
     results = sim.run(time_average(sim["x"])[:, 0])
     assert [result.value for result in results] == [9, 2, 3, None, 4]
     assert "0 follows 2" in results[3].reason
+
+
+def test_memory_is_reserved_for_a_joined_step_and_for_its_chunks():
+    spec = large(lambda x: x.apply(np.max, shape=(), dtype="float32"))
+    assert max(spec.scratch_bytes.values()) >= (15 + 16) * 48e6

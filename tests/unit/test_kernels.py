@@ -11,8 +11,8 @@ from tailrace.analyses.moments import merge_moments, piece_moments
 from tailrace.analyses.peaks import Watch
 from tailrace.analyses.sketch import Turn, empty_tally
 from tailrace.analyses.spectrum import pivots
-from tailrace.analyses.tiles import tiles
 from tailrace.executor.chains import IDENTITY, Chain
+from tailrace.executor.tiles import tiles
 from tailrace.simd import _native
 
 pytestmark = pytest.mark.filterwarnings("error")

@@ -21,7 +21,7 @@ MAY_IMPORT = {
     "client": BASE | {"graph"},
     "executor": {"protocol", "net", "simd"},
     "graph": {"protocol", "executor"},
-    "analyses": {"protocol", "graph", "simd"},
+    "analyses": {"protocol", "executor", "graph", "simd"},
 }
 
 

@@ -1,10 +1,8 @@
 """Watching an array for values beyond a level."""
 
 import math
-from collections.abc import Callable, Sequence
 from functools import partial
 from numbers import Real
-from typing import Any
 
 import dask.array as da
 from dask.delayed import Delayed, delayed
@@ -36,27 +34,44 @@ def alert(x: VirtualArray, above: float | None = None, below: float | None = Non
             f"every number is above {above} or below {below}: swap the levels, or for the values between "
             f"them write alert((x > {above}) & (x < {below}), above=0)"
         )
-    watch = Watch.over(x.dtype, above, below)
-    announce = partial(_announce, watch, x.origin, x.expression.places)
-    return x.map(partial(_watch_step, watch, announce))
+    return x.map(partial(_watch_step, Watch.over(x.dtype, above, below), _Locator(x)))
 
 
-def _watch_step(watch: Watch, announce: Callable[[Finding], Alert], step: da.Array) -> Delayed:
+class _Locator:
+    """Turns a position in the watched array into the simulation's indices and coordinates."""
+
+    def __init__(self, x: VirtualArray) -> None:
+        self._origin, self._labels = x.origin, x.labels
+        self._places = [
+            place if rolled is None else rolled
+            for place, rolled in zip(x.places, x.rolled_places, strict=True)
+        ]
+
+    def index(self, position: tuple[int, ...]) -> tuple[tuple[int, ...], tuple[bool, ...]]:
+        """An alert's `index` and `is_global`."""
+        own = [n if place is None else int(place[n]) for place, n in zip(self._places, position, strict=True)]
+        if self._origin is None:
+            return tuple(own), tuple(place is not None for place in self._places)
+        by_axis = dict(zip(self._origin.axes, own, strict=True))
+        index = tuple(by_axis.get(axis, n) for axis, n in enumerate(self._origin.locate(position)))
+        return index, (True,) * len(index)
+
+    def coords(self, position: tuple[int, ...]) -> dict[str, float | int | str]:
+        coords = self._labels.coords
+        return {
+            dim: coords[dim][n] for dim, n in zip(self._labels.dims, position, strict=True) if dim in coords
+        }
+
+
+def _watch_step(watch: Watch, locator: _Locator, step: da.Array) -> Delayed:
     search, merge = without_copies(watch.search), without_copies(watch.merge)
     finding = reduce_chunks(search, merge, step, labels=chunk_starts(step), nbytes=_FINDING_BYTES)
-    announced: Delayed = delayed(without_copies(announce))(finding)
+    announced: Delayed = delayed(without_copies(partial(_announce, watch, locator)))(finding)
     return announced
 
 
-def _announce(watch: Watch, origin: Any, places: Sequence[range | None], finding: Finding) -> Alert:
-    if origin is None:
-        index = tuple(
-            n if place is None else place[n] for place, n in zip(places, finding.place, strict=True)
-        )
-        is_global = tuple(place is not None for place in places)
-    else:
-        index = origin.locate(finding.place)
-        is_global = (True,) * len(index)
+def _announce(watch: Watch, locator: _Locator, finding: Finding) -> Alert:
+    count, peak, position = finding
     return Alert(
-        finding.beyond > 0, finding.beyond, float(finding.peak), index, is_global, watch.excess(finding.peak)
+        count > 0, count, float(peak), *locator.index(position), watch.excess(peak), locator.coords(position)
     )

@@ -26,7 +26,7 @@ def time_average(x: VirtualArray) -> VirtualArray:
     require_numbers("time_average", x)
     if x.static:
         raise TypeError("a static array has no time axis, and so no time_average")
-    return scan(_advance, _initial, (x, x.time))
+    return scan(_advance, _initial, (x, x.time)).labelled(x.labels)
 
 
 def _initial(first: tuple[da.Array, da.Array]) -> State:

@@ -22,7 +22,7 @@ SPARE_DIRECTIONS = 16
 def incremental_pca(
     x: VirtualArray,
     n_components: int,
-    feature_axes: int | Sequence[int] | None = None,
+    feature_axes: int | str | Sequence[int | str] | None = None,
     *,
     components: bool = True,
     thin: int | Sequence[int] = 1,
@@ -42,7 +42,7 @@ def incremental_pca(
     require_numbers("incremental_pca", x)
     if x.static:
         raise TypeError("incremental_pca adds up steps, and a static array has none: use x.map(f)")
-    axes = _feature_axes(x, feature_axes)
+    axes = _feature_axes(x, x.axis_numbers(feature_axes))
     strides = [whole_number("thin", stride, 1) for stride in np.ravel(thin).tolist()]
     if len(strides) not in (1, len(axes)):
         raise ValueError(f"thin takes one number, or one for each of the {len(axes)} feature axes")

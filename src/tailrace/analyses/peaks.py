@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.analyses.tiles import TILE_ELEMENTS, tiles
+from tailrace.executor.tiles import TILE_ELEMENTS, tiles
 from tailrace.simd import _native
 
 

@@ -81,10 +81,19 @@ def _advance(request: Request, layout: Layout, state: State, step: da.Array) -> 
             basis,
             nbytes=layout.leading * mean.dtype.itemsize,
         )
-        gathered = (_components(request, layout, basis, turn, mean.chunks), mean[request.thinning], signs)
+        gathered = (
+            _whole(_components(request, layout, basis, turn, mean.chunks)),
+            _whole(mean[request.thinning]),
+            signs,
+        )
     return (basis, mean, turn.tally), delayed(without_copies(partial(_describe, request)))(
         turn.tally, *gathered
     )
+
+
+def _whole(array: da.Array) -> Delayed:
+    """Passing the array itself to `delayed` would copy the graph behind it, which slows `submit` down."""
+    return reduce_chunks(np.asarray, np.asarray, array.rechunk(-1, method="tasks"))
 
 
 def _offsets(feature_axes: tuple[int, ...], chunk: NDArray[Any], mean: NDArray[Any]) -> NDArray[Any]:

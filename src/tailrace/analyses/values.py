@@ -25,6 +25,8 @@ class Alert:
     """For each entry of `index`: true if it counts in the simulation's array, false if in the watched one."""
     excess: float = field(default=0.0, compare=False)
     """How far the peak lies beyond the nearer level: negative while quiet, and inf for NaN or infinity."""
+    coords: dict[str, float | int | str] = field(default_factory=dict, compare=False)
+    """The peak's coordinate on each axis of the watched array that has coordinates."""
 
 
 @dataclass(frozen=True, eq=False)

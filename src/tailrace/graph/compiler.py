@@ -14,7 +14,7 @@ from tailrace.executor.program import CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP,
 from tailrace.graph import foreign, history
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, View
-from tailrace.graph.fields import MOST_STAGES
+from tailrace.graph.fields import JOIN_BYTES, MOST_STAGES
 from tailrace.graph.lowering import gather
 from tailrace.graph.tasks import ANYWHERE, Graph, Task, without_collecting
 from tailrace.graph.timeline import one_run
@@ -80,7 +80,8 @@ def _compile(name: str, array: VirtualArray, dtypes: dict[str, str]) -> Analysis
         _scratch(tasks),
         pickled,
         warmup.stretch,
-        origin=_origin(array),
+        array.published_labels(),
+        _origin(array),
     )
 
 
@@ -181,7 +182,10 @@ def _state(tasks: list[Task]) -> dict[int, int]:
 
 
 def _scratch(tasks: list[Task]) -> dict[int, int]:
-    """Values wait for others that take more exchanges between homes to make. The rest are used at once."""
+    """Values wait for others that take more exchanges between homes to make. The rest are used at once.
+
+    A join is held beside the chunks that it is made of, so a large one needs room for twice its size.
+    """
     exchanges: dict[Task, int] = {}
     waiting: set[tuple[int, Task]] = set()
     for task in tasks:
@@ -198,6 +202,13 @@ def _scratch(tasks: list[Task]) -> dict[int, int]:
     scratch: dict[int, int] = defaultdict(int)
     for home, source in waiting:
         scratch[home] += source.nbytes or 0
+    for task in tasks:
+        if (
+            task.kind == CALL
+            and task.details[0] is kernels.join
+            and (nbytes := task.nbytes or 0) > JOIN_BYTES
+        ):
+            scratch[_home(task)] = max(scratch[_home(task)], 2 * nbytes)
     return dict(sorted(scratch.items()))
 
 

@@ -230,25 +230,6 @@ def _common_places(parts: Sequence[Expression], axis: int) -> Places:
     return tuple(places[0] if len(set(places)) == 1 else None for places in by_axis)
 
 
-class Gradient(Shifting):
-    """`np.gradient` along one axis, on each region and the planes beside it."""
-
-    def __init__(self, argument: Expression, spacing: Any, axis: int, edge_order: Any) -> None:
-        super().__init__([argument])
-        self._argument, self._spacing, self._axis, self._order = argument, np.array(spacing), axis, edge_order
-        line = np.ones(argument.shape[axis], argument.dtype)
-        self.edges, self.dtype = argument.edges, np.gradient(line, spacing, edge_order=edge_order).dtype
-        self.origin, self.places = argument.origin, argument.places
-
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        along, length = region[self._axis], self.edges[self._axis][-1]
-        start = max(0, min(along[0] - 1, length - self._order - 1))
-        stop = min(length, max(along[-1] + 2, self._order + 1))
-        wider = gather(graph, self._argument, with_axis(region, self._axis, range(start, stop)), lag)
-        details = (self._spacing, self._axis, self._order, start, as_slice(along, start))
-        return graph.add(CALL, (kernels.gradient, *details), [wider], self.nbytes(region))
-
-
 class Along(Derived):
     """A NumPy function that needs some axes whole, and treats each index of the others apart.
 
