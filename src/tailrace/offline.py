@@ -13,6 +13,7 @@ from tailrace.graph import VirtualArray, compile_job, source
 from tailrace.protocol import tasks
 from tailrace.protocol.arrays import Block, assemble
 from tailrace.protocol.jobs import AnalysisSpec, Part
+from tailrace.protocol.labels import Labels
 from tailrace.protocol.machine import Payload
 
 Recipe = Callable[[Mapping[str, VirtualArray]], Mapping[str, VirtualArray]]
@@ -38,7 +39,8 @@ def evaluate(
         raise TypeError('evaluate takes a function such as lambda arrays: {"low": arrays["phi"].min(axis=1)}')
     recording = _Recording(arrays, time, static)
     layouts = assemble([{name: recording.block(name) for name in recording.arrays}])
-    analyses = recipe(_VirtualArrays({name: source("", layout) for name, layout in layouts.items()}))
+    sources = {name: source("", layout).labelled(recording.labels(name)) for name, layout in layouts.items()}
+    analyses = recipe(_VirtualArrays(sources))
     job = compile_job("evaluate", analyses, deadline_s=np.inf)
     return {spec.name: list(_results(spec, recording)) for spec in job.analyses}
 
@@ -96,6 +98,21 @@ class _Recording:
         x, static = self.arrays[name], name in self.static
         shape = x.shape if static else x.shape[1:]
         return Block(shape, (0,) * len(shape), shape, self._dtype(name), static=static)
+
+    def labels(self, name: str) -> Labels | None:
+        """Those of an xarray array, as a simulation would declare them."""
+        if not hasattr(x := self.arrays[name], "dims"):
+            return None
+        dims = x.dims if name in self.static else x.dims[1:]
+        axes = {
+            str(dim): x.coords[dim] for dim in dims if dim in x.coords and x.coords[dim].dtype.kind in "iufU"
+        }
+        return Labels(
+            tuple(map(str, dims)),
+            {dim: tuple(axis.values.tolist()) for dim, axis in axes.items()},
+            x.attrs.get("units"),
+            {dim: axis.attrs["units"] for dim, axis in axes.items() if "units" in axis.attrs},
+        )
 
     def piece(self, spec: AnalysisSpec, step: int) -> Iterator[tuple[tasks.Arrived, Payload]]:
         """What an analysis reads of one step, with a tile for each box."""

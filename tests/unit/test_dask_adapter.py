@@ -25,6 +25,13 @@ def check_everything_that_is_traced():
 
     equal(X.map(lambda step: (2 * step).max(axis=0)), 2 * DATA.max(1))
     equal(tailrace.alert(X, above=1).map(lambda alert: alert.count), (DATA > 1).sum((1, 2)).tolist())
+    equal(X.map_blocks(np.add, X[:, ::-1]), DATA + DATA[:, ::-1])
+    equal(X.apply(np.sort, shape=(30, 20), dtype="f8"), np.sort(DATA))
+    equal(np.cumsum(X, axis=1).argmax(axis=2), DATA.cumsum(1).argmax(2))
+    equal(
+        tailrace.time_average(X)[:, 0, 0],
+        [DATA[0, 0, 0], *(np.trapezoid(DATA[:n, 0, 0]) / (n - 1) for n in (2, 3, 4))],
+    )
     for initial in 0, da.zeros_like:
         equal(tailrace.scan(lambda total, step: (total + step,) * 2, initial, X), DATA.cumsum(0))
     for axes, samples in ((2,), DATA.reshape(-1, 20)), ((1, 2), DATA.reshape(4, -1)):

@@ -70,3 +70,14 @@ def test_time_is_the_step_by_default_and_a_step_can_be_one_number():
 def test_unusable_input_is_refused_with_a_way_out(arrays, options, words):
     with pytest.raises((KeyError, TypeError, ValueError), match=words):
         tailrace.evaluate(weighted, arrays, **options)
+
+
+def test_xarray_labels_reach_the_recipe():
+    phi = xr.DataArray(PHI, {"r": ("r", np.linspace(0, 1, 6), {"units": "m"})}, ("t", "r", "zeta"))
+
+    def edge(arrays):
+        assert arrays["phi"].labels.coord_units == {"r": "m"}
+        return {"it": arrays["phi"].sel(r=slice(0.7, 1)).max("zeta")}
+
+    values = [result.value for result in tailrace.evaluate(edge, {"phi": phi})["it"]]
+    np.testing.assert_array_equal(values, phi.sel(r=slice(0.7, 1)).max("zeta"))

@@ -6,9 +6,6 @@ need. Ready tasks run last in, first out, so one piece's intermediate values are
 piece is begun. A piece that can be read in place needs no turn of its own: its view is made on arrival.
 """
 
-import linecache
-import sys
-import traceback
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from copy import deepcopy
@@ -17,7 +14,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from tailrace.executor import nested, parcels, pieces, program
+from tailrace.executor import failures, nested, parcels, pieces, program
 from tailrace.executor.program import ABSENT, ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS
 from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES, Part
 from tailrace.protocol.machine import Payload
@@ -44,9 +41,6 @@ BATCH_BYTES = 16 << 20
 Emitted: TypeAlias = list[tuple[Output, Payload]]
 _Arrival: TypeAlias = tuple[int, int, int]
 """PIECE, a step and a rank; STAMP, a step and 0; or RECALL, a step and a home."""
-
-_LIBRARIES = {"cloudpickle", "dask", "numpy", "scipy", "tailrace", "toolz", *sys.stdlib_module_names}
-"""A failure is put down to the innermost line outside these."""
 
 
 @dataclass(slots=True)
@@ -129,7 +123,7 @@ class Runner:
             with np.errstate(all="ignore"):
                 self._advance(step, out_of_time)
         except (Exception, SystemExit) as error:
-            self._emit(Outcome(self._load.epoch, number, "failed", _explain(error)))
+            self._emit(Outcome(self._load.epoch, number, "failed", failures.explain(error)))
             step.unfinished = 0
         if not (step.ready and step.unfinished):
             self._runnable.remove(number)
@@ -175,7 +169,7 @@ class Runner:
                     details = pieces.Reader(*details[:-1]), details[-1]
                 tasks[number] = _Task(number, home, kind, details, inputs, nbytes, bool(targets), workers)
         except (Exception, SystemExit) as error:
-            self._emit(Loaded(load.epoch, _explain(error)))
+            self._emit(Loaded(load.epoch, failures.explain(error)))
             return
         for task in tasks.values():
             for number in task.inputs:
@@ -378,27 +372,3 @@ def _plain(value: Any) -> Any:
     if not isinstance(value, np.ndarray):
         return value
     return value[()] if value.ndim == 0 else np.require(value, requirements="W")
-
-
-def _explain(error: BaseException) -> str:
-    """Text that any message can carry: a file name that is not UTF-8 holds surrogates, which are escaped."""
-    return _describe(error).encode(errors="backslashreplace").decode()
-
-
-def _describe(error: BaseException) -> str:
-    if isinstance(error, ModuleNotFoundError) and error.name:
-        return (
-            f"module {error.name!r} is missing on the workers: install it there, or send it with the job by "
-            "calling cloudpickle.register_pickle_by_value(module) before submitting"
-        )
-    try:
-        reason = f"{type(error).__name__}: {error}".removesuffix(": ")
-    except Exception:  # An analyst's own exception can have a faulty `__str__`.
-        reason = type(error).__name__
-    for frame, number in reversed(list(traceback.walk_tb(error.__traceback__))):
-        if frame.f_globals.get("__name__", "").partition(".")[0] not in _LIBRARIES:
-            # The code of a function that was pickled by value no longer names its file.
-            file, function = frame.f_globals.get("__file__", frame.f_code.co_filename), frame.f_code.co_name
-            place = f"{file}, line {number}, in {function}: {linecache.getline(file, number).strip()}"
-            return f"{reason} ({place.removesuffix(': ')})"
-    return reason
