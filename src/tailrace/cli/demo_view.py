@@ -62,7 +62,7 @@ class Log:
             self._due = time.monotonic() + LOG_EVERY_S
             say(_progress(snapshot))
             for panel in snapshot.panels:
-                say(f"  {panel.analysis:<9} {_result(panel)}")
+                say(f"  {panel.analysis:<11} {_result(panel)}")
 
 
 def _progress(snapshot: Snapshot) -> str:
