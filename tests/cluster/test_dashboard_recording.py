@@ -25,7 +25,7 @@ def analyses(arrays):
         "field": phi,
         "row": phi[:, 0],
         "numbers": phi.map(lambda step: {"top": step.max(), "cells": (step > 0.5).sum()}),
-        "hot": tailrace.alert(phi, above=2),
+        "hot": tailrace.alert(phi.labelled(PLANE), above=2),
         "modes": tailrace.incremental_pca(phi, 2, feature_axes=(2,)),
     }
 
@@ -82,7 +82,8 @@ def test_the_page_shows_a_growing_campaign_in_physical_coordinates(tmp_path):
         page.click("#alerts tbody tr")
         expect(card(page, "field").locator(".when")).to_contain_text("step 1")
         picture = card(page, "field").locator("figure")
-        expect(picture.locator(".title")).to_contain_text("in V")
+        expect(picture.locator(".title")).to_have_text("in V◯ hot")
+        expect(page.locator("#alerts tbody td").last).to_have_text("r = 1, z = 1")
         expect(hover(picture, 0.1, 0.6)).to_have_text("r = 1 m, z = 1 m\n3")
 
 

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from msgspec import Struct, structs
 
 from tailrace.analyses.values import Alert
-from tailrace.dashboard.values import number
+from tailrace.dashboard.values import coordinates, number
 
 MOST_STRETCHES = 1000
 
@@ -68,7 +68,9 @@ class AlertLog:
             self.stretches[-1] = structs.replace(stretch, open=False)
 
     def _extend(self, step: int, alert: Alert, maybe_earlier: bool) -> None:
-        found = Finding(step, number(alert.peak), str(alert.index), int(alert.count))
+        # The index is needed only where the coordinates do not fix the place.
+        index = "" if alert.index and len(alert.coords) == len(alert.index) else str(alert.index)
+        found = Finding(step, number(alert.peak), f"{index} {coordinates(alert)}".strip(), int(alert.count))
         if not (stretch := self.firing):
             self.stretches.append(Stretch(self._job, self._analysis, step, maybe_earlier, found, found))
             self._worst_excess = alert.excess

@@ -111,7 +111,7 @@ def draw(value: object, legend: Legend = NO_LEGEND) -> Drawing:
     if isinstance(value, Alert):
         return Drawing(summary(value), {"peak": float(value.peak)}, [])
     if isinstance(value, PCA):
-        return _pca(value)
+        return _pca(value, legend)
     numbers: dict[str, float] = {}
     others: list[tuple[str, object]] = []
     for name, part in members(value):
@@ -193,22 +193,16 @@ def _spans_decades(values: NDArray[Any]) -> bool:
     )
 
 
-def _pca(value: PCA) -> Drawing:
+def _pca(value: PCA, legend: Legend) -> Drawing:
     bars = Bars("share of the variance, %", value.explained_variance_ratio[:MOST_BARS].tolist())
-    if value.components is None:
+    if value.components is None or value.components.shape[1] == 1:
         return Drawing(summary(value), {}, [bars])
     part = " (real part)" * (value.components.dtype.kind == "c")
-    modes = {
-        f"mode {rank}{part}": mode.real.reshape(value.feature_shape)
-        for rank, mode in enumerate(value.components[:MOST_MODES])
-    }
-    drawn: list[Plot]
-    if sum(length > 1 for length in value.feature_shape) > 1:
-        drawn = [_array(name, *NO_LEGEND.arrange("", mode))[0] for name, mode in modes.items()]
-    else:
-        x = Axis("feature", np.arange(value.components.shape[1]))
-        drawn = [_curves("modes", x, {name: mode.ravel() for name, mode in modes.items()})]
+    modes = {}
+    for rank, mode in enumerate(value.components[:MOST_MODES]):
+        modes[f"mode {rank}{part}"], axes = legend.arrange("mode", mode.real.reshape(value.feature_shape))
+    drawn: list[Plot] = [_curves("modes", axes[0], modes)] if len(axes) == 1 else []
+    drawn += [_array(name, mode, axes)[0] for name, mode in modes.items() if len(axes) > 1]
     hidden = len(value.components) - len(modes)
-    return Drawing(
-        summary(value), {}, [bars, *drawn], f"Not shown: {counted(hidden, 'more mode')}." if hidden else ""
-    )
+    left_out = f"Not shown: {counted(hidden, 'more mode')}." if hidden else ""
+    return Drawing(summary(value), {}, [bars, *drawn], left_out)

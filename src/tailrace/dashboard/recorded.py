@@ -239,7 +239,12 @@ def _rebuilt(cells: dict[str, Any]) -> Any:
     if _holds(Alert, cells):
         index, is_global = tuple(map(int, cells["index"])), tuple(map(bool, cells.get("is_global", ())))
         fired, count, peak = bool(cells["fired"]), int(cells["count"]), float(cells["peak"])
-        return Alert(fired, count, peak, index, is_global, float(cells.get("excess", 0)))
+        coords = {
+            name.removeprefix("coords."): np.asarray(cell).item()
+            for name, cell in cells.items()
+            if name.startswith("coords.")
+        }
+        return Alert(fired, count, peak, index, is_global, float(cells.get("excess", 0)), coords)
     if _holds(PCA, cells):
         whole: dict[str, Any] = {
             "feature_shape": tuple(map(int, cells["feature_shape"])),

@@ -102,16 +102,15 @@ def _mark(picture: plots.Image, legend: Legend, watcher: Past, alert: Alert) -> 
 
     def along(axis: Axis) -> float | None:
         if not axis.is_index:
-            place = getattr(alert, "coords", {}).get(axis.name)
+            place = alert.coords.get(axis.name)
         elif shares_grid and axis.global_axis is not None and axis.global_axis < len(alert.index):
             place = alert.index[axis.global_axis]
         else:
             return None
+        if not isinstance(place, int | float):
+            return None
         margin = np.diff(axis.values).max(initial=0) / 2
-        inside = (
-            isinstance(place, int | float) and axis.values[0] - margin <= place <= axis.values[-1] + margin
-        )
-        return place if inside else None
+        return place if axis.values[0] - margin <= place <= axis.values[-1] + margin else None
 
     x, y = along(picture.x), along(picture.y)
     return None if x is None or y is None else plots.Mark(watcher.analysis, x, y)

@@ -22,11 +22,19 @@ def counted(count: int, noun: str) -> str:
     return f"{count:,} {noun}{'s' * (count != 1)}"
 
 
+def coordinates(alert: Alert) -> str:
+    """The peak's place in physical terms, as far as its axes have coordinates."""
+    return ", ".join(
+        f"{dim} = {at if isinstance(at, str) else number(at)}" for dim, at in alert.coords.items()
+    )
+
+
 @np.errstate(all="ignore")
 def summary(value: object) -> str:
     if isinstance(value, Alert):
         state = f"FIRED in {value.count} cell{'s' * (value.count != 1)}" if value.fired else "quiet"
-        return f"{state}, peak {number(value.peak)} at {value.index}"
+        where = ", ".join(filter(None, [str(value.index), coordinates(value)]))
+        return f"{state}, peak {number(value.peak)} at {where}"
     if isinstance(value, PCA):
         shares = " ".join(f"{share:.0%}" for share in value.explained_variance_ratio[:SUMMARY_MEMBERS])
         return f"variance {shares} of {value.n_samples:,} samples"

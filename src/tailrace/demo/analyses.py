@@ -34,4 +34,5 @@ def spectrogram(probes: VirtualArray) -> VirtualArray:
     """The power at each frequency over the latest steps, averaged over a row of probes."""
     tapered = probes.window(WINDOW_STEPS) * np.hanning(WINDOW_STEPS)[:, None]
     transform = cast(VirtualArray, np.fft.rfft(tapered, n=PADDED_STEPS, axis=1))
-    return (abs(transform[:, :FREQUENCIES]) ** 2).mean(axis=2)
+    power: VirtualArray = (abs(transform[:, :FREQUENCIES]) ** 2).mean(axis=2)
+    return power
