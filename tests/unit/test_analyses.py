@@ -219,3 +219,5 @@ def test_the_analyses_speak_in_names_and_coordinates():
     assert sim.values(alert(phi.sel(r=slice(0.2, None)), above=1))[1].coords == {"r": 0.4}
     assert sim.compile(time_average(phi)).labels == {"": phi.labels}
     assert sim.values(incremental_pca(phi, 1, "zeta"))[1].feature_shape == (3,)
+    thinned = incremental_pca(phi, 1, ("zeta", "r"), thin=2)
+    assert sim.compile(thinned).labels == {"mode": Labels(("zeta", "r"), {"r": (0.1, 0.4)})}

@@ -10,6 +10,7 @@ from tailrace.analyses.covariance import covariance_pca
 from tailrace.analyses.pod import truncated_pca
 from tailrace.analyses.request import Request
 from tailrace.graph import VirtualArray
+from tailrace.protocol.labels import Labels
 
 MAX_COVARIANCE_FEATURES = 2048
 """Each piece's scatter matrix then takes 32 MiB, and each step's eigenvectors about a second."""
@@ -60,14 +61,27 @@ def incremental_pca(
             "ask for fewer, or add feature axes"
         )
     if features <= (MAX_COVARIANCE_FEATURES if samples > 1 else CHEAP_COVARIANCE_FEATURES):
-        return covariance_pca(x, request)
+        return covariance_pca(x, request).labelled(_mode_labels(x, request), key="mode")
     if samples > MAX_TRUNCATED_SAMPLES:
         raise ValueError(
             f"{features:,} features and {samples:,} samples a step are too many together: slice the feature "
             f"axes down to {MAX_COVARIANCE_FEATURES:,} features, or the others down to "
             f"{MAX_TRUNCATED_SAMPLES} samples, or leave feature_axes out to make each step one sample"
         )
-    return truncated_pca(x, request, spare)
+    return truncated_pca(x, request, spare).labelled(_mode_labels(x, request), key="mode")
+
+
+def _mode_labels(x: VirtualArray, request: Request) -> Labels | None:
+    """Those of one component in its `feature_shape`, along which the dashboard draws it."""
+    labels = x.labels
+    dims = tuple(labels.dims[axis] for axis in request.feature_axes)
+    if not any(dims):
+        return None
+    cuts = zip(dims, request.thinning, strict=True)
+    coords = {dim: labels.coords[dim][cut] for dim, cut in cuts if dim in labels.coords}
+    return Labels(
+        dims, coords, None, {dim: unit for dim, unit in labels.coord_units.items() if dim in coords}
+    )
 
 
 def _feature_axes(x: VirtualArray, given: int | Sequence[int] | None) -> tuple[int, ...]:
