@@ -129,6 +129,17 @@ def test_results_count_as_steps_while_the_status_stands_still():
     assert (room.snapshot.run.state, room.snapshot.last_step_age_s) == ("running", 0)
 
 
+def test_an_alert_whose_window_fills_again_is_unknown_but_not_one_between_hops():
+    room = Room()
+    room.put(alert(1))
+    for first, banner in ("warmup", "No alert is firing"), ("skipped", "Alerts unknown"):
+        for status in [first] + ["warmup"] * 30:
+            room.put(status=status)
+        assert room.states == ("running", banner)
+    room.put(alert(1))
+    assert room.states == ("running", "No alert is firing")
+
+
 def test_an_alert_that_falls_behind_is_unknown():
     room = Room()
     room.put(alert(1))
@@ -176,6 +187,7 @@ def test_a_late_start_claims_only_what_it_has_read():
     [
         ("running", "cancelled", "No longer watched", "neutral"),
         ("ended", "finished", "The run has ended", "neutral"),
+        ("ended", "running", "The run has ended", "neutral"),
         ("aborted", "finished", "The run was aborted", "warning"),
     ],
 )
@@ -185,7 +197,7 @@ def test_an_alert_that_ends_keeps_its_history_and_is_neither_red_nor_green(
     room = Room()
     room.put(alert(11))
     room.run, room.job = replace(room.run, state=run_state), replace(room.job, state=job_state)
-    room.panel.ended = True
+    room.panel.ended = job_state != "running"
     room.wait(100)
     assert (room.snapshot.banner.state, room.snapshot.banner.tone) == (banner, tone)
     assert room.snapshot.banner.detail.endswith("at step 0 while firing")

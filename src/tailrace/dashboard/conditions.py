@@ -76,7 +76,8 @@ def of_analysis(
 ) -> Condition:
     """`waited_s` is the time since the put of the step whose result is due."""
     firing = panel.alerts and panel.alerts.firing
-    if panel.ended or job.state == "cancelled":
+    has_seen_all = run.state in ("ended", "aborted") and not waited_s
+    if panel.ended or has_seen_all or job.state == "cancelled":
         state = "cancelled" if job.state == "cancelled" else "ended"
         detail = f"{state} before any result" if panel.step is None else f"{state} at step {panel.step}"
         return Condition(state, "neutral", detail + " while firing" * bool(firing))
@@ -119,9 +120,11 @@ def banner(watches: list[Watch], cluster: Condition, run: RunStatus | None) -> C
         return Condition("The run was aborted", "warning", " · ".join(filter(None, [run.reason, stopped])))
     if over:
         return Condition("The run has ended", "neutral", stopped)
+    quiet = listed(lambda _, condition: condition.tone == "good")
     if stopped:
-        return Condition("No longer watched", "neutral", stopped)
-    if quiet := listed(lambda _, condition: condition.tone == "good"):
+        others = f" · {counted(len(quiet), 'other alert')} quiet" if quiet else ""
+        return Condition("No longer watched", "neutral", stopped + others)
+    if quiet:
         return Condition("No alert is firing", "good", f"{counted(len(quiet), 'alert')} watching")
     return Condition("No alert is watching", "neutral")
 
@@ -139,4 +142,6 @@ def _doubt(panel: Panel, run: Condition, waited_s: float, patience_s: float) -> 
         return Condition(
             "with gaps", "warning", f"it missed {missed} of {counted(len(recent), 'recent step')}"
         )
+    if panel.interrupted:
+        return Condition("warming up", "warning", "it is warming up again")
     return None

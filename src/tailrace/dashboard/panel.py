@@ -33,6 +33,8 @@ class Panel:
         """How long after its step's put the latest result came."""
         self.failing = False
         """No value has come since `problem`."""
+        self.interrupted = False
+        """No value has come since a step was missed or a run began, as while a window fills again."""
         self.problem = ""
         """The latest failure, which stays after the analysis has recovered."""
         self.known_from = 0
@@ -67,6 +69,8 @@ class Panel:
         if result.status in ("failed", "lost"):
             self.complain(f"Step {result.step} {result.status}: {result.reason}")
             self._plot_numbers(result.step, result.time, {})
+        if result.status != "warmup":
+            self.interrupted = drawing is None
         if drawing is None:  # A skipped step leaves no gap, since under overload gaps would leave no line.
             return
         self.failing = False
@@ -94,6 +98,7 @@ class Panel:
         self.restarts.append(step)
         self.known_from = min(self.known_from, step)
         self.statuses.clear()
+        self.interrupted = True
         self.reel.forget_from(step)
         for series in self.series.values():
             series.forget_from(step)
