@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 
 import dask.array as da
 import numpy as np
+import scipy.ndimage
 from threadpoolctl import threadpool_limits
 
 import tailrace
@@ -32,6 +33,7 @@ from examples.analyses.spectrum import toroidal_spectrum
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays import Layout
 from tailrace.protocol.boxes import dense
+from tailrace.protocol.labels import Labels
 
 SHAPES = {"tiny": (20, 24, 18), "small": (130, 170, 90), "large": (280, 360, 200)}
 CUTS = ((0.3, 0.68), (0.45,), (0.52,))
@@ -39,14 +41,16 @@ RANKS, PIECE = (16, 16, 16), (28, 28, 28)
 WARMUP_STEPS = 5
 EDGES = np.linspace(-4, 4, 41)
 SPACE = (1, 2, 3)
+DIMS = ("r", "theta", "zeta")
 
 
 class Feature(NamedTuple):
     analysis: Callable[..., Any]
-    """Of the virtual arrays `x` and `y`."""
+    """Of the virtual arrays `x` and `y`, and perhaps of the static coordinate `r`."""
     reference: Callable[..., Any]
     """The last value, from the lists of all steps of `x` and `y`."""
     pick: Callable[[Any], Any] = np.asarray
+    needs_r: bool = False
     batch: bool = False
     """Whether the reference works through all steps, so that its time says nothing about one."""
 
@@ -95,6 +99,22 @@ def largest_laplacian(x, _):
     return abs(laplacian(x)).max()
 
 
+def count_blobs(step):
+    return scipy.ndimage.label(step > 2.5)[1]
+
+
+def probes(x, _):
+    return x[:, *np.random.default_rng(0).integers(0, x.shape[1:], (100, 3)).T]
+
+
+def outer_tenth(xs, _):
+    return xs[-1][grid(len(xs[-1])) >= 1.9].mean(axis=(1, 2), dtype=float)
+
+
+def vectors(x):
+    return x.reshape(-1, *x.shape[1:3], x.shape[3] // 2, 2)[..., [0, 1, 0]]
+
+
 FEATURES = {
     "spectrum": on_last_step(lambda x, y: toroidal_spectrum(x)),
     "moment": on_last_step(lambda x, y: parallel_flow(y, grid(y.shape[-1]))),
@@ -125,6 +145,27 @@ FEATURES = {
     "dask_rechunk": in_dask(transposed_spectrum),
     "dask_arithmetic": in_dask(lambda x, y: (0.5 * x**2 + abs(x * y - 1) / (1 + y)).mean(axis=(1, 2))),
     "dask_stencil": in_dask(largest_laplacian),
+    "np_histogram": Feature(
+        lambda x, y: np.histogram(x, 40, (-4, 4))[0], lambda xs, _: np.histogram(xs[-1], 40, (-4, 4))[0]
+    ),
+    "tensordot": on_last_step(lambda x, y: np.tensordot(x, np.ones((*x.shape[2:], 8)))),
+    "matrix_first": on_last_step(lambda x, y: (np.vander(grid(x.shape[2]) / 2, 32).T @ x).max(axis=SPACE)),
+    "cross": on_last_step(lambda x, y: np.cross(vectors(x), vectors(y)).max(axis=SPACE)),
+    "ravel_argmax": on_last_step(lambda x, y: x.reshape(x.shape[0], -1).argmax(axis=1)),
+    "broadcast_to": on_last_step(lambda x, y: (np.broadcast_to(y[:, :1], x.shape) * x).max(axis=SPACE)),
+    "norm_1": on_last_step(lambda x, y: np.linalg.norm(x, 1, axis=(1, 2))),
+    "einsum_dots": on_last_step(lambda x, y: np.einsum("...z,...z", x, y)),
+    "cumsum": on_last_step(lambda x, y: y.cumsum(axis=1).max(axis=SPACE)),
+    "probes": on_last_step(probes),
+    "static_gradient": Feature(
+        lambda x, y, r: np.gradient(x, r, axis="r").max(axis=SPACE),
+        lambda xs, _: np.gradient(xs[-1], grid(len(xs[-1])), axis=0).max(),
+        needs_r=True,
+    ),
+    "apply": Feature(
+        lambda x, y: x.apply(count_blobs, shape=(), dtype=int), lambda xs, _: count_blobs(xs[-1])
+    ),
+    "sel": Feature(lambda x, y: x.sel(r=slice(1.9, None)).mean(("theta", "zeta")), outer_tenth),
 }
 
 
@@ -137,14 +178,20 @@ def measure(cluster, client, feature, xs, ys):
     """Seconds: to submit, from the first put to the result, of the workers' CPU a step, and for NumPy."""
     shape, places = xs[0].shape, blocks(xs[0].shape)
     workers = {"workers": [worker.pids[0] for worker in cluster.workers]}
+    coords = dict(zip(DIMS, map(grid, shape), strict=True))
     with ExitStack() as stack:
         bridges = []
         for rank, place in enumerate(places):
-            block = tailrace.Block(shape, [axis.start for axis in place], xs[0][place].shape, "float32")
-            arrays = {"x": block, "y": block}
+            start = [axis.start for axis in place]
+            block = tailrace.Block(shape, start, xs[0][place].shape, "float32", dims=DIMS, coords=coords)
+            arrays = {
+                "x": block,
+                "y": block,
+                "r": tailrace.Block(shape[:1], [0], shape[:1], float, static=True),
+            }
             bridge = tailrace.Bridge(cluster.address, rank=rank, size=len(places), arrays=arrays)
             bridges.append(stack.enter_context(bridge))
-        arrays = client.array("x"), client.array("y")
+        arrays = [client.array(name) for name in ("xyr" if feature.needs_r else "xy")]
         began = time.perf_counter()
         results = client.submit({"it": feature.analysis(*arrays)}).results("it", timeout=120)
         submit_s, delays_s = time.perf_counter() - began, []
@@ -154,7 +201,7 @@ def measure(cluster, client, feature, xs, ys):
                 cpu_s = cpu_seconds(workers)["workers"]
             began = time.perf_counter()
             for bridge, place in zip(bridges, places, strict=True):
-                bridge.put({"x": x[place], "y": y[place]}, wait=False)
+                bridge.put({"x": x[place], "y": y[place]} | ({} if step else {"r": coords["r"]}), wait=False)
             result = next(results)
             delays_s.append(time.perf_counter() - began)
             assert result.status in ("ok", "warmup"), result.reason
@@ -168,9 +215,14 @@ def measure(cluster, client, feature, xs, ys):
 def compile_seconds(feature):
     shape, places = [side * ranks for side, ranks in zip(PIECE, RANKS, strict=True)], np.ndindex(RANKS)
     boxes = {rank: dense(np.multiply(place, PIECE).tolist(), PIECE) for rank, place in enumerate(places)}
-    x, y = (source("run", Layout(name, tuple(shape), "float32", boxes)) for name in "xy")
+    labels = Labels(DIMS, {dim: tuple(grid(n).tolist()) for dim, n in zip(DIMS, shape, strict=True)})
+    arrays = [source("run", Layout(name, tuple(shape), "float32", boxes, labels=labels)) for name in "xy"]
+    if feature.needs_r:
+        arrays.append(
+            source("run", Layout("r", (shape[0],), "float64", {0: dense([0], shape[:1])}, static=True))
+        )
     began = time.perf_counter()
-    compile_job("job", {"it": feature.analysis(x, y)}, deadline_s=1)
+    compile_job("job", {"it": feature.analysis(*arrays)}, deadline_s=1)
     return time.perf_counter() - began
 
 

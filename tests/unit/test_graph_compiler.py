@@ -9,11 +9,13 @@ import dask
 import dask.array as da
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import tailrace
 from tailrace import scan
 from tailrace.graph import Contract, VirtualArray, compile_job, fields, source
 from tailrace.protocol.arrays import Layout
+from tailrace.protocol.labels import Labels
 from tests.unit.harness import Simulation, grid
 
 DATA = np.random.default_rng(0).normal(size=(3, 12, 10)).astype("float32")
@@ -258,6 +260,8 @@ def test_only_values_that_wait_for_other_homes_count_as_scratch():
 def test_the_manuals_examples_run():
     field = np.random.default_rng(0).normal(size=(21, 8, 6, 4)).astype("float32")
     sim = Simulation({"phi": field, "n": field, "volume": field[0] ** 2}, (2, 2), static={"volume"})
+    coords = {"r": tuple(np.linspace(0.65, 1, 8)), "theta": tuple(range(6))}
+    sim.layouts["phi"] = replace(sim.layouts["phi"], labels=Labels(("r", "theta", "zeta"), coords))
     names = {"np": np, "da": da, "dask": dask, "tailrace": tailrace} | {
         name: sim[name] for name in sim.layouts
     }

@@ -55,10 +55,16 @@ def call_on_copies(function: Callable[..., Any], *operands: Any) -> Any:
 
 
 def call_on_steps(
-    function: Callable[..., Any], skeleton: Any, shape: tuple[int, ...], dtype: np.dtype[Any], *steps: Any
+    function: Callable[..., Any],
+    skeleton: Any,
+    shape: tuple[int, ...],
+    dtype: np.dtype[Any],
+    joined: tuple[bool, ...],
+    *steps: Any,
 ) -> Any:
     """The call behind `apply`. The function may overwrite its arguments, as it could in plain NumPy."""
-    returned = function(*nested.fill(skeleton, *map(_private, steps)))
+    own = [step if is_own else _private(step) for step, is_own in zip(steps, joined, strict=True)]
+    returned = function(*nested.fill(skeleton, *own))
     if np.ma.is_masked(returned):
         raise ValueError("a mask cannot leave apply: return result.filled(np.nan)")
     if isinstance(returned, tuple | list) and len({np.shape(item) for item in returned}) > 1:

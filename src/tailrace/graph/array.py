@@ -289,7 +289,7 @@ def _unwrap(value: Any) -> tuple[Any, Timeline]:
 
 def source(run: str, layout: Layout) -> VirtualArray:
     window = None if layout.static else range(FOREVER)
-    return VirtualArray(Source(layout).view(), Timeline(run, window, layout.every))
+    return VirtualArray(Source(layout).view(), Timeline(run, window, layout.every)).labelled(layout.labels)
 
 
 def scan(f: Callable[[Any, Any], tuple[Any, Any]], initial: Any, x: Any) -> VirtualArray:

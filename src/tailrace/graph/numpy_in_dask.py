@@ -197,6 +197,11 @@ def _nan_spread(
     return da.where((x == x).sum(axis, keepdims=keepdims) > ddof, spread, spread.dtype.type(np.nan))
 
 
+def _round(x: Any, decimals: int = 0) -> Any:
+    """Dask expects booleans to stay booleans."""
+    return da.round(x.astype("float16") if x.dtype == bool else x, decimals)
+
+
 def _cholesky(x: Any, upper: bool = False) -> Any:
     """NumPy's factor is the lower one by default, and Dask's the upper."""
     return da.linalg.cholesky(x, lower=not upper)
@@ -212,6 +217,8 @@ def _svd(x: Any, full_matrices: bool = True, compute_uv: bool = True) -> Any:
 
 _REPLACED: dict[Any, Callable[..., Any]] = {
     np.pad: _pad,
+    np.round: _round,
+    np.around: _round,
     np.average: _average,
     np.dot: _dot,
     np.tensordot: _tensordot,

@@ -23,7 +23,10 @@ def whole(graph: Graph, x: Expression, lag: int) -> Task:
 
 
 class Applied(Derived):
-    """A function of whole steps, which runs on one worker and gives one chunk."""
+    """A function of whole steps, which runs on one worker and gives one chunk.
+
+    Its first argument says which of the steps were joined for it alone, and so need no copy.
+    """
 
     in_whole_cells = True
 
@@ -39,8 +42,9 @@ class Applied(Derived):
         self.edges, self.dtype = tuple((0, length) for length in shape), dtype
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        inputs = [whole(graph, x, lag) for x in self._arguments]
-        return graph.add(CALL, (self._function,), inputs, self.nbytes(region))
+        inputs = [gather(graph, x, tuple(map(range, x.shape)), lag) for x in self._arguments]
+        joined = tuple(any(len(edges) > 2 for edges in x.edges) for x in self._arguments)
+        return graph.add(CALL, (self._function, joined), inputs, self.nbytes(region))
 
 
 class Histogram(Derived):

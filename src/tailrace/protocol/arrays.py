@@ -10,8 +10,9 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from tailrace.protocol import boxes
+from tailrace.protocol import boxes, coordinates
 from tailrace.protocol.boxes import Box
+from tailrace.protocol.labels import Coordinates, Labels
 
 MOST_AXES = 32
 MOST_BYTES = 2**63 - 1
@@ -31,6 +32,14 @@ class Block(Struct):
     dtype: Any
     every: int = 1
     static: bool = False
+    dims: Any = None
+    """The name of each axis."""
+    coords: Any = None
+    """By axis name: the coordinates of the whole axis, or of this block. Only what must be sent is kept."""
+    units: Any = None
+    """The unit of the values, or a dict of units by axis name and by the array's own name."""
+    digests: dict[str, coordinates.Digest] | None = None
+    """By axis name: what stands for this block's coordinates. It is filled in from `coords`."""
 
     def __post_init__(self) -> None:
         self.global_shape, self.start, self.shape = (
@@ -60,6 +69,41 @@ class Block(Struct):
             raise ValueError(f"the global shape {self.global_shape} needs more than 2**63 bytes")
         if not 1 <= self.every < 2**63 or (self.static and self.every != 1):
             raise ValueError(f"`every` must be from 1 to 2**63 - 1, and 1 for a static array: {self}")
+        self._check_labels()
+
+    def _check_labels(self) -> None:
+        self.dims = None if self.dims is None else coordinates.checked_dims(self.dims, len(self.shape))
+        self.units = None if self.units is None else coordinates.checked_units(self.units)
+        if self.coords is not None and self.digests is None:
+            self._take_shares()
+        words = [each for share in (self.coords or {}).values() for each in share if isinstance(each, str)]
+        for text in [*(self.dims or ()), *(self.units or ()), *(self.units or {}).values(), *words]:
+            check_name(text, "a label")
+
+    def _take_shares(self) -> None:
+        given, self.coords, self.digests = self.coords, {}, {}
+        if not isinstance(given, Mapping) or not set(given) <= set(self.dims or ()):
+            names = list(given) if isinstance(given, Mapping) else f"a {type(given).__name__}"
+            raise ValueError(
+                f"`coords` must be a dict by the names in `dims`, which are {self.dims}, not {names}: "
+                "declare any other coordinate as a static array"
+            )
+        for axis, name in enumerate(self.dims or ()):
+            if name in given:
+                values, unit = coordinates.unpacked(name, given[name])
+                if unit is not None:
+                    self.units = coordinates.checked_units({name: unit} | (self.units or {}))
+                if all(self.shape):
+                    span = slice(*self.box[axis])
+                    share = coordinates.own_share(name, values, self.global_shape[axis], span)
+                    self.digests[name] = coordinates.digest(share)
+                    if not any(self.start[:axis] + self.start[axis + 1 :]):
+                        self.coords[name] = share
+
+    def __repr__(self) -> str:
+        """It leaves out the labels, which can be long."""
+        fields = ("global_shape", "start", "shape", "dtype", "every", "static")
+        return f"Block({', '.join(f'{field}={getattr(self, field)!r}' for field in fields)})"
 
     @property
     def box(self) -> Box:
@@ -75,6 +119,7 @@ class Layout(Struct, frozen=True):
     blocks: dict[int, Box]
     every: int = 1
     static: bool = False
+    labels: Labels | None = None
 
 
 def check_name(name: str, what: str = "an array's name") -> None:
@@ -108,21 +153,95 @@ def name_ranks(ranks: Iterable[int], most: int = 8) -> str:
 
 def _layout(name: str, blocks: dict[int, Block]) -> Layout:
     for field in ("global_shape", "dtype", "every", "static"):
-        opinions: dict[object, list[int]] = defaultdict(list)
-        for rank, block in blocks.items():
-            opinions[getattr(block, field)].append(rank)
-        if len(opinions) > 1:
-            sides = "; ".join(f"{value} on {name_ranks(ranks)}" for value, ranks in opinions.items())
-            raise ValueError(f"the ranks disagree on the {field} of {name!r}: {sides}")
+        _require_agreement(name, field, {rank: getattr(block, field) for rank, block in blocks.items()})
     first = next(iter(blocks.values()))
-    filled = {rank: block.box for rank, block in blocks.items() if all(block.shape)}
+    held = {rank: block for rank, block in blocks.items() if all(block.shape)}
+    filled = _senders(held)
     edges = _edges(first.global_shape, filled)
     if _count_cells(edges) <= QUICK_CELLS:
         tiling(name, first.global_shape, filled)
     else:
         _check_overlaps(name, edges, filled)
         _check_gaps(name, edges, filled)
-    return Layout(name, first.global_shape, first.dtype, filled, first.every, first.static)
+    return Layout(
+        name, first.global_shape, first.dtype, filled, first.every, first.static, _labels(name, held)
+    )
+
+
+def _require_agreement(name: str, what: str, by_rank: dict[int, Any]) -> None:
+    opinions: dict[object, list[int]] = defaultdict(list)
+    for rank, value in by_rank.items():
+        opinions[value].append(rank)
+    if len(opinions) > 1:
+        sides = "; ".join(f"{value} on {name_ranks(ranks)}" for value, ranks in opinions.items())
+        raise ValueError(f"the ranks disagree on the {what} of {name!r}: {sides}")
+
+
+def _senders(blocks: dict[int, Block]) -> dict[int, Box]:
+    """Each rank's box, less the copies of a scalar or a coordinate, which the lowest rank alone sends.
+
+    Equal blocks of any other array are far more likely a mistake in `start` or `global_shape`.
+    """
+    senders: dict[int, Box] = {}
+    seen: set[Box] = set()
+    for rank, block in blocks.items():
+        may_be_copy = block.static or (len(block.shape) <= 1 and block.shape == block.global_shape)
+        if not may_be_copy or block.box not in seen:
+            senders[rank] = block.box
+            seen.add(block.box)
+    return senders
+
+
+def _labels(name: str, blocks: dict[int, Block]) -> Labels | None:
+    """The blocks are known to tile the array."""
+    _require_agreement(name, "dims", {rank: block.dims for rank, block in blocks.items()})
+    _require_agreement(name, "units", {rank: _units(name, block) for rank, block in blocks.items()})
+    _require_agreement(name, "axes with coords", {rank: tuple(b.digests or ()) for rank, b in blocks.items()})
+    first = next(iter(blocks.values()))
+    if first.dims is None and not first.units:
+        return None
+    dims, units = first.dims or (None,) * len(first.shape), dict(_units(name, first))
+    own_unit = units.pop("", units.get(name))
+    if strange := sorted(units.keys() - set(dims)):
+        raise ValueError(
+            f"the units of {name!r} name {strange}, which is neither it nor among its dims {dims}"
+        )
+    coords = {dim: _coordinates(name, dims.index(dim), blocks) for dim in first.digests or ()}
+    return Labels(dims, coords, own_unit, units)
+
+
+def _units(name: str, block: Block) -> tuple[tuple[str, str], ...]:
+    """That of the values is under "", unless the array is named after one of its axes."""
+    own = name if name not in (block.dims or ()) else ""
+    return tuple(sorted(("" if key == own else key, unit) for key, unit in (block.units or {}).items()))
+
+
+def _coordinates(name: str, axis: int, blocks: dict[int, Block]) -> Coordinates:
+    dim = next(iter(blocks.values())).dims[axis]
+    givers = {b.start[axis]: rank for rank, b in reversed(blocks.items()) if dim in b.coords}
+    whole = tuple(each for start in sorted(givers) for each in blocks[givers[start]].coords[dim])
+    if len({isinstance(each, str) for each in whole}) > 1:
+        raise ValueError(
+            f"the coordinates of {dim!r} in {name!r} are text on some ranks, and numbers on others"
+        )
+    slack, expected = coordinates.slack(whole), {}
+    for rank, block in blocks.items():
+        start, stop, _ = span = block.box[axis]
+        if span not in expected:
+            expected[span] = coordinates.digest(whole[start:stop])
+        pairs = zip((block.digests or {})[dim], expected[span], strict=True)
+        if any(abs(own - wanted) > slack for own, wanted in pairs):
+            others = [
+                giver
+                for first, giver in givers.items()
+                if first < stop and blocks[giver].box[axis][1] > start
+            ]
+            raise ValueError(
+                f"the coordinates of {dim!r} in {name!r} differ between rank {rank} and "
+                f"{name_ranks(others)}, at indices {start} to {stop - 1}: "
+                "give each rank the whole axis, or its own share of it"
+            )
+    return whole
 
 
 def tiling(
