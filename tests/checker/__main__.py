@@ -11,8 +11,10 @@ from tests.checker import logs, report
 from tests.checker.field import HEAVY_EVERY, Field
 from tests.checker.judge import judge
 from tests.checker.models import models_of
-from tests.checker.ranks import Ranks, use_small_pages
+from tests.checker.ranks import Ranks, hold_the_gil, use_small_pages
 from tests.checker.records import Excuses
+
+WAITS = {"default": None, "always": True, "never": False}
 
 
 def play(args: argparse.Namespace) -> None:
@@ -27,28 +29,31 @@ def play(args: argparse.Namespace) -> None:
         signal.signal(number, lambda number, _: signals.add(number))
     mine = range(args.first, args.first + args.count if args.count else args.size)
     field = Field(args.size, args.chunk_bytes, args.heavy, args.seed, args.extras)
-    ranks = Ranks(args.address, field, mine, args.out)
+    ranks = Ranks(args.address, field, mine, args.out, args.lend)
     if not ranks.wait_for_analysis(args.start_at or time.time() + args.patience):
         print("starting although no analysis is ready", file=sys.stderr)
     start_at = args.start_at or time.time()
     steps = args.steps or (args.seconds and round(args.seconds / args.period))
     for step in range(steps) if steps else itertools.count():
-        time.sleep(max(0.0, start_at + step * args.period - time.time()))
+        due_at = start_at + step * args.period
+        if args.hold_gil:
+            hold_the_gil(max(0.0, due_at - time.time()))
+        else:
+            ranks.idle(due_at)
         if signal.SIGUSR1 in signals:
             signals.remove(signal.SIGUSR1)
             signal.raise_signal(signal.SIGSTOP)
         if signal.SIGTERM in signals:
             break
-        ranks.put(step, mine, wait=not args.no_wait)
+        ranks.put(step, mine, wait=WAITS[args.wait])
     ranks.close(args.close_timeout)
 
 
 def analyse(args: argparse.Namespace) -> None:
     from tests.checker import analyst  # It imports Dask, which ranks must do without.
 
-    analyst.analyse(
-        args.address, args.out, args.job, args.only, args.patience, args.status_period, args.visitors
-    )
+    visitors = [args.priorities] * args.visitors
+    analyst.analyse(args.address, args.out, args.job, args.only, args.patience, args.status_period, visitors)
 
 
 def pass_judgement(args: argparse.Namespace) -> None:
@@ -89,7 +94,9 @@ def parser() -> argparse.ArgumentParser:
     ranks.add_argument("--extras", action="store_true", help="add a static and a rarer array, and a POD")
     ranks.add_argument("--small-pages", action="store_true", help="so that the judge sees all fresh memory")
     ranks.add_argument("--start-at", type=float, help="Unix time of step 0; by default when the job is ready")
-    ranks.add_argument("--no-wait", action="store_true", help="put with wait=False")
+    ranks.add_argument("--wait", choices=WAITS, default="default", help="whether put waits for its verdict")
+    ranks.add_argument("--hold-gil", action="store_true", help="keep the GIL from one put to the next")
+    ranks.add_argument("--lend", action="store_true", help="use the bridge's `buffer` and `wants`")
     ranks.add_argument("--close-timeout", type=float, default=30)
     ranks.add_argument("--default-close", action="store_const", const=None, dest="close_timeout", default=30)
 
@@ -99,6 +106,10 @@ def parser() -> argparse.ArgumentParser:
     analyst.add_argument("--status-period", type=float, default=0, help="also log the status this often")
     analyst.add_argument(
         "--visitors", type=int, default=0, help="jobs that come and go at a time; the ranks need --extras"
+    )
+
+    analyst.add_argument(
+        "--priorities", type=int, nargs="+", default=[0], help="those that the visitors choose from"
     )
 
     judging.add_argument("directories", type=Path, nargs="+")

@@ -88,13 +88,13 @@ def plain(analysis: str, result) -> Got:
     return Got(result.step, result.time, result.status, value, result.reason, time.time())
 
 
-def follow(job, analysis: str, log: Log, patience_s: float, cancel_after: int | None = None) -> bool:
-    """Reads to the end, and returns whether it cancelled the job on the way."""
-    results, cancelled = job.results(analysis, timeout=patience_s), False
+def follow(job, analysis: str, log: Log, patience_s: float, visit: Visit | None = None) -> None:
+    """Reads to the end. A visit's job is cancelled on the way, unless its run ends first."""
+    results = job.results(analysis, timeout=patience_s)
+    length = random.Random(analysis).randrange(LONGEST_VISIT + 1)
     for count in itertools.count():
-        if count == cancel_after:
-            job.cancel()
-            cancelled = True
+        if visit and count == length:
+            visit.last_step, visit.cancelled = job.cancel(), True
         try:
             log.write(Read(analysis, plain(analysis, next(results))))
         except tailrace.ResultsMissed as missed:
@@ -102,11 +102,16 @@ def follow(job, analysis: str, log: Log, patience_s: float, cancel_after: int | 
         except StopIteration:
             break
     log.write(Read(analysis, ended=True))
-    return cancelled
 
 
 def pay_visits(
-    client, arrays: dict, number: int, out: Path, patience_s: float, over: threading.Event
+    client,
+    arrays: dict,
+    number: int,
+    priorities: list[int],
+    out: Path,
+    patience_s: float,
+    over: threading.Event,
 ) -> None:
     """Submits one job after another. Each is read, cancelled, and read again."""
     log, chance = Log(out / f"visitor-{number}.jsonl"), random.Random(number)
@@ -115,13 +120,14 @@ def pay_visits(
             return
         name = f"visit{number}_{count}"
         visit = Visit(name, sums.draw(chance, arrays["phi"].shape[1]), time.time())
+        visit.priority = chance.choice(priorities)
+        options = {"priority": visit.priority} if visit.priority else {}
         try:
-            job = client.submit({name: running_sum(visit.sum, arrays)}, name=name)
+            job = client.submit({name: running_sum(visit.sum, arrays)}, name=name, **options)
         except tailrace.JobRefused as refusal:
             visit.refusal = str(refusal)
         else:
-            length = chance.randrange(LONGEST_VISIT + 1)
-            visit.cancelled = follow(job, name, Log(out / f"read1-{name}.jsonl"), patience_s, length)
+            follow(job, name, Log(out / f"read1-{name}.jsonl"), patience_s, visit)
             follow(client.job(name), name, Log(out / f"read2-{name}.jsonl"), patience_s)
         visit.ended_at = time.time()
         log.write(Visited(visit))
@@ -144,11 +150,21 @@ def poll_status(address: str, out: Path, period_s: float) -> None:
 
 
 def analyse(
-    address: str, out: Path, name: str, only: list[str], patience_s: float, status_s: float, visitors: int
+    address: str,
+    out: Path,
+    name: str,
+    only: list[str],
+    patience_s: float,
+    status_s: float,
+    visitors: list[list[int]],
 ) -> None:
+    """Each of the `visitors` has the priorities that it chooses from."""
     if status_s:
         threading.Thread(target=poll_status, args=(address, out, status_s), daemon=True).start()
-    with tailrace.Client(address, timeout=patience_s) as client, ThreadPoolExecutor(visitors + 1) as pool:
+    with (
+        tailrace.Client(address, timeout=patience_s) as client,
+        ThreadPoolExecutor(len(visitors) + 1) as pool,
+    ):
         arrays, over = client.arrays(timeout=patience_s), threading.Event()
         analyses = analyses_of(phi := arrays["phi"])
         if "mesh" in arrays:
@@ -159,7 +175,10 @@ def analyse(
         job = client.submit({key: analyses[key] for key in only or analyses}, name=name)
         lasting = pool.submit(follow_all, job, "live", out, patience_s)
         lasting.add_done_callback(lambda _: over.set())
-        passing = [pool.submit(pay_visits, client, arrays, n, out, patience_s, over) for n in range(visitors)]
+        passing = [
+            pool.submit(pay_visits, client, arrays, *each, out, patience_s, over)
+            for each in enumerate(visitors)
+        ]
         for each in as_completed([lasting, *passing]):
             each.result()
     with tailrace.Client(address, timeout=patience_s) as client:

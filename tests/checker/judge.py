@@ -7,9 +7,9 @@ from typing import Any, NamedTuple, Protocol
 from tests.checker.records import Excuses, Got, RankLog, Reading, Record
 
 PROMISES = {
-    "saved": "Every contracted analysis uses each accepted chunk exactly once.",
+    "saved": "Every contracted analysis uses each accepted chunk exactly once, even if its rank dies.",
     "whole": "A result comes from all of its step's input, once, in step order, and never changes.",
-    "bounded": "put returns within its timeout, and everybody sees the same steps as skipped.",
+    "bounded": "put returns within its timeout, and all ranks, and all jobs of one priority, skip alike.",
     "contracted": "No element outside the contract leaves a rank.",
     "quiet": "The scheduler's messages and bytes per step do not grow with ranks or workers.",
 }
@@ -83,11 +83,33 @@ class Steps:
         return self.told[step]["accepted"] == self.size
 
 
+class Levels:
+    """What the analysts were told of each step, by their jobs' priorities."""
+
+    def __init__(self, readings: Sequence[Reading]) -> None:
+        self._skipped = [
+            (each, {got.step for got in each.results if got.status == "skipped"}) for each in readings
+        ]
+        self.lowest: dict[int, Reading] = {}
+        """By step, an analysis of the lowest priority that was given it."""
+        for reading in sorted(readings, key=lambda each: -each.priority):
+            self.lowest |= {got.step: reading for got in reading.results if got.status in (*USED, "failed")}
+
+    def may_go_above(self, priority: int, step: int) -> bool:
+        """Whether the step may have been admitted for a job of higher priority."""
+        return any(
+            reading.priority > priority and reading.may_include(step) and step not in skipped
+            for reading, skipped in self._skipped
+        )
+
+
 def judge(record: Record, models: Mapping[str, Model], excuses: Excuses | None = None) -> list[Violation]:
     """Every violation in `record`. Without a model, values are only compared among readers."""
     excuses = excuses or Excuses()
-    steps = Steps(record.ranks)
-    used = {got.step for reading in record.readings for got in reading.results if got.status in USED}
+    steps, levels = Steps(record.ranks), Levels(record.readings)
+    passing = {visit.name for visit in record.visits}
+    lasting = [reading for reading in record.readings if reading.analysis not in passing]
+    used = {got.step for reading in lasting for got in reading.results if got.status in USED}
     found = list(_one_verdict(steps))
     for log in record.ranks:
         found += _receipts(log, record.put_timeout_s + excuses.lateness_s)
@@ -98,6 +120,7 @@ def judge(record: Record, models: Mapping[str, Model], excuses: Excuses | None =
         for got in reading.results:
             about += _form(got, steps)
             about += _status(got, steps, excuses.lost, reading.analysis in excuses.failed)
+            about += _skip(got, reading, steps, levels, reading.analysis in excuses.suspended)
         found += (v._replace(what=f"{reading.analysis}: {v.what}") for v in about)
     return found + list(_readers_agree(record.readings))
 
@@ -169,6 +192,8 @@ def _sequence(reading: Reading, steps: Steps) -> Iterator[Violation]:
             yield Violation("whole", got.step, f"published after step {last}")
         if got.step not in asked:
             yield Violation("whole", got.step, "published, but not asked for")
+        if reading.last_step is not None and got.step > reading.last_step and got.status in USED:
+            yield Violation("contracted", got.step, f"computed, but cancel named step {reading.last_step}")
         last = max(last, got.step)
     seen = {got.step for got in reading.results}.union(reading.missed)
     first = min(seen, default=steps.put_by_any)
@@ -200,14 +225,24 @@ def _status(got: Got, steps: Steps, may_lose: bool, may_fail: bool) -> Iterator[
         yield Violation("whole", step, f"{got.status}, but no rank put it")
     elif got.status in USED and steps.put_by_all_closed is not None and step >= steps.put_by_all_closed:
         yield Violation("whole", step, "computed, but some rank never put it")
-    if got.status == "skipped" and told["accepted"]:
-        yield Violation("saved", step, f"skipped, but {told['accepted']} ranks were told accepted")
     if got.status != "skipped" and told["skipped"]:
         yield Violation("bounded", step, f"{got.status}, but {told['skipped']} ranks were told skipped")
     if got.status == "lost" and steps.finished(step) and not may_lose:
         yield Violation("saved", step, f"accepted on every rank, but lost: {got.reason}")
     if got.status == "failed" and not may_fail:
         yield Violation("saved", step, f"failed: {got.reason}")
+
+
+def _skip(got: Got, reading: Reading, steps: Steps, levels: Levels, may_hang: bool) -> Iterator[Violation]:
+    """An accepted step may be skipped only for a job below one that got it, or for a suspended analysis."""
+    if got.status != "skipped" or (may_hang and "suspended" in (got.reason or "")):
+        return
+    accepted, lowest = steps.told[got.step]["accepted"], levels.lowest.get(got.step)
+    if accepted and not levels.may_go_above(reading.priority, got.step):
+        yield Violation("saved", got.step, f"skipped ({got.reason}), but {accepted} ranks were told accepted")
+    if lowest and lowest.priority <= reading.priority:
+        given = f"{lowest.analysis} got it at priority {lowest.priority}"
+        yield Violation("bounded", got.step, f"skipped at priority {reading.priority}, but {given}")
 
 
 def _values(reading: Reading, model: Model | None) -> Iterator[Violation]:

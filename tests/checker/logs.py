@@ -13,7 +13,7 @@ from tests.checker.records import Closed, Got, Put, RankLog, Reading, Record, Vi
 EARLY_S = 0.5
 """By how much two machines' clocks may differ, with the time that a put takes to read its contract."""
 LINGER_S = 10.0
-"""How long a rank may take to hear of a cancellation, a recovery included."""
+"""How long a job that was refused, or that ended with its run, may stay in a rank's contract."""
 
 
 class Began(Struct, tag=True):
@@ -116,13 +116,17 @@ def _add_visit(record: Record, field: Field, visit: Visit, paths: list[Path]) ->
     steps = [step for each in readings for step in (*each.missed, *(got.step for got in each.results))]
     for reading in readings:
         reading.start, reading.stride = min(steps, default=0) // stride * stride, stride
+        reading.priority, reading.last_step = visit.priority, visit.last_step
         if visit.cancelled or not steps:
             reading.stop = max(steps, default=-1) + 1
     record.readings += readings
     if visit.sum.array == "psi":  # The main job reads all of phi anyway.
         rows = np.bincount(field.locate(np.arange(*visit.sum.rows))[0], minlength=field.size).tolist()
         for log in record.ranks:
-            for put in log.puts[::stride]:
-                if visit.began_at - EARLY_S < put.started_at < visit.ended_at + LINGER_S:
+            for put in log.puts[: None if visit.last_step is None else visit.last_step + 1 : stride]:
+                named = visit.last_step is not None
+                if visit.began_at - EARLY_S < put.started_at and (
+                    named or put.started_at < visit.ended_at + LINGER_S
+                ):
                     added = rows[log.rank] * ROW_BYTES // 2
                     log.visited_bytes[put.step] = log.visited_bytes.get(put.step, 0) + added

@@ -18,11 +18,17 @@ PUT_TIMEOUT_S = 0.2
 SCRIBBLE = -7e6
 """Overwrites a chunk as soon as `put` returns. One such element ruins every answer."""
 PR_SET_THP_DISABLE = 41
+WATCH_S = 0.02
 
 
 def use_small_pages() -> None:
     """One fault on a huge page would stand for 512 fresh ones."""
     assert ctypes.CDLL(None).prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0) == 0
+
+
+def hold_the_gil(seconds: float) -> None:
+    """Stands in for a solver that is wrapped by f2py or pybind11, which keep the GIL by default."""
+    ctypes.PyDLL(None).usleep(round(seconds * 1e6))
 
 
 def _hindrances() -> tuple[float, int]:
@@ -32,8 +38,9 @@ def _hindrances() -> tuple[float, int]:
 
 
 class Ranks:
-    def __init__(self, address: str, field: Field, ranks: range, out: Path) -> None:
-        self.field = field
+    def __init__(self, address: str, field: Field, ranks: range, out: Path, lend: bool = False) -> None:
+        """With `lend`, a rank computes `phi` into the bridge's buffer, and puts only the arrays it wants."""
+        self.field, self._lend = field, lend
         self._log = Log(out / f"ranks-{ranks.start}.jsonl")
         self._log.write(Began(field, list(ranks), PUT_TIMEOUT_S))
         # The ranks take turns with one array, which keeps a process that plays many of them small.
@@ -56,12 +63,15 @@ class Ranks:
         return tailrace.Bridge(address, rank=rank, size=field.size, put_timeout=PUT_TIMEOUT_S, arrays=arrays)
 
     def _arrays(self, step: int, rank: int, gain: int, offset: int) -> dict[str, np.ndarray]:
-        arrays = {"phi": self._array[: self.field.rows[rank]]}
+        bridge = self.bridges[rank]
+        arrays = {"phi": bridge.buffer("phi") if self._lend else self._array[: self.field.rows[rank]]}
         self.field.fill(arrays["phi"], gain, offset)
         if self.field.extras and step % PSI_EVERY == 0:
-            arrays["psi"] = arrays["phi"][PSI]
+            arrays["psi"] = arrays["phi"][PSI].copy() if self._lend else arrays["phi"][PSI]
+        if self._lend:
+            arrays = {name: array for name, array in arrays.items() if bridge.wants(name)}
         if self.field.extras and step == 0:
-            arrays["mesh"] = np.empty_like(arrays["phi"])
+            arrays["mesh"] = np.empty_like(self._array[: self.field.rows[rank]])
             self.field.fill(arrays["mesh"], 1, 1)
         return arrays
 
@@ -71,7 +81,7 @@ class Ranks:
             for bridge in self.bridges.values()
         )
 
-    def put(self, step: int, ranks: Iterable[int], wait: bool = True) -> list:
+    def put(self, step: int, ranks: Iterable[int], wait: bool | None = None) -> list:
         gains, offsets = self.field.draw(step)
         made = []
         for rank in ranks:
@@ -83,14 +93,21 @@ class Ranks:
             stall_s, status = time.perf_counter() - began, receipt.status
             queued_s, pages = (now - then for now, then in zip(_hindrances(), before, strict=True))
             timing = stall_s, started_at, min(stall_s, queued_s), pages
-            for array in arrays.values():
-                array.fill(SCRIBBLE)
+            for name in arrays.keys() - ({"phi"} if self._lend else set()):
+                arrays[name].fill(SCRIBBLE)
             made.append((rank, Put(receipt.step, label, status, status, receipt.nbytes, *timing), receipt))
         self._log.write(Puts([(rank, put) for rank, put, _ in made]))
         self._receipts += made
         self._pending += made
         self.log_changes()
         return [receipt for _, _, receipt in made]
+
+    def idle(self, until: float) -> None:
+        """Logs verdicts as they come, so that the record of a rank that is killed has its latest ones."""
+        while self._pending and time.time() + WATCH_S < until:
+            time.sleep(WATCH_S)
+            self.log_changes()
+        time.sleep(max(0.0, until - time.time()))
 
     def log_changes(self) -> None:
         changed = []

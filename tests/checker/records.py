@@ -67,6 +67,14 @@ class Reading(Struct):
     stride: int = 1
     missed: list[int] = field(default_factory=list)
     """Steps that the reader was told it had fallen behind."""
+    priority: int = 0
+    """That of the analysis' job."""
+    last_step: int | None = None
+    """If the job was cancelled, the last step that `cancel` said may include it."""
+
+    def may_include(self, step: int) -> bool:
+        stop = self.stop if self.last_step is None else self.last_step + 1
+        return step in range(self.start, stop, self.stride)
 
 
 class Visit(Struct):
@@ -78,6 +86,9 @@ class Visit(Struct):
     ended_at: float = 0.0
     cancelled: bool = False
     refusal: str = ""
+    priority: int = 0
+    last_step: int | None = None
+    """If it was cancelled, the last step that `cancel` said may include it."""
 
 
 class Record(Struct):
@@ -95,6 +106,8 @@ class Excuses(Struct, frozen=True):
     """Every copy of something may have died."""
     failed: frozenset[str] = frozenset()
     """Analyses that may fail."""
+    suspended: frozenset[str] = frozenset()
+    """Analyses that may hang, and so be skipped for steps that their equals get."""
     undelivered: bool = False
     """Ranks may have closed while the cluster was out of reach."""
     lateness_s: float = 0.0

@@ -19,7 +19,7 @@ def main(address: str, out: str, how_many: str) -> None:
     assert ranks.wait_for_analysis(time.time() + PATIENCE_S)
     accepted = 0
     for step in itertools.count():
-        receipts = ranks.put(step, everyone[:first_few])
+        receipts = ranks.put(step, everyone[:first_few], wait=True)
         for receipt in receipts:
             receipt.wait(PATIENCE_S)
         accepted += all(receipt.status == "accepted" for receipt in receipts)

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
+from tests.checker.__main__ import WAITS
 from tests.checker.field import Field
 from tests.promises.faults import FAULTS, NETWORKED
 from tests.promises.network import Network
@@ -97,7 +98,7 @@ def play(site: Site, directory: Path, options: argparse.Namespace) -> int:
     def simulation(number: int) -> Run:
         run = site.enter_context(Run(site.address, directory / f"run{number}", site.on))
         field = Field(8, chance.choice([4096, 1_000_000]), seed=number, extras=True)
-        run.start_ranks(*chance.choice([[], ["--no-wait"]]), field=field, period_s=0.08, processes=3)
+        run.start_ranks("--wait", chance.choice(list(WAITS)), field=field, period_s=0.08, processes=3)
         return run
 
     run = simulation(0)

@@ -10,7 +10,6 @@ from pathlib import Path
 import psutil
 from msgspec.structs import replace
 
-from tailrace.worker.results import RETAINED_RECORDS
 from tests.checker import logs, report
 from tests.checker.field import Field
 from tests.checker.judge import judge
@@ -90,12 +89,12 @@ class Run(ExitStack):
         return eventually(latest, f"the status to show {what}")
 
     def serving(self, workers: int) -> None:
-        state = "healthy" if workers > 1 else "degraded"
+        states = ("healthy", "overloaded") if workers > 1 else ("degraded",)
         self.shows(
             lambda status: (
-                status.state == state and sum(w.state == "serving" for w in status.workers) == workers
+                status.state in states and sum(w.state == "serving" for w in status.workers) == workers
             ),
-            f"a {state} cluster of {workers}",
+            f"a {states[0]} cluster of {workers}",
         )
 
     def repaired(self, workers: int) -> None:
@@ -132,7 +131,6 @@ class Run(ExitStack):
         assert_kept(record, models_of(field, record.visits), **excuses)
         endings = [] if excuses.get("undelivered") else [log.closed for log in record.ranks if log.closed]
         assert all(closed.took_s < closed.timeout_s for closed in endings), f"close timed out: {endings}"
-        may_forget = excuses.get("lost") or self.steps_put() > RETAINED_RECORDS
-        for reading in report.live(record).values() if may_forget else record.readings:
+        for reading in report.live(record).values() if excuses.get("lost") else record.readings:
             assert not reading.missed, f"results of {reading.analysis} are gone: {reading.missed}"
         return record

@@ -76,7 +76,7 @@ def test_without_a_cluster_every_step_is_skipped(stack, tmp_path, monkeypatch, a
         tmp_path / "contact" if absence == "no contact file" else f"tcp://127.0.0.1:{server.getsockname()[1]}"
     )
     run = stack.enter_context(Run(address, tmp_path / "run"))
-    run.start_ranks("--steps", 20, "--patience", 0.1, "--close-timeout", 1, period_s=0.01)
+    run.start_ranks("--steps", 20, "--patience", 0.1, "--close-timeout", 1, "--wait", "always", period_s=0.01)
     assert not any(process.wait() for process in run.simulation)
     _, record = logs.load([run.out])
     assert_kept(record, {})
@@ -86,7 +86,7 @@ def test_without_a_cluster_every_step_is_skipped(stack, tmp_path, monkeypatch, a
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
 def test_the_simulation_goes_on_when_the_cluster_vanishes(stack, running, number):
-    cluster, run = running("--close-timeout", 1, workers=2)
+    cluster, run = running("--close-timeout", 1, "--wait", "always", workers=2)
     pids = [pid for process in (cluster.scheduler, *cluster.workers) for pid in process.pids]
     stack.callback(send, signal.SIGCONT, pids)
     send(number, pids)

@@ -29,7 +29,7 @@ def test_every_worker_is_killed_and_replaced_in_turn(running):
 
 
 def test_stores_are_killed_down_to_the_last(running):
-    cluster, run = running("--no-wait")
+    cluster, run = running("--wait", "never")
     for left, worker in zip((2, 1), list(cluster.workers), strict=False):
         send(signal.SIGKILL, worker.pids[:1])
         run.repaired(left)
@@ -37,7 +37,7 @@ def test_stores_are_killed_down_to_the_last(running):
 
 
 def test_a_worker_dies_holding_accepted_steps_that_it_has_not_used(running):
-    cluster, run = running()
+    cluster, run = running("--wait", "always")
     for left, worker in zip((2, 1), list(cluster.workers), strict=False):
         first = run.steps_put()
         with paused(worker.pids[1:]):

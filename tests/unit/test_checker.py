@@ -186,6 +186,41 @@ def test_a_doctored_record_breaks_its_promise(case):
     assert promise in broken(record)
 
 
+def with_neighbour(priority, reason="overload", skipping="neighbour"):
+    """Beside the main job, a copy of its alert. One of the two skips a step that the ranks had accepted."""
+    record = record_of()
+    neighbour = Reading("neighbour", list(alerts(record)), priority=priority)
+    record.readings = [record.readings[3], neighbour]
+    result(skipping, 6, status="skipped", value=None, reason=reason)(record)
+    return record
+
+
+def test_only_a_lower_job_may_skip_a_step_that_another_gets():
+    assert not broken(with_neighbour(-1))
+    assert not broken(with_neighbour(1, skipping="alert"))
+    assert broken(with_neighbour(0)) == broken(with_neighbour(1)) == {"saved", "bounded"}
+    nobody = with_neighbour(-1)
+    result("alert", 6, status="skipped", value=None)(nobody)
+    assert sum(violation.promise == "saved" for violation in judge(nobody, {})) == 2
+
+
+def test_only_an_analysis_that_hangs_may_be_suspended():
+    hung = frozenset({"neighbour"})
+    assert not broken(with_neighbour(0, "suspended"), suspended=hung)
+    assert broken(with_neighbour(0, "suspended")) and broken(with_neighbour(0), suspended=hung)
+
+
+@pytest.mark.parametrize(("last_step", "promises"), [(6, set()), (5, {"contracted"})])
+def test_a_cancelled_job_has_no_part_in_the_steps_after_the_one_named(tmp_path, last_step, promises):
+    first = int(FIELD.starts[2])
+    spec = sums.Sum((first, first + 8, 2), "psi")
+    visit = Visit("v", spec, began_at=0, ended_at=9, cancelled=True, last_step=last_step)
+    sending = record_of()
+    put(6, nbytes=FIELD.nbytes(2) + 64)(sending)
+    assert broken_by_visit(tmp_path / "sent", sending, visit, []) == promises
+    assert broken_by_visit(tmp_path / "used", record_of(), visit, results_of(spec, [0, 3, 6])) == promises
+
+
 def test_state_may_restart_only_at_an_excused_loss():
     assert broken(record_of(lost=7)) == {"saved"}
     assert not broken(record_of(lost=7), lost=True)

@@ -17,8 +17,6 @@ from tailrace.worker.replicas import Item, Replicas
 from tailrace.worker.result_log import ResultLog
 from tailrace.worker.view import View
 
-RETAINED_RECORDS = FOREVER
-"""Only memory limits how many results are retained."""
 STOPPED_SHARE = 0.1
 """Stopped jobs keep this much of the room when it is full, so that their readers can finish."""
 
