@@ -26,12 +26,16 @@ def test_the_demo_analyses_a_real_run_and_leaves_nothing_behind():
             job = client.job("edge")
             picture = next(result for result in job.results("density") if result.status == "ok")
             alert = next(job.results("blobs", start=picture.step)).value
+            spectrum = next(job.results("spectrum", start=picture.step)).value
         assert demo.wait() == 0
         assert demo.family() == []
         expect(page.locator("#alarm.neutral")).to_contain_text("server has stopped")
-    expected = solve(1, solver.ripples(), picture.step)["density"]
+    fields = solve(1, solver.ripples(), picture.step)
+    expected, power = fields["density"], abs(np.fft.rfft(fields["phi"][analyses.EDGE :])) ** 2
+    np.testing.assert_allclose(spectrum, power.mean(axis=0), atol=1e-6)
     np.testing.assert_allclose(picture.value, expected, atol=1e-8)
     assert alert.peak == pytest.approx(expected[analyses.EDGE :].max())
+    assert list(alert.coords.values()) == pytest.approx(np.multiply(alert.index, solver.SPACING))
     output = "".join(demo.out)
     assert sum(map(int, re.search(r"Done: (\d+) steps accepted, (\d+) skipped", output).groups())) == 45
     assert all(re.search(rf"{name} +#44 ", output) for name in job.analyses)

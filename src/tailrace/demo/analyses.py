@@ -5,7 +5,9 @@ from typing import cast
 import numpy as np
 
 import tailrace
+from tailrace.demo.solver import POINTS, SPACING, STEP_TIME
 from tailrace.graph import VirtualArray
+from tailrace.protocol.labels import Labels
 
 START_TIMEOUT_S = 120
 EDGE = 96
@@ -22,17 +24,28 @@ def submit(client: tailrace.Client) -> tailrace.Job:
     analyses = {
         "density": density,
         "blobs": tailrace.alert(density[:, EDGE:], above=BLOB_DENSITY),
-        "growth": abs(tailrace.derivative(edge)).max(axis=(1, 2)),
-        "spectrum": edge.map(lambda step: (abs(np.fft.rfft(step.rechunk({1: -1}))) ** 2).mean(axis=0)),
+        "growth": abs(tailrace.derivative(edge)).max(("x", "y")),
+        "spectrum": spectrum(edge),
         "spectrogram": spectrogram(tailrace.derivative(phi[:, EDGE, ::16])),
-        "modes": tailrace.incremental_pca(edge, n_components=6, feature_axes=(2,)),
+        "modes": tailrace.incremental_pca(edge, n_components=6, feature_axes="y"),
     }
     return client.submit(analyses, name="edge")
 
 
+def spectrum(field: VirtualArray) -> VirtualArray:
+    """The power at each poloidal wavenumber, averaged over the radius."""
+    return _power(field.transpose(0, 2, 1), POINTS, SPACING, "wavenumber")
+
+
 def spectrogram(probes: VirtualArray) -> VirtualArray:
-    """The power at each frequency over the latest steps, averaged over a row of probes."""
+    """The power at each of the lower frequencies over the latest steps, averaged over a row of probes."""
     tapered = probes.window(WINDOW_STEPS) * np.hanning(WINDOW_STEPS)[:, None]
-    transform = cast(VirtualArray, np.fft.rfft(tapered, n=PADDED_STEPS, axis=1))
-    power: VirtualArray = (abs(transform[:, :FREQUENCIES]) ** 2).mean(axis=2)
-    return power
+    return _power(tapered, PADDED_STEPS, STEP_TIME, "frequency")[:, :FREQUENCIES]
+
+
+def _power(x: VirtualArray, points: int, spacing: float, name: str) -> VirtualArray:
+    """The power spectrum along axis 1, averaged over axis 2. Its own axis is called `name`."""
+    transform = cast(VirtualArray, np.fft.rfft(x, n=points, axis=1))
+    power: VirtualArray = (abs(transform) ** 2).mean(axis=2)
+    angular = 2 * np.pi * np.fft.rfftfreq(points, spacing)
+    return power.labelled(Labels((name,), {name: tuple(angular.tolist())}))

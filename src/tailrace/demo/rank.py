@@ -14,10 +14,8 @@ import numpy as np
 
 import tailrace
 from tailrace.demo.simulation import Orders, Report
-from tailrace.demo.solver import POINTS, SHARED_BYTES, Slab, ripples
+from tailrace.demo.solver import LENGTH_UNIT, POINTS, SHARED_BYTES, SPACING, STEP_TIME, Slab, ripples
 
-STEP_TIME = 0.4
-"""Simulated time between two steps, in inverse drift frequencies."""
 STEP_S = 0.1
 """The least wall time of a step, so that a fast machine's run can still be watched."""
 _GO, _STOP = b"g", b"s"
@@ -40,8 +38,17 @@ def barrier(rank: int, peers: list[int], word: bytes = _GO) -> bytes:
 def simulate(orders: Orders) -> Report:
     meet = partial(barrier, orders.rank, orders.peers)
     slab = Slab(orders.rank, orders.size, mmap(orders.memory, SHARED_BYTES), meet, ripples())
+    position = np.arange(POINTS) * SPACING
     blocks = {
-        name: tailrace.Block((POINTS, POINTS), (slab.rows.start, 0), field.shape, field.dtype)
+        name: tailrace.Block(
+            (POINTS, POINTS),
+            (slab.rows.start, 0),
+            field.shape,
+            field.dtype,
+            dims=("x", "y"),
+            coords={"x": position, "y": position},
+            units={"x": LENGTH_UNIT, "y": LENGTH_UNIT},
+        )
         for name, field in slab.arrays().items()
     }
     stalls_s: deque[float] = deque(maxlen=10_000)

@@ -20,6 +20,9 @@ Field: TypeAlias = NDArray[np.floating[Any]]
 
 POINTS = 128
 SPACING = 0.4
+LENGTH_UNIT = "gyroradii"
+STEP_TIME = 0.4
+"""Simulated time between two steps, in inverse drift frequencies."""
 COUPLING = 0.5
 GRADIENT = 1.0
 VISCOSITY = 4e-3
