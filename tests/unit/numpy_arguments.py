@@ -132,7 +132,7 @@ FLAG = one_of(True, False)
 TABLE = [-1, 0, 0.5, 1.5]
 ARGUMENTS = {
     **dict.fromkeys(["keepdims", "subok", "overwrite_input", "copy", "deg", "equal_nan", "optimize"], FLAG),
-    **dict.fromkeys(["invert", "stable", "returned", "density", "digitize.right"], FLAG),
+    **dict.fromkeys(["invert", "stable", "descending", "returned", "density", "digitize.right"], FLAG),
     **dict.fromkeys(["a_min", "a_max", "min", "max", "b", "where.x", "where.y"], Draw.like),
     **dict.fromkeys(["nan", "posinf", "neginf", "left", "right", "initial", "default"], one_of(-1, 7, 0.5)),
     **dict.fromkeys(["rtol", "atol", "discont", "period", "dx", "fill_value"], one_of(0.5, 3)),

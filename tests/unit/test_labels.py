@@ -138,7 +138,7 @@ def test_a_field_that_every_rank_claims_whole_is_still_a_mistake():
         lambda x: x.isel(time=slice(1, None), r=R > 0.7),
         lambda x: abs(x).mean("theta").sel(r=slice(0.7, 1.0)).max(("species",)),
         lambda x: x.transpose("time", "species", "r", "theta").sel(r=0.5).cumsum("theta"),
-        lambda x: (x - x.mean("theta")).sel(species="ion").std("r"),
+        lambda x: (x - x.mean("theta")).sel(species="ion").std(dim="r"),
     ],
 )
 def test_selections_give_xarrays_values_and_labels_and_read_only_what_they_need(sim, f):
@@ -228,6 +228,7 @@ def test_an_array_with_fewer_axes_is_lined_up_by_their_names(sim):
         (lambda x: x.sel(r=0.9), 'the nearest is 0.89.*method="nearest"'),
         (lambda x: x.sel(r=0.9, method="nearest", tolerance=1e-3), "no coordinate"),
         (lambda x: x.sel(r=slice(1.0, 0.9)), "must run the same way"),
+        (lambda x: x.sel(r=slice(x.time, 1)), "plain numbers"),
         (lambda x: x.sel(species="argon"), "no coordinate 'argon'"),
         (lambda x: x.sel(time=slice(1, 2)), "isel"),
         (lambda x: np.roll(x, 2, "r").sel(r=slice(0.6, 0.9)), "not numbers in order"),
@@ -237,7 +238,7 @@ def test_an_array_with_fewer_axes_is_lined_up_by_their_names(sim):
     ],
 )
 def test_mistakes_with_labels_name_the_way_out(sim, f, message):
-    with pytest.raises((LookupError, ValueError), match=message):
+    with pytest.raises((LookupError, TypeError, ValueError), match=message):
         f(sim["phi"])
 
 

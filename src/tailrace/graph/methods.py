@@ -16,10 +16,11 @@ _IN_PLACE = ("sort", "partition", "fill", "put", "resize")
 
 
 def _method(function: Callable[..., Any]) -> Callable[..., "VirtualArray"]:
-    """For a method whose parameters are those of the function."""
+    """For a method whose parameters are those of the function. `dim` is xarray's word for `axis`."""
 
     def method(self: Any, *args: Any, **options: Any) -> Any:
-        return function(self, *args, **options)
+        axis = {"axis": options.pop("dim")} if "dim" in options else {}
+        return function(self, *args, **axis, **options)
 
     method.__name__ = method.__qualname__ = function.__name__
     method.__doc__ = f"The same as np.{function.__name__}(x, ...)."
@@ -56,8 +57,8 @@ class ArrayMethods(NDArrayOperatorsMixin):
                 "name the result of a function instead, such as np.sort(x, axis) or np.where"
             )
         if hasattr(np.ndarray, name) and (function := vars(np).get(name)) in FUNCTIONS:
-            return partial(function, self)
-        raise AttributeError(f"a virtual array has no {name!r}: {USE_APPLY}")
+            return partial(_method(function), self)
+        raise AttributeError(f"a virtual array has no {name!r}: take a field by x[{name!r}], or {USE_APPLY}")
 
     def __pow__(self: Any, exponent: Any) -> Any:
         """NumPy's operator has these shortcuts, whose types and infinities differ from np.power's."""

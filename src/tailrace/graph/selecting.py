@@ -57,6 +57,8 @@ def _between(name: str | None, coords: NDArray[Any], wanted: slice) -> slice:
             f"the coordinates of {name!r} are not numbers in order, so a slice of them has no meaning: "
             "pass a list, or use isel"
         )
+    if not all(end is None or isinstance(end, Real) for end in (wanted.start, wanted.stop)):
+        raise TypeError(f"the ends of a slice of {name!r} must be plain numbers; use np.where for others")
     if wanted.step is not None and wanted.step < 1:
         raise ValueError("the step of a slice in sel counts indices, and must be 1 or more")
     low, high = (wanted.start, wanted.stop) if rising else (wanted.stop, wanted.start)
