@@ -54,7 +54,9 @@ def test_a_rank_that_never_closes_still_hands_over_its_last_step(client, ending,
     with client.start(f"bridge.put({{'x': np.ones(size)}}, wait=False)\n{ending}", 1000) as rank:
         assert sums(client) == [("ok", 1000)]
     assert rank.returncode == code
-    assert client.status().run.state == "ended"
+    run = client.status().run
+    failure = "rank 0 failed: ZeroDivisionError: division by zero" if code == 1 else ""
+    assert (run.state, run.reason) == ("aborted" if failure else "ended", failure)
 
 
 def test_a_forked_child_is_refused_the_bridge_and_leaves_it_open(client):
@@ -77,7 +79,6 @@ def test_an_analyst_is_not_given_the_arrays_of_a_simulation_that_has_just_been_k
 def test_a_rank_that_never_closes_does_not_wait_out_a_cluster_that_is_gone():
     script = f"""{START}
 bridge.put({{"x": np.ones(size)}}).wait()
-tailrace.bridge.api.CLOSE_TIMEOUT_S = 3600
 print("accepted", flush=True)
 sys.stdin.read()
 """
@@ -86,12 +87,11 @@ sys.stdin.read()
         rank = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         client.submit({"rate": tailrace.derivative(client.array("x")).sum(axis=1)})  # It keeps the step.
         assert rank.stdout.readline() == "accepted\n"
-    rank.communicate(timeout=60)
+    rank.communicate(timeout=25)  # Less than it would wait for a cluster that is only silent.
     assert rank.returncode == 0
 
 
-def test_by_default_close_outwaits_its_timeout_for_a_step_that_a_live_worker_has_yet_to_take(monkeypatch):
-    monkeypatch.setattr("tailrace.bridge.api.CLOSE_TIMEOUT_S", 0.01)
+def test_close_waits_for_a_step_that_a_live_worker_has_yet_to_take():
     block = tailrace.Block((5,), (0,), (5,), "f8")
     with (
         tailrace.LocalCluster(1) as cluster,

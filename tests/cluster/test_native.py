@@ -53,7 +53,7 @@ def test_a_c_host_keeps_its_signals_locale_and_traps_while_the_bridge_works_behi
     assert int(seen.pop("alarms")) > 0
     assert seen == {
         "ready": "1",
-        "threads": "2",
+        "threads": "3",
         "status": "0",
         "nbytes": "240",
         "awaited": "1",

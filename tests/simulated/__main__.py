@@ -18,7 +18,9 @@ def show(now, end, item):
     if end is None:
         print(f"{now:8.3f} *** {item}")
     else:
-        print(f"{now:8.3f} {end.other.node} > {end.node}: {item[0] if item else 'closed'}"[:600])
+        print(
+            f"{now:8.3f} {end.other.node} > {end.node}: {item[0] if isinstance(item, tuple) else item}"[:600]
+        )
 
 
 if __name__ == "__main__":

@@ -5,12 +5,13 @@ storm faults overlap and may destroy every copy, so losses are allowed, but wron
 """
 
 import random
-from itertools import count
+from contextlib import ExitStack
+from itertools import count, product
 from unittest import mock
 
 from msgspec.structs import replace
 
-from tailrace.protocol.jobs import FOREVER
+from tailrace.protocol import memory
 from tailrace.protocol.placement import Member
 from tailrace.scheduler.machine import Scheduler
 from tailrace.worker import relay
@@ -18,11 +19,14 @@ from tailrace.worker.machine import Store
 from tests.checker.judge import USED, Violation, judge
 from tests.checker.records import Excuses, Record
 from tests.simulated import users
+from tests.simulated.invariants import Invariants
 from tests.simulated.users import Canceller, Reader, Simulation, Submitter
 from tests.simulated.world import World
 
-LOST_TIMEOUT_TICKS = 150
 RANK_TIMEOUT_TICKS = 50
+MACHINE_BYTES = 1 << 40
+LONG_S = 45
+"""Longer than every timeout but that of a draining `close`."""
 ANALYSES = ("total", "chunked", "change", "rare", "corner", "salted")
 
 
@@ -37,14 +41,12 @@ class Cluster:
 
     def restart_scheduler(self):
         incarnation = 1000 + int(self.world.now * 1000)
-        self.scheduler = self.world.start(
-            "scheduler", Scheduler(incarnation, LOST_TIMEOUT_TICKS, RANK_TIMEOUT_TICKS)
-        )
+        self.scheduler = self.world.start("scheduler", Scheduler(incarnation, None, RANK_TIMEOUT_TICKS))
 
-    def add_worker(self):
+    def add_worker(self, limit_bytes=MACHINE_BYTES):
         number = next(self._numbers)
         machine = f"machine{number % self.machines if self.machines else number}"
-        member = Member(f"worker{number}", f"worker{number}", machine, 1 << 40)
+        member = Member(f"worker{number}", f"worker{number}", machine, 64 * MACHINE_BYTES, limit_bytes)
         self.workers.append(self.world.start(member.address, Store(member)))
 
     def live_workers(self):
@@ -63,10 +65,12 @@ class Cluster:
             and tally.present
         )
 
-    def submit(self, job, size, names):
-        return self.world.start(
-            f"submitter{job}", Submitter(self.world, job, users.job_spec(size, names))
-        ).machine
+    def submit(self, job, size, names, **options):
+        submitter = Submitter(self.world, job, users.job_spec(size, names), **options)
+        return self.world.start(f"submitter{job}", submitter).machine
+
+    def cancel(self, job):
+        return self.world.start(f"canceller{job}", Canceller(self.world, job, None)).machine
 
     def read(self, job, names, label=""):
         return [
@@ -104,7 +108,7 @@ class Faults:
             victims = [victim]
         for node in victims:
             self.world.kill(node, silently=True)
-        return lambda: [self.cluster.add_worker() for _ in victims]
+        return lambda: [(self.world.reboot(node), self.cluster.add_worker()) for node in victims]
 
     def fault_pause(self, victim):
         victim.paused = True
@@ -114,6 +118,15 @@ class Faults:
         peers = [node for node in self.cluster.live_workers() if node is not victim]
         groups = [[self.cluster.scheduler], self.ranks, peers, self.rng.sample(peers, min(1, len(peers)))]
         return self._cut(victim, self.rng.choice(groups))
+
+    def fault_partition(self, victim):
+        """Any two sides, so the scheduler may be on the small one, and some ranks with it."""
+        nodes = [node for node in self.world.nodes.values() if node.alive]
+        share = self.rng.choice([0.2, 0.5])
+        side = [node for node in nodes if node is victim or self.rng.random() < share]
+        cuts = {pair[::way] for pair in product(side, set(nodes).difference(side)) for way in (1, -1)}
+        self.world.cuts |= cuts
+        return lambda: self.world.heal(cuts)
 
     def fault_isolate(self, victim):
         return self._cut(victim, list(self.world.nodes.values()))
@@ -159,7 +172,11 @@ class Faults:
 def run(seed, trace=None):
     """Returns the violations. The same seed always gives the same run."""
     rng = random.Random(seed)
-    with mock.patch.object(relay, "FAN_IN", rng.choice([2, 16])):
+    with ExitStack() as patches:
+        patches.enter_context(mock.patch.object(relay, "FAN_IN", rng.choice([2, 16])))
+        if rng.random() < 0.3:  # The workers have room for only a few steps.
+            data_bytes = rng.choice([1500, 2500])
+            patches.enter_context(mock.patch.object(memory, "DATA_SHARE", data_bytes / MACHINE_BYTES))
         return _Scenario(rng, trace).run()
 
 
@@ -171,8 +188,17 @@ class _Scenario:
         world.trace = trace
         self.cluster = Cluster(world, rng.randint(2, 5), rng.choice([None, None, 2]))
         self.size = rng.choice([1, 3, 6])
-        buffer_bytes, beside = rng.choice([None, 300, 600]), rng.choice([None, None, "machine0"])
-        self.simulation = Simulation(world, self.size, rng.choice([0.1, 0.3, 1.0]), buffer_bytes, beside)
+        self.simulation = Simulation(
+            world,
+            self.size,
+            rng.choice([0.1, 0.3, 1.0]),
+            rng.choice([None, 300, 600]),
+            holds_gil=rng.random() < 0.25,
+            waits=rng.random() < 0.4,
+        )
+        self.invariants = Invariants(self.cluster, self.simulation, self.storm)
+        self.cut_short = False
+        """Whether the run ended amid a fault that may outlast `close`, or with a rank dead."""
         self.faults = Faults(self.cluster, self.simulation)
         self.names = tuple(sorted(rng.sample(ANALYSES, 3)))
         users.job_spec(self.size, self.names)  # Tracing draws too, but only the first time.
@@ -180,6 +206,9 @@ class _Scenario:
         users.draws.seed(rng.random())
 
     def run(self):
+        return self._run() + self.invariants.violations
+
+    def _run(self):
         world, cluster, simulation, rng = self.world, self.cluster, self.simulation, self.rng
         submitter = cluster.submit(100, self.size, self.names)
         if not world.run(20, lambda: submitter.done) or submitter.refusal:
@@ -190,7 +219,7 @@ class _Scenario:
         if not world.run(300, cluster.is_repaired):
             return [Violation("progress", None, "the cluster was never repaired")]
 
-        if self.storm and not cluster.scheduler.machine.catalogue.running():  # No process outlived it.
+        if self.storm and not cluster.scheduler.machine.catalogue.unfinished():  # No process outlived it.
             return self._recover_from_nothing()
         calm_from = simulation.position
 
@@ -202,14 +231,9 @@ class _Scenario:
 
         if not world.run(120, flowing):
             return [Violation("progress", None, f"no result after step {calm_from}")]
-        rank_dies = rng.random() < 0.2
-        simulation.last_step = simulation.position + 3
-        world.run(rng.uniform(0, 4 * simulation.period_s))
-        if rank_dies and (victim := rng.choice(simulation.nodes)).alive:
-            self.note(world.now, None, f"kill {victim}")
-            world.kill(victim)
-        elif rng.random() < 0.5:
-            self._one_fault()
+        if rng.random() < 0.1:
+            return self._cancel_the_last_job(readers)
+        self._end_the_run()
         world.run(
             200, lambda: all(reader.done for reader in readers) and not any(n.alive for n in simulation.nodes)
         )
@@ -217,7 +241,7 @@ class _Scenario:
         # With both keepers gone, nobody knows what the last of their results said.
         late = (
             []
-            if self.storm and any(lane.doubted for lane in lanes)
+            if self.storm and any(lane.forfeited for lane in lanes)
             else cluster.read(100, self.names, "late")
         )
         world.run(60, lambda: all(reader.done for reader in late))
@@ -227,13 +251,47 @@ class _Scenario:
         accepted = {put.step for log in record.ranks for put in log.puts if put.final == "accepted"}
         accepted |= {got.step for reader in readers for got in reader.reading.results if got.status in USED}
         excuses = Excuses(lost=self.storm, failed=frozenset(self.names if self.storm else ()))
-        if self.storm and all(
-            step < node.machine.notice.unknown_before < FOREVER
-            for node, closed in zip(simulation.nodes, simulation.closed, strict=True)
-            for step in (closed.undelivered if closed else ())
-        ):
-            excuses = replace(excuses, undelivered=True)  # Nobody is left who knows those steps' verdicts.
-        return judge(record, users.models(self.size, sorted(accepted)), excuses)
+        if self.cut_short or (self.storm and self.invariants.unknown_verdicts):
+            excuses = replace(excuses, undelivered=True)
+        return judge(record, users.models(self.size, sorted(accepted), self.storm), excuses)
+
+    def _end_the_run(self):
+        world, simulation, rng = self.world, self.simulation, self.rng
+        simulation.last_step = simulation.position + 3
+        world.run(rng.uniform(0, 4 * simulation.period_s))
+        dying = rng.choice([[], [], [], [rng.choice(simulation.nodes)], simulation.nodes])
+        gap_s = rng.choice([0, rng.uniform(-1, 1)])
+        for node in dying:
+            world.after(max(0, gap_s), self._kill_rank, node)
+        world.run(max(0, -gap_s))
+        if rng.random() < 0.6:
+            self.cut_short = self._one_fault() > LONG_S / 2
+
+    def _kill_rank(self, node):
+        if node.alive:
+            self.note(self.world.now, None, f"kill {node}")
+            self.world.kill(node)
+
+    def _cancel_the_last_job(self, readers):
+        """It does so under overload. What was published must be right, and the next job must run."""
+        world, task_s = self.world, self.world.task_s
+        world.task_s = 3 * self.simulation.period_s
+        world.run(self.rng.uniform(0, 10))
+        canceller = self.cluster.cancel(100)
+        if self.rng.random() < 0.5:
+            self._one_fault()
+        if not world.run(120, lambda: canceller.done and all(reader.done for reader in readers)):
+            return [Violation("progress", None, "the job was never cancelled")]
+        world.run(3)
+        world.task_s = task_s
+        late = self.cluster.read(100, self.names, "late")
+        world.run(60, lambda: all(reader.done for reader in late))
+        changed = [
+            Violation("whole", None, f"{first.reading.analysis}: a second reader got other results")
+            for first, second in zip(readers, late, strict=True)
+            if not self.storm and _contents(first) != _contents(second)
+        ]
+        return changed + self._recover_from_nothing()
 
     def _recover_from_nothing(self):
         self.cluster.submit(200, self.size, ("corner",))
@@ -255,10 +313,12 @@ class _Scenario:
             self.world.run(self.rng.uniform(0, 10 * self.world.delay_s))
         name, undo = self.faults.draw()
         self.note(self.world.now, None, name)
-        self.world.run(self.rng.choice([0.05, 1.5, 4]) * self.rng.uniform(0.5, 1.5))
+        lasting_s = self.rng.choice([0.05, 1.5, 4] * 3 + [LONG_S]) * self.rng.uniform(0.7, 1.5)
+        self.world.run(lasting_s)
         self.note(self.world.now, None, f"end of {name}")
         if undo:
             undo()
+        return lasting_s
 
     def _storm(self):
         for _ in range(self.rng.randint(2, 8)):
@@ -271,7 +331,13 @@ class _Scenario:
 
     def _come_and_go(self):
         job = 1000 + int(self.world.now * 1000) * 10
-        self.cluster.submit(job, self.size, ("total",))
-        self.world.after(
-            self.rng.uniform(0, 3), self.world.start, f"canceller{job}", Canceller(self.world, job, None)
-        )
+        priority, lasting_s = self.rng.choice([0, -1]), self.rng.uniform(0, 3)
+        self.cluster.submit(job, self.size, ("total",), priority=priority)
+        if self.rng.random() < 0.2:
+            self.world.hung.add(job)
+            lasting_s += 25
+        self.world.after(lasting_s, self.cluster.cancel, job)
+
+
+def _contents(reader):
+    return [(got.step, got.status, got.value) for got in reader.reading.results]

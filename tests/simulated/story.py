@@ -9,7 +9,7 @@ from tests.checker.records import Record
 from tests.simulated import users
 from tests.simulated.scenario import RANK_TIMEOUT_TICKS, Cluster
 from tests.simulated.users import Simulation
-from tests.simulated.world import World
+from tests.simulated.world import CLOSE, World
 
 SIZE = 4
 RANK_TIMEOUT_S = RANK_TIMEOUT_TICKS * TICK_S
@@ -74,7 +74,7 @@ class Story:
     def sever(self, end):
         """Only this end of the link sees it close."""
         del end.node.ends[end.link]
-        end.node.machine.lose(end.link)
+        end.node.machine.lose(end.link, CLOSE)
 
     def cut_off(self, rank):
         """It still reaches the scheduler."""

@@ -36,28 +36,29 @@ def test_one_rank_that_stays_cut_off_from_its_primary_gets_another(ways):
     assert story.world.run(45, lambda: any(got.status == "ok" and got.step > seen for got in story.results))
 
 
-def test_a_slow_dial_after_a_new_job_evicts_nobody():
+def test_a_slow_dial_in_a_new_epoch_evicts_nobody():
     story, dial, slowed = Story(), World._dial, []
 
-    def lose_two_tries(world, node, link, address):
-        dial(world, node, link, address)
+    def lose_two_tries(world, node, link, address, use):
+        dial(world, node, link, address, use)
         if (end := node.ends[link]).other.node in story.cluster.workers and node in story.cluster.workers:
             end.due = end.other.due = world.now + 2.2
             slowed.append(end)
 
     with mock.patch.object(World, "_dial", lose_two_tries):
-        story.submit(200, "corner")
+        story.scheduler.seal()
+        story.world.run(4)
     assert slowed
     assert story.scheduler.roster.evictions == 0
     assert story.finish() == []
 
 
-def test_the_workers_of_a_machine_that_is_cut_off_from_the_ranks_are_benched_together():
+def test_ranks_that_are_cut_off_from_a_machine_leave_all_of_its_workers_at_once():
     story = Story(workers=4, machines=2)
     cut_off = [node for node in story.cluster.workers if node.machine.member.machine == "machine0"]
     story.world.cuts |= {pair[::way] for pair in product(cut_off, story.simulation.nodes) for way in (1, -1)}
-    assert story.world.run(3, lambda: story.scheduler.placement.benched)
-    assert [member.machine for member in story.scheduler.placement.benched] == ["machine0"] * 2
+    assert story.world.run(3, lambda: {story.primary(rank) for rank in range(SIZE)}.isdisjoint(cut_off))
+    assert story.scheduler.roster.evictions == 0
 
 
 @pytest.mark.parametrize("epoch_s", [0.3, 0.7, 2])
@@ -68,11 +69,16 @@ def test_frequent_epochs_do_not_hide_a_cut(cut_from, epoch_s):
     others = others if cut_from == "workers" else story.simulation.nodes
     world.cuts |= {(victim, other)[::way] for other in others for way in (1, -1)}
     began = world.now
-    while not story.scheduler.placement.benched:
+
+    def avoided():
+        return victim not in map(story.primary, range(SIZE))
+
+    while not avoided():
         assert world.now - began < 4
-        story.scheduler._seal()
-        world.run(epoch_s, lambda: story.scheduler.placement.benched)
-    assert [member.id for member in story.scheduler.placement.benched] == [victim.name]
+        story.scheduler.seal()
+        world.run(epoch_s, avoided)
+    benched = [member.id for member in story.scheduler.placement.benched]
+    assert benched == ([victim.name] if cut_from == "workers" else [])
 
 
 @pytest.mark.parametrize("phase_s", [0, 0.1, 0.2, 0.3])
@@ -90,10 +96,10 @@ def test_ranks_may_dial_again_before_their_primary_has_seen_a_link_close(phase_s
 def test_a_rank_that_cannot_dial_its_primary_again_is_moved_before_its_run_ends(both_ends, barred_s):
     story = Story()
     rank, worker = story.simulation.nodes[2], story.primary(2)
-    (end,) = [end for end in worker.ends.values() if end.other.node is rank]
-    for side in (end, end.other)[: 1 + both_ends]:
-        story.sever(side)
     story.world.cuts |= (cuts := {(rank, worker), (worker, rank)})
+    for end in [end for end in worker.ends.values() if end.other.node is rank]:
+        for side in (end, end.other)[: 1 + both_ends]:
+            story.sever(side)
     story.world.run(barred_s)
     story.world.heal(cuts)
     story.world.run(15)
@@ -155,10 +161,12 @@ def test_the_next_run_waits_for_a_closing_rank_that_has_yet_to_hear_of_its_last_
     assert world.run(2, lambda: story.reader.done)
     simulation.nodes[0].paused = True
     world.run(1)
-    assert not any(node.machine.run for node in following.nodes)
+    assert not any(node.machine.enrolment for node in following.nodes)
     world.heal(cuts)
     world.resume(simulation.nodes[0])
-    assert world.run(2, lambda: all(simulation.closed) and all(node.machine.run for node in following.nodes))
+    assert world.run(
+        2, lambda: all(simulation.closed) and all(node.machine.enrolment for node in following.nodes)
+    )
     assert [closed.undelivered for closed in simulation.closed] == [[]] * SIZE
 
 
@@ -214,9 +222,9 @@ def test_a_patient_primary_that_is_cut_off_does_not_give_up_on_its_rank(factor):
     with mock.patch.object(Patience, "factor", lambda *_: factor):
         story = Story(workers=4)
         world, rank, worker = story.world, story.simulation.nodes[2], story.primary(2)
-        (end,) = [end for end in worker.ends.values() if end.other.node is rank]
-        story.sever(end)
-        story.sever(end.other)
+        for end in [end for end in worker.ends.values() if end.other.node is rank]:
+            story.sever(end)
+            story.sever(end.other)
         world.cuts |= (cuts := both_ways([worker], world.nodes.values()))
         world.run(RANK_TIMEOUT_S + 1)
         world.heal(cuts)

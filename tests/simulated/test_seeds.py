@@ -6,7 +6,8 @@ import pytest
 
 from tailrace.bridge.outbox import Outbox
 from tailrace.protocol.placement import Placement
-from tailrace.scheduler import catalogue
+from tailrace.scheduler import recovery
+from tailrace.scheduler.custody import Custody
 from tests.simulated import scenario
 
 BATCH = 25
@@ -28,15 +29,14 @@ def test_a_seed_replays_exactly():
 
 def _forget_once_confirmed(outbox, keys, confirm=Outbox.confirm):
     confirm(outbox, keys)
-    outbox.released(keys)
+    outbox.secured(keys)
 
 
 PLANTED = {
-    "the rank keeps no second copy": mock.patch.object(Outbox, "confirm", _forget_once_confirmed),
+    "silent workers are not waited for": mock.patch.object(Custody, "miss", lambda *_: None),
+    "a piece on one worker counts as safe": mock.patch.object(Outbox, "confirm", _forget_once_confirmed),
     "state and results have no second copy": mock.patch.object(Placement, "pair", lambda _, worker: [worker]),
-    "an analysis resumes behind its results": mock.patch.object(
-        catalogue.Catalogue, "_resumed", lambda _, lane, *__: lane
-    ),
+    "an analysis resumes behind its results": mock.patch.object(recovery, "resumed", lambda lane, *_: lane),
 }
 
 

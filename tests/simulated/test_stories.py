@@ -11,9 +11,10 @@ from tailrace.protocol import tasks
 from tailrace.protocol.ledger import Ledger
 from tailrace.protocol.machine import TICK_S
 from tailrace.protocol.messages import Died, Got, Hello, Key, Kind
-from tailrace.scheduler.admission import RECOVERY, Pace
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.scheduler.admission import RECOVERY
 from tailrace.scheduler.catalogue import RETAINED_JOBS
-from tailrace.scheduler.roster import FIRST_BENCH_TICKS
+from tailrace.scheduler.pace import Pace
 from tailrace.worker import machine
 from tailrace.worker.keeper import Keeper
 from tests.checker.judge import judge
@@ -30,7 +31,8 @@ def test_a_paused_simulation_keeps_its_run_though_its_ranks_are_moved(change):
     story = Story(analysis="corner")
     story.simulation.pause()
     before = story.scheduler.placement.primaries
-    story.submit(200, "total") if change == "job" else story.cluster.add_worker()
+    with mock.patch.multiple("tailrace.scheduler.catalogue", WORTHWHILE_BYTES=0, WORTHWHILE_SHARE=0):
+        story.submit(200, "total") if change == "job" else story.cluster.add_worker()
     story.world.run(12 * RANK_TIMEOUT_S)
     assert story.scheduler.placement.primaries != before
     assert not story.aborted
@@ -86,7 +88,9 @@ def test_a_restarted_simulation_replaces_one_whose_machines_lost_power():
     for node in restarted.nodes:
         node.machine.join = replace(node.machine.join, instance=f"{node.name} again")
     restarted.start()
-    assert story.world.run(2 * RANK_TIMEOUT_S, lambda: all(node.machine.run for node in restarted.nodes))
+    assert story.world.run(
+        2 * RANK_TIMEOUT_S, lambda: all(node.machine.enrolment for node in restarted.nodes)
+    )
     assert story.reader.done
     reader = story.submit(200, "corner")
     assert story.world.run(5, lambda: any(got.status == "ok" for got in reader.reading.results))
@@ -104,6 +108,8 @@ def test_close_returns_promptly_when_the_run_ends_before_the_ranks_have_heard():
         match item:
             case (Got(keys=[Key(kind=Kind.FAREWELL)]), _) if end.node in story.simulation.nodes:
                 stall({(end.node, end.other.node)})
+                if len(story.cluster.workers) == 2:
+                    story.cluster.add_worker()
             case (Hello(), _):
                 stall({(end.other.node, end.node)})
 
@@ -208,7 +214,7 @@ def unpublished_result_returns():
         assert world.run(10, lambda: world.cuts)
     seen = len(story.results)
     assert world.run(30, lambda: len(story.results) > seen + 3)
-    world.run(FIRST_BENCH_TICKS * TICK_S)  # From the bench it would hand everything over, and forget it.
+    world.run(TIMEOUTS.failover * TICK_S)  # From the bench it would hand everything over, and forget it.
     world.heal(cuts)
     assert world.run(60, cluster.is_repaired)
     world.kill(second)
@@ -242,7 +248,7 @@ def test_a_rank_that_is_behind_keeps_to_its_budget_when_a_larger_job_comes():
         submitter = cluster.submit(200, 5, ("total",))
         world.run(12)
     assert (submitter.done, submitter.refusal) == (True, "")
-    pool = simulation.nodes[2].machine.buffers.pool
+    pool = simulation.nodes[2].machine.enrolment.buffers.pool
     assert len(pool) * pool.size_bytes <= budget_bytes
 
 
@@ -292,7 +298,7 @@ def test_a_verdict_that_only_the_root_passed_on_is_not_turned_into_a_skip():
     heard = []
 
     def cut_as_a_verdict_reaches_the_root(now, end, item):
-        if heard or end.node is not root or not item or not isinstance(item[0], Ledger):
+        if heard or end.node is not root or not isinstance(item, tuple) or not isinstance(item[0], Ledger):
             return
         if new := set(item[0].notice.admitted) - set(root.machine.view.ledger.notice.admitted):
             heard.append(max(new))
@@ -302,9 +308,7 @@ def test_a_verdict_that_only_the_root_passed_on_is_not_turned_into_a_skip():
     world.trace = cut_as_a_verdict_reaches_the_root
     assert world.run(5, lambda: heard)
     (step,) = heard
-    assert world.run(
-        5, lambda: any(r.step == step and r.status == "accepted" for r, _ in simulation.receipts[0])
-    )
+    assert world.run(5, lambda: getattr(simulation.nodes[0].machine.outbox.parcels.get(step), "sent", False))
     world.kill(root)
     world.kill(simulation.nodes[3])
     cluster.restart_scheduler()
@@ -335,7 +339,7 @@ def test_close_does_not_wait_for_the_votes_of_a_paused_rank():
     world, simulation, paused = story.world, story.simulation, story.simulation.nodes[2]
     simulation.halted, paused.paused = {2}, True
     assert world.run(
-        10, lambda: simulation.receipts[0][-1][0].step in simulation.nodes[0].machine.notice.offers
+        10, lambda: simulation.receipts[0][-1][0].step in simulation.nodes[0].machine.enrolment.notice.offers
     )
     simulation.last_step = simulation.position + 1
     assert world.run(5, lambda: sum(map(bool, simulation.closed)) == SIZE - 1)

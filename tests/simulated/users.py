@@ -13,11 +13,13 @@ from tailrace.bridge.machine import Rank
 from tailrace.graph import compile_job, source
 from tailrace.protocol import arrays, documents
 from tailrace.protocol import messages as m
-from tailrace.protocol.machine import SCHEDULER, SUSPECT_TICKS, Machine
+from tailrace.protocol.machine import SCHEDULER, TICK_S, Machine
+from tailrace.protocol.timeouts import TIMEOUTS
 from tests.checker.judge import RunningSum
 from tests.checker.records import Closed, Got, Put, RankLog, Reading
 
-CLOSE_TIMEOUT_S = 120.0
+TURN_ROUNDS = 8
+"""How many of the network's delays a put waits at most for its thread to connect."""
 draws = random.Random()
 """Seeded by the scenario. It makes a result differ each time that it is computed."""
 
@@ -66,45 +68,59 @@ def job_spec(size, names):
         "corner": x[:, :1].sum(axis=1),
         "salted": x.map_blocks(_salted, dtype="int64").sum(axis=1),
     }
-    return compile_job("", {name: analyses[name] for name in names}, 20.0)
+    return compile_job("", {name: analyses[name] for name in names}, None)
 
 
 class OfStep(NamedTuple):
     expected: object
+    may_warm_up: bool = False
     initial: None = None
 
     def advance(self, state, step):
         return self.expected(step)
 
     def objection(self, state, got):
+        if self.may_warm_up and got.status == "warmup":
+            return None
         return None if got.value == state else f"got {got.value}, and expected {state}"
 
 
-def models(size, accepted):
-    """`accepted` has the job's steps that were not skipped, which are the ones that a lag counts."""
+def models(size, accepted, lossy=False):
+    """`accepted` has the job's steps that were not skipped, which are the ones that a lag counts.
+
+    A lag that is carried as state warms up again after a loss, which only a `lossy` run may have.
+    """
     whole = cache(lambda step: total(size, step))
     two_before = dict(zip(accepted[2:], accepted, strict=False))
     return {
         "total": RunningSum(whole),
         "chunked": RunningSum(whole),
-        "change": OfStep(lambda step: whole(step) - whole(two_before[step]) if step in two_before else None),
+        "change": OfStep(
+            lambda step: whole(step) - whole(two_before[step]) if step in two_before else None, lossy
+        ),
         "rare": OfStep(lambda step: 3 * whole(step)),
         "corner": OfStep(lambda step: cell(0, step)),
     }
 
 
 class Simulation:
-    """Ranks that step at the same pace, but never quite together."""
+    """Ranks that step at the same pace, but never quite together.
 
-    def __init__(self, world, size, period_s, buffer_bytes=None, beside=None):
+    With `holds_gil`, a rank's thread runs only inside `put` and `close`.
+    With `waits`, each put asks for its verdict.
+    """
+
+    def __init__(
+        self, world, size, period_s, buffer_bytes=None, *, holds_gil=False, waits=False, name="rank"
+    ):
         self.world, self.size, self.period_s = world, size, period_s
+        self.holds_gil, self.waits = holds_gil, waits
         self.last_step = None
         self.nodes, self.receipts, self.closed = [], [[] for _ in range(size)], [None] * size
         for rank in range(size):
-            join = m.Join(f"rank{rank}", "", rank, size, declarations(size)[rank], buffer_bytes, 0.2)
-            self.nodes.append(
-                world.start(f"rank{rank}", Rank(join, beside if rank == 0 and beside else "sim"))
-            )
+            blocks, machine = declarations(size)[rank], f"sim{rank // 3}"
+            join = m.Join(f"{name}{rank}", "", rank, size, blocks, buffer_bytes, 0.2, machine)
+            self.nodes.append(world.start(f"{name}{rank}", Rank(join)))
 
     @property
     def position(self):
@@ -130,34 +146,45 @@ class Simulation:
             return
         if self.last_step is not None and node.machine.position >= self.last_step:
             node.machine.close()
+            if self.holds_gil:
+                self.world.give_turn(node)
             self._await_close(rank, self.world.now)
             return
         node.machine.statics.keep({"mesh": np.full(length(rank), 3)})
-        receipt, cut, piece = node.machine.begin()
+        if self.holds_gil and not node.machine.has_voted:
+            self.world.give_turn(node)
+        receipt, reservation = node.machine.begin()
         self.receipts[rank].append((receipt, receipt.status))
-        self.world.after(self.world.rng.uniform(0, 0.002), self._finish, rank, due, receipt.step, cut, piece)
+        self.world.after(self.world.rng.uniform(0, 0.002), self._finish, rank, due, receipt.step, reservation)
 
-    def _finish(self, rank, due, step, cut, piece):
+    def _finish(self, rank, due, step, reservation):
         node = self.nodes[rank]
-        if cut and node.alive:
-            node.machine.finish(
-                step, step / 2, cut.copy({"x": np.full(length(rank), cell(rank, step))}, piece), piece
-            )
-        self.world.flush_soon(node)
-        self._schedule(rank, due + self.period_s)
+        if reservation and node.alive:
+            arrays = {"x": np.full(length(rank), cell(rank, step))}
+            node.machine.finish(step, step / 2, reservation.cut.copy(arrays, reservation.piece, step, rank))
+            if self.waits:
+                node.machine.outbox.awaited = step
+        if self.holds_gil and node.alive:
+            self.world.give_turn(node)
+            self.world.after(2 * self.world.delay_s, self._end_turn, rank, due, TURN_ROUNDS)
+        else:
+            self.world.flush_soon(node)
+            self._schedule(rank, due + self.period_s)
+
+    def _end_turn(self, rank, due, rounds):
+        if rounds and self.nodes[rank].machine.is_connecting:
+            self.world.after(self.world.delay_s, self._end_turn, rank, due, rounds - 1)
+        else:
+            self.nodes[rank].paused = True
+            self._schedule(rank, due + self.period_s)
 
     def _await_close(self, rank, began):
         node = self.nodes[rank]
         self.world.flush(node)
-        if node.machine.closed_cleanly or self.world.now - began > CLOSE_TIMEOUT_S:
+        if node.alive and node.machine.is_closed(firm=False):
             outbox = node.machine.outbox
-            self.closed[rank] = Closed(
-                outbox.totals["accepted"],
-                outbox.totals["skipped"],
-                outbox.undelivered(),
-                self.world.now - began,
-                CLOSE_TIMEOUT_S / 2,
-            )
+            totals, took_s = (outbox.totals["accepted"], outbox.totals["skipped"]), self.world.now - began
+            self.closed[rank] = Closed(*totals, outbox.undelivered(), took_s, TIMEOUTS.drain * TICK_S)
             self.world.kill(node)
         elif node.alive:
             self.world.after(0.02, self._await_close, rank, began)
@@ -216,17 +243,20 @@ class Analyst(Machine):
 class Submitter(Analyst):
     patience_ticks = 100
 
-    def __init__(self, world, job, spec):
+    def __init__(self, world, job, spec, priority=0, replaces=None):
         super().__init__(world)
+        self.priority, self.replaces, self.answer = priority, replaces, None
         self.job, self.spec, self.refusal, self._packed = job, spec, None, None
 
     def question(self):
         if self.overview.open_run and not self._packed:
-            self._packed = documents.pack(replace(self.spec, run=self.overview.open_run, name=str(self.job)))
-        return (SCHEDULER, m.Submit(self.job), self._packed) if self._packed else None
+            name = str(self.replaces or self.job)
+            self._packed = documents.pack(replace(self.spec, run=self.overview.open_run, name=name))
+        request = m.Submit(self.job, self.priority, bool(self.replaces))
+        return (SCHEDULER, request, self._packed) if self._packed else None
 
     def answered(self, message, payload):
-        self.done, self.refusal = True, message.refusal
+        self.done, self.refusal, self.answer = True, message.refusal, message
 
 
 class Canceller(Submitter):
@@ -235,7 +265,7 @@ class Canceller(Submitter):
 
 
 class Reader(Analyst):
-    patience_ticks = SUSPECT_TICKS
+    patience_ticks = TIMEOUTS.suspect
 
     def __init__(self, world, lane, name):
         super().__init__(world)

@@ -1,7 +1,8 @@
 """A seeded network and clock, in place of the shell that runs the production state machines.
 
 Links behave like TCP: ordered, delayed at random, stalled by a cut and resumed when it heals. A link that
-is reset or whose process dies drops whatever was still on its way.
+is reset or whose process dies drops whatever was still on its way. After a long cut each end gives the link
+up, unless it is a lifeline.
 """
 
 import heapq
@@ -10,27 +11,32 @@ from itertools import count
 
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
-from tailrace.net.connection import CONNECT_TIMEOUT_S
-from tailrace.protocol.machine import EXECUTOR, SCHEDULER, TICK_S, Chore, Dial, Machine, Send
-from tailrace.protocol.messages import Died
+from tailrace.protocol import tasks
+from tailrace.protocol.machine import EXECUTOR, SCHEDULER, TICK_S, Chore, Dial, Ending, Machine, Send, Use
+from tailrace.protocol.messages import Died, Stuck
+from tailrace.protocol.timeouts import TIMEOUTS
 
-CLOSE = None
+CONNECT_TIMEOUT_S, HANDSHAKE_TIMEOUT_S, KEEPALIVE_S = 3.0, 20.0, 30.0
+CLOSE = Ending.CLOSED
+OPEN = "open"
+"""A link carries these, the other endings, and pairs of a message and a payload."""
 
 
 class End:
     """One end of a link. `inbox` has what is on its way to it, with the earliest time of arrival."""
 
-    __slots__ = ("due", "inbox", "link", "node", "other", "waking")
+    __slots__ = ("due", "inbox", "link", "node", "other", "stalled_at", "unsent", "use", "waking")
 
-    def __init__(self, node, link):
-        self.node, self.link, self.other = node, link, None
+    def __init__(self, node, link, use=Use.PLAIN):
+        self.node, self.link, self.use, self.other = node, link, use, None
+        self.unsent, self.stalled_at = None, None
         self.inbox, self.due, self.waking = deque(), 0.0, False
 
 
 class Node:
     def __init__(self, world, name, machine, host=None):
         self.world, self.name, self.machine, self.host = world, name, machine, host
-        self.alive, self.paused = True, False
+        self.alive, self.paused, self.powered = True, False, True
         self.ends, self.heard, self.accepted = {}, set(), count(1)
         self.flush_due = False
         self.executors = []
@@ -46,8 +52,16 @@ class Executor(Machine):
     def __init__(self, world):
         super().__init__()
         self.world, self.runner, self.busy, self.node = world, Runner(), False, None
+        self.lane = None
 
     def receive(self, link, message, payload):
+        if isinstance(message, tasks.Load):
+            (end,) = self.node.ends.values()
+            feeders = self.node.host.machine.feeders.items()
+            self.lane = next((lane for lane, feeder in feeders if feeder.link == end.other.link), None)
+            if (self.node.host.name, self.lane) in self.world.unfit:
+                self.send(1, tasks.Loaded(message.epoch, "module 'halden' is missing"))
+                return
         self.runner.receive(message, payload)
 
     def closed(self, link, ending):
@@ -61,14 +75,23 @@ class Executor(Machine):
             self.send(1, *output)
         if not self.busy and self.runner.next_step() is not None:
             self.busy = True
-            self.world.after(self.world.rng.expovariate(1 / self.world.task_s), self._work)
+            task_s = self.world.lane_task_s.get(self.lane, self.world.task_s)
+            self.world.after(self.world.rng.expovariate(1 / task_s), self._work, self.world.now, False)
 
-    def _work(self):
-        self.busy = False
-        if self.node.alive:
+    def _work(self, began, stuck):
+        if not self.node.alive:
+            return
+        hung = self.lane in self.world.hung
+        is_stuck = hung and self.world.now - began >= TIMEOUTS.stuck * TICK_S
+        if is_stuck != stuck:
+            self.send(1, Stuck(is_stuck))
+        if hung:
+            self.world.after(0.5, self._work, began, is_stuck)
+        else:
+            self.busy = False
             for output in self.runner.work():
                 self.send(1, *output)
-            self.world.flush(self.node)
+        self.world.flush(self.node)
 
 
 class World:
@@ -78,7 +101,11 @@ class World:
         self.nodes = {}
         self.cuts = set()
         """Pairs of nodes: nothing gets from the first to the second."""
+        self.lane_task_s, self.hung, self.unfit = {}, set(), set()
+        """Lanes with a pace of their own, lanes that hang, and each worker with a lane it cannot load."""
         self.trace = None
+        self.check = lambda node: None
+        """Runs after each batch of events on a node."""
         self._events, self._order = [], count()
         self._stalled = []
 
@@ -105,12 +132,16 @@ class World:
 
     def kill(self, node, silently=False):
         """A machine that loses power closes no link."""
-        node.alive = False
+        node.alive, node.powered = False, not silently
         for end in list(node.ends.values()):
             if not silently:
                 self._close(end)
         for executor in node.executors:
             executor.alive = False
+
+    def reboot(self, node):
+        """Its machine is back, and resets whatever is sent to the dead process."""
+        self.kill(node)
 
     def kill_executor(self, executor):
         executor.alive = False
@@ -127,6 +158,15 @@ class World:
     def resume(self, node):
         node.paused = False
         self.heal(())
+
+    def give_turn(self, node):
+        """Lets a paused node read at once what has come, as a rank's thread does inside `put`."""
+        node.paused = False
+        own = [end for end in self._stalled if end.node is node]
+        self._stalled = [end for end in self._stalled if end.node is not node]
+        for end in own:
+            self._deliver(end)
+        self.tick(node)
 
     def heal(self, cuts):
         self.cuts.difference_update(cuts)
@@ -145,16 +185,21 @@ class World:
             return
         for action in node.machine.flush(self.now):
             if type(action) is Dial:
-                self._dial(node, action.link, action.address)
+                self._dial(node, *action)
             elif type(action) is Chore:
                 self.after(self._delay(), self._do, node, action.work)
             elif (end := node.ends.get(action.link)) is None:
                 continue
             elif type(action) is Send:
-                message = action.message if end.other.node.host else self._recode(node, end, action.message)
-                self._post(end.other, (message, bytes(action.payload)))
+                local = node.host or end.other.node.host
+                message = action.message if local else self._recode(node, end, action.message)
+                if end.unsent is None:
+                    self._post(end.other, (message, bytes(action.payload)))
+                else:
+                    end.unsent.append((message, bytes(action.payload)))
             else:
                 self._close(end)
+        self.check(node)
 
     def _do(self, node, work):
         work()
@@ -171,29 +216,60 @@ class World:
         if node.alive:
             self.after(TICK_S, self._tick, node)
             if not node.paused:
-                heard, node.heard = node.heard, set()
-                node.machine.tick(heard)
-                self.flush(node)
+                self.tick(node)
 
-    def _dial(self, node, link, address):
+    def tick(self, node):
+        heard, node.heard = node.heard, set()
+        node.machine.tick(heard)
+        self.flush(node)
+
+    def _dial(self, node, link, address, use):
         if address == EXECUTOR:
             target = Node(self, f"{node.name}/executor{link}", Executor(self), host=node)
             target.machine.node = target
             node.executors = [each for each in node.executors if each.alive] + [target]
         else:
             target = self.nodes.get("scheduler" if address == SCHEDULER else address)
-        mine = node.ends[link] = End(node, link)
-        barred = (node, target) in self.cuts or (target, node) in self.cuts
+        mine = node.ends[link] = End(node, link, use)
+        barred = (
+            (node, target) in self.cuts
+            or (target, node) in self.cuts
+            or not (target is None or target.powered)
+        )
         if target is None or not target.alive or barred:
             mine.other = End(Node(self, "nowhere", None), 0)
             mine.other.other = mine
-            self.after(CONNECT_TIMEOUT_S if barred else self._delay(), self._refuse, mine)
+            ending = Ending.UNKNOWN if barred else Ending.REFUSED
+            self.after(CONNECT_TIMEOUT_S if barred else self._delay(), self._post, mine, ending)
             return
-        mine.other = theirs = End(target, next(target.accepted))
+        mine.other = theirs = End(target, next(target.accepted), use)
         theirs.other, target.ends[theirs.link] = mine, theirs
+        if address != EXECUTOR:
+            mine.unsent = []
+            self._shake_hands(mine, self.now + HANDSHAKE_TIMEOUT_S)
 
-    def _refuse(self, end):
-        self._post(end, CLOSE)
+    def _shake_hands(self, end, deadline):
+        if not end.other.node.paused:
+            self._post(end, OPEN)
+        elif self.now < deadline:
+            self.after(TICK_S, self._shake_hands, end, deadline)
+        else:
+            self._give_up(end)
+
+    def _give_up(self, end):
+        """This end times out. The other is reset once it can be reached."""
+        if end.node.ends.get(end.link) is end and end.node.alive:
+            self._close(end)
+            end.node.ends[end.link] = husk = End(end.node, end.link)
+            husk.other = End(Node(self, "nowhere", None), 0)
+            husk.other.other = husk
+            self._post(husk, Ending.UNKNOWN)
+
+    def _keep_alive(self, end, stalled_at):
+        if end.stalled_at == stalled_at and (end.other.node, end.node) in self.cuts:
+            for side in (end, end.other):
+                if side.use is not Use.LIFELINE:
+                    self._give_up(side)
 
     def _close(self, end):
         del end.node.ends[end.link]
@@ -221,14 +297,23 @@ class World:
                 self.after(due - self.now, self._deliver, end)
                 return
             if node.paused or (end.other.node, node) in self.cuts:
+                if not node.paused and end.stalled_at is None:
+                    end.stalled_at = self.now
+                    self.after(KEEPALIVE_S, self._keep_alive, end, self.now)
                 self._stalled.append(end)
                 return
             end.inbox.popleft()
+            end.stalled_at = None
             if self.trace:
                 self.trace(self.now, end, item)
-            if item is CLOSE:
+            if item is OPEN:
+                unsent, end.unsent = end.unsent, None
+                for each in unsent:
+                    self._post(end.other, each)
+                node.machine.opened(end.link)
+            elif isinstance(item, Ending):
                 del node.ends[end.link]
-                node.machine.lose(end.link)
+                node.machine.lose(end.link, item)
             else:
                 node.heard.add(end.link)
                 node.machine.deliver(end.link, *item)

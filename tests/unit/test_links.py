@@ -134,7 +134,6 @@ def test_a_local_timeout_behind_unread_bytes_proves_nothing():
 
 def test_the_kernel_does_not_give_a_lifeline_up():
     own = (link := Link(Use.LIFELINE)).connection._socket
-    assert not own.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
     assert own.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) > 21 * 86_400_000
     on_loop(link.connection.close)
 

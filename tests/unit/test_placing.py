@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from tailrace.protocol.placement import Member
+from tailrace.protocol.placement import Member, Placement
 from tailrace.scheduler import placing
 
 RANKS = 512
@@ -18,7 +18,7 @@ def uneven(seed):
 
 
 def afresh(sizes, workers):
-    return placing.primaries([None] * len(sizes), sizes, workers)
+    return placing.primaries([None] * len(sizes), sizes, [1] * workers)
 
 
 def heaviest(owners, sizes):
@@ -34,13 +34,13 @@ def test_uneven_bytes_are_spread_evenly_and_then_stay(workers):
     sizes = uneven(workers)
     owners = afresh(sizes, workers)
     assert heaviest(owners, sizes) < 1.1 / workers
-    assert placing.primaries(owners, sizes, workers) == owners
+    assert placing.primaries(owners, sizes, [1] * workers) == owners
 
 
 def test_a_job_on_one_workers_ranks_is_spread_over_all():
     before = afresh([0] * 64, 4)
     sizes = [1_000_000 * (owner == 0) for owner in before]
-    assert heaviest(placing.primaries(before, sizes, 4), sizes) == 1 / 4
+    assert heaviest(placing.primaries(before, sizes, [1] * 4), sizes) == 1 / 4
 
 
 def test_neighbouring_ranks_share_a_worker():
@@ -52,7 +52,7 @@ def test_neighbouring_ranks_share_a_worker():
 def test_all_survivors_share_a_lost_workers_ranks_and_no_other_rank_moves(workers, sizes):
     before = afresh(sizes, workers)
     kept = [None if owner == workers - 1 else owner for owner in before]
-    after = placing.primaries(kept, sizes, workers - 1)
+    after = placing.primaries(kept, sizes, [1] * (workers - 1))
     assert [rank for rank, owner in enumerate(kept) if owner not in (None, after[rank])] == []
     assert heaviest(after, sizes) / heaviest(before, sizes) == pytest.approx(1 + 1 / (workers - 1), abs=0.05)
 
@@ -61,7 +61,7 @@ def test_all_survivors_share_a_lost_workers_ranks_and_no_other_rank_moves(worker
 def test_a_new_worker_takes_its_share_and_little_else_moves(workers):
     sizes = uneven(workers)
     before = afresh(sizes, workers)
-    after = placing.primaries(before, sizes, workers + 1)
+    after = placing.primaries(before, sizes, [1] * (workers + 1))
     moved = sum(size for size, old, new in zip(sizes, before, after, strict=True) if old != new)
     taken = sum(size for size, owner in zip(sizes, after, strict=True) if owner == workers)
     assert taken == pytest.approx(sum(sizes) / (workers + 1), rel=0.15)
@@ -89,9 +89,27 @@ def test_second_copies_move_to_a_second_machine_when_one_comes():
 
 
 def test_results_stay_with_a_worker_that_has_them_and_new_ones_go_elsewhere():
-    assert placing.keepers([[2, 0], [None, 1], []], 3) == [2, 1, 0]
+    assert placing.keepers([[2, 0], [None, 1], []], Placement(weights=[1, 1, 1])) == [2, 1, 0]
 
 
 def test_workers_without_a_limit_split_what_is_left_of_their_machine():
     members = [Member("", "", *each) for each in [("a", 1000, 200), ("a", 1000), ("a", 1000), ("b", 1000)]]
     assert [member.memory_limit_bytes for member in placing.with_limits(members)] == [200, 300, 300, 800]
+
+
+def test_bytes_follow_the_weights():
+    sizes, weights = uneven(1), [1, 1, 0.5, 0]
+    owners = placing.primaries(afresh(sizes, 4), sizes, weights)
+    loads = [sum(size for size, owner in zip(sizes, owners, strict=True) if owner == w) for w in range(4)]
+    assert loads == pytest.approx([weight * sum(sizes) / 2.5 for weight in weights], rel=0.1)
+
+
+def test_ranks_avoid_the_workers_that_they_cannot_reach_and_others_fill_those():
+    sizes = [1000] * 16
+    owners = placing.primaries(afresh(sizes, 4), sizes, [1] * 4, {rank: {0, 1} for rank in range(8)})
+    assert set(owners[:8]) == {2, 3}
+    assert set(Counter(owners).values()) == {4}
+
+
+def test_only_able_workers_hold_second_copies():
+    assert placing.standbys([1, 2, 0], "abc", able={0, 1}) == [1, 0, 0]

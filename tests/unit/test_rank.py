@@ -1,37 +1,52 @@
-"""A rank's state machine, on orders of events that real processes meet only now and then."""
+"""A rank's state machine: events in and actions out, in orders that real processes meet only now and then."""
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tailrace.bridge.machine import Rank
 from tailrace.protocol import messages as m
 from tailrace.protocol.arrays import Block
 from tailrace.protocol.jobs import Read, Steps
 from tailrace.protocol.ledger import Notice
-from tailrace.protocol.machine import Chore, Dial, Send
+from tailrace.protocol.machine import Chore, Dial, Ending, Hangup, Send, Use
+from tailrace.protocol.tiles import Term
+from tailrace.protocol.timeouts import TIMEOUTS
 
 BLOCKS = {"x": Block((8,), (4,), (4,), "float32"), "mesh": Block((8,), (4,), (4,), "float32", static=True)}
-TERMS = [m.Term(-1, Steps(), [Read("x", ((4, 8, 1),))])]
+WHOLE = Term(1, -1, Steps(), [Read("x", ((4, 8, 1),))])
+CORNER = Term(2, -2, Steps(), [Read("x", ((4, 5, 1),))], priority=1)
+MESH = Term(1, -1, Steps(), [Read("mesh", ((4, 8, 1),))])
 VALUES = np.arange(4, dtype="float32")
-PIECE = m.Key(m.Kind.PIECE, 0, 1)
-OFFERED = Notice(epoch=1, serial=1, offers=[0])
-ADMITTED = Notice(epoch=1, serial=2, admitted=[0], live=[0])
+STATIC = m.Key(m.Kind.PIECE, -1, 1)
+
+
+def piece(step):
+    return m.Key(m.Kind.PIECE, step, 1, readers=(1,))
+
+
+def admitted(*steps, **changes):
+    lists = dict.fromkeys(("admitted", "leased", "uncommitted", "kept"), list(steps))
+    return Notice(**lists | changes)
 
 
 class Driven:
-    """Rank 1 of 2, attached to the worker "old", with a yes vote on step 0."""
+    """Rank 1 of 2, with the primary "old", the standby "spare", and yes votes on the offers."""
 
-    def __init__(self, terms=TERMS):
-        self.rank = Rank(m.Join("one", "", 1, 2, BLOCKS, None, 0.2), "sim")
-        self.links = {}
+    def __init__(self, terms=(WHOLE,), offers=(0,), buffer_bytes=None):
+        self.rank = Rank(m.Join("one", "", 1, 2, BLOCKS, buffer_bytes, 0.2))
+        self.links, self.actions, self.epoch, self.serial = {}, [], 1, 0
         self.flush()
-        self.hear("scheduler", m.Directions("run", 1, "old"))
+        self.hear("scheduler", m.Directions("run", 1, ["old", "spare"]))
         self.flush()
-        self.hear("old", m.Route(1, "old", terms), OFFERED)
+        self.hear("old", m.Assignment(1, 1, list(terms)), Notice(offers=list(offers)))
         self.flush()
 
     def hear(self, address, *messages):
         for message in messages:
+            if isinstance(message, Notice):
+                self.serial += 1
+                message = replace(message, epoch=self.epoch, serial=self.serial)
             self.rank.deliver(self.links[address], message, b"")
 
     def flush(self, kind=m.Copy, chores=True):
@@ -40,20 +55,32 @@ class Driven:
             for chore in due:
                 chore.work()
             actions = actions + (latest := self.rank.flush(0.0))
-        self.links |= {action.address: action.link for action in actions if isinstance(action, Dial)}
+        for dial in (action for action in actions if isinstance(action, Dial)):
+            self.links[f"{dial.address} bulk" if dial.use is Use.BULK else dial.address] = dial.link
+            self.rank.opened(dial.link)
+        self.actions = actions
         return [action for action in actions if isinstance(action, Send) and isinstance(action.message, kind)]
 
+    def sent(self, kind):
+        return [action.message for action in self.flush(kind)]
+
     def put(self, meanwhile=lambda: None):
-        receipt, cut, piece = self.rank.begin()
+        receipt, reservation = self.rank.begin()
         meanwhile()
-        self.rank.finish(receipt.step, 0.0, cut.copy({"x": VALUES}, piece), piece)
+        self.rank.finish(
+            receipt.step, 0.0, reservation.cut.copy({"x": VALUES}, reservation.piece, receipt.step, 1)
+        )
         return receipt
 
-    def ask_the_scheduler(self):
-        self.hear("old", m.Beat(doubt=True))
-        for _ in range(2):
+    def fail_over(self, terms=(WHOLE,)):
+        self.epoch += 1
+        self.hear("spare", m.Route(self.epoch, ["new", "spare"]))
+        self.flush()
+        self.hear("new", m.Route(self.epoch, ["new", "spare"]), m.Assignment(self.epoch, 1, list(terms)))
+
+    def tick(self, ticks):
+        for _ in range(ticks):
             self.rank.tick(set())
-        assert self.flush(m.Join)
 
 
 @pytest.fixture
@@ -62,126 +89,228 @@ def driven():
 
 
 def test_a_step_admitted_during_its_copy_is_sent_at_once(driven):
-    driven.put(meanwhile=lambda: (driven.hear("old", ADMITTED), driven.flush()))
-    assert [(sent.message.key, bytes(sent.payload)) for sent in driven.flush()] == [(PIECE, VALUES.tobytes())]
-
-
-def test_a_step_put_during_a_move_is_accepted_only_once_the_new_primary_has_it(driven):
-    driven.hear("old", ADMITTED)
-    driven.ask_the_scheduler()
-    driven.hear("scheduler", m.Directions("run", 2, "new"))
-    driven.hear("old", m.Route(2, "new"))
-    receipt = driven.put()
-    assert (receipt.status, receipt.nbytes) == ("pending", VALUES.nbytes)
-    driven.flush()
-    driven.hear("new", m.Route(2, "new", TERMS))
+    driven.put(meanwhile=lambda: (driven.hear("old", admitted(0)), driven.flush()))
     (sent,) = driven.flush()
-    assert (sent.link, bytes(sent.payload)) == (driven.links["new"], VALUES.tobytes())
+    assert (sent.link, sent.message.key) == (driven.links["old bulk"], piece(0))
+    assert bytes(sent.payload) == VALUES.tobytes()
+
+
+def test_one_workers_copy_does_not_make_a_step_accepted_and_its_commit_does(driven):
+    driven.hear("old", admitted(0))
+    receipt = driven.put()
+    assert driven.sent(m.Secure) == []
+    driven.hear("old", m.Got([piece(0)]))
+    driven.flush()
     assert receipt.status == "pending"
-    driven.hear("new", m.Got([PIECE]))
+    driven.hear("old", admitted(0, reached=1, uncommitted=[]))
+    assert receipt.status == "accepted"
+    assert driven.rank.outbox.held() == [0], "a lag still needs it"
+
+
+def test_a_step_that_is_waited_for_is_accepted_only_with_the_earlier_pieces_on_two_workers():
+    driven = Driven(offers=[0, 1])
+    driven.hear("old", admitted(0, 1))
+    receipts = [driven.put(), driven.put()]
+    driven.rank.outbox.awaited = 1
+    assert [each.keys for each in driven.sent(m.Secure)] == [[piece(0)], [piece(1)]]
+    for key, expected in ((piece(1), "pending"), (piece(0), "accepted")):
+        driven.hear("old", m.Secured([key]))
+        driven.flush()
+        assert [receipt.status for receipt in receipts] == [expected] * 2
+
+
+def test_a_step_is_not_accepted_before_an_earlier_one_has_its_verdict():
+    driven = Driven(offers=[0, 1])
+    driven.hear("old", admitted(1, offers=[0]))
+    _, receipt = driven.put(), driven.put()
+    driven.rank.outbox.awaited = 1
+    driven.flush()
+    driven.hear("old", m.Secured([piece(1)]))
+    driven.flush()
+    assert receipt.status == "pending"
+    driven.hear("old", admitted(1, reached=2))
+    driven.flush()
     assert receipt.status == "accepted"
 
 
+def test_a_backlog_is_not_forwarded_but_a_long_lease_is():
+    driven = Driven(offers=[0, 1], buffer_bytes=2 * VALUES.nbytes)
+    driven.hear("old", admitted(0, 1))
+    driven.put(), driven.put(), driven.flush()
+    driven.hear("old", admitted(0, 1, reached=2, offers=[2]))
+    assert driven.sent(m.Secure) == []
+    driven.hear("old", admitted(0, 1, reached=2, offers=[2], kept=[1]))
+    assert [each.keys for each in driven.sent(m.Secure)] == [[piece(0)]]
+
+
+def test_a_failover_needs_no_scheduler_and_offers_the_new_primary_what_the_rank_holds(driven):
+    driven.hear("old", admitted(0))
+    driven.put(), driven.flush()
+    driven.fail_over()
+    (have,) = driven.flush(m.Have)
+    assert (have.link, have.message.keys) == (driven.links["new bulk"], [piece(0)])
+    assert not any(isinstance(a, Dial) and a.address == "scheduler" for a in driven.actions)
+    driven.hear("new bulk", m.Want([piece(0), piece(7)]))
+    assert driven.sent(m.Copy | m.Lack)[1:] == [m.Lack([piece(7)])]
+
+
+def test_a_rank_never_closes_an_open_lifeline(driven):
+    lifeline = driven.links["old"]
+    driven.tick(10 * TIMEOUTS.stall)
+    driven.flush()
+    actions = driven.actions
+    driven.fail_over()
+    assert lifeline in [sent.link for sent in driven.flush(m.Detach)]
+    assert Hangup(lifeline) not in actions + driven.actions
+
+
+def test_a_rank_complains_to_its_standby_and_asks_the_scheduler_only_if_that_is_silent_too(driven):
+    driven.tick(TIMEOUTS.suspect + TIMEOUTS.beat)
+    assert {sent.link for sent in driven.flush(m.Complaint)} == {driven.links["spare"]}
+    driven.hear("spare", m.Beat())
+    driven.tick(TIMEOUTS.failover - 1)
+    assert driven.sent(m.Join) == []
+    driven.tick(1)
+    assert len(driven.sent(m.Join)) == 1
+
+
 def test_a_rank_vouches_for_an_epoch_only_once_it_has_its_contract(driven):
-    driven.ask_the_scheduler()
-    driven.hear("scheduler", m.Directions("run", 2, "old"))
+    driven.hear("spare", m.Route(2, ["old", "spare"]))
     driven.put()
-    assert [sent.message.epoch for sent in driven.flush(m.Standing)] == [1]
-    driven.hear("old", m.Route(2, "old", TERMS))
-    assert [sent.message.epoch for sent in driven.flush(m.Standing)] == [2]
+    assert [each.epoch for each in driven.sent(m.Standing)] == [1]
+    driven.hear("old", m.Assignment(2, 1, [WHOLE]))
+    assert [each.epoch for each in driven.sent(m.Standing)] == [2]
 
 
 def test_a_rank_votes_only_with_a_buffer_in_hand(driven):
-    driven.hear("old", Notice(epoch=1, serial=2, offers=[0, 1]))
-    assert all(1 not in sent.message.yes for sent in driven.flush(m.Standing, chores=False))
-    assert driven.flush(m.Standing)[-1].message.yes == {0, 1}
+    driven.hear("old", Notice(offers=list(range(6))))
+    assert all(5 not in sent.message.yes for sent in driven.flush(m.Standing, chores=False))
+    assert driven.sent(m.Standing)[-1].yes == set(range(6))
 
 
 def test_a_larger_contract_counts_once_the_promised_steps_have_room_for_it():
-    driven = Driven([m.Term(-2, Steps(), [Read("x", ((4, 5, 1),))])])
-    driven.hear("old", m.Route(2, "old", [*driven.rank.buffers.terms, *TERMS]))
-    driven.hear("old", Notice(epoch=2, offers=[0, 1]))
-    assert [sent.message.ready for sent in driven.flush(m.Standing, chores=False)] == [False]
+    driven = Driven([CORNER])
+    driven.hear("old", m.Assignment(1, 2, [CORNER, WHOLE]), Notice(offers=[0, 1]))
+    assert [sent.message.adopted for sent in driven.flush(m.Standing, chores=False)] == [1]
     assert driven.put().nbytes == VALUES.itemsize
-    assert driven.flush(m.Standing)[-1].message.ready
+    latest = driven.sent(m.Standing)[-1]
+    assert (latest.adopted, latest.since) == (2, 1)
     assert driven.put().nbytes == VALUES.nbytes
 
 
-def test_a_rank_that_closes_at_once_still_sends_its_static_array():
-    driven = Driven([m.Term(-1, Steps(), [Read("mesh", ((4, 8, 1),))])])
-    driven.hear("old", ADMITTED)
+@pytest.mark.parametrize("promise", ["not wanted", "lent"])
+def test_a_wider_contract_starts_after_the_step_that_the_simulation_has_been_promised(promise):
+    other = replace(WHOLE, lane=3, reads=[Read("y", ((0, 1, 1),))])
+    driven = Driven([WHOLE], offers=[0, 1])
+    driven.rank.join.blocks = driven.rank.enrolment.buffers._blocks = BLOCKS | {
+        "y": Block((1,), (0,), (1,), "f4")
+    }
+    assert not driven.rank.wants("y") if promise == "not wanted" else driven.rank.lend("x") is not None
+    driven.hear("old", m.Assignment(1, 2, [WHOLE, other]))
+    latest = driven.sent(m.Standing)[-1]
+    assert (latest.adopted, latest.since) == (2, 1)
+    assert driven.put().nbytes == VALUES.nbytes
+    assert driven.rank.wants("y")
+
+
+def test_only_the_lanes_that_a_step_is_offered_to_are_cut_and_the_most_urgent_go_first():
+    driven = Driven([WHOLE, CORNER], offers=[])
+    driven.hear("old", Notice(offers=[0, 1], withheld={0: [1]}))
+    driven.flush()
+    driven.hear("old", admitted(0, 1, withheld={0: [1]}))
+    assert [driven.put().nbytes, driven.put().nbytes] == [VALUES.itemsize, VALUES.nbytes]
+    tiles = [(sent.message.key.readers, bytes(sent.payload)) for sent in driven.flush()]
+    corner, rest = VALUES[:1].tobytes(), VALUES[1:].tobytes()
+    assert tiles == [((2,), corner), ((1, 2), corner), ((1,), rest)]
+
+
+def test_a_vote_does_not_count_for_lanes_that_its_cut_left_out():
+    driven = Driven([WHOLE, CORNER], offers=[])
+    driven.hear("old", Notice(offers=[0], withheld={0: [1]}))
+    assert driven.sent(m.Standing)[-1].yes == {0}
+    driven.hear("old", Notice(offers=[0]))
+    assert [(each.yes, each.no) for each in driven.sent(m.Standing)] == [(set(), {0})]
+
+
+def test_a_step_waits_for_its_static_array_though_the_rank_closes_at_once():
+    driven = Driven([MESH])
+    driven.hear("old", admitted(0))
     driven.rank.statics.keep({"mesh": VALUES})
-    assert driven.put().status == "accepted"
+    receipt = driven.put()
     driven.rank.close()
     (sent,) = driven.flush()
-    assert (sent.message.key, bytes(sent.payload)) == (m.Key(m.Kind.PIECE, -1, 1), VALUES.tobytes())
+    assert (sent.message.key, bytes(sent.payload), receipt.status) == (STATIC, VALUES.tobytes(), "pending")
+    driven.hear("old", m.Secured([STATIC]))
+    assert [each.key.kind for each in driven.sent(m.Copy)] == [m.Kind.FAREWELL]
+    assert receipt.status == "accepted"
 
 
-def test_a_job_that_a_lost_placement_had_too_gets_its_static_array_again():
-    terms = [m.Term(-1, Steps(), [Read("mesh", ((4, 8, 1),))])]
-    driven = Driven(terms)
+def test_a_static_array_is_offered_again_in_each_epoch_and_sent_again_to_a_job_that_returns():
+    driven = Driven([MESH])
     driven.rank.statics.keep({"mesh": VALUES})
     assert len(driven.flush()) == 1
-    driven.hear("old", m.Route(2, "old", []))
+    driven.hear("old", m.Secured([STATIC]))
+    driven.flush()
+    driven.fail_over([MESH])
+    assert driven.sent(m.Have | m.Copy) == [m.Have([STATIC])]
+    driven.hear("new", m.Assignment(2, 2, []))
     assert driven.flush() == []
-    driven.hear("old", m.Route(3, "old", terms))
+    driven.hear("new", m.Assignment(2, 3, [MESH]))
     assert [bytes(sent.payload) for sent in driven.flush()] == [VALUES.tobytes()]
 
 
 @pytest.mark.parametrize("put_first", [True, False])
 def test_a_step_whose_verdict_nobody_knows_is_not_called_skipped(driven, put_first):
     receipt = put_first and driven.put()
-    driven.hear("old", Notice(epoch=2, reached=5, unknown_before=5))
+    driven.hear("old", Notice(reached=5, unknown_before=5))
     assert (receipt or driven.put()).wait() == "pending"
     assert driven.rank.outbox.undelivered() == [0]
     assert driven.rank.begin()[0].status == "skipped", "it never voted for this one"
 
 
-def test_a_closing_rank_hands_over_large_steps_one_at_a_time_and_no_spent_one(driven, monkeypatch):
+def test_a_closing_rank_hands_over_large_steps_one_at_a_time_and_no_spent_one(monkeypatch):
     monkeypatch.setattr("tailrace.bridge.outbox.HANDOVER_BYTES", VALUES.nbytes)
-    keys = [m.Key(m.Kind.PIECE, step, 1) for step in range(3)]
-    driven.hear("old", Notice(epoch=1, serial=2, offers=[0, 1, 2]))
-    driven.flush()
-    driven.hear("old", Notice(epoch=1, serial=3, admitted=[0, 1, 2], live=[0, 1, 2]))
-    for _ in keys:
+    driven = Driven(offers=[0, 1, 2])
+    driven.hear("old", admitted(0, 1, 2))
+    for _ in range(3):
         driven.put()
     driven.flush()
-    driven.hear("old", m.Got(keys))
     driven.rank.close()
-    assert [sent.message.keys for sent in driven.flush(m.Release)] == [[keys[2]]]
-    driven.hear("old", Notice(epoch=1, serial=4, reached=3, admitted=[2], live=[1, 2]), m.Released([keys[2]]))
-    assert [sent.message.keys for sent in driven.flush(m.Release)] == [[keys[1]]]
-    driven.hear("old", m.Released([keys[1]]))
-    assert [sent.message.key.kind for sent in driven.flush()] == [m.Kind.FAREWELL]
+    assert [each.keys for each in driven.sent(m.Secure)] == [[piece(2)]]
+    driven.hear("old", admitted(1, 2, reached=3), m.Secured([piece(2)]))
+    assert [each.keys for each in driven.sent(m.Secure)] == [[piece(1)]]
+    driven.hear("old", m.Secured([piece(1)]))
+    assert [each.key.kind for each in driven.sent(m.Copy)] == [m.Kind.FAREWELL]
 
 
-@pytest.mark.parametrize(("admitted", "sent"), [([0, 1], [0, 1]), ([1], [1])])
-def test_a_step_is_not_sent_before_an_earlier_one_has_its_verdict(driven, admitted, sent):
-    """Or it could be accepted everywhere, and lose its lagged step when this rank dies."""
-    driven.hear("old", Notice(epoch=1, serial=2, offers=[0, 1]))
-    driven.flush()
-    driven.hear("old", Notice(epoch=1, serial=3, offers=[0], admitted=[1], live=[1]))
-    driven.put(), driven.put()
-    assert driven.flush() == []
-    driven.hear("old", Notice(epoch=1, serial=4, reached=2, admitted=admitted, live=admitted))
-    assert [each.message.key.step for each in driven.flush()] == sent
-
-
-def test_a_step_that_a_former_primary_never_confirmed_goes_again_before_later_ones(driven):
-    driven.hear("old", Notice(epoch=1, serial=2, offers=[0, 1]))
-    driven.flush()
-    driven.hear("old", Notice(epoch=1, serial=3, admitted=[0, 1], live=[0, 1]))
+@pytest.mark.parametrize(
+    ("cluster", "ticks"),
+    [("takes its steps", TIMEOUTS.drain), ("is silent", TIMEOUTS.abandon), ("refuses", TIMEOUTS.failover)],
+)
+def test_how_long_close_waits_for_a_pending_step(driven, cluster, ticks):
+    driven.hear("old", admitted(0))
     driven.put()
-    assert driven.flush()
-    driven.hear("old", m.Route(2, "new"))
-    driven.put()
-    driven.flush()
-    driven.hear("new", m.Route(2, "new", TERMS))
-    assert [each.message.key.step for each in driven.flush()] == [0, 1]
+    driven.rank.close()
+    waited = 0
+    while not driven.rank.is_closed(firm=False):
+        waited += 1
+        driven.tick(1)
+        driven.flush()
+        if cluster == "takes its steps":
+            driven.hear("old", m.Beat())
+        for link in driven.links.values() if cluster == "refuses" else ():
+            driven.rank.lose(link, Ending.REFUSED)
+    assert waited == pytest.approx(ticks, abs=1)
+    assert not driven.rank.is_closed(firm=True)
 
 
-def test_nobody_waits_for_a_step_whose_run_is_over(driven):
+def test_a_step_whose_run_is_over_stays_pending_as_does_one_that_others_may_have_had_accepted():
+    driven = Driven(offers=[0, 1])
     receipt = driven.put()
-    driven.hear("old", m.Route(2, ""))
-    assert receipt.wait() == "pending"
-    assert driven.rank.outbox.undelivered() == [0]
+    driven.hear("old", m.Route(2, None))
+    assert [receipt.wait(), driven.rank.begin()[0].wait(), driven.rank.begin()[0].wait()] == [
+        "pending",
+        "pending",
+        "skipped",
+    ]
+    assert driven.rank.outbox.undelivered() == [0, 1]

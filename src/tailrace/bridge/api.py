@@ -4,35 +4,38 @@ import atexit
 import os
 import secrets
 import socket
+import sys
 import threading
 from collections.abc import Mapping
 from dataclasses import dataclass
 from math import isfinite, prod
 from operator import index
-from time import perf_counter, sleep
+from time import perf_counter
 from typing import Any, Literal, Protocol, Self
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
-from tailrace.bridge.cutting import Arrays
+from tailrace.bridge.handover import Handover
 from tailrace.bridge.machine import Rank
+from tailrace.bridge.promptness import Promptness
 from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.shell import RankShell
 from tailrace.net import contact, loops
-from tailrace.protocol.arrays import Block
+from tailrace.protocol.arrays import Block, check_name
 from tailrace.protocol.documents import COPY_BYTES_PER_S
-from tailrace.protocol.messages import Join
+from tailrace.protocol.messages import MAX_RANKS, MAX_STEP, Join
 
 WAIT_SHARE = 0.75
 """Of `put_timeout`. The rest is for the thread to get a core again, which has taken 30 ms on a busy node."""
-CLOSE_TIMEOUT_S = 30
-DRAIN_TIMEOUT_S = 600
-"""By default, for steps that a live worker is still taking. Leaving sooner could lose accepted ones."""
+DEFAULT_WAIT_S = 0.009
+"""The most that a default `put` waits. It leaves a millisecond of the promised ten for waking up."""
 MIN_QUIET_S = 0.002
 MAX_QUIET_S = 0.05
-TURN_S = 0.005
-"""What the background thread is given on each step, if the solver holds the GIL between puts."""
+"""Sending competes with the ranks that are still copying, so it holds back for as long as the copy took."""
+TURN_S = 0.05
+"""The most that the background thread is given in a put, if the solver holds the GIL between puts."""
+FAILURE_CHARACTERS = 200
 
 
 class Communicator(Protocol):
@@ -58,7 +61,7 @@ class Summary:
     accepted: int
     skipped: int
     undelivered: list[int]
-    """Steps that are still pending, or that were accepted and now have only their worker's copy."""
+    """Steps that are still pending, so that they may be lost."""
 
 
 class Bridge:
@@ -74,6 +77,7 @@ class Bridge:
         comm: Communicator | None = None,
         put_timeout: float = 0.2,
         buffer_bytes: int | None = None,
+        first_step: int = 0,
     ) -> None:
         if comm is not None and rank is None and size is None:
             rank, size = comm.Get_rank(), comm.Get_size()
@@ -81,6 +85,12 @@ class Bridge:
             raise TypeError("pass either `comm`, or both `rank` and `size`")
         if not 0 <= index(rank) < index(size):
             raise ValueError(f"rank {rank} is not one of {size} ranks")
+        if size > MAX_RANKS:
+            raise ValueError(f"a run has {MAX_RANKS:,} ranks at most, not {size:,}")
+        if not 0 <= index(first_step) <= MAX_STEP // 2:
+            raise ValueError(f"first_step must be a step's number, from 0 up, not {first_step}")
+        if buffer_bytes is not None and not 0 <= buffer_bytes < 2**63:
+            raise ValueError(f"buffer_bytes must be a number of bytes, not {buffer_bytes}")
         if not (isfinite(put_timeout) and put_timeout > 0):
             raise ValueError(f"put_timeout must be a positive number of seconds, not {put_timeout}")
         if not isinstance(arrays, Mapping):
@@ -88,27 +98,28 @@ class Bridge:
         for name, block in arrays.items():
             if not isinstance(name, str) or not isinstance(block, Block):
                 raise TypeError(f"`arrays` maps names to tailrace.Block, but it has {name!r}: {block!r}")
+            check_name(name)
         self.rank, self.size, self.put_timeout = index(rank), index(size), float(put_timeout)
-        self._blocks = {str(name): block for name, block in arrays.items()}
-        self._dtypes = {name: np.dtype(block.dtype) for name, block in self._blocks.items()}
-        static_bytes = sum(
-            prod(b.shape) * self._dtypes[name].itemsize for name, b in arrays.items() if b.static
-        )
+        blocks = {str(name): block for name, block in arrays.items()}
+        static_bytes = sum(prod(b.shape) * np.dtype(b.dtype).itemsize for b in blocks.values() if b.static)
         if (needed_s := 2 * static_bytes / COPY_BYTES_PER_S) > put_timeout:
             raise ValueError(
                 f"copying {static_bytes:,} bytes of static arrays needs a put_timeout of {needed_s:.3g} s"
             )
         budget = None if buffer_bytes is None else int(buffer_bytes)
-        join = Join(secrets.token_hex(8), "", self.rank, self.size, self._blocks, budget, self.put_timeout)
-        self._machine = Rank(join, socket.gethostname())
+        declaration = (self.rank, self.size, blocks, budget, self.put_timeout, socket.gethostname())
+        self._machine = Rank(Join(secrets.token_hex(8), "", *declaration, index(first_step)))
+        self._handover = Handover(blocks, index(first_step))
         self._lock = threading.Lock()
         self._shell = RankShell(self._machine, contact.check(address), self._lock)
+        self._prompt_by_default, self._prompt_on_request = Promptness(4), Promptness(2)
+        self._shell.after_flush = self._review
         self._summary: Summary | None = None
         self._worst_stall_s = 0.0
         self._loop = loops.background()
         self._loop.call_soon_threadsafe(self._shell.start)
         self._pid = os.getpid()
-        atexit.register(self._leave, patient=False)
+        atexit.register(self._leave_at_exit)
 
     def wait_for_analysis(self, timeout: float | None = 60) -> bool:
         """True once the next step is admitted. Raises ValueError if the ranks' declarations clash."""
@@ -119,117 +130,154 @@ class Bridge:
             raise ValueError(machine.waiting.reason)
         return machine.admitted
 
-    def put(self, arrays: Mapping[str, ArrayLike], time: float | None = None, wait: bool = True) -> Receipt:
-        """Hands over one step. The arrays are the caller's again as soon as this returns."""
+    def wants(self, name: str) -> bool:
+        """Whether the next step may read this rank's block. If not, `put` does not need it."""
+        self._check_process()
+        self._handover.require(name)
+        with self._lock:
+            return self._machine.wants(name)
+
+    def buffer(self, name: str, order: Literal["C", "F"] = "C") -> NDArray[Any]:
+        """An array to compute the next step's block into, so that `put` has nothing to copy.
+
+        Its contents are undefined. `put` takes it back, so ask again for each step.
+        """
+        self._check_process()
+        self._handover.require(name)
+        if order not in ("C", "F"):
+            raise ValueError(f"order must be 'C' or 'F', not {order!r}")
+        with self._lock:
+            room = self._machine.lend(name)
+        return self._handover.lend(name, order, room)
+
+    def put(
+        self, arrays: Mapping[str, ArrayLike], time: float | None = None, wait: bool | None = None
+    ) -> Receipt:
+        """Hands over one step. The caller's own arrays are the caller's again as soon as this returns."""
         began = perf_counter()
         machine, shell = self._machine, self._shell
         self._check_process()
-        checked = self._check(arrays, machine.position)
+        checked = self._handover.check(arrays, machine.position, machine.promise.unwanted)
         label = float(machine.position if time is None else time)
-        if machine.position == 0:
+        if machine.position == machine.join.first_step:
             machine.statics.keep(checked)
-        deadline = began + WAIT_SHARE * self.put_timeout
         starved = shell.was_starved(began)
+        if starved and not machine.has_voted:  # The step's offer may be lying unread.
+            shell.take_turn(0, self._turn_s(began) / 2)
+        wait_until = None
         with self._lock:
             if machine.closing:
                 raise ValueError("the bridge is closed")
-            receipt, cut, piece = machine.begin()
+            receipt, reservation = machine.begin()
             try:
-                if cut:
-                    machine.finish(receipt.step, label, cut.copy(checked, piece), piece)
-                    wait = shell.expect(receipt, deadline, starved) and wait
+                checked, in_place = self._handover.take_back(checked, reservation)
+                if reservation:
+                    cut, piece, _ = reservation
+                    tiles = cut.copy(checked, piece, receipt.step, self.rank, in_place=in_place)
+                    machine.finish(receipt.step, label, tiles)
+                    wait_until = self._plan_wait(receipt, wait, began)
+                    del piece, tiles  # The buffer may be wanted for another step while this thread waits.
             except BaseException:
                 machine.interrupt(receipt.step)
                 raise
-        del piece  # Its buffer may be wanted for another step while this thread waits.
-        # Sending competes for cores and memory with the ranks that are still copying, so it holds back
-        # for about as long as they need, unless this rank is waiting for it.
-        copied = perf_counter()
-        shell.hand_on(copied, 0 if wait or starved else min(MAX_QUIET_S, max(MIN_QUIET_S, copied - began)))
-        if wait:
-            receipt.wait(deadline - perf_counter())
+        copied, reservation = reservation is not None, None
+        now = perf_counter()
+        quiet_s = (
+            0 if machine.outbox.awaited == receipt.step else _clamp(now - began, MIN_QUIET_S, MAX_QUIET_S)
+        )
         if starved:
-            sleep(max(0, min(TURN_S, deadline - perf_counter())))
+            shell.take_turn(quiet_s, self._turn_s(began))
+        else:
+            shell.hand_on(quiet_s)
+        if wait_until is not None:
+            receipt.wait(wait_until - perf_counter())
         stall_s = perf_counter() - began
         self._worst_stall_s = max(self._worst_stall_s, stall_s)
-        if cut:  # Under overload, the skipped steps would hide what the others cost.
+        if copied:  # Under overload, the skipped steps would hide what the others cost.
             machine.stall_s = stall_s
         return receipt
 
     def statistics(self) -> Statistics:
         self._check_process()
-        outbox, pool = self._machine.outbox, self._machine.buffers.pool
+        outbox = self._machine.outbox
         with self._lock:
+            pool = self._machine.enrolment.buffers.pool if self._machine.enrolment else None
             return Statistics(
                 accepted=outbox.totals["accepted"],
                 skipped=outbox.totals["skipped"],
-                pending=len(outbox.pending()) + len(outbox.abandoned),
+                pending=len(outbox.undelivered()),
                 sent_bytes=outbox.sent_bytes,
-                buffer_bytes=len(pool) * pool.size_bytes,
+                buffer_bytes=len(pool) * pool.size_bytes if pool else 0,
                 worst_stall_s=self._worst_stall_s,
                 waiting_for=self._shell.waiting_for,
             )
 
-    def close(self, timeout: float | Literal["auto"] | None = "auto") -> Summary:
-        """Hands over what is in flight. Waits for the cluster, and never for another rank."""
+    def close(self, timeout: float | Literal["auto"] | None = "auto", *, failure: str = "") -> Summary:
+        """Hands over the pending steps. Waits for the cluster, and never for another rank.
+
+        A `failure` says why the simulation is ending early, and has the run shown as aborted.
+        """
         self._check_process()
-        return self._summary or self._close(timeout, patient=True)
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        self._leave(patient=True)
-
-    def _leave(self, *, patient: bool) -> None:
-        """A forked child passes here too, on its way out."""
-        if os.getpid() == self._pid and self._summary is None:
-            self._close("auto", patient=patient)
-
-    def _close(self, timeout: float | Literal["auto"] | None, *, patient: bool) -> Summary:
-        """Only a `patient` close waits for a cluster that is gone, and only for the sake of steps."""
+        if self._summary:
+            return self._summary
         machine, shell, outbox = self._machine, self._shell, self._machine.outbox
-
-        def is_over() -> bool:
-            gone = bool(shell.trouble) and machine.forsaken
-            return machine.closed_cleanly or (gone and not (patient and outbox.steps()))
-
         with self._lock:
-            machine.close()
+            machine.close(failure.encode(errors="replace").decode()[:FAILURE_CHARACTERS])
         self._loop.call_soon_threadsafe(shell.flush)
-        shell.wait(is_over, CLOSE_TIMEOUT_S if timeout == "auto" else timeout)
-        if timeout == "auto":
-            shell.wait(lambda: is_over() or not machine.draining, DRAIN_TIMEOUT_S - CLOSE_TIMEOUT_S)
+        shell.wait(lambda: machine.is_closed(firm=timeout != "auto"), None if timeout == "auto" else timeout)
         with self._lock:
             self._summary = Summary(outbox.totals["accepted"], outbox.totals["skipped"], outbox.undelivered())
             outbox.abandon()
         self._loop.call_soon_threadsafe(shell.stop)
-        atexit.unregister(self._leave)
+        atexit.unregister(self._leave_at_exit)
         return self._summary
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        if os.getpid() == self._pid:  # A forked child passes here too, on its way out.
+            self.close(failure=_describe(error))
+
+    def _leave_at_exit(self) -> None:
+        """Python keeps the exception that ended a script. An interactive prompt outlives its exceptions."""
+        self.__exit__(None, None if hasattr(sys, "ps1") else getattr(sys, "last_value", None), None)
+
+    def _plan_wait(self, receipt: Receipt, wait: bool | None, began: float) -> float | None:
+        """Has the step secured if the caller may wait for it. Returns until when it should, if at all."""
+        machine, now = self._machine, perf_counter()
+        receipt.hurry = self._shell.hurry
+        deadline = began + WAIT_SHARE * self.put_timeout
+        if wait:
+            promptness = self._prompt_on_request
+        elif wait is None and machine.enrolment and machine.enrolment.assignment.small:
+            promptness, deadline = self._prompt_by_default, min(deadline, now + DEFAULT_WAIT_S)
+        else:
+            return None
+        machine.outbox.awaited = receipt.step
+        promptness.time(receipt, deadline)
+        # If the primary cannot take all of its ranks' pieces in time, the lucky ones only hold the step up.
+        feasible = machine.connected and now + machine.intake_s < deadline
+        return deadline if feasible and promptness.is_prompt else None
+
+    def _turn_s(self, began: float) -> float:
+        return _clamp(began + WAIT_SHARE * self.put_timeout - perf_counter(), 0, TURN_S)
+
+    def _review(self) -> None:
+        self._prompt_by_default.review()
+        self._prompt_on_request.review()
 
     def _check_process(self) -> None:
         if os.getpid() != self._pid:
             raise RuntimeError("this bridge belongs to the process that made it, and not to a forked child")
 
-    def _check(self, arrays: Mapping[str, ArrayLike], step: int) -> Arrays:
-        if not isinstance(arrays, Mapping):
-            raise TypeError(f"put takes a dict of arrays by name; this rank declared {list(self._blocks)}")
-        checked: dict[str, Any] = {}
-        for name, given in arrays.items():
-            if name not in self._blocks:
-                raise ValueError(f"{name!r} was not declared; this rank declared {list(self._blocks)}")
-            if type(given) is not np.ndarray and isinstance(given, np.ma.MaskedArray):
-                raise TypeError(
-                    f"{name!r} is masked, and a mask does not travel: put `{name}.filled(np.nan)`"
-                )
-            block, array = self._blocks[name], np.asarray(given)
-            if array.shape != block.shape:
-                raise ValueError(f"{name!r} has shape {array.shape}, but its block has shape {block.shape}")
-            if array.dtype != self._dtypes[name]:
-                raise TypeError(f"{name!r} has dtype {array.dtype}, but its block has dtype {block.dtype}")
-            checked[name] = array
-        if len(checked) < len(self._blocks):
-            for name, block in self._blocks.items():
-                if name not in checked and (step == 0 if block.static else step % block.every == 0):
-                    raise ValueError(f"{name!r} was declared, and is missing from step {step}")
-        return checked
+
+def _clamp(value: float, low: float, high: float) -> float:
+    return min(high, max(low, value))
+
+
+def _describe(error: BaseException | None) -> str:
+    """Why the simulation failed, or nothing if it did not."""
+    if isinstance(error, SystemExit):
+        return f"it exited with status {error.code}" if error.code else ""
+    return f"{type(error).__name__}: {error}".removesuffix(": ") if error else ""

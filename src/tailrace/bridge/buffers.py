@@ -4,7 +4,8 @@
 lock: working a contract out, and touching fresh pages, which has taken 0.5 s for 11 MB on a busy machine.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
@@ -13,16 +14,36 @@ import numpy as np
 from tailrace.bridge.cutting import Contract, Cut
 from tailrace.net.pool import Buffer, Pool
 from tailrace.protocol.arrays import Block
-from tailrace.protocol.messages import Term
+from tailrace.protocol.documents import LEAST_SLOTS, buffer_slots
+from tailrace.protocol.tiles import Term
+
+SLACK_SHARE = 0.05
+"""Buffers may be this much too large, so that a small job which comes and goes costs no fresh set."""
 
 
 class Reservation(NamedTuple):
     cut: Cut
     piece: memoryview
+    withheld: Collection[int]
+    """The lanes that the cut leaves out."""
+
+
+@dataclass(slots=True)
+class Promise:
+    """What the simulation has been told about its next step. No later contract may break it."""
+
+    unwanted: set[str] = field(default_factory=set)
+    """The arrays that `put` will not need."""
+    lent: set[str] = field(default_factory=set)
+    """The arrays that the simulation is computing straight into the step's piece."""
+
+    def allows(self, cut: Cut) -> bool:
+        """Whether the step may be given this cut, in place of the one that it has."""
+        return not self.lent and self.unwanted.isdisjoint(cut.arrays)
 
 
 class Buffers:
-    def __init__(self, blocks: Mapping[str, Block]) -> None:
+    def __init__(self, blocks: Mapping[str, Block], budget_bytes: int | None) -> None:
         self.terms: list[Term] = []
         """The latest that the rank has heard of. `contract` follows after a chore."""
         self.contract = Contract(self.terms, blocks)
@@ -30,48 +51,83 @@ class Buffers:
         self.reserved: dict[int, Reservation] = {}
         """For each future step that the rank has voted for."""
         self.chore: Callable[[], object] | None = None
-        """What the last refusals were for want of."""
-        self._blocks = blocks
+        """The slow work that has to be done before a reservation which has just failed can succeed."""
+        self._blocks, self._budget_bytes = blocks, budget_bytes
         self._outdated: list[int] = []
+        """The steps whose reservations were made under an earlier contract."""
 
     @property
     def is_current(self) -> bool:
         """Whether the contract is that of the latest terms."""
         return self.contract.terms is self.terms
 
-    def reserve(self, step: int) -> bool:
+    @property
+    def slots(self) -> int:
+        """How many pieces the rank may hold."""
+        return max(1, buffer_slots(self.contract.largest.sent_bytes, self._budget_bytes))
+
+    def reserve(self, step: int, withheld: Collection[int], promise: Promise | None = None) -> bool:
         """Whether the step now has a buffer for the latest terms. If not, it keeps any that it had."""
         held = self.reserved.get(step)
         if not self.is_current:
             return False
-        if (cut := self.contract.known(step)) is None:
-            self.chore = self.chore or partial(self.contract.at, step)
+        if (cut := self.contract.known(step, withheld)) is None:
+            self.chore = self.chore or partial(self.contract.at, step, withheld)
+            return False
+        if promise and not promise.allows(cut):
             return False
         if held and cut.size_bytes <= len(held.piece):
             piece = held.piece
         elif not cut.size_bytes:
             piece = memoryview(b"")
+        elif cut.size_bytes > self.pool.size_bytes:  # Fewer lanes can need more room, as tiles are redrawn.
+            self.pool, self.chore = Pool(cut.size_bytes, touched), self.chore or self._grow
+            return False
         elif self.pool.idle:
             piece = self.pool.take(self.pool.size_bytes)
         else:
-            self.chore = self.chore or self.pool.grow
+            self.chore = self.chore or self._grow
             return False
-        self.reserved[step] = Reservation(cut, piece)
+        self.reserved[step] = Reservation(cut, piece, withheld)
         return True
 
-    def renew(self) -> bool:
-        """Brings the reservations up to the latest terms. Returns whether all of them are."""
+    def renew(self, position: int, promise: Promise) -> int | None:
+        """Brings the reservations up to the latest terms.
+
+        Returns the step from which those hold, or None while a chore is needed for that.
+        """
         if not self.is_current:
             self.chore = self._work_out
-            return False
-        self._outdated = [step for step in self._outdated if step in self.reserved and not self.reserve(step)]
-        return not self._outdated
+            return None
+        self._outdated = [
+            step
+            for step in self._outdated
+            if (held := self.reserved.get(step))
+            and not self.reserve(step, held.withheld, promise if step == position else None)
+        ]
+        if not self._outdated:
+            return position
+        return position + 1 if self._outdated == [position] and not self.chore else None
+
+    def stock(self) -> None:
+        """Makes the buffers that every run needs before its first steps, which they would slow down."""
+        if self._is_understocked():
+            self.chore = self.chore or self._grow
+
+    def _is_understocked(self) -> bool:
+        return self.pool.size_bytes > 0 and len(self.pool) < min(LEAST_SLOTS, self.slots)
+
+    def _grow(self) -> None:
+        if self._is_understocked() or not self.pool.idle:  # A buffer may have come back meanwhile.
+            self.pool.grow()
 
     def _work_out(self) -> None:
         self.contract = Contract(self.terms, self._blocks)
         self._outdated = list(self.reserved)
-        if self.pool.size_bytes != self.contract.buffer_bytes:
-            self.pool = Pool(self.contract.buffer_bytes, touched)
+        needed_bytes = self.contract.largest.size_bytes
+        slack = SLACK_SHARE if self._budget_bytes is None else 0
+        if not needed_bytes <= self.pool.size_bytes <= (1 + slack) * needed_bytes:
+            self.pool = Pool(needed_bytes, touched)
 
 
 def touched(size_bytes: int) -> Buffer:

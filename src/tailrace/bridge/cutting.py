@@ -1,47 +1,108 @@
-"""Cutting the contracted elements out of a rank's arrays, into one piece."""
+"""Cutting the contracted elements out of a rank's arrays, into one piece of one or more tiles."""
 
-from collections.abc import Iterable, Mapping
-from typing import Any, TypeAlias
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
+from operator import attrgetter
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace.bridge import _copy
-from tailrace.protocol import boxes, documents
+from tailrace.protocol import boxes, documents, tiles
 from tailrace.protocol.arrays import Block
 from tailrace.protocol.jobs import Part, Read
-from tailrace.protocol.messages import Term
+from tailrace.protocol.messages import Copy, Key, Kind
+from tailrace.protocol.tiles import Term, Tile
 
 ALIGN_BYTES = 64
-"""Of each array's first part. The others follow without a gap, so fewer elements never need more room."""
+"""Of each array's first part in a tile. Its other parts follow without a gap."""
 
 Arrays: TypeAlias = Mapping[str, NDArray[Any]]
+
+
+class _Move(NamedTuple):
+    """How one box gets from its block into the piece."""
+
+    in_c: Part
+    in_f: Part
+    """The two ways to describe it, of which the array's own order in memory picks one."""
+    selection: Any
+    """Its index in the block, or None for the whole block."""
+    gap: int
+    offset: int
+    """It starts at `offset` in the piece, and the padding before it at `gap`."""
+
+
+class _Extent(NamedTuple):
+    readers: tuple[int, ...]
+    counts: list[int]
+    start: int
+    stop: int
+    moves: list[_Move]
 
 
 class Cut:
     """Where each contracted box lies in its block, and where it goes in the piece."""
 
-    def __init__(self, reads: Iterable[Read], blocks: Mapping[str, Block]) -> None:
-        self.nbytes = self.size_bytes = 0
-        self.arrays: set[str] = set()
-        self._moves: list[tuple[Part, Part, Any, int]] = []
-        for read in documents.union(reads):
-            block = blocks[read.array]
-            length = boxes.size(read.box) * np.dtype(block.dtype).itemsize
-            offset = self.size_bytes + (0 if read.array in self.arrays else -self.size_bytes % ALIGN_BYTES)
-            self.arrays.add(read.array)
-            index = None if read.box == block.box else (*boxes.locate(read.box, block.box), ...)
-            in_c, in_f = (Part(read.array, read.box, offset, order) for order in ("C", "F"))
-            self._moves.append((in_c, in_f, index, self.size_bytes))
-            self.nbytes += length
-            self.size_bytes = offset + length
+    def __init__(self, divided: Sequence[Tile], blocks: Mapping[str, Block]) -> None:
+        reads = [read for tile in divided for read in tile.reads]
+        self.arrays = {read.array for read in reads}
+        self.nbytes = tiles.read_bytes(documents.union(reads) if len(divided) > 1 else reads, blocks)
+        """The contracted bytes, each counted once."""
+        self.sent_bytes = tiles.read_bytes(reads, blocks)
+        """The same with the second copies that some lanes get."""
+        self.size_bytes = 0
+        """The room that the piece takes, with padding."""
+        self.wholes: dict[str, int] = {}
+        """For each block that lies in the piece as one part: its offset."""
+        counts = Counter(lane for tile in divided for lane in tile.readers)
+        self._extents: list[_Extent] = []
+        for tile in divided:
+            start = self.size_bytes = self.size_bytes + -self.size_bytes % ALIGN_BYTES
+            moves = self._lay_out(tile.reads, start, blocks)
+            own_counts = [counts[lane] for lane in tile.readers]
+            self._extents.append(_Extent(tile.readers, own_counts, start, self.size_bytes, moves))
 
-    def copy(self, arrays: Arrays, piece: memoryview, *, hold_gil: bool = True) -> list[Part]:
-        parts = []
-        for in_c, in_f, index, gap in self._moves:
-            source = arrays[in_c.array] if index is None else arrays[in_c.array][index]
-            parts.append(in_f if _copy.gather(source, piece, gap, in_c.offset, hold_gil) else in_c)
-        return parts
+    def copy(
+        self,
+        arrays: Arrays,
+        piece: memoryview,
+        step: int,
+        rank: int,
+        *,
+        in_place: Collection[str] = (),
+        hold_gil: bool = True,
+    ) -> list[tuple[Copy, memoryview]]:
+        """Fills the piece, and returns its tiles. The blocks that are `in_place` lie in it already."""
+        filled = []
+        for number, (readers, counts, start, stop, moves) in enumerate(self._extents):
+            parts = []
+            for in_c, in_f, selection, gap, offset in moves:
+                source = arrays[in_c.array] if selection is None else arrays[in_c.array][selection]
+                if in_c.array in in_place and offset == self.wholes[in_c.array]:
+                    piece[gap:offset] = bytes(offset - gap)
+                    parts.append(in_c if source.flags.c_contiguous else in_f)
+                else:
+                    parts.append(in_f if _copy.gather(source, piece, gap, offset, hold_gil) else in_c)
+            key = Key(Kind.PIECE, step, rank, readers=readers)
+            filled.append((Copy(key, parts, tile=number, counts=counts), piece[start:stop]))
+        return filled
+
+    def _lay_out(self, reads: list[Read], start: int, blocks: Mapping[str, Block]) -> list[_Move]:
+        moves: list[_Move] = []
+        for read in sorted(reads, key=attrgetter("array")):
+            block, gap = blocks[read.array], self.size_bytes
+            follows = moves and moves[-1].in_c.array == read.array
+            offset = gap if follows else gap + -gap % ALIGN_BYTES
+            selection = None if read.box == block.box else (*boxes.locate(read.box, block.box), ...)
+            if selection is None:
+                self.wholes[read.array] = offset
+            in_c, in_f = (Part(read.array, read.box, offset - start, order) for order in ("C", "F"))
+            moves.append(_Move(in_c, in_f, selection, gap, offset))
+            self.size_bytes = offset + boxes.size(read.box) * np.dtype(block.dtype).itemsize
+        return moves
 
 
 class Contract:
@@ -52,27 +113,29 @@ class Contract:
         self._blocks = blocks
         self._cuts: dict[tuple[bool, ...], Cut] = {}
         self.largest = self._cut((True,) * len(terms))
-        self.buffer_bytes = self.largest.nbytes + ALIGN_BYTES * max(0, len(self.largest.arrays) - 1)
-        """Enough for any step."""
         static: dict[int, list[Read]] = {}
         for term in terms:
             static.setdefault(term.static_step, []).extend(r for r in term.reads if blocks[r.array].static)
-        self.static = {step: Cut(reads, blocks) for step, reads in static.items() if reads}
+        self.static = {
+            step: Cut([Tile((), documents.union(reads))], blocks) for step, reads in static.items() if reads
+        }
 
-    def at(self, step: int) -> Cut:
-        return self._cut(self._asking(step))
+    def at(self, step: int, withheld: Collection[int]) -> Cut:
+        return self._cut(self._asking(step, withheld))
 
-    def known(self, step: int) -> Cut | None:
+    def known(self, step: int, withheld: Collection[int]) -> Cut | None:
         """The same, unless it has yet to be worked out."""
-        return self._cuts.get(self._asking(step))
+        return self._cuts.get(self._asking(step, withheld))
 
-    def _asking(self, step: int) -> tuple[bool, ...]:
-        return tuple(step in term.steps for term in self.terms)
+    def _asking(self, step: int, withheld: Collection[int]) -> tuple[bool, ...]:
+        return tuple(step in term.steps and term.lane not in withheld for term in self.terms)
 
     def _cut(self, asking: tuple[bool, ...]) -> Cut:
         if asking not in self._cuts:
-            reads = (
-                read for term, asks in zip(self.terms, asking, strict=True) if asks for read in term.reads
-            )
-            self._cuts[asking] = Cut((r for r in reads if not self._blocks[r.array].static), self._blocks)
+            terms = [
+                replace(term, reads=[read for read in term.reads if not self._blocks[read.array].static])
+                for term, asks in zip(self.terms, asking, strict=True)
+                if asks
+            ]
+            self._cuts[asking] = Cut(tiles.divide(terms, self._blocks), self._blocks)
         return self._cuts[asking]

@@ -1,318 +1,244 @@
-"""A rank as a state machine: it joins, votes on offers, and pushes its pieces to one primary.
+"""A rank as a state machine: it joins a run, puts its steps, and closes.
 
-A yes vote is a promise to copy the step, so it needs a buffer in hand. Reaching a step without having
-voted yes is the no vote. Neither is ever taken back while the run lasts.
+This part lives as long as the bridge, and `Enrolment` as long as one run. The simulation's thread calls
+`wants`, `lend`, `begin`, `finish` and `close`, and the shell does the rest.
 """
 
-from collections.abc import Set
-from functools import partial
+from collections.abc import Sequence, Set
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from tailrace.bridge.buffers import Buffers
-from tailrace.bridge.cutting import Cut
+from tailrace.bridge.buffers import Promise, Reservation
+from tailrace.bridge.enrolment import Enrolment, Situation
+from tailrace.bridge.inquiry import Inquiry
 from tailrace.bridge.outbox import Outbox, Parcel
 from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.statics import Statics
 from tailrace.protocol import messages as m
-from tailrace.protocol.documents import buffer_slots
-from tailrace.protocol.jobs import Part
 from tailrace.protocol.ledger import Notice
-from tailrace.protocol.machine import (
-    BACKOFF_TICKS,
-    BEAT_TICKS,
-    FAREWELL_TICKS,
-    SCHEDULER,
-    STALL_TICKS,
-    SUSPECT_TICKS,
-    Ending,
-    Link,
-    Machine,
-    Message,
-    Payload,
-)
+from tailrace.protocol.machine import Ending, Link, Machine, Message, Payload
+from tailrace.protocol.timeouts import TIMEOUTS
 
-MAX_RETRY_TICKS = 5
-JOIN_PATIENCE_TICKS = 100
-VERDICT_PATIENCE_TICKS = 2 * SUSPECT_TICKS
-"""Of a closing rank. It outlasts a failover, so that its last steps are not skipped for that."""
+
+@dataclass(frozen=True)
+class Closing:
+    began_at: int
+    """The tick."""
+    failure: str
+    """The error that made the simulation close, if one did."""
 
 
 class Rank(Machine):
-    def __init__(self, join: m.Join, machine: str) -> None:
+    def __init__(self, join: m.Join) -> None:
         super().__init__()
         self.join = join
-        self.position = 0
+        self.position = join.first_step
         """The next step to be put."""
-        self.outbox = Outbox(self._tell_primary)
+        self.promise = Promise()
+        self.outbox = Outbox(self._ship)
         self.statics = Statics(join.blocks)
+        self.enrolment: Enrolment | None = None
+        self.closing: Closing | None = None
         self.stall_s = self.intake_s = 0.0
         self.waiting = m.Wait("the scheduler")
-        self.closing = False
-        self._machine = machine
-        self._scheduler: Link | None = None
-        self._primary: Link | None = None
-        self._asked_at = self._ask_at = self._retry_ticks = self._closing_ticks = 0
-        self._forget_run()
-
-    def _forget_run(self) -> None:
-        self.run = self._address = ""
-        self.notice = Notice()
-        self.buffers = Buffers(self.join.blocks)
-        self.votes: set[int] = set()
-        self._static_added: set[int] = set()
-        """The static steps of the jobs that have been given their piece."""
-        self._epoch = self._routed_in = self._silent = 0
-        self._routed = self._doubt = self._said_farewell = False
-        self._told: m.Standing | None = None
+        self._inquiry = Inquiry(self)
+        self._owed: set[int] = set()
+        """Steps that it voted for in a run that it has left. Other ranks may have had them accepted."""
 
     @property
     def connected(self) -> bool:
-        return self._routed and self._silent < SUSPECT_TICKS
+        return self.enrolment is not None and self.enrolment.links.connected
 
     @property
-    def forsaken(self) -> bool:
-        """Whether a live scheduler would have been asked for another primary by now."""
-        return self._silent >= 2 * SUSPECT_TICKS
-
-    @property
-    def draining(self) -> bool:
-        """Whether a worker was heard lately, and more is left than steps that lack a verdict."""
-        steps = self.outbox.steps()
-        return self._silent < BACKOFF_TICKS and (not steps or any(map(self._heard, steps)))
+    def is_connecting(self) -> bool:
+        return self._inquiry.is_fresh or (self.enrolment is not None and self.enrolment.links.is_connecting)
 
     @property
     def admitted(self) -> bool:
         """Whether the next step is."""
-        return self.position in self.notice.admitted and not self._leaving
+        notice = self.enrolment.notice if self.enrolment else Notice()
+        return self.position in notice.admitted and not (self.closing or notice.aborted)
 
     @property
-    def closed_cleanly(self) -> bool:
-        if self._silent > FAREWELL_TICKS:  # Only steps are worth waiting for a dead cluster.
-            return self.closing and not self.outbox.steps()
-        return self.closing and not self.outbox.parcels and (self._said_farewell or not self.run)
+    def has_voted(self) -> bool:
+        """Whether it has voted for the next step."""
+        return self.enrolment is not None and self.position in self.enrolment.buffers.reserved
 
-    @property
-    def _leaving(self) -> bool:
-        return self.closing or bool(self.notice.aborted)
+    def is_closed(self, *, firm: bool) -> bool:
+        """Whether `close` may return. A `firm` close waits for pending steps until its caller's timeout."""
+        if self.closing is None or self.enrolment is None or self.enrolment.has_left:
+            return self.closing is not None
+        links, ticks = self.enrolment.links, self.ticks - self.closing.began_at
+        cluster_gone = links.refused and self._inquiry.failed and links.silent_ticks >= TIMEOUTS.failover
+        if not (pending := self.outbox.pending()):
+            return cluster_gone or links.silent_ticks > TIMEOUTS.farewell or ticks > TIMEOUTS.abandon
+        draining = links.silent_ticks < TIMEOUTS.abandon and any(
+            self.outbox.parcels[step].admitted for step in pending
+        )
+        return not firm and (cluster_gone or ticks > (TIMEOUTS.drain if draining else TIMEOUTS.abandon))
 
-    def begin(self) -> tuple[Receipt, Cut | None, memoryview]:
-        """Starts a put. Unless the step is skipped, the caller cuts it into the piece and calls `finish`."""
-        step = self.position
+    def wants(self, name: str) -> bool:
+        """Whether the next step may read the array. A no is a promise."""
+        step, enrolment = self.position, self.enrolment
+        if self.join.blocks[name].static:
+            return step == self.join.first_step
+        if name in self.promise.unwanted or enrolment is None:
+            wanted = False
+        elif reservation := enrolment.buffers.reserved.get(step):
+            wanted = name in reservation.cut.arrays
+        else:
+            wanted = not enrolment.notice.is_past(step) and any(
+                step in term.steps and any(read.array == name for read in term.reads)
+                for term in enrolment.buffers.terms
+            )
+        if not wanted:
+            self.promise.unwanted.add(name)
+        return wanted
+
+    def lend(self, name: str) -> memoryview | None:
+        """The next step's piece from the place of the block on, if the block lies there as one part."""
+        reservation = self.enrolment.buffers.reserved.get(self.position) if self.enrolment else None
+        if reservation is None or name not in reservation.cut.wholes:
+            return None
+        self.promise.lent.add(name)
+        return reservation.piece[reservation.cut.wholes[name] :]
+
+    def begin(self) -> tuple[Receipt, Reservation | None]:
+        """Starts a put. Given a reservation, the caller cuts the step into it and calls `finish`."""
+        step, enrolment = self.position, self.enrolment
         self.position += 1
-        if (reservation := self.buffers.reserved.pop(step, None)) is None or self._said_farewell:
-            self.outbox.totals["skipped"] += 1
-            return Receipt(step, "skipped"), None, memoryview(b"")
-        cut, piece = reservation
-        receipt = Receipt(step, "pending", cut.nbytes)
-        self.outbox.parcels[step] = Parcel(receipt, admitted=step in self.notice.admitted)
-        return receipt, cut, piece[: cut.size_bytes]
+        if self.promise.unwanted or self.promise.lent:
+            self.promise = Promise()
+        reservation = enrolment.buffers.reserved.pop(step, None) if enrolment else None
+        if reservation and enrolment and not enrolment.said_farewell:
+            receipt = Receipt(step, "pending", reservation.cut.nbytes)
+            self.outbox.parcels[step] = Parcel(receipt, admitted=step in enrolment.notice.admitted)
+            return receipt, reservation
+        if reservation or step in self._owed:
+            receipt = Receipt(step, "pending")
+            receipt.settle("pending")
+            self.outbox.abandoned.append(step)
+            return receipt, None
+        self.outbox.totals["skipped"] += 1
+        return Receipt(step, "skipped"), None
 
-    def finish(self, step: int, time: float, parts: list[Part], piece: Payload) -> None:
-        copies: list[tuple[m.Copy, Payload]] = []
+    def finish(self, step: int, time: float, tiles: Sequence[tuple[m.Copy, Payload]]) -> None:
         if self.join.rank == 0:
-            copies.append((m.Copy(m.Key(m.Kind.STAMP, step, 0), time=time), b""))
-        if parts:
-            copies.append((m.Copy(m.Key(m.Kind.PIECE, step, self.join.rank), parts), piece))
-        self.outbox.fill(step, copies)
-        if not copies or step not in self.notice.live:
-            self.outbox.judge(self.notice)
+            tiles = [(m.Copy(m.Key(m.Kind.STAMP, step, 0), time=time), b""), *tiles]
+        self.outbox.fill(step, tiles)
+        if self.enrolment and step not in self.enrolment.notice.uncommitted:
+            self.outbox.judge(self.enrolment.notice)
+        if not tiles and not self.statics.arrays:
+            self.outbox.accept_secured()
 
     def interrupt(self, step: int) -> None:
         """The copy did not finish. The primary hears that the piece will never come."""
         self.outbox.abandon([step])
-        self._told = None
+        if self.enrolment:
+            self.enrolment.report_again()
 
-    def close(self) -> None:
-        self.closing = True
+    def close(self, failure: str = "") -> None:
+        self.closing = self.closing or Closing(
+            self.ticks, failure and f"rank {self.join.rank} failed: {failure}"
+        )
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
-        match message:
-            case m.Got():
-                self.outbox.confirm(message.keys)
-            case Notice() if message.version > self.notice.version:
-                self.notice = message
-                self.outbox.judge(message)
-                for step in self.votes.difference(message.offers, message.admitted):
-                    if not self.position <= step < message.unknown_before:
-                        self.votes.remove(step)
-                        self.buffers.reserved.pop(step, None)
-            case m.Beat():
-                self._silent, self._doubt, self.intake_s = 0, message.doubt, message.intake_s
-            case m.Want():
-                self.outbox.supply(message.keys)
-            case m.Released():
-                self.outbox.released(message.keys)
-            case m.Route():
-                self._follow(message)
-            case m.Wait():
-                self.waiting, self._asked_at = message, self.ticks
-            case m.Directions():
-                self._stop_asking()
-                self._retry_ticks = 0
-                if message.run != self.run:
-                    self._drop_primary()
-                    self.outbox.abandon()
-                    self._forget_run()
-                    self.run, self.join = message.run, replace(self.join, cohort=message.run)
-                if message.epoch >= self._epoch:
-                    self._epoch = message.epoch
-                    self._move(message.address)
+        if link == self._inquiry.link:
+            self._inquiry.heard()
+            if isinstance(message, m.Wait):
+                self.waiting = message
+            elif isinstance(message, m.Directions):
+                self._enrol(message)
+        elif self.enrolment:
+            self._from_worker(self.enrolment, link, message)
+
+    def opened(self, link: Link) -> None:
+        if self.enrolment:
+            self.enrolment.links.opened(link)
 
     def closed(self, link: Link, ending: Ending) -> None:
-        if link == self._scheduler:
-            self._scheduler = None
-            self._retry_ticks = min(MAX_RETRY_TICKS, self._retry_ticks + 1)
-            self._ask_at = self.ticks + self._retry_ticks
-        elif link == self._primary:
-            self._primary, self._routed, self._doubt = None, False, True
+        if link == self._inquiry.link:
+            self._inquiry.closed()
+        elif self.enrolment:
+            self.enrolment.links.closed(link, ending)
 
     def watch(self, heard: Set[Link]) -> None:
-        self._closing_ticks += self.closing
-        if self._scheduler is not None and self.ticks - self._asked_at > JOIN_PATIENCE_TICKS:
-            self._stop_asking()
-        if not self._address:
-            return
-        # Only beats count as signs of life: the primary sends them while it hears this machine, so they
-        # show that both directions work.
-        self._silent += 1
-        if self.ticks % BEAT_TICKS == 0:
-            if self._primary is None:
-                self._move(self._address)
-            elif self._routed and self._told and self._told.stall_s != self.stall_s:
-                self._told = None
-            else:
-                self._tell_primary(m.Beat())
+        self._inquiry.watch()
+        if self.enrolment:
+            self.enrolment.watch(self.stall_s)
 
     def advance(self, now: float) -> None:
-        if self._said_farewell and not self.outbox.parcels and not self.closing:
-            self._start_over()
-        silent = self._silent >= SUSPECT_TICKS
-        lost = not self.run or self._doubt or silent
-        if lost and self._scheduler is None and self.ticks >= self._ask_at and not self.closed_cleanly:
-            self._scheduler, self._asked_at = self.dial(SCHEDULER), self.ticks
-            suspect, stalled = self._address if silent else "", self._silent >= STALL_TICKS
-            self.send(self._scheduler, replace(self.join, suspect=suspect, stalled=stalled))
-        if not self._routed:
-            return
-        crowded = self._vote()
-        ready = self.buffers.renew()
-        static_sent = self._add_static()
-        if chore := self.buffers.chore:
-            self.buffers.chore = None
-            self.delegate(chore)
-        if self._leaving and static_sent and not (self._said_farewell or self.outbox.parcels):
-            self._said_farewell = True
-            self._add(m.Copy(m.Key(m.Kind.FAREWELL, self.position, self.join.rank)), b"")
-        self._report(ready)
-        if static_sent:  # They go first, so that no step is accepted without them.
-            self.outbox.push()
-        if self._leaving:
-            self.outbox.hand_over()
-        elif crowded > 0:
-            self.outbox.release(self.outbox.steps()[:crowded])
+        if self.enrolment:
+            failure = self.closing.failure if self.closing else ""
+            self.enrolment.advance(Situation(self.position, self.promise, self._phase, failure, self.stall_s))
+            if self.enrolment.has_left and not self.closing:
+                self._start_over()
+        links = self.enrolment.links if self.enrolment else None
+        if (links is None or links.lost) and self._inquiry.is_due and not self.is_closed(firm=True):
+            stalled = links is not None and links.silent_ticks >= TIMEOUTS.stall
+            self._inquiry.ask(replace(self.join, unreachable=links.holders[0] if links and stalled else ""))
 
-    def _vote(self) -> int:
-        """Votes yes on the nearest offers. Returns how many more buffers it would take to do so on all."""
-        unvoted = [s for s in self.notice.offers if s >= self.position and s not in self.votes]
-        if not unvoted or self._leaving:
-            return 0
-        slots = max(1, buffer_slots(self.buffers.contract.largest.nbytes, self.join.buffer_bytes))
-        free = slots - len(self.outbox.steps()) - len(self.buffers.reserved)
-        self.votes.update(filter(self.buffers.reserve, unvoted[: max(0, free)]))
-        return len(unvoted) - free
+    @property
+    def _phase(self) -> m.RankPhase:
+        if self.closing is None:
+            return m.RankPhase.PUTTING
+        overdue = self.ticks - self.closing.began_at >= TIMEOUTS.failover
+        return m.RankPhase.OVERDUE if overdue else m.RankPhase.CLOSING
 
-    def _report(self, ready: bool) -> None:
-        no = frozenset(s for s in self.notice.offers if s < self.position and s not in self.votes)
-        told, flags = self._told, (ready, self.closing, self._closing_ticks >= VERDICT_PATIENCE_TICKS)
-        unmoved = told and (told.position, told.ready, told.closing, told.impatient) == (
-            self.position,
-            *flags,
-        )
-        if told and unmoved and self.votes <= told.yes and no <= told.no:
-            low = told.low
-            if low == self.position or not self._heard(low):
-                return
-        low = min([self.position, *(step for step in self.outbox.parcels if not self._heard(step))])
-        yes, holding = frozenset(self.votes), frozenset(self.outbox.parcels)
-        self._told = m.Standing(self._routed_in, self.position, low, yes, no, holding, self.stall_s, *flags)
-        self._tell_primary(self._told)
+    def _from_worker(self, enrolment: Enrolment, link: Link, message: Message) -> None:
+        links = enrolment.links
+        match message:
+            case Notice() if links.is_primary(link):
+                enrolment.hear(message, self.position)
+            case m.Got():
+                self.outbox.confirm(message.keys)
+            case m.Beat():
+                links.heard(link, message)
+                if link == links.primary:
+                    self.intake_s = message.intake_s
+            case m.Want() if link == links.bulk:
+                self.outbox.supply(message.keys)
+            case m.Secured():
+                self.outbox.secured(message.keys)
+            case m.Route(epoch, None) if epoch >= links.epoch:
+                self._start_over()
+            case m.Route(epoch, list(holders)):
+                links.follow(epoch, holders)
+            case m.Assignment() if links.assigned(link, message.epoch):
+                enrolment.assign(message)
+                self._inquiry.succeeded()
+                self.intake_s, self.waiting = (
+                    message.intake_s,
+                    m.Wait("a job, and room for it on the workers"),
+                )
 
-    def _heard(self, step: int) -> bool:
-        return step not in self.outbox.parcels or self.outbox.parcels[step].admitted
-
-    def _add_static(self) -> bool:
-        """Returns whether each job's static arrays have entered the outbox, as far as they can."""
-        cut_out, self.statics.pieces = self.statics.pieces, {}
-        if self.statics.arrays is None or self._said_farewell:
-            return True
-        if not self.buffers.is_current:
-            return False
-        for step, cut in self.buffers.contract.static.items():
-            if step in self._static_added:
-                continue
-            if step not in cut_out:
-                self.delegate(partial(self.statics.cut, step, cut))
-                continue
-            parts, piece = cut_out[step]
-            self._add(m.Copy(m.Key(m.Kind.PIECE, step, self.join.rank), parts), piece)
-            self._static_added.add(step)
-        return self.buffers.contract.static.keys() <= self._static_added
-
-    def _add(self, copy: m.Copy, payload: Payload) -> None:
-        self.outbox.parcels[copy.key.step] = Parcel(admitted=True)
-        self.outbox.fill(copy.key.step, [(copy, payload)])
-
-    def _follow(self, route: m.Route) -> None:
-        if route.epoch < self._epoch:
-            return
-        self._epoch = route.epoch
-        if not route.address:
-            self._start_over()
-        elif route.address != self._address:
-            self._move(route.address)
-        else:
-            if route.terms != (before := self.buffers.terms):
-                self.buffers.terms = route.terms
-                for step in {term.static_step for term in before} - {t.static_step for t in route.terms}:
-                    self.outbox.parcels.pop(step, None)
-                    self._static_added.discard(step)
-            self._routed, self._doubt, self._told, self._silent = True, False, None, 0
-            self._routed_in, self.intake_s = route.epoch, route.intake_s
-            self.waiting = m.Wait("a job, and room for it on the workers")
-            self.outbox.offer_again()
-
-    def _move(self, address: str) -> None:
-        if address != self._address:
-            self._drop_primary()
-            self._address, self._silent, self._doubt = address, 0, False
-            self.waiting = m.Wait(f"the worker at {address}")
-        if self._primary is None:
-            self._primary = self.dial(address)
-            self.outbox.rewind()
-            self._tell_primary(m.Attach(self.run, self._epoch, self.join.rank, self._machine))
+    def _enrol(self, directions: m.Directions) -> None:
+        self._inquiry.end()
+        if self.enrolment is None or self.enrolment.run != directions.run:
+            self._leave_run()
+            self.join = replace(self.join, cohort=directions.run)
+            self.enrolment = Enrolment(self, self.join, directions.run, self.outbox, self.statics)
+        self.enrolment.links.follow(directions.epoch, directions.holders)
+        if not self.connected:
+            self.waiting = m.Wait(f"the worker at {directions.holders[0]}")
 
     def _start_over(self) -> None:
         """The run went on without this rank, or ended. With all of its fellows it can form another."""
-        self._drop_primary()
-        self._stop_asking()
+        assert self.enrolment
+        self.join = replace(self.join, instance=f"{self.join.instance[:16]}{self.enrolment.run}")
+        cause = self.enrolment.notice.aborted or "it was replaced"
+        self.waiting = m.Wait(f"a new run, since the last one ended: {cause}")
+        self._inquiry.succeeded()
+        self._leave_run()
+
+    def _leave_run(self) -> None:
+        if self.enrolment:
+            self.enrolment.links.hang_up()
+            self._owed.update(self.enrolment.buffers.reserved)
         self.outbox.abandon()
-        self.join = replace(self.join, instance=f"{self.join.instance[:16]}{self.run}")
-        self.waiting = m.Wait(
-            f"a new run, since the last one ended: {self.notice.aborted or 'it was replaced'}"
-        )
-        self._forget_run()
+        self.enrolment = None
 
-    def _drop_primary(self) -> None:
-        if self._primary is not None:
-            self.hangup(self._primary)
-        self._primary, self._routed = None, False
-
-    def _stop_asking(self) -> None:
-        if self._scheduler is not None:
-            self.hangup(self._scheduler)
-        self._scheduler, self._ask_at = None, self.ticks + 2
-
-    def _tell_primary(self, message: Message, payload: Payload = b"") -> None:
-        if self._primary is not None:
-            self.send(self._primary, message, payload)
+    def _ship(self, message: Message, payload: Payload) -> None:
+        if self.enrolment:
+            self.enrolment.links.ship(message, payload)

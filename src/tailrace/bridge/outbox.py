@@ -1,16 +1,17 @@
-"""The steps that a rank has put and still answers for.
+"""The steps that a rank has put and still answers for, and the rule for calling one accepted.
 
-The rank's buffer is a piece's second copy. It is kept until the step is spent, and handed over to the
-standby only when an offer needs its place, or when the rank leaves.
+A step is accepted once it no longer needs this rank. Either every lane has committed it, or two workers hold
+its piece together with the earlier and static pieces that it may need. The first way costs no traffic, so the
+second is taken only when somebody waits, when a buffer is needed back, or when the rank leaves.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from tailrace.bridge.receipt import PutStatus, Receipt
 from tailrace.protocol.ledger import Notice
 from tailrace.protocol.machine import Message, Payload
-from tailrace.protocol.messages import Copy, Have, Key, Release
+from tailrace.protocol.messages import Copy, Have, Key, Kind, Lack, Secure
 
 HANDOVER_BYTES = 32 << 20
 """A rank that leaves hands over no further step while this much is on its way."""
@@ -22,66 +23,80 @@ class Parcel:
 
     receipt: Receipt | None = None
     copies: dict[Key, tuple[Copy, Payload]] | None = None
-    """None while `put` is still copying."""
+    """Those that two workers are not yet known to hold. None while `put` is still copying."""
+    has_piece: bool = False
     unconfirmed: set[Key] = field(default_factory=set)
+    """Those that the primary is not yet known to hold."""
     admitted: bool = False
     sent: bool = False
-    releasing: bool = False
+    securing: bool = False
+    """The primary has been asked to pass it on to the standby."""
+
+    @property
+    def is_pending(self) -> bool:
+        return self.receipt is not None and self.receipt.status == "pending"
 
 
 class Outbox:
-    def __init__(self, send: Callable[[Message, Payload], None]) -> None:
+    def __init__(self, ship: Callable[[Message, Payload], None]) -> None:
         self.parcels: dict[int, Parcel] = {}
         self.totals: dict[PutStatus, int] = {"accepted": 0, "skipped": 0}
         self.sent_bytes = 0
         self.abandoned: list[int] = []
         """Steps that were still pending when their run ended."""
-        self._send = send
+        self.awaited = -1
+        """The latest step whose verdict somebody is waiting for."""
+        self._ship = ship
 
-    def steps(self) -> list[int]:
-        """Oldest first."""
-        return [step for step, parcel in self.parcels.items() if parcel.receipt]
+    def held(self) -> list[int]:
+        """The steps that take up a slot, oldest first."""
+        return [step for step, parcel in self.parcels.items() if parcel.receipt and parcel.copies != {}]
 
     def pending(self) -> list[int]:
-        return [step for step, p in self.parcels.items() if p.receipt and p.receipt.status == "pending"]
+        return [step for step, parcel in self.parcels.items() if parcel.is_pending]
 
     def undelivered(self) -> list[int]:
-        return sorted(self.abandoned + self.steps())
+        return sorted(self.abandoned + self.pending())
 
-    def fill(self, step: int, copies: list[tuple[Copy, Payload]]) -> None:
+    def fill(self, step: int, copies: Sequence[tuple[Copy, Payload]]) -> None:
         if parcel := self.parcels.get(step):
             parcel.copies = {copy.key: (copy, payload) for copy, payload in copies}
             parcel.unconfirmed = set(parcel.copies)
+            parcel.has_piece = any(key.kind is Kind.PIECE for key in parcel.copies)
 
     def judge(self, notice: Notice) -> None:
-        """Applies the verdicts, and drops what is spent."""
+        """Applies the verdicts and the commits, and drops what is spent."""
         for step, parcel in list(self.parcels.items()):
             parcel.admitted = parcel.admitted or step in notice.admitted
-            if parcel.receipt is None or parcel.copies is None:
+            if parcel.receipt is None or parcel.copies is None or not notice.is_past(step):
                 continue
-            # An aborted run may have given up on this very piece.
-            unsure = (
-                notice.aborted and parcel.unconfirmed if parcel.admitted else step < notice.unknown_before
-            )
-            if notice.is_spent(step) and unsure:
-                self.abandon([step])
-            elif notice.is_spent(step) or (parcel.admitted and not parcel.copies):
-                self._settle(parcel, "accepted" if parcel.admitted else "skipped")
-                del self.parcels[step]
+            if not parcel.admitted:
+                self._finish(step, None if step < notice.unknown_before else "skipped")
+            elif step not in notice.uncommitted:
+                # An aborted run may have given up on this very piece, and committed the step as lost.
+                status: PutStatus | None = None if notice.aborted and parcel.unconfirmed else "accepted"
+                if status and step in notice.leased:
+                    self._settle(parcel, status)
+                else:
+                    self._finish(step, status)
+
+    def accept_secured(self) -> None:
+        """Accepts the steps that two workers hold, with everything that they may need from this rank."""
+        static_held = earlier_held = False
+        for step, parcel in sorted(self.parcels.items()):  # Static arrays have the lowest numbers.
+            if parcel.copies != {} or not parcel.admitted:
+                static_held, earlier_held = static_held or step < 0, True
+            elif not (static_held or (earlier_held and parcel.has_piece)):
+                self._finish(step, "accepted")
 
     def push(self) -> None:
-        """In order, so that no step is accepted while one that it may lag to could die with the rank."""
-        for _, parcel in sorted(self.parcels.items()):  # Static arrays have the lowest numbers.
-            if parcel.copies and not parcel.admitted:
-                break
-            if parcel.copies and not parcel.sent:
+        """Sends the admitted steps in order, and has those secured that need it."""
+        for step, parcel in sorted(self.parcels.items()):
+            if parcel.copies and parcel.admitted and not parcel.sent:
                 parcel.sent = True
                 self.supply(list(parcel.copies))
-
-    def rewind(self) -> None:
-        """What a former link may have dropped goes again, ahead of any later step."""
-        for parcel in self.parcels.values():
-            parcel.sent = parcel.sent and not parcel.unconfirmed
+            if step <= self.awaited or parcel.receipt is None or not parcel.has_piece:
+                self.secure([step])
 
     def supply(self, keys: list[Key]) -> None:
         for key in keys:
@@ -89,55 +104,60 @@ class Outbox:
                 assert parcel.copies
                 copy, payload = parcel.copies[key]
                 self.sent_bytes += len(payload)
-                self._send(copy, payload)
+                self._ship(copy, payload)
+            else:
+                self._ship(Lack([key]), b"")
 
     def offer_again(self) -> None:
-        """After a change of placement the primary says which copies it lacks."""
+        """In a new epoch, or on a new bulk link, the primary says which copies it lacks."""
         for parcel in self.parcels.values():
-            parcel.releasing = False
-        self._send(Have([key for p in self.parcels.values() if p.sent for key in p.copies or ()]), b"")
+            parcel.securing = False
+        if keys := [key for parcel in self.parcels.values() if parcel.sent for key in parcel.copies or ()]:
+            self._ship(Have(keys), b"")
 
     def confirm(self, keys: list[Key]) -> None:
         for key in keys:
             if parcel := self._holding(key):
                 parcel.unconfirmed.discard(key)
-                if not parcel.unconfirmed:
-                    self._settle(parcel, "accepted")
 
-    def release(self, steps: list[int]) -> None:
+    def secure(self, steps: Iterable[int]) -> None:
         for parcel in map(self.parcels.__getitem__, steps):
-            if parcel.copies and parcel.sent and not (parcel.unconfirmed or parcel.releasing):
-                parcel.releasing = True
-                self._send(Release(list(parcel.copies)), b"")
+            if parcel.copies and parcel.sent and not parcel.securing:
+                parcel.securing = True
+                self._ship(Secure(list(parcel.copies)), b"")
 
     def hand_over(self) -> None:
         """Newest first: the older steps are mostly spent before their turn, and so never have to travel."""
         moving_bytes = 0
         for step, parcel in sorted(self.parcels.items(), reverse=True):
             if parcel.sent and moving_bytes < HANDOVER_BYTES:
-                self.release([step])
+                self.secure([step])
                 moving_bytes += sum(len(payload) for _, payload in (parcel.copies or {}).values())
 
-    def released(self, keys: list[Key]) -> None:
+    def secured(self, keys: list[Key]) -> None:
         for key in keys:
             if parcel := self._holding(key):
                 assert parcel.copies
                 del parcel.copies[key]
-        self.parcels = {step: p for step, p in self.parcels.items() if p.copies or not p.sent}
 
     def abandon(self, steps: list[int] | None = None) -> None:
         """Gives up on these steps, or on everything. Those that are pending stay so."""
         for step in list(self.parcels) if steps is None else steps:
-            receipt = self.parcels.pop(step, Parcel()).receipt
-            if receipt and receipt.status == "pending":
-                self.abandoned.append(step)
-                receipt.settle("pending")
+            if step in self.parcels:
+                self._finish(step, None)
 
     def _holding(self, key: Key) -> Parcel | None:
         parcel = self.parcels.get(key.step)
         return parcel if parcel and parcel.copies and key in parcel.copies else None
 
-    def _settle(self, parcel: Parcel, status: PutStatus) -> None:
-        if parcel.receipt and parcel.receipt.status == "pending":
-            self.totals[status] += 1
-            parcel.receipt.settle(status)
+    def _finish(self, step: int, status: PutStatus | None) -> None:
+        self._settle(self.parcels.pop(step), status)
+
+    def _settle(self, parcel: Parcel, status: PutStatus | None) -> None:
+        """None leaves the step pending for good."""
+        if parcel.receipt and parcel.is_pending:
+            if status:
+                self.totals[status] += 1
+            else:
+                self.abandoned.append(parcel.receipt.step)
+            parcel.receipt.settle(status or "pending")

@@ -8,23 +8,28 @@ from time import perf_counter
 
 from tailrace.bridge import _copy
 from tailrace.bridge.machine import Rank
-from tailrace.bridge.receipt import Receipt
+from tailrace.net import loops
+from tailrace.net.connection import Connection
 from tailrace.net.shell import Shell
 from tailrace.net.waiting import Waiting
-from tailrace.protocol.machine import TICK_S
-
-PROMPT_TO_WAIT_AGAIN = 2
+from tailrace.protocol.machine import TICK_S, Link, Message, Payload
+from tailrace.protocol.messages import Copy
 
 
 class RankShell(Shell[Rank]):
     def __init__(self, machine: Rank, scheduler: str, lock: threading.Lock) -> None:
         super().__init__(machine, scheduler=scheduler, lock=lock)
+        self._loop = loops.background()
+        self.after_flush: Callable[[], None] = lambda: None
+        """Runs in the background thread, with the lock held."""
         self._changed = threading.Condition(lock)
-        self._expected: list[tuple[Receipt, float]] = []
-        self._prompt = PROMPT_TO_WAIT_AGAIN
-        self._last_put = (perf_counter(), 0)
+        self._last_put: tuple[float, int] | None = None
+        """The time and the tick of the previous put."""
         self._alarm = _copy.timer()
+        self._alarm_set = False
         self._quiet_until = 0.0
+        """No piece leaves before this time, since it would slow the ranks that are still copying."""
+        self._turns_asked = self._turns_done = 0
         self._waiting = Waiting("Tailrace's bridge")
 
     @property
@@ -38,37 +43,49 @@ class RankShell(Shell[Rank]):
         super().start()
         self._loop.add_reader(self._alarm, self._ring)
 
-    def hand_on(self, now: float, delay_s: float) -> None:
+    def hand_on(self, delay_s: float) -> None:
         """Has the background thread send a step, once the delay or that of an earlier step is over."""
-        if not (self._quiet_until and delay_s):
-            self._quiet_until = now + delay_s
+        if not (self._alarm_set and delay_s):
+            self._alarm_set, self._quiet_until = True, perf_counter() + delay_s
             _copy.arm(self._alarm, delay_s)
+
+    def hurry(self, step: int) -> None:
+        """Has the step secured at once, because somebody waits for its verdict."""
+        with self._lock:
+            if step > self.machine.outbox.awaited and self._timer is not None:
+                self.machine.outbox.awaited = step
+                self.hand_on(0)
+
+    def take_turn(self, delay_s: float, timeout_s: float) -> None:
+        """Lets the background thread catch up now, for a solver that will not let it run later.
+
+        It reads what has come, votes, and gives the step to the native sender, which needs no GIL.
+        """
+        self._turns_asked += 1
+        self._alarm_set, self._quiet_until = False, perf_counter() + delay_s
+        self._loop.call_soon_threadsafe(self._finish_turn, self._turns_asked)
+        self.wait(lambda: self._turns_done == self._turns_asked and not self.machine.is_connecting, timeout_s)
 
     def wait(self, until: Callable[[], bool], timeout: float | None) -> None:
         with self._changed:
             self._changed.wait_for(until, timeout)
 
     def was_starved(self, now: float) -> bool:
-        """Whether the background thread has missed most of its ticks since the last put."""
-        (then, ticks), self._last_put = self._last_put, (now, self.machine.ticks)
-        return 2 * (self.machine.ticks - ticks) + 2 < (now - then) / TICK_S
+        """Whether the background thread missed most of its ticks in the last step, or there was none."""
+        last, self._last_put = self._last_put, (now, self.machine.ticks)
+        return last is None or 2 * (self.machine.ticks - last[1]) + 2 < (now - last[0]) / TICK_S
 
-    def expect(self, receipt: Receipt, deadline: float, starved: bool) -> bool:
-        """Times the delivery. Returns whether recent ones were prompt enough to wait for this one.
-
-        Those of the primary's other ranks count too: if they cannot all be taken in time, the lucky ones
-        would only hold the step up. Late deliveries say nothing if this side had no chance to send.
-        """
-        self._expected.append((receipt, deadline))
-        prompt = self._prompt >= PROMPT_TO_WAIT_AGAIN and perf_counter() + self.machine.intake_s < deadline
-        return (starved or prompt) and self.machine.connected
+    def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
+        to.send(message, payload)
+        if payload and type(message) is Copy:
+            to.drain(max(0.0, self._quiet_until - perf_counter()))
 
     def flush(self) -> None:
-        if perf_counter() < self._quiet_until:
+        if self._alarm_set and perf_counter() < self._quiet_until:
             return
         super().flush()
         with self._changed:
-            self._review()
+            self.after_flush()
             self._changed.notify_all()
 
     def tick(self) -> None:
@@ -77,25 +94,25 @@ class RankShell(Shell[Rank]):
             self._waiting.note(self.waiting_for)
 
     def stop(self) -> None:
-        super().stop()
+        with self._lock:
+            super().stop()
+            self.machine.enrolment = None
         self._loop.remove_reader(self._alarm)
         os.close(self._alarm)
-        self.machine.buffers.reserved.clear()
-        self.machine.buffers.pool.idle.clear()
 
     def _ring(self) -> None:
         with suppress(BlockingIOError):  # It has been set again meanwhile.
             os.read(self._alarm, 8)
-            self._quiet_until = 0.0
+            self._alarm_set = False
             self.flush()
 
-    def _review(self) -> None:
-        while self._expected:
-            receipt, deadline = self._expected[0]
-            if perf_counter() > deadline:
-                self._prompt = 0
-            elif receipt.status != "pending":
-                self._prompt += 1
-            else:
-                break
-            del self._expected[0]
+    def _finish_turn(self, turn: int, polled: bool = False) -> None:
+        """Ends once the loop has polled its sockets, and neither they nor a chore have left work to do."""
+        if not polled:
+            self.flush()
+        if self._flush_due or not polled:
+            self._loop.call_soon(self._finish_turn, turn, True)
+            return
+        with self._changed:
+            self._turns_done = turn
+            self._changed.notify_all()

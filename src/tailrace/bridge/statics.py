@@ -1,4 +1,4 @@
-"""A rank's static arrays: its own copy from step 0, and the piece that each job gets of it."""
+"""A rank's static arrays: its own copy from the first step, and the piece that each job gets of it."""
 
 from collections.abc import Mapping
 from math import prod
@@ -9,14 +9,14 @@ from tailrace.bridge import _copy
 from tailrace.bridge.buffers import touched
 from tailrace.bridge.cutting import Arrays, Cut
 from tailrace.protocol.arrays import Block
-from tailrace.protocol.jobs import Part
+from tailrace.protocol.messages import Copy
 
 
 class Statics:
     def __init__(self, blocks: Mapping[str, Block]) -> None:
         self.arrays: Arrays | None = None
-        """None until step 0."""
-        self.pieces: dict[int, tuple[list[Part], memoryview]] = {}
+        """None until the first step."""
+        self.pieces: dict[int, tuple[Copy, memoryview]] = {}
         """Cut, and waiting to be sent."""
         self._room = {
             name: touched(prod(block.shape) * np.dtype(block.dtype).itemsize)
@@ -33,8 +33,8 @@ class Statics:
             )
         self.arrays = kept
 
-    def cut(self, step: int, cut: Cut) -> None:
+    def cut(self, step: int, rank: int, cut: Cut) -> None:
         """A chore. It lets go of the GIL, which a `put` may need meanwhile."""
         assert self.arrays is not None
         piece = np.empty(cut.size_bytes, np.uint8).data
-        self.pieces[step] = cut.copy(self.arrays, piece, hold_gil=False), piece
+        (self.pieces[step],) = cut.copy(self.arrays, piece, step, rank, hold_gil=False)

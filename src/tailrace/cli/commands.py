@@ -124,14 +124,14 @@ def cluster(workers: int, memory_limit: int | None) -> None:
 @options.host
 @options.interface
 @options.port(default=0)
-@seconds("--lost-timeout", default=30, help="How long to wait for the last copy of a step.")
-@seconds("--rank-timeout", default=5, help="How long a rank may be gone before its run ends.")
+@seconds("--lost-timeout", default=None, help="Give up a silent worker after this long. By default, never.")
+@seconds("--rank-timeout", default=5, help="How long a rank whose links closed has to return.")
 def scheduler(
     contact_file: Path,
     host: str | None,
     interface: str | None,
     port: int,
-    lost_timeout: float,
+    lost_timeout: float | None,
     rank_timeout: float,
 ) -> None:
     """Run the scheduler. It listens on loopback unless told otherwise."""
@@ -269,6 +269,17 @@ def cancel(address: str, job: str, timeout: float) -> None:
 
     with _connect(address, timeout) as client:
         cancel(client, job)
+
+
+@app.command("give-up", epilog=f"{ADDRESS} WHO is a silent worker's name as the status shows it, or `ranks`.")
+@click.argument("address")
+@click.argument("who")
+@options.timeout(default=60)
+def give_up(address: str, who: str, timeout: float) -> None:
+    """Say that a silent worker, or the run's silent ranks, will not return. What only they hold is lost."""
+    log_as("give-up")
+    with _connect(address, timeout) as client:
+        client.give_up(None if who == "ranks" else who)
 
 
 @app.command(epilog=f"{ADDRESS} A directory in its place is a recording to show.")

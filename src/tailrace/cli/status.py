@@ -13,10 +13,11 @@ from tailrace.dashboard.figures import Figure, Row, tables
 from tailrace.protocol.status import Status
 
 _COLOURS = {"healthy": "green", "running": "green", "serving": "green"}
-_COLOURS |= {"degraded": "yellow", "recovering": "yellow", "benched": "yellow"}
+_COLOURS |= {"overloaded": "yellow", "degraded": "yellow", "recovering": "yellow", "benched": "yellow"}
 _COLOURS |= {"aborted": "red", "unreachable": "red"}
 _UNITS: dict[str, Callable[..., str]] = {"bytes": decimal, "seconds": duration, "ratio": "{:.1%}".format}
 _UNWRAPPED = 10_000
+NAMED_SILENT = 20
 
 
 def show(status: Status, as_json: bool) -> None:
@@ -31,6 +32,17 @@ def show(status: Status, as_json: bool) -> None:
             console.print(table(subject, rows), "")
     if status.run and status.run.reason:
         console.print(Text(f"The run was aborted: {plain(status.run.reason)}", "red"))
+    if status.bottleneck:
+        console.print(Text(f"Steps are being skipped: {plain(status.bottleneck)}", "yellow"))
+    for job in status.jobs:
+        for analysis in (each for each in job.analyses if each.suspended):
+            console.print(Text(f"Suspended: {plain(analysis.name)} of job {plain(job.name)}", "yellow"))
+    for silence in status.silent[:NAMED_SILENT]:
+        console.print(
+            Text(f"Silent for {duration(silence.seconds)}: {silence.role} {plain(silence.name)}", "red")
+        )
+    if (more := len(status.silent) - NAMED_SILENT) > 0:
+        console.print(Text(f"Silent: {more:,} more, which --json lists", "red"))
     if status.waiting_for:
         console.print(Text(f"Waiting for {plain(status.waiting_for)}", "yellow"))
 

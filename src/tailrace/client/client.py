@@ -3,6 +3,7 @@
 import secrets
 import time
 from collections.abc import Mapping
+from operator import index
 from typing import TYPE_CHECKING, Self
 
 from tailrace.client.directory import Directory
@@ -13,6 +14,7 @@ from tailrace.net import contact, loops
 from tailrace.net.waiting import Waiting
 from tailrace.protocol import documents
 from tailrace.protocol import messages as m
+from tailrace.protocol.arrays import check_name
 from tailrace.protocol.machine import TICK_S
 from tailrace.protocol.placement import Placement
 from tailrace.protocol.status import SchedulerStatistics, Status
@@ -54,18 +56,35 @@ class Client:
         return {name: source(run.id, layout) for name, layout in run.layouts.items()}
 
     def submit(
-        self, analyses: Mapping[str, "VirtualArray"], name: str | None = None, deadline: float = 20.0
+        self,
+        analyses: Mapping[str, "VirtualArray"],
+        name: str | None = None,
+        deadline: float | None = None,
+        *,
+        priority: int = 0,
+        replace: bool = False,
     ) -> Job:
-        """Starts a job over all future steps. A step that keeps an executor for `deadline` seconds fails."""
+        """Starts a job over all future steps.
+
+        No job of a lower `priority` can hold it back. With `replace`, it takes over from the running job of
+        its name at a step's border. A step that keeps an executor for `deadline` seconds fails.
+        """
         from tailrace.graph import compile_job
 
-        if not deadline > 0:
-            raise ValueError(f"deadline must be a positive number of seconds, not {deadline}")
+        if deadline is not None and not deadline > 0:
+            raise ValueError(f"deadline must be a positive number of seconds, or None, not {deadline}")
+        if not abs(index(priority)) < 1 << 31:
+            raise ValueError(f"priority must lie between -2**31 and 2**31, not {priority}")
+        if replace and name is None:
+            raise ValueError("replace=True needs the name of the job to replace")
         job_id = secrets.randbits(60) + 1
         name = f"job-{job_id % 16**6:06x}" if name is None else str(name)
-        packed = documents.pack(compile_job(name, analyses, float(deadline)))
-        directory = self._directory
-        answer, _ = loops.call(directory.ask(m.Submit(job_id), m.Answer, packed, directory.timeout_s))
+        check_name(name, "a job's name")
+        spec = compile_job(name, analyses, None if deadline is None else float(deadline))
+        for analysis in spec.analyses:
+            check_name(analysis.name, "an analysis' name")
+        directory, request = self._directory, m.Submit(job_id, index(priority), bool(replace))
+        answer, _ = loops.call(directory.ask(request, m.Answer, documents.pack(spec), directory.timeout_s))
         if answer.refusal:
             raise JobRefused(f"job {name!r} is refused: {answer.refusal}")
         return Job(directory, next(job for job in self._placement().jobs if job.id == job_id))
@@ -82,6 +101,14 @@ class Client:
 
     def status(self) -> Status:
         return loops.call(self._survey.status())
+
+    def give_up(self, worker: str | None = None) -> None:
+        """Says that a silent worker will not return, or without one, that the run's silent ranks will not.
+
+        The cluster stops waiting for them, and whatever only they hold is lost.
+        """
+        if refusal := loops.call(self._directory.ask(m.GiveUp(worker), m.Answer))[0].refusal:
+            raise ClusterError(refusal)
 
     def scheduler_statistics(self) -> SchedulerStatistics:
         return loops.call(self._directory.ask(m.Count(), m.Counted))[0].statistics

@@ -26,7 +26,7 @@ class Directory:
 
     @property
     def _question(self) -> m.Describe:
-        return m.Describe(self.placement.epoch or None)
+        return m.Describe(self.placement.version if self.placement.epoch else None)
 
     async def ask(
         self, question: Message, kind: type[M], payload: Payload = b"", patience_s: float = PATIENCE_S
@@ -63,7 +63,7 @@ class Directory:
         return self._run
 
     def _remember(self, overview: m.Overview) -> m.Overview:
-        if overview.placement and overview.placement.epoch > self.placement.epoch:
+        if overview.placement and overview.placement.version > self.placement.version:
             self.placement = overview.placement
             self.caller.forget({SCHEDULER, *(member.address for member in self.placement.members)})
         return overview

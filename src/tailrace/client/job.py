@@ -43,6 +43,7 @@ class Result:
 class Job:
     def __init__(self, directory: Directory, entry: JobEntry) -> None:
         self.name = entry.name
+        self.id = entry.id
         self.run = entry.run
         self.analyses = [lane.name for lane in entry.lanes]
         self.aborted = ""
@@ -73,10 +74,14 @@ class Job:
         lane = self._entry.lanes[self._place(analysis)]
         return Results(self, lane, start or 0, Poller(self._directory, lane, timeout, self._explain_end))
 
-    def cancel(self) -> None:
-        """Ends the job. What it has published stays readable."""
+    def cancel(self) -> int | None:
+        """Ends the job. What it has published stays readable.
+
+        Returns the last step in which a rank may send elements for it, or None if there was none.
+        """
         directory = self._directory
-        loops.call(directory.ask(m.Cancel(self._entry.id), m.Answer, patience_s=directory.timeout_s))
+        answer, _ = loops.call(directory.ask(m.Cancel(self.id), m.Answer, patience_s=directory.timeout_s))
+        return answer.last_step
 
     def __repr__(self) -> str:
         return f"Job({self.name!r}, analyses={self.analyses})"
@@ -90,11 +95,14 @@ class Job:
         """The results of a simulation that crashed would otherwise pass for those of a whole run."""
         with suppress(ClusterError):
             ledger = (await self._directory.caller.ask(keeper, m.Probe(), m.Vitals))[0].ledger
-            if ledger.notice.aborted and end >= ledger.end:
-                await self._directory.describe_once()
-                if self._directory.placement.run == self._entry.run and not self.aborted:
-                    self.aborted = ledger.notice.aborted
-                    logger.warning("The run of job %r was aborted: %s", self.name, self.aborted)
+            await self._directory.describe_once()
+            placement = self._directory.placement
+            aborted = next((job.aborted for job in placement.jobs if job.id == self.id), "")
+            if placement.run == self.run and end >= ledger.end:  # The job's entry may not say so yet.
+                aborted = ledger.notice.aborted
+            if aborted and not self.aborted:
+                self.aborted = aborted
+                logger.warning("The run of job %r was aborted: %s", self.name, aborted)
 
 
 class Results:

@@ -13,10 +13,11 @@ from tailrace.net.frames import allocate
 from tailrace.net.waiting import Waiting
 from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import FOREVER
-from tailrace.protocol.machine import BEAT_TICKS, TICK_S, Payload
+from tailrace.protocol.machine import TICK_S, Payload
 from tailrace.protocol.placement import Lane
+from tailrace.protocol.timeouts import TIMEOUTS
 
-OVERDUE_S = 2 * BEAT_TICKS * TICK_S
+OVERDUE_S = 2 * TIMEOUTS.beat * TICK_S
 """A keeper answers within a heartbeat, so after two it may have been replaced."""
 
 

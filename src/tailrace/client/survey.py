@@ -12,7 +12,18 @@ from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.ledger import Ledger
 from tailrace.protocol.placement import JobEntry, Member, Placement
-from tailrace.protocol.status import AnalysisStatus, ArrayStatus, JobStatus, RunStatus, Status, WorkerStatus
+from tailrace.protocol.status import (
+    AnalysisStatus,
+    ArrayStatus,
+    JobStatus,
+    RunStatus,
+    Silence,
+    Status,
+    WorkerStatus,
+)
+
+RECENT_STEPS = 10
+"""The cluster counts as overloaded until this many steps have passed without a skip."""
 
 
 class Survey:
@@ -20,11 +31,12 @@ class Survey:
         self._directory = directory
 
     async def status(self) -> Status:
-        placement, waiting_for = self._directory.placement, ""
+        placement, waiting_for, absent = self._directory.placement, "", []
         vitals = await self._probe(placement)
-        if not (placement.running() and _is_current(placement, vitals)):
+        if not _tells_all(placement, vitals):
             try:
-                waiting_for = (await self._directory.describe_once()).waiting_for
+                overview = await self._directory.describe_once()
+                waiting_for, absent = overview.waiting_for, overview.absent
             except ClusterError as error:
                 if not any(vitals):
                     raise
@@ -34,13 +46,19 @@ class Survey:
                 vitals = await self._probe(placement)
         current = [each for each in vitals if each and each.ledger.notice.epoch == placement.epoch]
         ledger = max((each.ledger for each in current), key=lambda each: each.notice.serial, default=Ledger())
-        state: Literal["healthy", "degraded", "recovering"] = "recovering"
-        if _is_current(placement, vitals):
-            state = "healthy" if len(placement.members) > 1 else "degraded"
         stall_s = max((each.stall_s for each in current), default=0.0)
         run = _run(await self._directory.run(placement.run), ledger, stall_s) if placement.run else None
-        jobs = [_job(job, ledger) for job in placement.jobs]
-        return Status(state, placement.epoch, waiting_for, run, jobs, _workers(placement, vitals))
+        bottleneck = _bottleneck(ledger) if placement.running() else ""
+        state: Literal["healthy", "overloaded", "degraded", "recovering"] = "healthy"
+        if not _is_current(placement, vitals) or not (ledger.complete or run is None or not absent):
+            state = "recovering"
+        elif any(worker == standby for worker, standby in enumerate(placement.standbys)):
+            state = "degraded"
+        elif bottleneck:
+            state = "overloaded"
+        jobs, workers = [_job(job, ledger) for job in placement.jobs], _workers(placement, vitals)
+        silent = _silent(absent, workers, current)
+        return Status(state, placement.epoch, waiting_for, run, jobs, workers, bottleneck, silent)
 
     async def _probe(self, placement: Placement) -> list[m.Vitals | None]:
         async def probe(member: Member) -> m.Vitals | None:
@@ -52,10 +70,34 @@ class Survey:
 
 
 def _is_current(placement: Placement, vitals: list[m.Vitals | None]) -> bool:
+    """Whether every worker runs the placement's epoch, and is in touch with a scheduler."""
     serving = vitals[: len(placement.members)]
     return bool(serving) and all(
-        v and v.running and v.ledger.notice.epoch == placement.epoch for v in serving
+        each and each.running and each.version[0] == placement.epoch and not each.adrift for each in serving
     )
+
+
+def _tells_all(placement: Placement, vitals: list[m.Vitals | None]) -> bool:
+    """Whether the scheduler would have nothing to add."""
+    same = all(each and each.version == placement.version and each.ledger.end == FOREVER for each in vitals)
+    return bool(placement.running()) and same and _is_current(placement, vitals) and not placement.absent
+
+
+def _bottleneck(ledger: Ledger) -> str:
+    skip = ledger.latest_skip
+    recent = skip and ledger.end == FOREVER and ledger.notice.reached - skip.stop < RECENT_STEPS
+    return skip.reason if skip and recent else ""
+
+
+def _silent(absent: list[Silence], workers: list[WorkerStatus], vitals: list[m.Vitals]) -> list[Silence]:
+    """A worker that has only just failed to answer this client is not yet among the scheduler's `absent`."""
+    unreachable = {each.name for each in workers if each.state == "unreachable"} - {a.name for a in absent}
+    ranks = {rank: seconds for each in vitals for rank, seconds in each.silent_ranks.items()}
+    return [
+        *absent,
+        *(Silence("worker", name, 0.0) for name in sorted(unreachable)),
+        *(Silence("rank", str(rank), ranks[rank]) for rank in sorted(ranks)),
+    ]
 
 
 def _run(run: Run, ledger: Ledger, stall_s: float) -> RunStatus:
@@ -74,6 +116,8 @@ def _run(run: Run, ledger: Ledger, stall_s: float) -> RunStatus:
         ledger.skipped,
         stall_s,
         notice.aborted,
+        run.first_step,
+        run.started,
     )
 
 
@@ -82,11 +126,13 @@ def _job(job: JobEntry, ledger: Ledger) -> JobStatus:
     for lane in job.lanes:
         track = ledger.tracks.get(lane.id)
         first = lane.span[0] if lane.span else track.first if track else None
-        analyses.append(AnalysisStatus(lane.name, lane.steps, (track.head if track else lane.resume).step))
+        head = track.head if track and not lane.span else lane.resume
+        analyses.append(AnalysisStatus(lane.name, lane.steps, head.step, bool(track and track.suspended)))
     state: Literal["starting", "running", "finished", "cancelled"] = (
-        "starting" if first is None else job.state
+        "cancelled" if job.state == "cancelling" else "starting" if first is None else job.state
     )
-    return JobStatus(job.name, job.run, state, first, job.contract_bytes, job.contract_share, analyses)
+    figures = (job.contract_bytes, job.contract_share)
+    return JobStatus(job.name, job.run, state, first, *figures, analyses, job.priority, job.id)
 
 
 def _workers(placement: Placement, vitals: list[m.Vitals | None]) -> list[WorkerStatus]:
@@ -94,7 +140,7 @@ def _workers(placement: Placement, vitals: list[m.Vitals | None]) -> list[Worker
     for place, (member, own) in enumerate(zip(placement.members + placement.benched, vitals, strict=True)):
         found.append(
             WorkerStatus(
-                name=f"{member.machine}:{member.address.rpartition(':')[2]}",
+                name=member.name,
                 address=member.address,
                 machine=member.machine,
                 state="unreachable"

@@ -26,7 +26,7 @@ def latest_jobs(status: Status) -> dict[str, JobStatus]:
 
 def tables(status: Status) -> dict[str, list[Row]]:
     cluster = [
-        Figure("state", "state", "Healthy, degraded or recovering.", status.state),
+        Figure("state", "state", "Healthy, overloaded, degraded or recovering.", status.state),
         Figure("epoch", "epoch", "The number of the current placement.", status.epoch),
     ]
     runs = [
@@ -51,6 +51,7 @@ def tables(status: Status) -> dict[str, list[Row]]:
                 Figure("state", "state", "Starting, running, finished or cancelled.", job.state),
                 Figure("contract_bytes", "contract", "Read by the job on one step.", job.contract_bytes),
                 Figure("contract_ratio", "share", "The contract's share of all arrays.", job.contract_share),
+                Figure("priority", "priority", "A job is never held back by a lower one.", job.priority),
             ],
         )
         for job in latest_jobs(status).values()

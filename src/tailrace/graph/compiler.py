@@ -27,7 +27,7 @@ FRAMES_A_STAGE = 12
 _RECURSION_LOCK = Lock()
 
 
-def compile_job(name: str, analyses: Mapping[str, VirtualArray], deadline_s: float) -> JobSpec:
+def compile_job(name: str, analyses: Mapping[str, VirtualArray], deadline_s: float | None) -> JobSpec:
     if not isinstance(analyses, Mapping) or not analyses:
         raise TypeError('a job needs a dict of named analyses, such as {"peak": x.max(axis=(1, 2))}')
     for label, array in analyses.items():

@@ -79,7 +79,7 @@ class LocalCluster:
         self,
         workers: int = 4,
         memory_limit: float | str | None = None,
-        lost_timeout: float = 30.0,
+        lost_timeout: float | None = None,
         rank_timeout: float = 5.0,
     ) -> None:
         """Returns once all workers serve. `memory_limit` is each one's, in bytes or like "4GB"."""

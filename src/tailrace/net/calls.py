@@ -8,10 +8,11 @@ from typing import TypeVar
 from tailrace.errors import ClusterError
 from tailrace.net.connection import Connection
 from tailrace.net.locator import Locator
-from tailrace.protocol.machine import SCHEDULER, SUSPECT_TICKS, TICK_S, Ending, Message, Payload
+from tailrace.protocol.machine import SCHEDULER, TICK_S, Ending, Message, Payload
+from tailrace.protocol.timeouts import TIMEOUTS
 
 M = TypeVar("M", bound=Message)
-PATIENCE_S = SUSPECT_TICKS * TICK_S
+PATIENCE_S = TIMEOUTS.suspect * TICK_S
 
 
 class _UnreachedError(ClusterError):

@@ -125,6 +125,10 @@ class Connection(asyncio.BufferedProtocol):
             else:
                 transport.writelines(batch)
 
+    def make_lifeline(self) -> None:
+        """For the accepting side, once it knows what the link is for."""
+        sockets.make_lifeline(self._socket)
+
     def hold(self, held: bool) -> None:
         """Stops reading for the time being, or goes on."""
         if self._transport and not self._transport.is_closing():

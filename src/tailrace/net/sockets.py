@@ -36,8 +36,10 @@ def tune(sock: socket.socket) -> None:
 
 
 def make_lifeline(sock: socket.socket) -> None:
-    """Keeps the kernel from giving the connection up, however long the peer is silent."""
-    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
+    """Keeps the kernel from giving the connection up, however long the peer is silent.
+
+    Its keepalive probes go on, and bring a reset once a machine that has lost the other end is back.
+    """
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, LIFELINE_TIMEOUT_MS)
     with suppress(OSError):  # Before Linux 6.15, retries after a long cut are up to two minutes apart.
         sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, LIFELINE_RETRY_MS)

@@ -12,6 +12,8 @@ from tailrace.protocol.arrays import Layout
 from tailrace.protocol.jobs import AnalysisSpec, JobSpec, Read
 from tailrace.protocol.machine import Payload
 
+LEAST_SLOTS = 4
+"""By default a rank has room for this many pieces: two offers, the current step and one lag."""
 COPY_BYTES_PER_S = 1e9
 """A cautious rate for a rank's copy, which has to fit inside `put_timeout`."""
 
@@ -25,6 +27,11 @@ class Run(Struct, frozen=True):
     """By rank: names its bridge, so that a restarted rank is never taken for the old one."""
     buffer_bytes: list[int | None]
     put_timeout_s: float
+    machines: list[str] = []
+    """By rank."""
+    first_step: int = 0
+    started: float = 0.0
+    """In Unix time."""
 
     @property
     def size(self) -> int:
@@ -72,7 +79,7 @@ def _by_array(reads: Iterable[Read]) -> dict[str, set[boxes.Box]]:
 
 
 def buffer_slots(piece_bytes: int, buffer_bytes: int | None) -> int:
-    """How many pieces a rank holds at most. Four cover two offers, the current step and one lag."""
+    """How many pieces a rank holds at most."""
     if buffer_bytes is None:
-        buffer_bytes = max(4 * piece_bytes, 32 << 20)
+        buffer_bytes = max(LEAST_SLOTS * piece_bytes, 32 << 20)
     return min(64, buffer_bytes // max(1, piece_bytes))

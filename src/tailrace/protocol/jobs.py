@@ -89,7 +89,7 @@ class AnalysisSpec(Struct, frozen=True):
 class JobSpec(Struct, frozen=True):
     name: str
     run: str
-    deadline_s: float
+    deadline_s: float | None
     analyses: list[AnalysisSpec]
     read_bytes: int
     """By all of them together, each element counted once."""

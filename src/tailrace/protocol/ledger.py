@@ -1,9 +1,11 @@
-"""The state of a run as it goes down the relay tree, and the workers' answer as it comes up.
+"""The state of a run as the scheduler sends it down the relay tree.
 
-Both are whole snapshots of bounded size, so the latest one makes up for any that were lost.
+A ledger is a whole snapshot, so the latest one makes up for any that were lost. Its size depends on the
+analyses and their backlog, and not on the number of ranks or workers.
 """
 
-from typing import TypeAlias
+from collections.abc import Iterable
+from typing import NamedTuple
 
 from msgspec import Struct, field
 
@@ -12,18 +14,34 @@ from tailrace.protocol.machine import Message
 from tailrace.protocol.placement import Head, Lane
 
 LATE_OFFER = "late offer: a rank reached the step before it had reserved a buffer for it"
-UNKNOWN = "unknown"
-"""In place of a reason: all who knew the verdicts are gone."""
 
-Skip: TypeAlias = tuple[int, int, str]
-"""The reason for whichever steps were skipped from a start to a stop."""
+
+class Skip(NamedTuple):
+    """The reason for whichever steps were skipped from `start` up to `stop`."""
+
+    start: int
+    stop: int
+    reason: str
 
 
 class Track(Struct, frozen=True, array_like=True):
-    """A running analysis: the step where it began, and how far it has committed."""
+    """A lane that has started."""
 
     first: int
     head: Head
+    """How far it has committed."""
+    leased: list[int] = []
+    """The admitted steps whose pieces it needs: those it has yet to commit, and those it lags to."""
+    end: int = FOREVER
+    """The step from which another job replaces its own."""
+    skips: list[Skip] = []
+    """Why steps that were offered to other lanes were withheld from this one."""
+    suspended: bool = False
+
+    def uncommitted(self, head: Head | None = None) -> list[int]:
+        """The leased steps from its head on, or from a newer head that the ledger has yet to show."""
+        start = (head or self.head).step
+        return [step for step in self.leased if step >= start]
 
 
 class Notice(Message):
@@ -32,13 +50,20 @@ class Notice(Message):
     epoch: int = 0
     serial: int = 0
     reached: int = 0
-    """How many steps the fastest rank has put."""
+    """The next step of the fastest rank."""
     offers: list[int] = []
     admitted: list[int] = []
-    """Each stays here until every rank has heard, and no analysis needs it."""
-    live: list[int] = []
-    """The admitted steps whose pieces are still needed, lags included."""
+    """Each stays here until every rank has heard, and no lane leases it."""
+    withheld: dict[int, list[int]] = {}
+    """For some offered and admitted steps: the lanes that ask for the step, and will not get it."""
+    leased: list[int] = []
+    """The admitted steps whose pieces some lane needs."""
+    uncommitted: list[int] = []
+    """The admitted steps that some lane has yet to commit."""
+    kept: list[int] = []
+    """The leased steps that will soon be spent. A rank keeps their second copy, to save the traffic."""
     aborted: str = ""
+    """Which rank failed first, and how."""
     unknown_before: int = 0
     """All who knew the verdicts before this step are gone, so an unlisted one may have been admitted."""
 
@@ -54,15 +79,23 @@ class Notice(Message):
             step += 1
         return min([step, *self.offers])
 
+    def is_past(self, step: int) -> bool:
+        """Whether the step has been reached and has its verdict, so that no lane can still be given it."""
+        return step < self.reached and step not in self.offers
+
     def is_spent(self, step: int) -> bool:
-        """True once nobody will ever read the step's pieces."""
-        return step < self.reached and step not in self.live and step not in self.offers
+        """Whether nobody will ever read the step's pieces."""
+        return self.is_past(step) and step not in self.leased
 
 
 class Ledger(Message):
     notice: Notice = field(default_factory=Notice)
+    revision: int = 0
+    """Every serving worker knows the jobs of this revision of the placement."""
     tracks: dict[int, Track] = {}
     skips: list[Skip] = []
+    latest_skip: Skip | None = None
+    """The latest that any running lane suffered, for the status."""
     accepted: int = 0
     """How many steps before `reached` were admitted."""
     skipped: int = 0
@@ -72,86 +105,27 @@ class Ledger(Message):
     """Every rank has left too, so another run may take this one's place."""
     complete: bool = False
     """Every copy that still exists is in its place, so a missing one is lost."""
-    contested: bool = False
-    """Another simulation is ready to run, so a silent rank is no longer waited for."""
-    lingering: bool = False
-    """As in the tally: a rank that has not come to its primary may only be paused."""
+    forsaken: bool = False
+    """Silent ranks are no longer waited for: another simulation is ready to run, or an operator said so."""
 
-    def why_skipped(self, step: int) -> tuple[str, int]:
+    def why_skipped(self, step: int, lane: int) -> tuple[str, int]:
         """The reason, and the step up to which it holds."""
-        for start, stop, reason in self.skips:
-            if step < stop:
-                return (reason, stop) if start <= step else (LATE_OFFER, start)
-        return LATE_OFFER, FOREVER
+        until = FOREVER
+        for skip in (*self.tracks[lane].skips, *self.skips):
+            if skip.start <= step < skip.stop:
+                return skip.reason, min(until, skip.stop)
+            if step < skip.start:
+                until = min(until, skip.start)
+        return LATE_OFFER, until
 
     def end_of(self, lane: Lane) -> int:
-        return lane.span[1] if lane.span else min(self.end, lane.steps.stop)
+        """The step at which the lane's results end, as far as that is known."""
+        if lane.span:
+            return lane.span[1]
+        track = self.tracks.get(lane.id)
+        return min(self.end, lane.steps.stop, track.end if track else FOREVER)
 
-
-class Tally(Message):
-    """What a subtree of workers knows of its ranks and analyses. The default stands for nothing."""
-
-    epoch: int = 0
-    serial: int = 0
-    """Of the sender's ledger, which shows the scheduler that it is being heard."""
-    reached: int = 0
-    low: int = FOREVER
-    """Every rank has put the steps before this one, and has heard their verdicts."""
-    yes: frozenset[int] | None = None
-    """The offers that every rank voted for. None where there is no rank."""
-    no: frozenset[int] = frozenset()
-    present: bool = True
-    """Each rank has either taken up this epoch's contract or left."""
-    lingering: bool = False
-    """Some rank is still connected to a former primary, and has yet to read that it must move."""
-    putting: bool = False
-    active: bool = False
-    """Some rank has yet to leave, though it may be closing."""
-    left: bool = False
-    """Some rank has left, or is impatient to, so no more steps are admitted."""
-    gone: frozenset[int] = frozenset()
-    """Some of the ranks that left without closing."""
-    heads: dict[int, Head] = {}
-    loading: frozenset[int] = frozenset()
-    broken: dict[int, str] = {}
-    """Lanes whose program does not load."""
-    settled: bool = True
-    """All that had to move in this epoch has moved."""
-    stall_s: float = 0.0
-    severed: bool = False
-    """Some rank's link has closed, and the run ends unless it is soon back or moved."""
-
-    def merge(self, other: "Tally") -> "Tally":
-        if self.yes is None or other.yes is None:
-            yes = other.yes if self.yes is None else self.yes
-        else:
-            yes = self.yes & other.yes
-        return Tally(
-            epoch=self.epoch,
-            serial=self.serial,
-            reached=max(self.reached, other.reached),
-            low=min(self.low, other.low),
-            yes=yes,
-            no=self.no | other.no,
-            present=self.present and other.present,
-            lingering=self.lingering or other.lingering,
-            putting=self.putting or other.putting,
-            active=self.active or other.active,
-            left=self.left or other.left,
-            gone=frozenset(sorted(self.gone | other.gone)[:8]),
-            heads=self.heads | other.heads,
-            loading=self.loading | other.loading,
-            broken=self.broken | other.broken,
-            settled=self.settled and other.settled,
-            stall_s=max(self.stall_s, other.stall_s),
-            severed=self.severed or other.severed,
-        )
-
-    def adds_to(self, sent: "Tally") -> bool:
-        """Whether this is worth a message of its own. Smaller news waits for the next heartbeat."""
-        new_votes: frozenset[int] = (self.yes or frozenset()) - (sent.yes or frozenset()) or self.no - sent.no
-        return bool(new_votes) or self._news() != sent._news()
-
-    def _news(self) -> tuple[object, ...]:
-        ranks = (self.reached, self.present, self.putting, self.active, self.left, self.gone, self.severed)
-        return (*ranks, self.heads, self.loading, self.broken, self.settled)
+    def is_needed(self, step: int, lanes: Iterable[int]) -> bool:
+        """Whether any of these lanes may still read the step's pieces. Once false, it stays false."""
+        tracks = filter(None, map(self.tracks.get, lanes))
+        return not self.notice.is_past(step) or any(step in track.leased for track in tracks)

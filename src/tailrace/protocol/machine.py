@@ -14,18 +14,6 @@ from typing import NamedTuple, TypeAlias
 from msgspec import Struct
 
 TICK_S = 0.1
-BEAT_TICKS = 4
-
-# How long a silence is borne, shortest first.
-DOUBT_TICKS = 10
-"""Too short to accuse anybody of, but long enough to bear out another's suspicion."""
-SUSPECT_TICKS = 15
-STALL_TICKS = 75
-"""Of one link, while others to the same worker are heard. It allows TCP five timeouts in a row."""
-FAREWELL_TICKS = STALL_TICKS + SUSPECT_TICKS
-"""A closing rank waits until even its lone complaint would have got it another primary."""
-BACKOFF_TICKS = 300
-"""A rank whose machine is heard is taken to be waiting for its turn on a full link."""
 
 SCHEDULER = "scheduler"
 EXECUTOR = "executor"

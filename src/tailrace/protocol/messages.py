@@ -7,11 +7,20 @@ from msgspec import Meta, Struct
 
 from tailrace.protocol import tasks
 from tailrace.protocol.arrays import Block
-from tailrace.protocol.jobs import FOREVER, Part, Read, ResultStatus, Steps
-from tailrace.protocol.ledger import Ledger, Notice, Tally
+from tailrace.protocol.jobs import FOREVER, Part, ResultStatus
+from tailrace.protocol.ledger import Ledger, Notice
 from tailrace.protocol.machine import Message
-from tailrace.protocol.placement import Head, Member, Placement
-from tailrace.protocol.status import SchedulerStatistics
+from tailrace.protocol.placement import Head, JobEntry, Member, Placement
+from tailrace.protocol.status import SchedulerStatistics, Silence
+from tailrace.protocol.tally import Tally
+from tailrace.protocol.tiles import Term
+
+MAX_RANKS = 1 << 20
+MAX_STEP = 1 << 60
+
+Step: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_STEP)]
+RankNumber: TypeAlias = Annotated[int, Meta(ge=0, lt=MAX_RANKS)]
+JobId: TypeAlias = Annotated[int, Meta(gt=0, le=1 << 61)]
 
 # Copies, from a rank to its primary or from one worker to another.
 
@@ -24,6 +33,8 @@ class Kind(IntEnum):
     """A rank has closed, after `step` steps."""
     STATE = 3
     RESULT = 4
+    DEATH = 5
+    """A rank is known to be dead, or was given up."""
 
 
 class Key(Struct, frozen=True, order=True, array_like=True, gc=False):
@@ -33,6 +44,8 @@ class Key(Struct, frozen=True, order=True, array_like=True, gc=False):
     lane: int = 0
     page: bool = False
     """The item holds several results, of which the last starts at `step`."""
+    readers: tuple[int, ...] = ()
+    """For a tile of a piece: the lanes that read it."""
 
 
 class Record(Struct, frozen=True, array_like=True, gc=False):
@@ -49,12 +62,18 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Copy(Message):
-    """Payload: the piece, the state or the result's value."""
+    """Payload: the tile, the state or the result's value."""
 
     key: Key
     parts: list[Part] = []
     time: float = 0.0
     record: Record | None = None
+    tile: int = 0
+    """Tells the tiles of one piece apart."""
+    counts: list[int] = []
+    """For each of a tile's readers: how many of the piece's tiles it reads."""
+    failure: str = ""
+    """For a farewell: the error that made the rank close."""
 
 
 class Have(Message):
@@ -65,6 +84,12 @@ class Want(Message):
     keys: list[Key]
 
 
+class Lack(Message):
+    """Answers `Want`: the sender has dropped these since it offered them."""
+
+    keys: list[Key]
+
+
 class Got(Message):
     """The sender holds these, or knows that nobody needs them any more."""
 
@@ -72,8 +97,8 @@ class Got(Message):
 
 
 class Beat(Message):
-    doubt: bool = False
-    """From a worker that may have been replaced without knowing: ask the scheduler."""
+    adrift: bool = False
+    """From a worker that may have been replaced without knowing it."""
     intake_s: float = 0.0
     """To a rank: how long this worker may take to receive a large piece."""
 
@@ -85,21 +110,22 @@ class Join(Message):
     instance: str
     cohort: str
     """The rank's latest run. Only ranks with the same past form a run together."""
-    rank: int
-    size: int
+    rank: RankNumber
+    size: Annotated[int, Meta(gt=0, le=MAX_RANKS)]
     blocks: dict[str, Block]
     buffer_bytes: int | None
     put_timeout_s: float
-    suspect: str = ""
-    """The address of a primary that has gone silent."""
-    stalled: bool = False
-    """It has been for `STALL_TICKS`."""
+    machine: str = ""
+    first_step: Step = 0
+    unreachable: str = ""
+    """The address of a primary that the rank has not heard for a long time."""
 
 
 class Directions(Message):
     run: str
     epoch: int
-    address: str
+    holders: list[str]
+    """The addresses of the rank's primary and of its standby."""
 
 
 class Wait(Message):
@@ -113,59 +139,89 @@ class Wait(Message):
         return f"a mistake to be mended: {self.reason}" if self.fatal else self.reason
 
 
-# A rank and its primary.
+# A rank and its holders. It has a lifeline to each, and a bulk link to its primary for pieces.
 
 
 class Attach(Message):
     run: str
     epoch: int
-    rank: int
-    machine: str
+    rank: RankNumber
+    bulk: bool = False
 
 
-class Term(Struct, frozen=True, array_like=True):
-    """What one analysis reads from one rank."""
-
-    static_step: int
-    steps: Steps
-    reads: list[Read]
+class Detach(Message):
+    """The rank no longer needs this lifeline. It may not close it itself, so it asks the worker to."""
 
 
 class Route(Message):
-    """The rank's primary in an epoch, with its contract. No address: its run is over."""
+    """The addresses of a rank's holders in an epoch, the primary first. None means that its run is over."""
 
     epoch: int
-    address: str
-    terms: list[Term] = []
+    holders: list[str] | None
+
+
+class Assignment(Message):
+    """From the primary, after its `Route`: the rank's contract under a revision of the placement."""
+
+    epoch: int
+    revision: int
+    terms: list[Term]
+    small: bool = False
+    """The run is so small that a default `put` may have its piece forwarded, and wait for that."""
     intake_s: float = 0.0
     """As in `Beat`, for the steps that come before the first."""
 
 
-class Standing(Message):
-    """A rank's whole state: see `Tally`. `holding` has the steps whose pieces it can still supply."""
+class Complaint(Message):
+    """To the standby, which answers with a `Beat`: the rank does not hear its primary."""
 
-    epoch: int
-    position: int
-    low: int
-    yes: frozenset[int]
-    no: frozenset[int]
-    holding: frozenset[int]
-    stall_s: float
-    ready: bool
-    """Every step from `position` on will be cut by the epoch's contract."""
-    closing: bool
+    primary: str
+    firm: bool
+    """Congestion cannot explain it: the link has closed, or the silence is too long."""
+
+
+class RankPhase(IntEnum):
+    PUTTING = 0
+    CLOSING = 1
     """It will put no more. Its farewell follows once it has handed over what it holds."""
-    impatient: bool
+    OVERDUE = 2
     """It has been closing for long enough. Open offers should go, or it would wait for another's vote."""
 
 
-class Release(Message):
-    """The rank needs these buffers back, so their second copy must move to the standby."""
+class Standing(Message):
+    """A rank's whole state. `Tally` explains the fields that the two have in common."""
+
+    epoch: int
+    position: Step
+    low: Step
+    yes: frozenset[int]
+    no: frozenset[int]
+    holding: frozenset[int]
+    """The steps whose pieces it can still supply."""
+    adopted: Annotated[int, Meta(ge=-1)]
+    since: Step
+    phase: RankPhase
+    failure: str = ""
+    stall_s: float = 0.0
+
+    def is_news_after(self, told: "Standing") -> bool:
+        """Votes that have had their verdicts drop out of the sets, and that is no news."""
+        if self.yes - told.yes or self.no - told.no:
+            return True
+        return any(
+            getattr(self, name) != getattr(told, name) for name in ("position", "low", "adopted", "phase")
+        )
+
+
+class Secure(Message):
+    """Asks the primary to have its standby hold these too."""
 
     keys: list[Key]
 
 
-class Released(Message):
+class Secured(Message):
+    """Two workers hold these, or nobody needs them any more."""
+
     keys: list[Key]
 
 
@@ -176,6 +232,13 @@ class Hello(Message):
     epoch: int
     worker: int
     bulk: bool
+
+
+class Sightings(Message):
+    """To a primary: its ranks that have a lifeline to the sender, and those whose machines closed one."""
+
+    open: frozenset[int]
+    closed: frozenset[int]
 
 
 class Routed(Message):
@@ -233,15 +296,19 @@ class Report(Message):
     heads: dict[int, Head]
     documents: list[str]
     suspects: list[str]
-    deserted: bool
-    """It hears none of its ranks."""
 
 
 class Install(Message):
     placement: Placement
     ledger: Ledger
-    documents: dict[str, bytes]
-    """Those that the worker lacks."""
+
+
+class Amend(Message):
+    """A planned change of the jobs. The epoch goes on, and no work is voided."""
+
+    epoch: int
+    revision: int
+    jobs: list[JobEntry]
 
 
 class Accuse(Message):
@@ -249,12 +316,33 @@ class Accuse(Message):
     suspects: list[str]
 
 
+class Unreachable(Message):
+    """From a standby: the ranks of these machines reach it, but not their primary."""
+
+    epoch: int
+    primary: int
+    machines: list[str]
+
+
+class Unfit(Message):
+    """The sender cannot load a lane's program."""
+
+    lane: int
+    error: str
+
+
+class Drained(Message):
+    """From a benched worker: others have taken over everything that it held."""
+
+    epoch: int
+
+
 class Fetch(Message):
     name: str
 
 
 class Fetched(Message):
-    """Payload: the document, or nothing if it is unknown."""
+    """Payload: the document, or nothing if it is unknown. Workers get new ones ahead of their placement."""
 
     name: str
 
@@ -263,7 +351,7 @@ class Fetched(Message):
 
 
 class Describe(Message):
-    epoch: int | None = None
+    version: tuple[int, int] | None = None
     """Of the placement that the asker has."""
 
 
@@ -275,6 +363,8 @@ class Overview(Message):
     waiting_for: str
     rejected: str
     """What is wrong with the declarations of the ranks that want to form a run."""
+    absent: list[Silence] = []
+    """The former workers that are neither back nor known to be dead."""
 
 
 class Count(Message):
@@ -288,15 +378,25 @@ class Counted(Message):
 class Submit(Message):
     """Payload: the job's document. Sending it again does no harm."""
 
-    job: int
+    job: JobId
+    priority: Annotated[int, Meta(ge=-(1 << 31), lt=1 << 31)] = 0
+    replace: bool = False
 
 
 class Cancel(Message):
     job: int
 
 
+class GiveUp(Message):
+    """An operator's word that a silent worker, or the run's silent ranks if it is None, will not return."""
+
+    worker: str | None
+
+
 class Answer(Message):
     refusal: str = ""
+    last_step: int | None = None
+    """For `Cancel`: the last step in which a rank that answers may send the job's elements."""
 
 
 # An analyst and a worker.
@@ -344,6 +444,19 @@ class Vitals(Message):
     received_bytes: int
     memory_bytes: int
     cpu_s: float
+    member: str = ""
+    version: tuple[int, int] = (0, 0)
+    """Of its placement."""
+    adrift: bool = False
+    """It has no link to the scheduler."""
+    silent_ranks: dict[int, float] = {}
+    """For each of its ranks that it has not heard lately: for how many seconds."""
+
+
+class Stuck(Message):
+    """From a worker's shell: whether an executor's task has gone on for `Timeouts.stuck`."""
+
+    stuck: bool
 
 
 class Died(Message):
@@ -356,12 +469,12 @@ class Died(Message):
 
 
 Wire: TypeAlias = (
-    Copy | Have | Want | Got | Beat
+    Copy | Have | Want | Lack | Got | Beat
     | Join | Directions | Wait
-    | Attach | Route | Standing | Notice | Release | Released
-    | Hello | Routed | Saved | Ended | Turn | Ledger | Tally
-    | Enlist | Seal | Report | Install | Accuse | Fetch | Fetched
-    | Describe | Overview | Count | Counted | Submit | Cancel | Answer
+    | Attach | Detach | Route | Assignment | Complaint | Standing | Notice | Secure | Secured
+    | Hello | Sightings | Routed | Saved | Ended | Turn | Ledger | Tally
+    | Enlist | Seal | Report | Install | Amend | Accuse | Unreachable | Unfit | Drained | Fetch | Fetched
+    | Describe | Overview | Count | Counted | Submit | Cancel | GiveUp | Answer
     | Poll | Records | Probe | Vitals
     | tasks.Input | tasks.Output
 )  # fmt: skip

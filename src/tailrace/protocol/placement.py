@@ -28,6 +28,11 @@ class Member(Struct, frozen=True):
         """The memory that it could use if it were alone."""
         return min([self.machine_bytes, *self.ceilings.values()])
 
+    @property
+    def name(self) -> str:
+        """As operators see it."""
+        return f"{self.machine}:{self.address.rpartition(':')[2]}"
+
 
 FORFEIT = -1
 """The base of an analysis whose state must not be built on. No worker holds it."""
@@ -54,20 +59,35 @@ class Lane(Struct, frozen=True):
     """Recent epochs and the steps they resumed at. Work past a fence, done before it, is void."""
     at_once: int = 1
     """How many steps may be under way, given the room for their intermediate values and states."""
-    doubted: int = 0
+    forfeited: int = 0
     """Both keepers were lost, and may have published steps up to this one. State restarts only past it."""
     span: tuple[int, int] | None = None
     """Its first step and its end, once its job is over."""
+    stretch: int = 1
+    """How many of its steps in a row it needs for a value."""
+    error: str = ""
+    """Why no worker can load its program any more, so that its steps fail."""
 
 
 class JobEntry(Struct, frozen=True):
     id: int
     name: str
     run: str
-    state: Literal["running", "finished", "cancelled"]
+    state: Literal["running", "cancelling", "finished", "cancelled"]
     contract_bytes: int
     contract_share: float
     lanes: list[Lane]
+    priority: int = 0
+    revision: int = 0
+    """The revision of the placement that last changed its state."""
+    replaces: int | None = None
+    """The job that ends where this one starts."""
+    aborted: str = ""
+    """Why its run was aborted, once the job is over."""
+
+    @property
+    def is_over(self) -> bool:
+        return self.state in ("finished", "cancelled")
 
     @property
     def document(self) -> str:
@@ -96,6 +116,18 @@ class Placement(Struct, frozen=True):
     """Every silence of a worker is borne this many times longer."""
     closing: bool = False
     """Every worker wants to leave, and none is expected back, so there is nobody to hand over to."""
+    revision: int = 0
+    """Counts the changes of `jobs`, which need no new epoch."""
+    weights: list[float] = []
+    """By worker: its share of the ranks' bytes, where an ordinary worker's is 1."""
+    absent: list[Member] = []
+    """Former workers that are silent, and not known to be dead."""
+    custodians: list[tuple[str, str]] = []
+    """Pairs of workers, by id, that may hold the only two copies of something from an earlier epoch."""
+
+    @property
+    def version(self) -> tuple[int, int]:
+        return (self.epoch, self.revision)
 
     @property
     def root(self) -> int:

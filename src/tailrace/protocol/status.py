@@ -27,6 +27,8 @@ class AnalysisStatus(Struct, frozen=True):
     steps: Steps
     committed: int
     """Every step before this one is published."""
+    suspended: bool = False
+    """It hangs, and is given no new steps so that the others can go on."""
 
 
 class JobStatus(Struct, frozen=True):
@@ -39,6 +41,8 @@ class JobStatus(Struct, frozen=True):
     contract_share: float
     """Those bytes over the bytes of all declared arrays."""
     analyses: list[AnalysisStatus]
+    priority: int = 0
+    id: int = 0
 
 
 class ArrayStatus(Struct, frozen=True):
@@ -60,17 +64,32 @@ class RunStatus(Struct, frozen=True):
     """The slowest rank's time in its latest put that was not skipped."""
     reason: str = ""
     """Why the run was aborted."""
+    first_step: int = 0
+    started: float = 0.0
+    """In Unix time."""
+
+
+class Silence(Struct, frozen=True):
+    """A worker or a rank that has not been heard lately. A rank may only be busy, with the GIL held."""
+
+    role: Literal["worker", "rank"]
+    name: str
+    """A worker's name, or a rank's number."""
+    seconds: float
 
 
 class Status(Struct, frozen=True):
-    state: Literal["healthy", "degraded", "recovering"]
-    """Degraded: fewer than two workers serve, so results and state have one copy."""
+    state: Literal["healthy", "overloaded", "degraded", "recovering"]
+    """Overloaded: steps are being skipped. Degraded: one worker serves, so everything has one copy."""
     epoch: int
     waiting_for: str
     """What must happen before steps can flow, in words. Empty while they can."""
     run: RunStatus | None
     jobs: list[JobStatus]
     workers: list[WorkerStatus]
+    bottleneck: str = ""
+    """Why steps are being skipped, if they are."""
+    silent: list[Silence] = []
 
 
 class SchedulerStatistics(Struct, frozen=True):

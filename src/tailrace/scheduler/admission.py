@@ -1,64 +1,33 @@
-"""Deciding steps before they happen: credits, offers and verdicts. This part writes the ledger.
+"""Deciding steps before they happen: offers, votes and verdicts. This part writes the ledger.
 
-A step is admitted once every rank has voted for its offer. An offer holds a credit until it is refused,
-or until every analysis that asks for the step has committed it.
+A step is offered to the lanes that have a credit for it, and admitted once every rank has voted for it.
 """
 
-from collections import deque
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays import name_ranks
 from tailrace.protocol.jobs import FOREVER
-from tailrace.protocol.ledger import LATE_OFFER, UNKNOWN, Ledger, Tally, Track
-from tailrace.protocol.placement import Head, JobEntry, Lane, Placement
+from tailrace.protocol.ledger import LATE_OFFER, Ledger, Skip
+from tailrace.protocol.placement import JobEntry, Placement
+from tailrace.protocol.tally import Attendance, Tally
+from tailrace.scheduler import leases
 from tailrace.scheduler.budget import Budget
+from tailrace.scheduler.credit import SUSPENDED, Credit, Grant
+from tailrace.scheduler.pace import Pace
 
 MAX_LISTED = 512
-MAX_SKIP_REASONS = 64
+MAX_REASONS, MAX_LANE_REASONS = 64, 4
 AHEAD_S = 2.0
 MIN_AHEAD = 8
 """A slow simulation gets fewer offers than there is room for, so that a large new job starts soon."""
 BACKLOG_S = 30.0
 MIN_BACKLOG = 8
 """A slow analysis falls no further behind than this, though memory may allow it: results should be live."""
+BATCH_S = 0.05
+"""While the verdicts are far enough ahead of the ranks, changes of the ledger are gathered for this long."""
 RECOVERY = "recovery: the cluster was changing its placement"
-
-
-class Pace:
-    """How fast the fastest rank goes, and how far ahead of it an offer has to be."""
-
-    def __init__(self) -> None:
-        self._samples: deque[tuple[float, int]] = deque(maxlen=16)
-        self._marks: deque[tuple[float, int]] = deque(maxlen=3)
-        """A second or more apart, so that news which comes in a burst does not look like speed."""
-        self._margin_s = 0.0
-
-    def passed(self, reached: int, now: float) -> None:
-        if self._samples:
-            self._margin_s *= 0.25 ** (now - self._samples[-1][0])
-        if not self._marks or now - self._marks[-1][0] >= 1:
-            self._marks.append((now, reached))
-        self._samples.append((now, reached))
-        while len(self._samples) > 3 and now - self._samples[1][0] > 0.25:
-            self._samples.popleft()
-
-    def steps_per_s(self, now: float) -> float | None:
-        if len(self._samples) < 3:
-            return None
-        (began, first), (_, last) = self._samples[0], self._samples[-1]
-        return (last - first) / max(now - began, 0.02)
-
-    def voted(self, *, admitted: int, late: bool) -> None:
-        self._margin_s *= 0.97**admitted
-        if late:
-            self._margin_s = min(1.0, max(0.002, 1.5 * self._margin_s))
-
-    def lead(self, now: float) -> int:
-        if not (rate := self.steps_per_s(now)):
-            return 0
-        (began, first), (_, last) = self._marks[0], self._samples[-1]
-        return int(min(rate, 2 * (last - first) / max(now - began, 0.02)) * self._margin_s)
 
 
 class Admission:
@@ -67,88 +36,101 @@ class Admission:
         """The present state, which may be newer than what has been sent."""
         self.tally: Tally | None = None
         """The latest of this epoch."""
+        self.awaited = ""
+        """The workers without which the cluster may be unable to go on, in words."""
         self._sent, self._sent_at = ledger, 0.0
-        self._jobs: list[JobEntry] = []
-        self._lanes: list[Lane] = []
+        self._jobs: Sequence[JobEntry] = []
         self._budget = Budget()
         self._pace = Pace()
-        self._starved = False
-        self._doubted: set[int] = set()
+        self._refusal = Skip(0, 0, "")
+        """The latest steps that could be offered to no lane, and why."""
+        self._first_severed = frozenset[int]()
+        """Of the ranks whose lifelines are closed now, those that were first."""
+        self._inherited_offers: set[int] = set()
 
     @property
     def outdated(self) -> bool:
-        """Other workers may have decided more steps under an earlier scheduler, and are gone."""
+        """Whether other workers may have decided more steps under an earlier scheduler, and are gone."""
         return self.ledger.notice.unknown_before == FOREVER
 
     def outdate(self) -> None:
-        """Until every rank has said how far it has come."""
+        """Treats every verdict as unknown, until every rank has said how far it has come."""
         self.ledger = replace(self.ledger, notice=replace(self.ledger.notice, unknown_before=FOREVER))
 
-    def doubt_offers(self) -> None:
-        """An earlier scheduler may have admitted them, and told only workers that are gone."""
-        self._doubted = set(self.ledger.notice.offers)
+    def inherit_offers(self) -> None:
+        """An earlier scheduler may have admitted the open offers, and told only workers that are gone."""
+        self._inherited_offers = set(self.ledger.notice.offers)
 
     @property
     def serial(self) -> int:
         return self._sent.notice.serial
 
+    def amend(self, placement: Placement, budget: Budget) -> None:
+        self._jobs, self._budget = placement.jobs, budget
+
     def install(self, placement: Placement, budget: Budget) -> Ledger:
-        self._jobs, self._budget, self.tally = placement.running(), budget, None
-        self._lanes = [lane for job in self._jobs for lane in job.lanes]
-        before = self.ledger
-        tracks = {lane.id: before.tracks[lane.id] for lane in self._lanes if lane.id in before.tracks}
-        notice = replace(before.notice, epoch=placement.epoch, serial=0)
-        self._sent = self.ledger = replace(before, notice=notice, tracks=tracks, complete=False)
+        self.amend(placement, budget)
+        before, running = self.ledger, {lane.id for job in placement.running() for lane in job.lanes}
+        self._sent = self.ledger = replace(
+            before,
+            notice=replace(before.notice, epoch=placement.epoch, serial=0),
+            revision=placement.revision,
+            tracks={lane: track for lane, track in before.tracks.items() if lane in running},
+            complete=False,
+        )
+        self.tally = None
         return self.ledger
 
     def first_step_within(self, budget: Budget) -> int:
         """From where on a larger contract fits the steps that have been promised already."""
-        notice = self.ledger.notice
+        notice, room = self.ledger.notice, min(budget.slots, budget.credits)
         future = sorted(step for step in (*notice.offers, *notice.admitted) if step >= notice.reached)
-        return future[-budget.room - 1] + 1 if len(future) > budget.room else notice.reached
+        return future[-room - 1] + 1 if len(future) > room else notice.reached
 
     def absorb(self, tally: Tally, now: float) -> None:
-        before, old = self.ledger, self.ledger.notice
+        before, old, ranks = self.ledger, self.ledger.notice, tally.ranks
         reached = max(old.reached, tally.reached) if before.end == FOREVER else old.reached
         won = [step for step in old.offers if step in (tally.yes or ())]
-        late = [step for step in old.offers if step in tally.no]
-        offers = [] if tally.left else [step for step in old.offers if step not in won and step not in late]
-        aborted = old.aborted or (f"{name_ranks(tally.gone)} vanished" if tally.gone else "")
+        late = [step for step in old.offers if step in tally.no and step not in won]
+        undecided = [step for step in old.offers if step not in won and step not in late]
+        unknown_before = old.unknown_before
+        if self.outdated:
+            unknown_before = reached if tally.present else FOREVER
+        elif ranks.left:
+            unknown_before = max(
+                [unknown_before, *(s + 1 for s in self._inherited_offers.intersection(undecided))]
+            )
         notice = replace(
-            old, reached=reached, offers=offers, admitted=sorted(old.admitted + won), aborted=aborted
+            old,
+            reached=reached,
+            offers=[] if ranks.left else undecided,
+            admitted=sorted(old.admitted + won),
+            aborted=old.aborted or self._why_aborted(ranks),
+            unknown_before=unknown_before,
         )
         passed = range(min(old.reached, old.decided), min(reached, notice.decided))
         accepted = sum(step in passed for step in notice.admitted)
-        skips = before.skips
-        if reached > old.reached:
-            self._pace.passed(reached, now)
-            if sum(old.reached <= step < reached for step in notice.admitted) < reached - old.reached:
-                skips = self._explain(range(old.reached, reached), tally)
-        if tally.left and (unknown := self._doubted.intersection(old.offers).difference(won, late)):
-            start, stop = min(unknown), max(unknown) + 1
-            skips = [*((a, min(b, start), why) for a, b, why in skips if a < start), (start, stop, UNKNOWN)]
-            notice = replace(notice, unknown_before=max(stop, notice.unknown_before))
-        if self.outdated:
-            skips = [(0, reached, UNKNOWN)]
-            notice = replace(notice, unknown_before=reached if tally.present else FOREVER)
-        self._pace.voted(admitted=len(won), late=bool(late) and self.tally is not None)
-        self.tally = tally
         self.ledger = replace(
             before,
             notice=notice,
-            tracks=self._tracks(tally, reached),
-            skips=skips,
+            revision=tally.revision,
             accepted=before.accepted + accepted,
             skipped=before.skipped + len(passed) - accepted,
-            end=before.end if tally.putting else reached,
-            vacated=before.vacated or not tally.active,
-            lingering=tally.lingering,
+            end=before.end if ranks.putting else reached,
+            vacated=before.vacated or not ranks.active,
         )
-        self._retire(min(tally.low, passed.stop))
+        if accepted < len(passed):
+            self._note_skip(Skip(passed.start, passed.stop, self._why_skipped(passed, tally)))
+        if reached > old.reached:
+            self._pace.passed(reached, now)
+        self._pace.voted(admitted=len(won), late=bool(late) and self.tally is not None)
+        self.tally = tally
+        ledger = leases.start_jobs(leases.renew(self.ledger, self._jobs, tally, won), self._jobs, tally)
+        self.ledger = leases.summarise(ledger, self._running, self._budget, min(tally.low, passed.stop))
 
-    def contest(self, contested: bool) -> None:
-        if contested != self.ledger.contested:
-            self.ledger = replace(self.ledger, contested=contested)
+    def forsake(self, forsaken: bool) -> None:
+        if forsaken != self.ledger.forsaken:
+            self.ledger = replace(self.ledger, forsaken=forsaken)
 
     def declare_complete(self) -> None:
         self.ledger = replace(self.ledger, complete=True)
@@ -158,112 +140,89 @@ class Admission:
         self._offer(now)
         if self.ledger == self._sent:
             return None
-        known, rate = self._sent.notice, self._pace.steps_per_s(now)
-        runway_s = (known.decided - self.ledger.notice.reached) / rate if rate else 0.0
-        if self.ledger.tracks.keys() == self._sent.tracks.keys() and now - self._sent_at < min(
-            runway_s / 4, 0.05
-        ):
+        rate = self._pace.steps_per_s(now)
+        runway_s = (self._sent.notice.decided - self.ledger.notice.reached) / rate if rate else 0.0
+        same_lanes = self.ledger.tracks.keys() == self._sent.tracks.keys()
+        if same_lanes and now - self._sent_at < min(runway_s / 4, BATCH_S):
             return None
-        self._sent = self.ledger = replace(
-            self.ledger, notice=replace(self.ledger.notice, serial=self.serial + 1)
-        )
+        notice = replace(self.ledger.notice, serial=self.serial + 1)
+        self._sent = self.ledger = replace(self.ledger, notice=notice)
         self._sent_at = now
         return self.ledger
 
-    def _tracks(self, tally: Tally, reached: int) -> dict[int, Track]:
-        tracks = dict(self.ledger.tracks)
-        for lane, head in tally.heads.items():
-            if head.step > tracks[lane].head.step:
-                tracks[lane] = Track(tracks[lane].first, head)
-        # Each rank took up the contract no later than at `reached`, so it holds for all from there on.
-        for job in self._jobs:
-            ids = {lane.id for lane in job.lanes}
-            ready = tally.present and ids.isdisjoint(tally.loading) and ids.isdisjoint(tally.broken)
-            if ids.isdisjoint(tracks) and (ready or not tally.active):
-                tracks |= {lane.id: Track(reached, Head(reached)) for lane in job.lanes}
-        return tracks
-
-    def _retire(self, heard: int) -> None:
-        ledger, notice = self.ledger, self.ledger.notice
-        live = {step for step in notice.admitted if step >= notice.reached}
-        for lane in self._lanes:
-            if (track := ledger.tracks.get(lane.id)) and track.head.step < ledger.end_of(lane):
-                used = [step for step in notice.admitted if step >= track.first and step in lane.steps]
-                done = sum(step < track.head.step for step in used)
-                live.update(used[max(0, done - lane.depth) :])
-        # A rank that vanished may yet return, and must not take an admitted step for a skipped one.
-        admitted = [step for step in notice.admitted if step in live or step >= heard or notice.aborted]
-        low = min((track.head.step for track in ledger.tracks.values()), default=notice.reached)
-        skips = [skip for skip in ledger.skips if skip[1] > low]
-        self.ledger = replace(
-            ledger, notice=replace(notice, admitted=admitted, live=sorted(live)), skips=skips
-        )
+    @property
+    def _running(self) -> list[JobEntry]:
+        return [job for job in self._jobs if job.state == "running"]
 
     def _offer(self, now: float) -> None:
-        notice, budget = self.ledger.notice, self._budget
-        if self.tally is None or self.tally.left or notice.aborted or not self.ledger.tracks:
+        notice, tally, running = self.ledger.notice, self.tally, self._running
+        started = any(job.lanes[0].id in self.ledger.tracks for job in running)
+        if tally is None or tally.ranks.left or notice.aborted or not started:
             return
-        listed = {*notice.offers, *notice.admitted}
-        rate = self._pace.steps_per_s(now)
-        ahead = min(budget.ahead, max(MIN_AHEAD, int((rate or 0) * AHEAD_S)))
+        listed, rate = {*notice.offers, *notice.admitted}, self._pace.steps_per_s(now) or 0
+        ahead = min(self._budget.ahead, max(MIN_AHEAD, int(rate * AHEAD_S)))
         # An unbroken row of offers is simply extended. Only a new row has to lead the ranks.
         unbroken = notice.reached in listed and notice.reached + 1 in listed
         start = notice.reached + (0 if unbroken else self._pace.lead(now))
+        room = ahead - sum(notice.reached <= step < start + ahead for step in listed)
         candidates = [step for step in range(start, start + ahead) if step not in listed]
-        if not candidates or len(listed) > MAX_LISTED + sum(lane.depth for lane in self._lanes):
+        if room <= 0 or not candidates or len(listed) - len(notice.leased) > MAX_LISTED:
             return
-        future = sum(notice.reached <= step < start + ahead for step in listed)
-        credits = (
-            min(budget.credits, ahead + max(MIN_BACKLOG, int(rate * BACKLOG_S))) if rate else budget.credits
-        )
-        free = credits - sum(bool(self._asking(step)) for step in listed)
-        strides = {lane.steps.stride for lane in self._lanes}
-        offers, self._starved = list(notice.offers), False
+        credit = Credit(self.ledger, running, self._budget, ahead + max(MIN_BACKLOG, int(rate * BACKLOG_S)))
         for step in candidates:
-            if future >= ahead:
-                break
-            if asking := self._asking(step):
-                # Analyses of fewer steps each have a credit kept for them, or skips could hit all of theirs.
-                rarest = max(lane.steps.stride for lane in asking)
-                if free <= min(credits - 1, sum(stride > rarest for stride in strides)) or free <= 0:
-                    self._starved = True
-                    continue
-                free -= 1
-            offers.append(step)
-            future += 1
-        self.ledger = replace(self.ledger, notice=replace(notice, offers=sorted(offers)))
+            if room > 0:
+                room -= self._record(step, credit.grant(step, tally.low))
+        self._suspend(credit.full, tally)
 
-    def _asking(self, step: int) -> list[Lane]:
-        return [lane for lane in self._lanes if step in lane.steps and step >= self._committed(lane)]
-
-    def _committed(self, lane: Lane) -> int:
-        track = self.ledger.tracks.get(lane.id)
-        return track.head.step if track else self.ledger.notice.reached
-
-    def _explain(self, steps: range, tally: Tally) -> list[tuple[int, int, str]]:
-        admitted = self.ledger.notice.admitted
-        behind = [
-            (
-                sum(step in lane.steps and step >= self._committed(lane) for step in admitted),
-                job.name,
-                lane.name,
+    def _record(self, step: int, grant: Grant) -> bool:
+        """Returns whether the step is offered. One that no lane asks for is, and costs nothing."""
+        ledger, notice = self.ledger, self.ledger.notice
+        if grant.withheld and not grant.lanes:
+            reason = min(grant.withheld.values(), key=lambda reason: reason == SUSPENDED)
+            self._refusal = Skip(notice.reached, step + 1, reason)
+            return False
+        notice = replace(notice, offers=sorted([*notice.offers, step]))
+        if grant.withheld:
+            notice = replace(notice, withheld=notice.withheld | {step: sorted(grant.withheld)})
+        tracks, latest = dict(ledger.tracks), ledger.latest_skip
+        for lane in sorted(grant.withheld.keys() & tracks.keys()):
+            latest = Skip(step, step + 1, grant.withheld[lane])
+            tracks[lane] = replace(
+                tracks[lane], skips=leases.with_skip(tracks[lane].skips, latest, MAX_LANE_REASONS)
             )
-            for job in self._jobs
-            for lane in job.lanes
-        ]
-        if tally.left:
-            reason = f"the run is ending: {self.ledger.notice.aborted or 'a rank has closed'}"
-        elif self._budget.credits == 0:
-            reason = f"overload: {self._budget.shortfall}"
-        elif self.tally is None or not (self.tally.present and tally.present):
-            reason = RECOVERY
-        elif self._starved and tally.low <= min(map(self._committed, self._lanes)):
-            reason = f"overload: the slowest rank is only at step {tally.low}"
-        elif self._starved and behind:
-            reason = "overload: analysis {2!r} of job {1!r} is behind".format(*max(behind))
-        else:
-            reason = LATE_OFFER
-        *earlier, last = self.ledger.skips or [(0, 0, "")]
-        if last[2] == reason:
-            return [*earlier, (last[0], steps.stop, reason)]
-        return [*self.ledger.skips, (steps.start, steps.stop, reason)][-MAX_SKIP_REASONS:]
+        self.ledger = replace(ledger, notice=notice, tracks=tracks, latest_skip=latest)
+        return True
+
+    def _suspend(self, full: set[int], tally: Tally) -> None:
+        """Suspends the stuck lanes whose backlog is keeping steps from a lane that could use them."""
+        priorities = {lane.id: job.priority for job in self._running for lane in job.lanes}
+        lowest = min(
+            (level for lane, level in priorities.items() if lane not in tally.stuck), default=FOREVER
+        )
+        hung = [lane for lane in tally.stuck if priorities.get(lane) in full and priorities[lane] >= lowest]
+        if tracks := {n: replace(t, suspended=True) for n, t in self.ledger.tracks.items() if n in hung}:
+            ledger = replace(self.ledger, tracks=self.ledger.tracks | tracks)
+            self.ledger = leases.summarise(ledger, self._running, self._budget, heard=0)
+
+    def _note_skip(self, skip: Skip) -> None:
+        skips = leases.with_skip(self.ledger.skips, skip, MAX_REASONS)
+        refused = self.ledger.tracks and self._running
+        self.ledger = replace(self.ledger, skips=skips, latest_skip=skip if refused else None)
+
+    def _why_skipped(self, steps: range, tally: Tally) -> str:
+        if tally.ranks.left or self.ledger.notice.aborted:
+            return f"the run is ending: {self.ledger.notice.aborted or 'a rank has closed'}"
+        if self.awaited:
+            return f"recovery: the cluster was waiting for {self.awaited}"
+        if self._budget.credits == 0:
+            return f"overload: {self._budget.shortfall}"
+        if self.tally is None or not (self.tally.present and tally.present):
+            return RECOVERY
+        return self._refusal.reason if steps.start < self._refusal.stop else LATE_OFFER
+
+    def _why_aborted(self, ranks: Attendance) -> str:
+        """One rank's death often makes the others fail or be killed, so the first sign of trouble counts."""
+        self._first_severed = (self._first_severed or ranks.severed) if ranks.severed else frozenset()
+        if ranks.gone or (ranks.failure and self._first_severed):
+            return f"{name_ranks(self._first_severed or ranks.gone)} vanished"
+        return ranks.failure

@@ -1,4 +1,4 @@
-"""Who is to blame when workers that answer the scheduler cannot reach each other, or their ranks.
+"""Who is to blame when workers that answer the scheduler cannot reach each other.
 
 The workers of one machine share its links. So they count as one opponent, and may be blamed together.
 """
@@ -6,9 +6,6 @@ The workers of one machine share its links. So they count as one opponent, and m
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Set
 from typing import TypeAlias
-
-RANKS = "ranks"
-"""Stands for any rank as an accuser."""
 
 Dispute: TypeAlias = tuple[str, str]
 """An accuser and its suspect."""
@@ -24,7 +21,7 @@ class Blame:
         newcomers: Set[str],
     ) -> None:
         """`history` has the recent disputes, these among them. `machines` has every worker that answered."""
-        self._disputes, self._machines, self._serving = disputes, machines, serving
+        self._disputes, self._machines = disputes, machines
         self._opponents: dict[str, set[str]] = defaultdict(set)
         for accuser, suspect in history:
             for one, other in ((accuser, suspect), (suspect, accuser)):
@@ -33,31 +30,30 @@ class Blame:
         accused = {suspect for _, suspect in disputes}
 
         def guilt(name: str) -> tuple[int, ...]:
-            """Its opponents, then its machine's, then a benched neighbour. A newcomer holds the least."""
+            """The worker at odds with the most others is guiltiest. Ties go to the one whose machine is at
+            odds with the most, then to one with a benched neighbour, and then to a newcomer, which holds
+            the least data."""
             beside = self._beside(name)
             shared = set().union(*(self._opponents[other] for other in beside))
             tainted = not beside - {name} <= serving
             return len(self._opponents[name]), len(shared), tainted, name in newcomers, name in accused
 
-        self.culprit = max(sorted({party for pair in disputes for party in pair} - {RANKS}), key=guilt)
+        self.culprit = max(sorted({party for pair in disputes for party in pair}), key=guilt)
         self.against = self._in_dispute_with({self.culprit}) - {self.culprit}
         self._neighbours = self._beside(self.culprit)
         self._outside = machines.keys() - self._neighbours
 
-    def accomplices(self, deserted: Set[str]) -> set[str]:
-        """The culprit's neighbours that have the same trouble. The `deserted` hear none of their ranks."""
-        found: set[str] = set()
-        if RANKS in self.against and self._outside:
-            found |= deserted & self._serving
-        if self.against & self._outside:
-            found |= self._in_dispute_with(self._outside)
-        return found & self._neighbours - {self.culprit}
+    def accomplices(self) -> set[str]:
+        """The culprit's neighbours that have the same trouble with other machines."""
+        if self.against.isdisjoint(self._outside):
+            return set()
+        return self._in_dispute_with(self._outside) & self._neighbours - {self.culprit}
 
     def clears(self, name: str) -> bool:
         """Whether this worker may have been benched in the culprit's place."""
         if name in self._neighbours and self._outside:
             return False
-        return len(self._opponents[name] - {self.culprit, self._machines[self.culprit], RANKS}) < 2
+        return len(self._opponents[name] - {self.culprit, self._machines[self.culprit]}) < 2
 
     def _beside(self, name: str) -> set[str]:
         return {other for other, machine in self._machines.items() if machine == self._machines[name]}

@@ -1,116 +1,171 @@
-"""How many steps the workers and the ranks have room for."""
+"""How many steps the workers and the ranks have room for.
 
-from collections import Counter
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+Each worker has its own memory. A step's cost is the largest share that it takes of any worker's room, now or
+after the loss of another worker.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field
+from statistics import median_high
+
+import numpy as np
 
 from tailrace.protocol import memory
-from tailrace.protocol.documents import COPY_BYTES_PER_S, Run, buffer_slots
-from tailrace.protocol.jobs import KEEPER, AnalysisSpec, Steps
-from tailrace.protocol.placement import Placement
+from tailrace.protocol.documents import COPY_BYTES_PER_S, buffer_slots
+from tailrace.protocol.jobs import KEEPER, AnalysisSpec
+from tailrace.protocol.placement import Member, Placement
+from tailrace.scheduler.demand import Bytes, Demand
 
 MAX_CREDITS = 64
+AMPLE_CREDITS = 8
+"""A worker with room for this many steps of an equal share gets an equal share, whatever the others have."""
 RUN_AHEAD_SHARE = 1 / 32
 """Of the room for data. Each step under way makes a version of the state, so only small ones run ahead."""
 MAX_LAG = 512
+WAY_OUT = "Add workers, raise their --memory-limit, or read less."
 
 
 @dataclass(frozen=True)
 class Budget:
     credits: int = MAX_CREDITS
-    """Steps that may be offered or in progress at once. Lagged steps and state are reserved apart."""
+    """How many whole steps may be offered or in progress at once. Lags and state are reserved apart."""
+    slots: int = 1
+    """How many steps the tightest rank can hold."""
     ahead: int = 1
-    """Future steps that may be offered at once."""
-    room: int = 1
-    """Steps that both the ranks and the workers could hold."""
+    """How many future steps may be offered at once."""
+    room: float = float(MAX_CREDITS)
+    """The workers' room for steps, in units of one whole step."""
+    costs: dict[int, float] = field(default_factory=dict)
+    """By lane: what a step takes while that lane alone leases it, in the same units."""
     shortfall: str = ""
     """Why these analyses should not be taken on, with the figures."""
 
+    def cost(self, lanes: Collection[int]) -> float:
+        return min(1.0, sum(self.costs.get(lane, 0.0) for lane in lanes))
 
-def plan(
-    placement: Placement, run: Run, piece_bytes: Sequence[int], analyses: Sequence[AnalysisSpec]
-) -> Budget:
-    limit_bytes = _limit_bytes(placement)
-    shares = memory.divide(limit_bytes)
-    step_bytes = _worst_load(placement, dict(enumerate(piece_bytes)), copies=2)
-    state_bytes = sum(
-        (1 + steps_at_once(placement, each, len(analyses)))
-        * _worst_load(placement, each.state_bytes, copies=2)
-        for each in analyses
-    )
-    scratch_bytes = max(
-        (_worst_load(placement, each.scratch_bytes, copies=1) for each in analyses), default=0
-    )
-    task_bytes = scratch_bytes + sum(_executor_bytes(placement, each) for each in analyses)
-    depths: dict[Steps, int] = {}
-    for analysis in analyses:
-        depths[analysis.steps] = max(analysis.depth, depths.get(analysis.steps, 0))
-    lagged = sum(depths.values())
-    room_bytes = shares.data_bytes - state_bytes
-    credits = max(0, min(MAX_CREDITS, room_bytes // max(1, step_bytes) - lagged))
-    slots, tightest = min(
-        (buffer_slots(size, run.buffer_bytes[rank]), rank) for rank, size in enumerate(piece_bytes)
-    )
+
+class _Loads:
+    """Turns bytes by home into bytes by worker."""
+
+    def __init__(self, placement: Placement, demand: Demand) -> None:
+        self._demand, count = demand, len(placement.members)
+        self._primaries = np.array(placement.primaries)
+        self._standbys = np.array(placement.standbys)[self._primaries]
+        self._weights = np.array(placement.weights or [1.0] * count)
+        self._stands_by = np.isin(np.arange(count), placement.standbys)
+        self.limits = np.array([member.memory_limit_bytes or 0 for member in placement.members])
+        shares = [memory.divide(limit) for limit in self.limits.tolist()]
+        self.data: Bytes = np.array([share.data_bytes for share in shares], np.float64)
+        self.tasks: Bytes = np.array([share.task_bytes for share in shares], np.float64)
+        self.working = (self._weights > 0) | self._stands_by
+
+    def of_ranks(self, sizes: Bytes, copies: int) -> Bytes:
+        """The most that each worker holds, now or after the loss of another."""
+        count, weights = len(self._weights), self._weights
+        now = np.bincount(self._primaries, sizes, count)
+        if copies > 1:
+            now = now + np.bincount(self._standbys, sizes, count)
+        survivors = max(weights.sum() - weights.max(), weights.max())
+        after_loss = (sizes.sum() * weights / survivors + sizes.max()) * (weights > 0)
+        after_loss *= np.where(self._stands_by, copies, 1)
+        loads: Bytes = np.minimum(sizes.sum(), np.maximum(now, after_loss))
+        return loads
+
+    def of_homes(self, by_home: Mapping[int, int], copies: int) -> Bytes:
+        at_keeper = by_home.get(KEEPER, 0) * (self._stands_by | (self._weights >= 1))
+        loads: Bytes = self.of_ranks(self._demand.by_rank(by_home), copies) + at_keeper
+        return loads
+
+    def steps_at_once(self, spec: AnalysisSpec) -> int:
+        """A value that waits is held three times: by the store, in transit, and by the executor."""
+        lanes = max(1, len(self._demand.claims))
+        by_scratch = self.tasks / lanes / (3 * self.of_homes(spec.scratch_bytes, copies=1) + 1)
+        by_state = RUN_AHEAD_SHARE * self.data / lanes / (self.of_homes(spec.state_bytes, copies=2) + 1)
+        return max(1, int(min(MAX_CREDITS, np.minimum(by_scratch, by_state)[self.working].min())))
+
+
+def steps_at_once(placement: Placement, demand: Demand) -> dict[int, int]:
+    """By lane: how many steps its executors may have under way."""
+    loads = _Loads(placement, demand)
+    return {lane: loads.steps_at_once(spec) for lane, _, spec in demand.claims}
+
+
+def plan(placement: Placement, demand: Demand) -> Budget:
+    loads, run, specs = _Loads(placement, demand), demand.run, [claim.spec for claim in demand.claims]
+    step, lagged = loads.of_ranks(demand.whole, copies=2), loads.of_ranks(demand.lagged(), copies=2)
+    state, tasks, scratch = (np.zeros_like(step) for _ in range(3))
+    for spec in specs:
+        state += (1 + loads.steps_at_once(spec)) * loads.of_homes(spec.state_bytes, copies=2)
+        # An executor keeps its homes' state, and has two more versions of the one that it is updating.
+        tasks += memory.EXECUTOR_BASE_BYTES + 2 * max(spec.state_bytes.values(), default=0)
+        tasks += loads.of_homes(spec.state_bytes, copies=1)
+        scratch = np.maximum(scratch, loads.of_homes(spec.scratch_bytes, copies=1))
+    tasks += scratch
+    rooms = np.where(loads.working, (loads.data - state - lagged) / np.maximum(1, step), np.inf)
+    room, tight = max(0.0, float(rooms.min())), int(rooms.argmin())
+    credits = int(min(MAX_CREDITS, room))
+    cramped = int(np.where(loads.working, loads.tasks - tasks, np.inf).argmin())
+    pieces = [int(size) for size in demand.whole]
+    slots, rank = min((buffer_slots(size, run.buffer_bytes[rank]), rank) for rank, size in enumerate(pieces))
+    depth = max((spec.depth for spec in specs), default=0)
 
     shortfall = ""
-    way_out = "Add workers, raise their --memory-limit, or read less."
     if credits < 1:
-        needed_bytes = memory.BASE_BYTES + ((lagged + 1) * step_bytes + state_bytes) / memory.DATA_SHARE
+        needed_bytes = memory.BASE_BYTES + (step + lagged + state)[tight] / memory.DATA_SHARE
         shortfall = (
-            f"a worker would need a memory limit of {_mb(needed_bytes)} and has {_mb(limit_bytes)}: "
-            f"{lagged + 1} steps of {_mb(step_bytes)} each (with second copies and cover for a lost worker) "
-            f"and {_mb(state_bytes)} of state must fit in {_mb(shares.data_bytes)} of it. {way_out}"
+            f"a worker would need a memory limit of {_mb(needed_bytes)} and has {_mb(loads.limits[tight])}: "
+            f"a step of {_mb(step[tight])} (with second copies and cover for a lost worker), "
+            f"{_mb(lagged[tight])} of earlier steps and {_mb(state[tight])} of state "
+            f"must fit in {_mb(loads.data[tight])} of it. {WAY_OUT}"
         )
-    elif task_bytes > shares.task_bytes:
+    elif tasks[cramped] > loads.tasks[cramped]:
         shortfall = (
-            f"a worker's {len(analyses)} executors would need {_mb(task_bytes)}, and its memory limit "
-            f"of {_mb(limit_bytes)} leaves them {_mb(shares.task_bytes)}. {way_out}"
+            f"a worker's {len(specs)} executors would need {_mb(tasks[cramped])}, and its memory limit "
+            f"of {_mb(loads.limits[cramped])} leaves them {_mb(loads.tasks[cramped])}. {WAY_OUT}"
         )
-    elif max(depths.values(), default=0) > MAX_LAG:
-        shortfall = f"it lags by {max(depths.values())} steps, and the limit is {MAX_LAG}. Use a scan."
+    elif depth > MAX_LAG:
+        shortfall = f"it lags by {depth} steps, and the limit is {MAX_LAG}. Use a scan."
     elif slots < 1:
         shortfall = (
-            f"rank {tightest} would send {_mb(piece_bytes[tightest])} a step, and its buffer_bytes is "
-            f"{run.buffer_bytes[tightest]}. Raise that, or read less."
+            f"rank {rank} would send {_mb(pieces[rank])} a step, and its buffer_bytes is "
+            f"{run.buffer_bytes[rank]}. Raise that, or read less."
         )
-    elif max(piece_bytes) > COPY_BYTES_PER_S * run.put_timeout_s:
+    elif max(pieces) > COPY_BYTES_PER_S * run.put_timeout_s:
         shortfall = (
-            f"a rank would copy {_mb(max(piece_bytes))} a step, which may not fit in its put_timeout of "
-            f"{run.put_timeout_s:g} s. Make that {max(piece_bytes) / COPY_BYTES_PER_S:.3g} s, or read less."
+            f"a rank would copy {_mb(max(pieces))} a step, which may not fit in its put_timeout of "
+            f"{run.put_timeout_s:g} s. Make that {max(pieces) / COPY_BYTES_PER_S:.3g} s, or read less."
         )
-    return Budget(credits, max(1, min(slots // 2, (credits + 1) // 2)), min(slots, credits), shortfall)
+    costs = {
+        lane: float((loads.of_ranks(pinned, copies=2) / np.maximum(1, step)).max())
+        for lane, pinned in demand.pinned.items()
+    }
+    # Lower priorities get only what the top one leaves, so its offers must not take up all of the room.
+    parts = 2 if len({claim.priority for claim in demand.claims}) < 2 else 3
+    # A rank whose thread runs only inside `put` needs to see two offers: its vote goes out a step early.
+    ahead = max(1, min(2, slots, credits), min(slots // 2, (credits + 1) // parts))
+    return Budget(credits, slots, ahead, room, costs, shortfall)
 
 
-def steps_at_once(placement: Placement, analysis: AnalysisSpec, analyses: int) -> int:
-    """A value that waits is held three times: by the store, in transit, and by the executor."""
-    shares = memory.divide(_limit_bytes(placement))
-    scratch_bytes = _worst_load(placement, analysis.scratch_bytes, copies=1)
-    state_bytes = _worst_load(placement, analysis.state_bytes, copies=2)
-    by_scratch = shares.task_bytes // analyses // (3 * scratch_bytes + 1)
-    by_state = int(RUN_AHEAD_SHARE * shares.data_bytes) // analyses // (state_bytes + 1)
-    return max(1, min(MAX_CREDITS, by_scratch, by_state))
+def memory_weights(members: Sequence[Member], demand: Demand) -> list[float]:
+    """By worker: how much of an ordinary worker's share it has the memory for, from 0 to 1."""
+    limits = [member.memory_limit_bytes or 0 for member in members]
+    ordinary, others = memory.divide(median_high(limits)), max(1, len(members) - 1)
+    states = [demand.by_rank(claim.spec.state_bytes) for claim in demand.claims]
+    scratch = max((demand.by_rank(claim.spec.scratch_bytes).sum() for claim in demand.claims), default=0)
+    held = 2 * (AMPLE_CREDITS * demand.whole + demand.lagged() + 2 * sum(states))
+    base_bytes = len(demand.claims) * memory.EXECUTOR_BASE_BYTES
+    data_bytes = min(ordinary.data_bytes, held.sum() / others + 2 * held.max())
+    task_bytes = min(ordinary.task_bytes, base_bytes + 3 * (sum(map(np.sum, states)) + scratch) / others)
+    # Ranks come whole, so a worker may end up with one more than its share.
+    one_rank = held.max() * others / max(1, held.sum())
 
+    def weight(own: memory.Shares) -> float:
+        if own.data_bytes >= data_bytes and own.task_bytes >= task_bytes:
+            return 1.0
+        by_tasks = (own.task_bytes - base_bytes) / max(1, task_bytes - base_bytes)
+        return float(max(0, min(own.data_bytes / max(1, data_bytes), by_tasks, 1) - one_rank / 2))
 
-def _executor_bytes(placement: Placement, analysis: AnalysisSpec) -> int:
-    """It keeps its homes' state between steps, and has two more versions of the one that it is updating."""
-    kept_bytes = _worst_load(placement, analysis.state_bytes, copies=1)
-    return memory.EXECUTOR_BASE_BYTES + kept_bytes + 2 * max(analysis.state_bytes.values(), default=0)
-
-
-def _limit_bytes(placement: Placement) -> int:
-    return min(member.memory_limit_bytes or 0 for member in placement.members)
-
-
-def _worst_load(placement: Placement, by_home: Mapping[int, int], copies: int) -> int:
-    """The most that one worker holds of these, now or after the loss of another."""
-    loads: Counter[int] = Counter()
-    for home, size in by_home.items():
-        if home != KEEPER:
-            loads.update(dict.fromkeys(placement.holders(home)[:copies], size))
-    sizes = [size for home, size in by_home.items() if home != KEEPER] or [0]
-    survivors = max(1, len(placement.members) - 1)
-    after_loss = copies * (sum(sizes) // survivors + max(sizes))
-    return min(sum(sizes), max([after_loss, *loads.values()])) + by_home.get(KEEPER, 0)
+    return [weight(memory.divide(limit)) for limit in limits]
 
 
 def _mb(size_bytes: float) -> str:

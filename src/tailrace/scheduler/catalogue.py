@@ -1,27 +1,29 @@
-"""The run and its jobs, and the placement that they call for."""
+"""The run and its jobs: taking jobs on, ending them, and the placement that they call for."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence, Set
 from math import prod
-from operator import attrgetter
+from typing import Literal
 
 import numpy as np
 from msgspec.structs import replace
 
 from tailrace.protocol import documents
 from tailrace.protocol.documents import Run
-from tailrace.protocol.jobs import FOREVER, AnalysisSpec, JobSpec
-from tailrace.protocol.ledger import Ledger
-from tailrace.protocol.messages import Report
-from tailrace.protocol.placement import FORFEIT, Head, JobEntry, Lane, Placement
-from tailrace.scheduler import budget, placing
+from tailrace.protocol.jobs import FOREVER, JobSpec
+from tailrace.protocol.ledger import Ledger, Notice
+from tailrace.protocol.machine import Payload
+from tailrace.protocol.messages import Report, Submit
+from tailrace.protocol.placement import Head, JobEntry, Lane, Member, Placement
+from tailrace.scheduler import budget, placing, recovery, vetting
 from tailrace.scheduler.admission import Admission
-from tailrace.scheduler.budget import Budget
-from tailrace.scheduler.roster import Worker
+from tailrace.scheduler.demand import Claim, Demand
 
 RETAINED_JOBS = 32
 RETAINED_FENCES = 16
-
-_step = attrgetter("step")
+WORTHWHILE_BYTES = 4 << 20
+WORTHWHILE_SHARE = 0.2
+"""Moving ranks costs the running jobs their work in progress. A new job may cause that only if it takes both
+this many bytes, and this share, off the busiest worker's step."""
 
 
 class Catalogue:
@@ -29,158 +31,226 @@ class Catalogue:
         self.run: Run | None = None
         self.jobs: dict[int, JobEntry] = {}
         """A job moves to the end when it stops, so that the longest stopped is forgotten first."""
-        self.documents: dict[str, bytes] = {}
+        self.revision = 0
+        """Counts the changes of `jobs`."""
+        self.documents: dict[str, Payload] = {}
         self.admission = Admission(Ledger())
         self._specs: dict[int, JobSpec] = {}
-        self._piece_bytes: tuple[object, list[int]] = (None, [])
+        """Of the running jobs."""
+        self._barred: Mapping[str, Set[int]] = {}
+        self._latest_demand: Demand | None = None
 
     @property
     def ended(self) -> bool:
         return self.admission.ledger.end != FOREVER
 
-    def running(self) -> list[JobEntry]:
-        return [job for job in self.jobs.values() if job.state == "running"]
+    def unfinished(self) -> list[JobEntry]:
+        return [job for job in self.jobs.values() if not job.is_over]
+
+    def has_started(self, job: JobEntry) -> bool:
+        return job.lanes[0].id in self.admission.ledger.tracks
 
     def restore(self, placement: Placement, ledger: Ledger) -> None:
         """Takes over from an earlier scheduler. The documents must be here already."""
         self.run = documents.unpack(self.documents[placement.run], Run) if placement.run else None
-        self.jobs = {job.id: job for job in placement.jobs}
+        self.jobs, self.revision = {job.id: job for job in placement.jobs}, placement.revision
         self._specs = {
-            job.id: documents.unpack(self.documents[job.document], JobSpec) for job in self.running()
+            job.id: documents.unpack(self.documents[job.document], JobSpec) for job in placement.running()
         }
         self.admission = Admission(ledger)
 
     def open(self, run: Run) -> None:
-        self.run, self.admission = run, Admission(Ledger())
+        self.run, self.admission = run, Admission(Ledger(Notice(reached=run.first_step)))
         self.documents[run.id] = documents.pack(run)
 
-    def submit(self, job_id: int, packed: bytes, placement: Placement) -> str:
+    def submit(self, request: Submit, packed: Payload, placement: Placement) -> str:
         """Takes a job on, or returns why not."""
-        spec, run, notice = documents.unpack(packed, JobSpec), self.run, self.admission.ledger.notice
-        if run is None or spec.run != run.id or self.ended or notice.aborted:
-            return "its arrays belong to a run that has ended. Get them again with client.array()."
-        if any(job.name == spec.name for job in self.running()):
-            return "a job of that name is running. Cancel it, or choose another name."
-        specs = {**self._specs, job_id: spec}
-        piece_bytes = self._bytes_by_rank(specs)
-        primaries = placing.primaries(placement.primaries, piece_bytes, len(placement.members))
-        plan = self._plan(replace(placement, primaries=primaries), specs)
+        notice = self.admission.ledger.notice
+        spec = vetting.open_job(packed, None if self.ended or notice.aborted else self.run)
+        if isinstance(spec, str):
+            return spec
+        assert self.run
+        ids = range(request.job, request.job + len(spec.analyses))
+        if str(request.job) in self.documents or any(
+            lane.id in ids for j in self.jobs.values() for lane in j.lanes
+        ):
+            return "its number is taken. Submit it again."
+        namesake = [job for job in self.jobs.values() if job.state == "running" and job.name == spec.name][
+            -1:
+        ]
+        if namesake and not request.replace:
+            return "a job of that name is running. Cancel it, choose another name, or pass replace=True."
+        claims = [Claim(lane, request.priority, each) for lane, each in zip(ids, spec.analyses, strict=True)]
+        demand = self._demand(claims)
+        plan = budget.plan(placing.arrange(placement, placement.members, demand, self._barred), demand)
         if plan.shortfall:
             return ("together with the running jobs, " if self._specs else "") + plan.shortfall
         first = self.admission.first_step_within(plan)
-        earliest = max(first, notice.reached)
-        if past := [each.name for each in spec.analyses if not each.steps.between(earliest)]:
-            return (
-                f"it could start at step {earliest}, which is past all the steps that {past[0]!r} asks for."
-            )
+        if past := [each.name for each in spec.analyses if not each.steps.between(first)]:
+            return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
         lanes = [
             Lane(
-                job_id + i, each.name, replace(each.steps, start=each.steps.between(first).start), each.depth
+                lane,
+                each.name,
+                replace(each.steps, start=each.steps.between(first).start),
+                each.depth,
+                fences=[(placement.epoch, 0)],
+                stretch=each.stretch,
             )
-            for i, each in enumerate(spec.analyses)
+            for lane, _, each in claims
         ]
-        read = spec.read_bytes
-        whole = sum(prod(layout.shape) * np.dtype(layout.dtype).itemsize for layout in run.layouts.values())
-        job = self.jobs[job_id] = JobEntry(job_id, spec.name, run.id, "running", read, read / whole, lanes)
-        self.documents[job.document], self._specs = packed, specs
+        whole = sum(prod(each.shape) * np.dtype(each.dtype).itemsize for each in self.run.layouts.values())
+        self.revision += 1
+        job = self.jobs[request.job] = JobEntry(
+            request.job,
+            spec.name,
+            self.run.id,
+            "running",
+            spec.read_bytes,
+            spec.read_bytes / max(1, whole),
+            lanes,
+            request.priority,
+            self.revision,
+            namesake[0].id if namesake else None,
+        )
+        self.documents[job.document], self._specs[job.id] = packed, spec
+        for old in namesake:
+            if not self.has_started(old):  # The new job takes its place in line.
+                self.jobs[job.id] = replace(job, replaces=old.replaces)
+                self.cancel(old.id)
         return ""
 
     def cancel(self, job_id: int) -> None:
+        """The job is over once its keepers have said where its results end."""
         if self._specs.pop(job_id, None):
-            self.jobs[job_id] = replace(self.jobs.pop(job_id), state="cancelled")
+            self.revision += 1
+            self.jobs[job_id] = replace(self.jobs[job_id], state="cancelling", revision=self.revision)
 
     def discard(self, job_id: int) -> None:
+        """Forgets a job that has not started."""
         del self.jobs[job_id], self._specs[job_id]
+        self.revision += 1
 
-    def finish_jobs(self) -> bool:
-        """Marks those whose every result is committed. Returns whether there were any."""
-        ledger, found = self.admission.ledger, False
-        for job in self.running():
-            tracks = [(lane, ledger.tracks.get(lane.id)) for lane in job.lanes]
-            if all(track and track.head.step >= ledger.end_of(lane) for lane, track in tracks):
-                self.jobs[job.id], found = replace(self.jobs.pop(job.id), state="finished"), True
-                del self._specs[job.id]
-        return found
+    def end_jobs(self) -> None:
+        """Ends those whose every result is committed."""
+        ledger, tally = self.admission.ledger, self.admission.tally
+        for job in self.unfinished():
+            tracks = [ledger.tracks.get(lane.id) for lane in job.lanes]
+            heads = [track.head if track else Head() for track in tracks]
+            if job.state == "cancelling":
+                stopped = (
+                    tally and tally.revision >= job.revision and all(n.id in tally.stopped for n in job.lanes)
+                )
+                if stopped or not self.has_started(job):
+                    self._end(job, "cancelled", heads)
+            elif all(tracks) and all(
+                h.step >= ledger.end_of(n) for h, n in zip(heads, job.lanes, strict=True)
+            ):
+                self._end(job, "finished", heads)
+
+    def cancel_hung_jobs(self) -> None:
+        """Makes way for the next run, if nothing is left of this one but analyses that hang."""
+        ledger, tally = self.admission.ledger, self.admission.tally
+        lanes = [lane for job in self.unfinished() for lane in job.lanes if lane.id in ledger.tracks]
+        behind = {lane.id for lane in lanes if ledger.tracks[lane.id].head.step < ledger.end_of(lane)}
+        if tally and ledger.vacated and behind and behind <= tally.stuck:
+            for job in self.unfinished():
+                self.cancel(job.id)
+
+    def needs_new_epoch(self, placement: Placement) -> bool:
+        """Whether a new job makes it worth moving ranks, which an amendment cannot do."""
+        if self._specs.keys() <= {job.id for job in placement.jobs}:
+            return False
+        demand = self._demand()
+        better = placing.arrange(placement, placement.members, demand, self._barred)
+        if (better.primaries, better.standbys) == (placement.primaries, placement.standbys):
+            return False
+        now, then = budget.plan(placement, demand), budget.plan(better, demand)
+        if not self.admission.ledger.tracks or now.shortfall or 2 * now.credits < then.credits:
+            return True
+        most, least = (np.bincount(each.primaries, demand.piece).max() for each in (placement, better))
+        return bool(most - least >= max(WORTHWHILE_BYTES, WORTHWHILE_SHARE * most))
+
+    def amend(self, before: Placement) -> Placement:
+        """The same placement with the present jobs."""
+        placement = self._with_jobs(before, list(range(len(before.members))))
+        self.admission.amend(placement, budget.plan(placement, self._demand()))
+        return placement
 
     def place(
-        self, before: Placement, epoch: int, serving: Sequence[Worker], benched: Sequence[Worker]
-    ) -> tuple[Placement, Budget]:
-        everyone = placing.with_limits([worker.member for worker in (*serving, *benched)])
-        members = everyone[: len(serving)]
-        places = {member.id: place for place, member in enumerate(members)}
-        moved = [places.get(member.id) for member in before.members]
-        old_standbys = dict(zip(moved, (moved[standby] for standby in before.standbys), strict=True))
-        standbys = placing.standbys(
-            [old_standbys.get(w) for w in range(len(members))], [m.machine for m in members]
-        )
-        placement = Placement(epoch, members, everyone[len(serving) :], standbys=standbys)
-        if self.run:
-            same_run = before.run == self.run.id
-            old = [moved[worker] for worker in before.primaries] if same_run else [None] * self.run.size
-            primaries = placing.primaries(old, self._bytes_by_rank(self._specs), len(members))
-            placement = replace(placement, run=self.run.id, primaries=primaries)
+        self,
+        before: Placement,
+        epoch: int,
+        workers: tuple[Sequence[Member], Sequence[Member]],
+        reports: Mapping[str, Report],
+        barred: Mapping[str, Set[int]],
+    ) -> Placement:
+        """The placement of a new epoch. `workers` has those that serve, and those on the bench."""
+        serving, self._barred = len(workers[0]), barred
+        everyone = placing.with_limits([*workers[0], *workers[1]])
+        placement = placing.arrange(before, everyone[:serving], self._demand() if self.run else None, barred)
+        placement = replace(placement, epoch=epoch, benched=everyone[serving:])
+        ledger, outdated = self.admission.ledger, self.admission.outdated
+        for job in list(self.jobs.values()):
+            lanes = [recovery.resumed(lane, before, reports, ledger, outdated) for lane in job.lanes]
+            lanes = [replace(n, fences=[*n.fences, (epoch, n.resume.step)][-RETAINED_FENCES:]) for n in lanes]
+            job = self.jobs[job.id] = replace(job, lanes=lanes)
+            if job.state == "cancelling":
+                self._end(job, "cancelled", [lane.resume for lane in lanes])
+        return self._with_jobs(placement, placing.new_places(before, placement.members))
 
-        for job_id in [job.id for job in self.jobs.values() if job.state != "running"][:-RETAINED_JOBS]:
+    def install(self, placement: Placement) -> Ledger:
+        return self.admission.install(
+            placement, budget.plan(placement, self._demand()) if self.run else budget.Budget()
+        )
+
+    def set_errors(self, errors: Mapping[int, str]) -> None:
+        """By lane: why its steps are to fail."""
+        for job in self.unfinished():
+            self.jobs[job.id] = replace(
+                job, lanes=[replace(n, error=errors.get(n.id, "")) for n in job.lanes]
+            )
+
+    def _end(self, job: JobEntry, state: Literal["finished", "cancelled"], heads: Sequence[Head]) -> None:
+        ledger, lanes = self.admission.ledger, []
+        for lane, head in zip(job.lanes, heads, strict=True):
+            track = ledger.tracks.get(lane.id)
+            lanes.append(replace(lane, resume=head, span=(track.first if track else head.step, head.step)))
+        self.revision += 1
+        self._specs.pop(job.id, None)
+        del self.jobs[job.id]
+        aborted = ledger.notice.aborted if state == "finished" and self.ended else ""
+        self.jobs[job.id] = replace(job, state=state, lanes=lanes, revision=self.revision, aborted=aborted)
+
+    def _with_jobs(self, placement: Placement, moved: Sequence[int | None]) -> Placement:
+        """Gives each lane its keepers. `moved` has the new place of each worker that the lanes name."""
+        for job_id in [job.id for job in self.jobs.values() if job.is_over][:-RETAINED_JOBS]:
             del self.jobs[job_id]
         lanes = [lane for job in self.jobs.values() for lane in job.lanes]
-        keepers = iter(placing.keepers([[moved[k] for k in lane.keepers] for lane in lanes], len(members)))
-        reports = {worker.member.id: worker.report for worker in (*serving, *benched) if worker.report}
-        running = len(_analyses(self._specs))
+        keepers = iter(placing.keepers([[moved[k] for k in lane.keepers] for lane in lanes], placement))
+        at_once = budget.steps_at_once(placement, self._demand()) if self._specs else {}
         for job in list(self.jobs.values()):
-            placed = []
-            for place, lane in enumerate(job.lanes):
-                lane = self._resumed(lane, before, reports)
-                if spec := self._specs.get(job.id):
-                    lane = replace(
-                        lane, at_once=budget.steps_at_once(placement, spec.analyses[place], running)
-                    )
-                fences = [*lane.fences, (epoch, lane.resume.step)][-RETAINED_FENCES:]
-                span = lane.span
-                if span is None and job.state != "running":
-                    track = self.admission.ledger.tracks.get(lane.id)
-                    span = (track.first if track else lane.resume.step, lane.resume.step)
-                placed.append(replace(lane, keepers=placement.pair(next(keepers)), fences=fences, span=span))
+            placed = [
+                replace(lane, keepers=placement.pair(next(keepers)), at_once=at_once.get(lane.id, 1))
+                for lane in job.lanes
+            ]
             self.jobs[job.id] = replace(job, lanes=placed)
-        placement = replace(placement, jobs=list(self.jobs.values()))
+        jobs = sorted(
+            self.jobs.values(), key=lambda job: not job.is_over
+        )  # The last of a name is the latest.
+        placement = replace(placement, revision=self.revision, jobs=jobs)
         self.documents = {name: self.documents[name] for name in placement.documents()}
-        return placement, self._plan(placement, self._specs) if self.run else Budget()
+        return placement
 
-    def _resumed(self, lane: Lane, before: Placement, reports: dict[str, Report]) -> Lane:
-        """Resumes after the last record that every surviving keeper holds, as an analyst may have seen it.
-
-        A record that one of them lacks was never visible. Building on it would rest on a single copy.
-        """
-        track = self.admission.ledger.tracks.get(lane.id)
-        committed = max(lane.resume, track.head if track else Head(), key=_step)
-        keepers = (before.members[keeper].id for keeper in lane.keepers)
-        held = [
-            report.heads.get(lane.id, Head()) if report.placement.epoch == before.epoch else Head()
-            for keeper in keepers
-            if (report := reports.get(keeper))
-        ]
-        resume = max(committed, min(held, key=_step, default=committed), key=_step)
-        if held and not self.admission.outdated:
-            return replace(lane, resume=resume)
-        if track is None:
-            return lane
-        notice = self.admission.ledger.notice
-        doubted = 1 + max([notice.reached, *notice.offers, *notice.admitted])
-        return replace(lane, resume=Head(resume.step, FORFEIT), doubted=doubted)
-
-    def _plan(self, placement: Placement, specs: dict[int, JobSpec]) -> Budget:
-        assert self.run
-        return budget.plan(placement, self.run, self._bytes_by_rank(specs), _analyses(specs))
-
-    def _bytes_by_rank(self, specs: dict[int, JobSpec]) -> list[int]:
+    def _demand(self, more: Sequence[Claim] = ()) -> Demand:
         """Remembered, because a failover should not wait for thousands of sums."""
         assert self.run
-        if self._piece_bytes[0] != (key := (self.run.id, set(specs))):
-            self._piece_bytes = (
-                key,
-                documents.bytes_by_rank(_analyses(specs), self.run.layouts, range(self.run.size)),
-            )
-        return self._piece_bytes[1]
-
-
-def _analyses(specs: dict[int, JobSpec]) -> list[AnalysisSpec]:
-    return [analysis for spec in specs.values() for analysis in spec.analyses]
+        claims = [
+            Claim(lane.id, self.jobs[job_id].priority, analysis)
+            for job_id, spec in self._specs.items()
+            for lane, analysis in zip(self.jobs[job_id].lanes, spec.analyses, strict=True)
+        ]
+        claims, latest = [*claims, *more], self._latest_demand
+        if latest is None or latest.run is not self.run or not latest.is_of(claims):
+            latest = self._latest_demand = Demand(self.run, claims, latest)
+        return latest

@@ -7,8 +7,7 @@ from tailrace.protocol.arrays import name_ranks
 from tailrace.protocol.documents import Run
 from tailrace.protocol.machine import Link, Machine
 from tailrace.protocol.messages import Join, Wait
-
-REMIND_TICKS = 30
+from tailrace.protocol.timeouts import TIMEOUTS
 
 
 class Lobby:
@@ -46,24 +45,28 @@ class Lobby:
             self.state = Wait(obstacle) if isinstance(verdict, Run) else verdict
             for link in links:
                 fatal, told_at = self._told.get(link, (None, 0))
-                if fatal != self.state.fatal or self._machine.ticks - told_at >= REMIND_TICKS:
+                if fatal != self.state.fatal or self._machine.ticks - told_at >= TIMEOUTS.failover:
                     self._told[link] = (self.state.fatal, self._machine.ticks)
                     self._machine.send(link, self.state)
         return None
 
 
 def _judge(run_id: str, joins: list[Join]) -> Run | Wait:
-    by_size: dict[int, list[int]] = defaultdict(list)
     by_rank: dict[int, Join] = {}
     for join in joins:
-        by_size[join.size].append(join.rank)
         if by_rank.setdefault(join.rank, join).instance != join.instance:
             return Wait(
                 f"two processes claim to be rank {join.rank}: is another simulation running?", fatal=True
             )
-    if len(by_size) > 1:
-        sides = "; ".join(f"{size} on {name_ranks(ranks)}" for size, ranks in by_size.items())
-        return Wait(f"the ranks disagree on their number: {sides}", fatal=True)
+    for field, words in (("size", "their number"), ("first_step", "first_step")):
+        opinions: dict[int, list[int]] = defaultdict(list)
+        for join in joins:
+            opinions[getattr(join, field)].append(join.rank)
+        if len(opinions) > 1:
+            sides = "; ".join(f"{value} on {name_ranks(ranks)}" for value, ranks in opinions.items())
+            return Wait(f"the ranks disagree on {words}: {sides}", fatal=True)
+    if max(by_rank) >= joins[0].size:
+        return Wait(f"rank {max(by_rank)} is not one of {joins[0].size} ranks", fatal=True)
     if len(by_rank) < joins[0].size:
         return Wait(f"{name_ranks(rank for rank in range(joins[0].size) if rank not in by_rank)} to join")
     ordered = [join for _, join in sorted(by_rank.items())]
@@ -72,4 +75,5 @@ def _judge(run_id: str, joins: list[Join]) -> Run | Wait:
     except ValueError as error:
         return Wait(str(error), fatal=True)
     budgets, timeout_s = [join.buffer_bytes for join in ordered], min(join.put_timeout_s for join in ordered)
-    return Run(run_id, layouts, [join.instance for join in ordered], budgets, timeout_s)
+    instances, machines = [join.instance for join in ordered], [join.machine for join in ordered]
+    return Run(run_id, layouts, instances, budgets, timeout_s, machines, joins[0].first_step)

@@ -1,79 +1,93 @@
-"""The scheduler as a state machine.
+"""The scheduler as a state machine. The cluster is always in one of two phases.
 
-While an epoch runs it talks to the root of the relay tree alone. Any change, be it a failure, a new
-worker, a new job or its own restart, takes the same path: seal the epoch on every worker, read their
-reports, and install the next placement.
+`Running`: an epoch is under way. The scheduler talks to the root of the relay tree alone, except to tell
+every worker of a change of the jobs.
+
+`Sealing`: the workers change, or ranks have to move. Every worker stops and reports, and the next placement
+is installed. A restarted scheduler begins here, and learns everything from the reports.
 """
 
 from collections.abc import Set
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from tailrace.protocol import messages as m
-from tailrace.protocol.ledger import Ledger, Tally
-from tailrace.protocol.machine import SUSPECT_TICKS, Ending, Link, Machine, Message, Payload
-from tailrace.protocol.placement import Placement
+from tailrace.protocol.ledger import Ledger
+from tailrace.protocol.machine import Ending, Link, Machine, Message, Payload
+from tailrace.protocol.placement import Member, Placement
 from tailrace.protocol.status import SchedulerStatistics
-from tailrace.scheduler.blame import RANKS
+from tailrace.protocol.tally import Tally
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.scheduler import recovery
 from tailrace.scheduler.catalogue import Catalogue
-from tailrace.scheduler.complaints import Complaints
+from tailrace.scheduler.custody import Custody
+from tailrace.scheduler.desk import Desk
+from tailrace.scheduler.detours import Detours
 from tailrace.scheduler.lobby import Lobby
-from tailrace.scheduler.roster import Roster, Worker
+from tailrace.scheduler.roster import Roster, Worker, name_workers
+from tailrace.scheduler.takeover import Takeover
 
-REPORT_TICKS = 8
-"""A seal stops waiting once no report has come for this long."""
-SUSPECT_REPORT_TICKS = 3
-START_TICKS = 8
-"""The workers of an earlier scheduler get this long to come back, before a new cluster may form."""
-GATHER_TICKS = 2
-ADOPT_TICKS = 20
+
+@dataclass
+class Sealing:
+    reported_at: int
+    """The tick of the latest report, or of the seal itself."""
+
+
+@dataclass
+class Running:
+    root: Link
+    silent_ticks: int = 0
+    """Since the root last sent anything."""
+    deaf_ticks: int = 0
+    """Since it last showed that it hears the scheduler."""
+    tallies: list[Tally] = field(default_factory=list)
+    regroup_at: int | None = None
+    """The tick at which newcomers get work. Workers come in groups, and one epoch serves them all."""
 
 
 class Scheduler(Machine):
-    def __init__(self, incarnation: int, lost_timeout_ticks: int, rank_timeout_ticks: int) -> None:
+    def __init__(self, incarnation: int, lost_timeout_ticks: int | None, rank_timeout_ticks: int) -> None:
         """`incarnation` is the first epoch, and should exceed those of earlier schedulers."""
         super().__init__()
+        self.phase: Sealing | Running = Sealing(0)
         self.placement = Placement()
         self.roster = Roster()
         self.catalogue = Catalogue()
+        self.custody = Custody(self, lost_timeout_ticks)
         self.epochs = 0
-        self._epoch = incarnation
-        self._lost_timeout_ticks, self._rank_timeout_ticks = lost_timeout_ticks, rank_timeout_ticks
+        self.unix_time = 0.0
+        """Set by the shell, to label runs with."""
+        self._epoch, self._rank_timeout_ticks = incarnation, rank_timeout_ticks
         self._ledger = Ledger()
         """The latest that went out under the placement."""
-        self._inherited = False
-        self._lobby = Lobby(self)
-        self._sealed_at: int | None = 0
-        self._reported_at = self._installed_at = 0
-        self._regrouped_at = 0
-        """When the serving workers last changed."""
-        self._change_at: int | None = None
-        self._root: Link | None = None
-        self._root_silent = self._root_deaf = self._fetch_silent = 0
-        self._absent: dict[str, int] = {}
-        """Former members that may still hold a last copy, and since when."""
-        self._probes: dict[Link, tuple[Link, m.Enlist]] = {}
-        self._fetching: dict[str, Link] = {}
-        self._requests: dict[Link, tuple[m.Submit | m.Cancel, bytes]] = {}
-        self._refusals: dict[int, str] = {}
-        self._complaints = Complaints()
-        self._tallies: list[Tally] = []
+        self._lobby, self._desk = Lobby(self), Desk(self, self.catalogue)
+        self._takeover = Takeover(self, self.roster, self.catalogue)
+        self._detours = Detours()
+        self._applicants: dict[Link, tuple[Link, m.Enlist]] = {}
+        """New workers, by the link on which the scheduler is checking that it can reach them."""
+        self._forsaken_run = ""
+        """The run whose silent ranks an operator has given up."""
 
     @property
     def waiting_for(self) -> str:
         if not self.roster.workers:
             return "a worker"
-        if self._sealed_at is not None:
-            stuck = self.ticks - self._reported_at > REPORT_TICKS and self._lacks_witnesses()
-            return "a worker that holds the latest results" if stuck else "the next placement"
+        if awaited := self._awaited():
+            return f"{name_workers(awaited)}, which may hold the only copies of some data"
+        if isinstance(self.phase, Sealing):
+            return "the next placement"
         if self.catalogue.run is None or self.catalogue.ended:
             return self._lobby.state.awaited
-        return "" if self.catalogue.running() else "a job"
+        return "" if self.catalogue.unfinished() else "a job"
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
-        if link in self._probes:
+        if link in self._applicants:
             self.hangup(link)
-            self._enlist(*self._probes.pop(link))
+            self._enlist(*self._applicants.pop(link))
+        elif self.custody.owns(link):
+            self.custody.answered(link, message)
         elif worker := self.roster.workers.get(link):
             self._from_worker(worker, message, payload)
         else:
@@ -81,65 +95,90 @@ class Scheduler(Machine):
 
     def closed(self, link: Link, ending: Ending) -> None:
         self._lobby.leave(link)
-        self._requests.pop(link, None)
-        self._probes = {probe: each for probe, each in self._probes.items() if each[0] != link}
-        if link in self._probes:
-            asker, enlist = self._probes.pop(link)
+        self._desk.leave(link)
+        self._applicants = {probe: each for probe, each in self._applicants.items() if each[0] != link}
+        if link in self._applicants:
+            asker, enlist = self._applicants.pop(link)
             reason = f"the scheduler cannot reach this worker at {enlist.member.address}"
             self.send(asker, m.Wait(f"{reason}: give it another --host or --interface", fatal=True))
+        elif self.custody.owns(link):
+            self.custody.closed(link, ending)
         elif worker := self.roster.workers.pop(link, None):
             self.roster.departed.add(worker.member.id)
-            self._seal()
+            self.seal()
 
     def watch(self, heard: Set[Link]) -> None:
-        if self._sealed_at is None:
-            self._watch_root(heard)
-            due_back = any(self.roster.is_due_back(member, self.ticks) for member in self.placement.benched)
-            calmed = self.roster.patience.factor(self.ticks) < self.placement.patience
-            if due_back or calmed or (self._change_at is not None and self.ticks >= self._change_at):
-                self._seal()
-        elif self._fetching:
-            self._watch_fetches(heard)
+        self.custody.watch()
         catalogue, obstacle = self.catalogue, ""
-        if self._sealed_at is not None:
-            obstacle = self.waiting_for
-        elif catalogue.run and (catalogue.running() or not catalogue.admission.ledger.vacated):
-            obstacle = "the end of the run before it"
+        match self.phase:
+            case Sealing():
+                self._takeover.watch(heard)
+                obstacle = self.waiting_for
+            case Running() as phase:
+                self._watch_root(phase, heard)
+                if self._should_regroup(phase):
+                    self.seal()
+                    obstacle = self.waiting_for
+                elif catalogue.run and (catalogue.unfinished() or not catalogue.admission.ledger.vacated):
+                    obstacle = "the end of the run before it"
         if run := self._lobby.muster(f"{self._epoch:x}", obstacle):
-            catalogue.open(run)
-            self._complaints = Complaints()
-            self._seal()
+            catalogue.open(replace(run, started=self.unix_time))
+            self.seal()
 
     def advance(self, now: float) -> None:
-        if self._sealed_at is None:
-            self._serve_requests()
-        if self._sealed_at is None:
-            self._run(now)
-        if self._sealed_at is not None and self._may_install():
-            self._install()
+        if isinstance(self.phase, Running):
+            self._run(self.phase, now)
+        if isinstance(self.phase, Sealing) and (reports := self.roster.reports()):
+            if inherited := self._takeover.catch_up(reports, self.placement, self._ledger):
+                self.placement, self._ledger = inherited
+                self.custody.inherit(self.placement)
+            if not self._takeover.is_fetching and self._has_heard_enough(self.phase):
+                self.custody.miss(member for member in self.placement.members if member.id not in reports)
+                if not self._awaited():
+                    self._install(reports)
+
+    def seal(self) -> None:
+        """Ends the epoch, unless that is already under way."""
+        if isinstance(self.phase, Running):
+            self._begin_seal()
+
+    def _begin_seal(self) -> None:
+        self._epoch += 1
+        self.phase = Sealing(self.ticks)
+        for worker in self.roster.workers.values():
+            worker.report = None
+            self.send(worker.link, m.Seal(self._epoch))
 
     def _from_worker(self, worker: Worker, message: Message, payload: Payload) -> None:
-        current = self._sealed_at is None
-        match message:
-            case Tally() if current and message.epoch == self._epoch:
-                self._tallies.append(message)
-            case m.Accuse() if current and message.epoch == self._epoch:
-                self.roster.accuse(worker.member.id, message.suspects)
-                self._seal()
-            case m.Report() if message.epoch == self._epoch and not current:
-                worker.report, self._reported_at = message, self.ticks
-                self.roster.accuse(worker.member.id, message.suspects)
-            case m.Fetched():
-                self.catalogue.documents[message.name] = bytes(payload)
-            case m.Enlist():
-                worker.leaving = message.leaving
-                self._seal()
+        name = worker.member.id
+        match message, self.phase:
+            case m.Fetched(document), _:
+                self.catalogue.documents[document] = payload
+            case m.Enlist(leaving=leaving), _:
+                worker.leaving = leaving
+                self.seal()
+            case m.Report(epoch=self._epoch) as report, Sealing() as sealing:
+                worker.report, sealing.reported_at = report, self.ticks
+                self.roster.accuse(name, report.suspects)
+            case Tally(epoch=self._epoch) as tally, Running() as running:
+                running.tallies.append(tally)
+            case m.Accuse(self._epoch, suspects), Running():
+                self.roster.accuse(name, suspects)
+                self.seal()
+            case m.Unreachable(self._epoch, primary, machines), Running():
+                witness = next((i for i, each in enumerate(self.placement.members) if each.id == name), None)
+                for machine in machines:
+                    self._detours.bar(self.placement, machine, primary, witness, self.ticks)
+            case m.Unfit(lane, error), Running():
+                self._handle_unfit(worker, lane, error)
+            case m.Drained(self._epoch), Running():
+                self.custody.drained(name)
 
     def _from_anyone(self, link: Link, message: Message, payload: Payload) -> None:
         match message:
             case m.Enlist() if message.epoch == 0:
                 probe = self.dial(message.member.address)
-                self._probes[probe] = (link, message)
+                self._applicants[probe] = (link, message)
                 self.send(probe, m.Probe())
             case m.Enlist():
                 self._enlist(link, message)
@@ -147,7 +186,7 @@ class Scheduler(Machine):
                 self._lobby.enter(link, message)
                 self._direct(link, message)
             case m.Describe():
-                self.send(link, self._overview(message.epoch))
+                self.send(link, self._overview(message.version))
             case m.Count():
                 self.send(
                     link, m.Counted(SchedulerStatistics(0, 0, 0, 0, self.epochs, self.roster.evictions))
@@ -155,243 +194,177 @@ class Scheduler(Machine):
             case m.Fetch():
                 self.send(link, m.Fetched(message.name), self.catalogue.documents.get(message.name, b""))
             case m.Submit() | m.Cancel():
-                self._requests[link] = (message, bytes(payload))
+                self._desk.enter(link, message, payload)
+            case m.GiveUp():
+                self.send(link, m.Answer(self._give_up(message.worker)))
 
     def _enlist(self, link: Link, enlist: m.Enlist) -> None:
         if stale := self.roster.find(enlist.member.id):
-            self._dismiss(stale)
+            self.hangup(self.roster.workers.pop(stale.link).link)
         self.roster.workers[link] = Worker(link, enlist.member, enlist.leaving)
         self.roster.departed.discard(enlist.member.id)
         if enlist.epoch > self._epoch:
-            self._epoch, self._sealed_at = enlist.epoch, None
-            self._seal()
-        elif self._sealed_at is not None:
-            self._reported_at = self.ticks
+            self._epoch = enlist.epoch
+            self._begin_seal()
+        elif isinstance(self.phase, Sealing):
+            self.phase.reported_at = self.ticks
             self.send(link, m.Seal(self._epoch))
         elif stale:
-            self._seal()
-        elif self._change_at is None:  # Workers come in groups, and one epoch serves them all.
-            self._change_at = self.ticks + GATHER_TICKS
+            self.seal()
+        elif self.phase.regroup_at is None:
+            self.phase.regroup_at = self.ticks + TIMEOUTS.retry
 
-    def _dismiss(self, worker: Worker) -> None:
-        self.hangup(worker.link)
-        del self.roster.workers[worker.link]
+    def _handle_unfit(self, worker: Worker, lane: int, error: str) -> None:
+        for job in self.placement.running():
+            if job.id in self.catalogue.jobs and any(each.id == lane for each in job.lanes):
+                if self.catalogue.has_started(job):
+                    self.roster.disqualify(worker, lane, error)
+                elif self.catalogue.jobs[job.id].state == "running":
+                    self._desk.refuse(job, error)
+
+    def _give_up(self, name: str | None) -> str:
+        if name is None:
+            self._forsaken_run = self.placement.run
+            return "" if self.placement.run else "there is no run"
+        absent = [member for member in self.custody.absent if name in (member.name, member.address)]
+        for member in absent:
+            self.custody.give_up(member.id)
+        silent = name_workers(self.custody.absent) if self.custody.absent else "no worker"
+        return "" if absent else f"no silent worker is called {name!r}; the cluster misses {silent}"
 
     def _direct(self, link: Link, join: m.Join) -> None:
         """Answers a rank of the present run."""
         run, placement = self.catalogue.run, self.placement
-        if (
-            self._sealed_at is not None
-            or not run
-            or run.instances[join.rank : join.rank + 1] != [join.instance]
-        ):
+        if isinstance(self.phase, Sealing) or not run or run.instances[join.rank :][:1] != [join.instance]:
             return
-        primary = placement.members[placement.primaries[join.rank]]
-        if join.suspect == primary.address and self._is_believed(join):
-            self.roster.accuse(RANKS, [primary.id])
-            self._seal()
-        else:
-            self._lobby.leave(link)
-            self.send(link, m.Directions(run.id, placement.epoch, primary.address))
+        holders = [placement.members[worker].address for worker in placement.holders(join.rank)]
+        if join.unreachable == holders[0]:
+            self._detours.bar(placement, join.machine, placement.primaries[join.rank], None, self.ticks)
+        self._lobby.leave(link)
+        self.send(link, m.Directions(run.id, placement.epoch, holders))
 
-    def _is_believed(self, complaint: m.Join) -> bool:
-        placement, tally = self.placement, self.catalogue.admission.tally
-        if self.ticks - self._regrouped_at <= REPORT_TICKS or len(placement.members) == 1:
-            return False
-        place = placement.primaries[complaint.rank]
-        alone = complaint.stalled or (tally and tally.severed)
-        if placement.patience > 1 and not alone:
-            return False
-        needed = 1 if alone else placement.primaries.count(place) // 2 + 1
-        return self._complaints.uphold(complaint.rank, placement.members[place].id, needed, self.ticks)
-
-    def _watch_root(self, heard: Set[Link]) -> None:
+    def _watch_root(self, phase: Running, heard: Set[Link]) -> None:
         admission = self.catalogue.admission
-        self._root_silent = 0 if self._root in heard else self._root_silent + 1
+        phase.silent_ticks = 0 if phase.root in heard else phase.silent_ticks + 1
         if admission.tally is None or admission.tally.serial == admission.serial:
-            self._root_deaf = 0
-        self._root_deaf += 1
-        if max(self._root_silent, self._root_deaf) > SUSPECT_TICKS * self.placement.patience:
+            phase.deaf_ticks = 0
+        phase.deaf_ticks += 1
+        if max(phase.silent_ticks, phase.deaf_ticks) > TIMEOUTS.suspect * self.placement.patience:
             self.roster.accuse("", [self.placement.members[self.placement.root].id])
-            self._seal()
+            self.seal()
 
-    def _watch_fetches(self, heard: Set[Link]) -> None:
-        """Another worker has the documents too, or this one will come back and be asked again."""
-        missing = self._fetching.keys() - self.catalogue.documents.keys()
-        asked = {self._fetching[name] for name in missing} & self.roster.workers.keys()
-        self._fetch_silent = self._fetch_silent + 1 if asked and asked.isdisjoint(heard) else 0
-        if self._fetch_silent > SUSPECT_TICKS:
-            self._dismiss(self.roster.workers[min(asked)])
-            self._fetch_silent = 0
-
-    def _run(self, now: float) -> None:
-        catalogue, admission = self.catalogue, self.catalogue.admission
-        tracks = admission.ledger.tracks
-        for tally in self._tallies:
-            if admission.tally and tally.serial > admission.tally.serial:
-                self._root_deaf = 0
-            if catalogue.run:
-                admission.absorb(tally, now)
-        self._tallies.clear()
-        if admission.ledger.tracks != tracks:
-            self.roster.patience.progressed()
-        if admission.tally is None:
-            return
-        self._absent = {
-            name: at for name, at in self._absent.items() if self.ticks - at < self._lost_timeout_ticks
-        }
-        donors = self.placement.benched and self.ticks - self._installed_at < self._lost_timeout_ticks
-        if admission.tally.settled and not (self._absent or donors or admission.ledger.complete):
-            admission.declare_complete()
-        admission.contest(self._lobby.has_run)
-        if admission.tally.present and not admission.ledger.notice.aborted:
-            self._complaints.forgive()
-        for job in catalogue.running():
-            errors = [
-                admission.tally.broken[lane.id] for lane in job.lanes if lane.id in admission.tally.broken
-            ]
-            if errors and job.lanes[0].id not in admission.ledger.tracks:
-                self._refusals[job.id] = errors[0]
-                catalogue.discard(job.id)
-                self._seal()
-        if catalogue.finish_jobs():
-            self._seal()
-        if self._sealed_at is None and self._root is not None and (ledger := admission.publish(now)):
-            self._ledger = ledger
-            self.send(self._root, ledger)
-        if self._sealed_at is None:
-            self._serve_requests()
-
-    def _serve_requests(self) -> None:
-        catalogue, changed = self.catalogue, False
-        tally, installed = catalogue.admission.tally, {job.id: job for job in self.placement.jobs}
-        for link, (request, packed) in list(self._requests.items()):
-            job, refusal = catalogue.jobs.get(request.job), None
-            if isinstance(request, m.Cancel):
-                changed = changed or bool(job and job.state == "running")
-                catalogue.cancel(request.job)
-                refusal = "" if tally and not changed else None
-            elif request.job in self._refusals:
-                refusal = self._refusals.pop(request.job)
-            elif job is None:
-                refusal = catalogue.submit(request.job, packed, self.placement) or None
-                changed = changed or not refusal
-            elif tally and job.id in installed:
-                # A paused rank delays the job's first step, but need not keep the analyst waiting.
-                ids = {lane.id for lane in job.lanes}
-                loaded = ids.isdisjoint(tally.loading) and ids.isdisjoint(tally.broken)
-                overdue = loaded and self.ticks - self._installed_at > ADOPT_TICKS
-                refusal = "" if job.state != "running" or ids <= tally.heads.keys() or overdue else None
-            if refusal is not None:
-                del self._requests[link]
-                self.send(link, m.Answer(refusal))
-        if changed:
-            self._seal()
-
-    def _seal(self) -> None:
-        if self._sealed_at is not None:
-            return
-        self._epoch += 1
-        self._sealed_at = self._reported_at = self.ticks
-        self._tallies.clear()
-        for worker in self.roster.workers.values():
-            worker.report = None
-            self.send(worker.link, m.Seal(self._epoch))
-
-    def _may_install(self) -> bool:
-        assert self._sealed_at is not None
-        reports = {link: worker.report for link, worker in self.roster.workers.items() if worker.report}
-        if not reports or not self._catch_up(reports):
-            return False
-        quiet_ticks, patience = self.ticks - self._reported_at, self.placement.patience
-        # A closing rank that has complained does not wait long for its next primary.
-        grace_ticks = min(REPORT_TICKS, SUSPECT_REPORT_TICKS * patience)
-        awaited = self.roster.awaited(self.placement.members, even_suspects=quiet_ticks < grace_ticks)
-        if awaited and quiet_ticks < REPORT_TICKS * patience:
-            return False
-        if self._lacks_witnesses():
-            return self.ticks - self._sealed_at >= self._lost_timeout_ticks
-        return self.ticks >= START_TICKS or bool(self.placement.run)
-
-    def _catch_up(self, reports: dict[Link, m.Report]) -> bool:
-        """Takes over what the workers know from an earlier scheduler. False while documents are missing."""
-
-        def age(placement: Placement, ledger: Ledger) -> tuple[bool, int, int]:
-            return bool(placement.run), placement.epoch, ledger.notice.serial
-
-        link, newest = max(reports.items(), key=lambda each: age(each[1].placement, each[1].ledger))
-        if age(newest.placement, newest.ledger) <= age(self.placement, self._ledger):
-            return True
-        missing = newest.placement.documents() - self.catalogue.documents.keys()
-        for name in sorted(missing):
-            if self._fetching.get(name) not in reports:
-                self._fetching[name] = link
-                self.send(link, m.Fetch(name))
-        if not missing:
-            self._fetching.clear()
-            self._inherited = True
-            self.placement, self._ledger = newest.placement, newest.ledger
-            self.catalogue.restore(newest.placement, newest.ledger)
-        return not missing
-
-    def _lacks_witnesses(self) -> bool:
-        """Whether there may be results or verdicts that no reporting worker knows of."""
-        reported = {worker.member.id for worker in self.roster.workers.values() if worker.report}
-        members, lanes = (
-            self.placement.members,
-            [lane for job in self.placement.running() for lane in job.lanes],
+    def _should_regroup(self, phase: Running) -> bool:
+        return (
+            self.phase is not phase
+            or (phase.regroup_at is not None and self.ticks >= phase.regroup_at)
+            or self.roster.would_change(self.placement, self.ticks, bool(self.custody.absent))
+            or self._detours.have_changed(self.ticks)
         )
-        here = [[members[keeper].id in reported for keeper in lane.keepers] for lane in lanes]
-        if self._inherited and lanes:
-            # Under an earlier scheduler the missing workers could have gone on by themselves. And steps can
-            # be admitted without a worker that has no rank, since it has no votes to pass on.
-            voters = {members[primary].id for primary in self.placement.primaries}
-            if not any(map(all, here)) or voters.isdisjoint(reported):
-                return True
-        return not all(map(any, here))
 
-    def _install(self) -> None:
-        assert self._sealed_at is not None
-        if self._inherited and self._lacks_witnesses():
-            self.catalogue.admission.outdate()
-        elif self._inherited and self.placement.run:
-            root = self.roster.find(self.placement.members[self.placement.root].id)
-            if not (root and root.report):
-                self.catalogue.admission.doubt_offers()
-        serving, benched = self.roster.select(self.ticks)
+    def _run(self, phase: Running, now: float) -> None:
+        catalogue, admission = self.catalogue, self.catalogue.admission
+        tracks, awaited = admission.ledger.tracks, self._awaited()
+        admission.awaited = name_workers(awaited) if awaited else ""
+        for tally in phase.tallies if catalogue.run else ():
+            if admission.tally and tally.serial > admission.tally.serial:
+                phase.deaf_ticks = 0
+            admission.absorb(tally, now)
+        phase.tallies.clear()
+        if any(track.head != tracks.get(lane, track).head for lane, track in admission.ledger.tracks.items()):
+            self.roster.patience.progressed()
+        if admission.tally and admission.tally.settled and not admission.ledger.complete:
+            self.custody.settle(self.placement)
+            if not awaited:
+                admission.declare_complete()
+        admission.forsake(self._lobby.has_run or self._forsaken_run == self.placement.run)
+        if self._lobby.has_run:
+            catalogue.cancel_hung_jobs()
+        catalogue.end_jobs()
+        self._desk.serve(self.placement)
+        if catalogue.revision != self.placement.revision:
+            if catalogue.needs_new_epoch(self.placement):
+                self.seal()
+                return
+            self._amend()
+        if admission.tally and (ledger := admission.publish(now)):
+            self._ledger = ledger
+            self.send(phase.root, ledger)
+
+    def _amend(self) -> None:
+        known = self.placement.documents()
+        self.placement = placement = self.catalogue.amend(self.placement)
+        placed = {member.id for member in placement.members + placement.benched}
+        for worker in self.roster.workers.values():
+            if worker.member.id in placed:
+                self._send_documents(worker, known)
+                self.send(worker.link, m.Amend(placement.epoch, placement.revision, placement.jobs))
+
+    def _send_documents(self, worker: Worker, known: Set[str]) -> None:
+        for name in sorted(self.catalogue.documents.keys() - known):
+            self.send(worker.link, m.Fetched(name), self.catalogue.documents[name])
+
+    def _has_heard_enough(self, phase: Sealing) -> bool:
+        """Whether to stop waiting for reports."""
+        quiet_ticks, patience = self.ticks - phase.reported_at, self.placement.patience
+        # A closing rank does not wait long for its next primary.
+        grace_ticks = min(TIMEOUTS.report, TIMEOUTS.suspect_report * patience)
+        expected = self.roster.expects_reports(
+            self.placement.members, even_suspects=quiet_ticks < grace_ticks
+        )
+        if expected and quiet_ticks < TIMEOUTS.report * patience:
+            return False
+        # The workers of an earlier scheduler get a moment to come back, before a new cluster may form.
+        return self.ticks >= TIMEOUTS.report or bool(self.placement.run)
+
+    def _awaited(self) -> list[Member]:
+        """The silent workers without which the cluster cannot safely go on."""
+        if isinstance(self.phase, Running):
+            return self.custody.awaited(self.placement)
+        reported = self.roster.reports().keys()
+        if not recovery.lacks_witnesses(self.placement, reported, inherited=self._takeover.inherited):
+            return []
+        missing = {member.id for member in self.placement.members} - reported
+        return [member for member in self.custody.absent if member.id in missing]
+
+    def _install(self, reports: dict[str, m.Report]) -> None:
+        before, catalogue = self.placement, self.catalogue
+        self._takeover.conclude(before, reports.keys())
+        self.custody.regroup(before, reports.keys())
+        lanes = {lane.id for job in catalogue.jobs.values() if job.state == "running" for lane in job.lanes}
+        serving, benched = self.roster.select(self.ticks, lanes)
         for worker in [worker for worker in self.roster.workers.values() if worker.report is None]:
-            self._dismiss(worker)
-        self._absent |= dict.fromkeys((member.id for member in self.placement.members), self._sealed_at)
-        for worker in (*serving, *(worker for worker in benched if worker.leaving)):
-            self._absent.pop(worker.member.id, None)
-        placement, budget = self.catalogue.place(self.placement, self._epoch, serving, benched)
-        if self._inherited or placement.members != self.placement.members:
-            self._regrouped_at = self.ticks
-        closing = serving[0].leaving and not (self._absent and self.catalogue.running())
-        patience = self.roster.patience.factor(self.ticks)
-        # A worker must doubt its own links before it gives up on a rank, so both waits grow together.
-        timeout = patience * self._rank_timeout_ticks
-        self.placement = replace(placement, rank_timeout_ticks=timeout, patience=patience, closing=closing)
-        ledger = self._ledger = self.catalogue.admission.install(self.placement, budget)
+            self.hangup(self.roster.workers.pop(worker.link).link)
+        catalogue.set_errors({} if self.custody.absent else self.roster.errors(serving))
+        members = [worker.member for worker in serving], [worker.member for worker in benched]
+        placement = catalogue.place(
+            before, self._epoch, members, reports, self._detours.apply(members[0], self.ticks)
+        )
+        self.placement = replace(
+            placement,
+            rank_timeout_ticks=self._rank_timeout_ticks,
+            patience=self.roster.patience.factor(self.ticks),
+            closing=serving[0].leaving and not (self.custody.absent and catalogue.unfinished()),
+            absent=self.custody.absent,
+            custodians=sorted(self.custody.pairs),
+        )
+        self._ledger = catalogue.install(self.placement)
         for worker in (*serving, *benched):
-            assert worker.report
-            lacking = {k: v for k, v in self.catalogue.documents.items() if k not in worker.report.documents}
-            self.send(worker.link, m.Install(self.placement, ledger, lacking))
+            self._send_documents(worker, set(reports[worker.member.id].documents))
+            self.send(worker.link, m.Install(self.placement, self._ledger))
             worker.report = None
-        self._root, self._root_silent, self._root_deaf = serving[placement.root].link, 0, 0
-        self._sealed_at = self._change_at = None
-        self._installed_at, self._inherited = self.ticks, False
+        self.phase = Running(serving[placement.root].link)
         self.epochs += 1
         for link, join in list(self._lobby.joins.items()):
             self._direct(link, join)
 
-    def _overview(self, known_epoch: int | None) -> m.Overview:
+    def _overview(self, known: tuple[int, int] | None) -> m.Overview:
         catalogue, tally = self.catalogue, self.catalogue.admission.tally
         over = catalogue.ended or catalogue.admission.ledger.notice.aborted
-        # A simulation may be restarted before the old one has timed out, and then the new arrays are meant.
+        # A simulation may be restarted before the old one is known to be dead. Then the new arrays are meant.
         restarted = any(not join.cohort for join in self._lobby.joins.values())
-        dying = tally and (tally.severed or (restarted and not tally.present))
+        dying = tally and (tally.ranks.severed or (restarted and not tally.present))
         is_open = catalogue.run and catalogue.run.id == self.placement.run and not (over or dying)
         rejected = self._lobby.state.reason if self._lobby.state.fatal else ""
-        placement = None if self.placement.epoch == known_epoch else self.placement
-        return m.Overview(placement, self.placement.run if is_open else "", self.waiting_for, rejected)
+        placement = None if self.placement.version == known else self.placement
+        open_run = self.placement.run if is_open else ""
+        return m.Overview(placement, open_run, self.waiting_for, rejected, self.custody.silences())

@@ -4,11 +4,10 @@ On a congested network every eviction moves data, which silences the next worker
 off the transfers of the last. Nothing but longer timeouts ends that.
 """
 
+from tailrace.protocol.timeouts import TIMEOUTS
+
 STORM_EVICTIONS = 3
 """In a row, with no result between them. After a true fault, results come again."""
-STORM_TICKS = 60
-"""The most between two of them, since an idle cluster has no results either."""
-CALM_TICKS = 600
 MAX_FACTOR = 8
 
 
@@ -18,7 +17,7 @@ class Patience:
         self._in_a_row = self._evicted_at = self._raised_at = 0
 
     def factor(self, ticks: int) -> int:
-        return self._factor if ticks - self._raised_at < CALM_TICKS else 1
+        return self._factor if ticks - self._raised_at < TIMEOUTS.calm else 1
 
     def progressed(self) -> None:
         self._in_a_row = 0
@@ -26,7 +25,7 @@ class Patience:
     def evicted(self, ticks: int) -> None:
         """For a worker that is alive, and was only at odds with others."""
         factor = self.factor(ticks)
-        stormy = ticks - self._evicted_at < factor * STORM_TICKS
+        stormy = ticks - self._evicted_at < factor * TIMEOUTS.storm
         self._in_a_row, self._evicted_at = 1 + (self._in_a_row if stormy else 0), ticks
         if self._in_a_row >= STORM_EVICTIONS:
             self._factor, self._raised_at = min(MAX_FACTOR, 2 * factor), ticks

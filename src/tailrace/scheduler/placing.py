@@ -1,16 +1,20 @@
 """Spreading ranks, standbys and keepers over the workers, moving as little as possible."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence, Set
 from statistics import median
 
 from msgspec.structs import replace
 
-from tailrace.protocol.placement import Member
+from tailrace.protocol.placement import Member, Placement
+from tailrace.scheduler import budget
+from tailrace.scheduler.demand import Demand
 
 MACHINE_SHARE = 0.8
 LEAST_SHARE = 0.5
 """Whatever the others claim, a worker without a limit gets this much of an equal share."""
+STANDBY_WEIGHT = 0.25
+"""A worker with less memory than this would hold its ward back more than it would protect it."""
 TOLERANCE = 0.05
 """Loads that differ by less than this share of the mean are even enough."""
 
@@ -41,63 +45,109 @@ def with_limits(members: Sequence[Member]) -> list[Member]:
     ]
 
 
-def primaries(before: Sequence[int | None], piece_bytes: Sequence[int], workers: int) -> list[int]:
-    """Evens out the bytes, and keeps neighbouring ranks together, as their tasks exchange the most."""
+def new_places(before: Placement, members: Sequence[Member]) -> list[int | None]:
+    """For each worker of a placement: its place among the members of the next, if it has one."""
+    places = {member.id: place for place, member in enumerate(members)}
+    return [places.get(member.id) for member in before.members]
+
+
+def arrange(
+    before: Placement, members: Sequence[Member], demand: Demand | None, barred: Mapping[str, Set[int]]
+) -> Placement:
+    """Spreads the ranks and the standbys. `barred` has the workers that each machine's ranks must avoid."""
+    moved = new_places(before, members)
+    weights = budget.memory_weights(members, demand) if demand else [1.0] * len(members)
+    roomiest = sorted(range(len(members)), key=lambda worker: -weights[worker])
+    able = {w for w in roomiest if weights[w] >= 1} | {
+        w for w in roomiest[:2] if weights[w] >= STANDBY_WEIGHT
+    }
+    old_standbys = dict(zip(moved, (moved[standby] for standby in before.standbys), strict=True))
+    chosen = standbys([old_standbys.get(w) for w in range(len(members))], [m.machine for m in members], able)
+    placement = Placement(before.epoch, list(members), standbys=chosen, weights=weights)
+    if demand is None:
+        return placement
+    run = demand.run
+    old = [moved[worker] for worker in before.primaries] if before.run == run.id else [None] * run.size
+    avoided = {rank: barred[machine] for rank, machine in enumerate(run.machines) if machine in barred}
+    return replace(placement, run=run.id, primaries=primaries(old, demand.piece.tolist(), weights, avoided))
+
+
+def primaries(
+    before: Sequence[int | None],
+    piece_bytes: Sequence[float],
+    weights: Sequence[float],
+    avoided: Mapping[int, Set[int]] = {},
+) -> list[int]:
+    """Evens out the bytes by weight, and keeps neighbouring ranks together, as they exchange the most."""
     floor = 1 + sum(piece_bytes) // (16 * max(1, len(piece_bytes)))  # A rank with no data still votes.
-    weights = [size + floor for size in piece_bytes]
-    mean = sum(weights) / workers
-    held: list[list[int]] = [[] for _ in range(workers)]
-    loads = [0] * workers
+    sizes = [size + floor for size in piece_bytes]
+    workers = [worker for worker, weight in enumerate(weights) if weight > 0]
+    mean = sum(sizes) / sum(weights)
+    held: dict[int, list[int]] = {worker: [] for worker in workers}
+    loads = dict.fromkeys(workers, 0.0)
+    """Bytes over weight."""
 
     def give(rank: int, worker: int) -> None:
         held[worker].append(rank)
-        loads[worker] += weights[rank]
+        loads[worker] += sizes[rank] / weights[worker]
 
+    def allowed(rank: int) -> list[int]:
+        return [w for w in workers if w not in avoided[rank]] or workers if rank in avoided else workers
+
+    homeless = []
     for rank, old in enumerate(before):
-        if old is not None:
+        if old in held and (rank not in avoided or old in allowed(rank)):
             give(rank, old)
-    worker = loads.index(min(loads))
-    for rank in sorted((r for r, old in enumerate(before) if old is None), key=lambda r: -weights[r]):
-        if loads[worker] + weights[rank] > mean:
-            worker = loads.index(min(loads))
+        else:
+            homeless.append(rank)
+    worker = min(workers, key=loads.__getitem__)
+    for rank in sorted(homeless, key=lambda rank: -sizes[rank]):
+        if loads[worker] + sizes[rank] / weights[worker] > mean or worker in avoided.get(rank, ()):
+            worker = min(allowed(rank), key=lambda w: loads[w] + sizes[rank] / weights[w])
         give(rank, worker)
 
-    movable = set(range(workers))
-    while movable:
-        heavy, light = max(movable, key=loads.__getitem__), loads.index(min(loads))
+    givers, takers = set(workers), set(workers)
+    while givers and takers:
+        heavy, light = max(givers, key=loads.__getitem__), min(takers, key=loads.__getitem__)
         gap = loads[heavy] - loads[light]
         if gap <= TOLERANCE * mean:
             break
-        if fitting := [rank for rank in held[heavy] if weights[rank] < gap]:
+        fitting = [rank for rank in held[heavy] if sizes[rank] / weights[light] < gap]
+        if movable := [rank for rank in fitting if light not in avoided.get(rank, ())]:
             centre = median(held[heavy])
-            rank = min(fitting, key=lambda r: (abs(2 * weights[r] - gap), -abs(r - centre)))
+            rank = min(movable, key=lambda r: (abs(2 * sizes[r] / weights[light] - gap), -abs(r - centre)))
             held[heavy].remove(rank)
-            loads[heavy] -= weights[rank]
+            loads[heavy] -= sizes[rank] / weights[heavy]
             give(rank, light)
+        elif fitting or weights[light] < weights[heavy]:
+            takers.remove(light)
         else:
-            movable.remove(heavy)
-    owner = {rank: worker for worker, ranks in enumerate(held) for rank in ranks}
-    return [owner[rank] for rank in range(len(weights))]
+            givers.remove(heavy)
+    owner = {rank: worker for worker, ranks in held.items() for rank in ranks}
+    return [owner[rank] for rank in range(len(sizes))]
 
 
-def standbys(before: Sequence[int | None], machines: Sequence[str]) -> list[int]:
-    """Gives each worker another to hold its second copies, on another machine if there is one."""
+def standbys(
+    before: Sequence[int | None], machines: Sequence[str], able: Set[int] | None = None
+) -> list[int]:
+    """Gives each worker an `able` one to hold its second copies, on another machine if there is one."""
     count = len(machines)
-    places: Sequence[object] = machines if len(set(machines)) > 1 else range(count)
+    able = set(range(count)) if able is None else able
+    places: Sequence[object] = machines if len({machines[worker] for worker in able}) > 1 else range(count)
     chosen: dict[int, int] = {}
     wards = [0] * count
     for worker, old in enumerate(before):
-        if old is not None and places[old] != places[worker] and not wards[old]:
+        if old is not None and old in able and places[old] != places[worker] and not wards[old]:
             chosen[worker] = old
             wards[old] += 1
     for worker in range(count):
         if worker not in chosen:
             ring = (*range(worker + 1, count), *range(worker))
-            apart = (other for other in ring if places[other] != places[worker])
+            apart = (other for other in ring if other in able and places[other] != places[worker])
             chosen[worker] = min(apart, key=wards.__getitem__, default=worker)
             wards[chosen[worker]] += 1
     # A worker that joins would otherwise stand by for nobody, while one ends up in every pair.
-    for idle in (worker for worker in range(count) if not wards[worker]):
+    for idle in (worker for worker in sorted(able) if not wards[worker]):
         movable = (w for w in range(count) if wards[chosen[w]] > 1 and places[w] != places[idle])
         if (worker := next(movable, idle)) != idle:
             wards[chosen[worker]] -= 1
@@ -105,14 +155,17 @@ def standbys(before: Sequence[int | None], machines: Sequence[str]) -> list[int]
     return [chosen[worker] for worker in range(count)]
 
 
-def keepers(before: Sequence[Sequence[int | None]], workers: int) -> list[int]:
+def keepers(before: Sequence[Sequence[int | None]], placement: Placement) -> list[int]:
     """A lane stays with a worker that has its results. A new one goes where there are the fewest."""
     kept = [next((worker for worker in pair if worker is not None), None) for pair in before]
     counts = Counter(kept)
+    able = [
+        worker for worker, weight in enumerate(placement.weights) if weight >= min(1, max(placement.weights))
+    ]
     chosen = []
     for worker in kept:
         if worker is None:
-            worker = min(reversed(range(workers)), key=counts.__getitem__)
+            worker = min(reversed(able), key=counts.__getitem__)
             counts[worker] += 1
         chosen.append(worker)
     return chosen

@@ -31,7 +31,7 @@ def serve(
     host: str = "127.0.0.1",
     port: int = 0,
     contact_file: Path | None = None,
-    lost_timeout_s: float = 30.0,
+    lost_timeout_s: float | None = None,
     rank_timeout_s: float = 5.0,
 ) -> None:
     """Runs a scheduler until SIGTERM or SIGINT.
@@ -51,7 +51,9 @@ def serve(
         reachable = hosts.advertised(host, socket.gethostname())
         own = Contact(reachable, listener.getsockname()[1], token)
         machine = Scheduler(
-            time.time_ns() // 1_000_000, round(lost_timeout_s / TICK_S), round(rank_timeout_s / TICK_S)
+            time.time_ns() // 1_000_000,
+            None if lost_timeout_s is None else round(lost_timeout_s / TICK_S),
+            round(rank_timeout_s / TICK_S),
         )
         shell = _SchedulerShell(machine, token, file_limit)
         shell.start()
@@ -114,6 +116,7 @@ class _SchedulerShell(Shell[Scheduler]):
         to.send(message, payload)
 
     def tick(self) -> None:
+        self.machine.unix_time = time.time()
         super().tick()
         while self.machine.roster.news:
             logger.warning("%s", self.machine.roster.news.pop(0))

@@ -1,22 +1,27 @@
 """Which workers there are, and which of them are fit to serve.
 
-One that does not answer a seal is left out. Of those that answer but cannot reach each other, or their
-ranks, the one to blame is benched, for longer on each occasion.
+One that does not answer a seal is left out. Of those that answer but cannot reach each other, the one to
+blame is benched, for longer on each occasion. One that cannot load a running job is benched while that runs.
 """
 
-from collections.abc import Iterable
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence, Set
+from dataclasses import dataclass, field
 
 from tailrace.protocol.machine import Link
 from tailrace.protocol.messages import Report
-from tailrace.protocol.placement import Member
-from tailrace.scheduler.blame import RANKS, Blame, Dispute
+from tailrace.protocol.placement import Member, Placement
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.scheduler.blame import Blame, Dispute
 from tailrace.scheduler.patience import Patience
+from tailrace.scheduler.terms import Terms
 
 NAMED = 3
-MEMORY_TICKS = 300
-FIRST_BENCH_TICKS = 30
-MAX_BENCH_TICKS = 450
+
+
+def name_workers(members: Sequence[Member]) -> str:
+    names = sorted(member.name for member in members)
+    more = f" and {len(names) - NAMED} more" if len(names) > NAMED else ""
+    return f"worker{'s' * (len(names) != 1)} {', '.join(names[:NAMED])}{more}"
 
 
 @dataclass(slots=True)
@@ -25,6 +30,8 @@ class Worker:
     member: Member
     leaving: bool
     report: Report | None = None
+    errors: dict[int, str] = field(default_factory=dict)
+    """By lane: why it cannot load the program."""
 
 
 class Roster:
@@ -38,39 +45,57 @@ class Roster:
         """Evictions in words, for the shell to log and clear."""
         self._charges: set[Dispute] = set()
         self._history: dict[Dispute, int] = {}
-        self._bench: dict[str, tuple[int, int]] = {}
-        """The tick until which a worker is benched, and for how long it was."""
+        self._bench = Terms[str]()
         self._serving: list[str] = []
         self._newcomers: set[str] = set()
 
     def find(self, member_id: str) -> Worker | None:
         return next((worker for worker in self.workers.values() if worker.member.id == member_id), None)
 
+    def reports(self) -> dict[str, Report]:
+        return {worker.member.id: worker.report for worker in self.workers.values() if worker.report}
+
     def accuse(self, accuser: str, suspects: Iterable[str]) -> None:
         """A benched worker's word counts for nothing. An empty accuser is the scheduler itself."""
-        if accuser in ("", RANKS) or accuser in self._serving:
+        if not accuser or accuser in self._serving:
             self._charges.update((accuser, suspect) for suspect in suspects)
 
-    def awaited(self, members: Iterable[Member], *, even_suspects: bool) -> bool:
+    def disqualify(self, worker: Worker, lane: int, error: str) -> None:
+        if lane not in worker.errors:
+            worker.errors[lane] = error
+            self.news.append(f"worker {worker.member.name} cannot run a job, and gets no work: {error}")
+
+    def errors(self, serving: Iterable[Worker]) -> dict[int, str]:
+        """By lane: why some of these cannot load it. They serve only if nobody is fit."""
+        return {lane: error for worker in serving for lane, error in worker.errors.items()}
+
+    def expects_reports(self, members: Iterable[Member], *, even_suspects: bool) -> bool:
         """Whether a report may still come. A deaf worker suspects all, so an accuser has to answer too."""
-        reported = {worker.member.id for worker in self.workers.values() if worker.report}
+        reported = self.reports().keys()
         expected = {member.id for member in members} - self.departed
         expected |= {worker.member.id for worker in self.workers.values()}
         if not even_suspects:
-            credible = {"", RANKS, *reported}
-            expected -= {suspect for accuser, suspect in self._charges if accuser in credible}
+            expected -= {suspect for accuser, suspect in self._charges if not accuser or accuser in reported}
         return not expected <= reported
 
-    def is_due_back(self, member: Member, ticks: int) -> bool:
-        worker = self.find(member.id)
-        return worker is not None and not worker.leaving and not self._is_benched(member.id, ticks)
+    def would_change(self, placement: Placement, ticks: int, some_absent: bool) -> bool:
+        """Whether a new epoch would have other workers serve, other timeouts, or other lanes fail."""
+        if self.patience.factor(ticks) < placement.patience:
+            return True
+        placed = {member.id for member in placement.members + placement.benched}
+        workers = [worker for worker in self.workers.values() if worker.member.id in placed]
+        lanes = {lane.id: lane for job in placement.running() for lane in job.lanes}
+        serving = self._fit(workers, ticks, lanes.keys())
+        failing = {lane.id for lane in lanes.values() if lane.error}
+        if not some_absent and self.errors(serving).keys() != failing:
+            return True
+        return {worker.member.id for worker in serving} != {member.id for member in placement.members}
 
-    def select(self, ticks: int) -> tuple[list[Worker], list[Worker]]:
-        """Splits the workers that reported into those that serve and those on the bench."""
+    def select(self, ticks: int, lanes: Set[int]) -> tuple[list[Worker], list[Worker]]:
+        """Splits the workers that reported into those that serve these lanes and those on the bench."""
         here = {worker.member.id: worker for worker in self.workers.values() if worker.report}
-        self._history = {pair: at for pair, at in self._history.items() if ticks - at < MEMORY_TICKS}
-        self._bench = {name: term for name, term in self._bench.items() if ticks - term[0] < MAX_BENCH_TICKS}
-        disputes = sorted(pair for pair in self._charges if pair[0] in {RANKS, *here} and pair[1] in here)
+        self._history = {pair: at for pair, at in self._history.items() if ticks - at < TIMEOUTS.abandon}
+        disputes = sorted(pair for pair in self._charges if pair[0] in here and pair[1] in here)
         self._history |= dict.fromkeys(disputes, ticks)
         if disputes and len(here) > 1:
             self.patience.evicted(ticks)
@@ -78,8 +103,7 @@ class Roster:
         for name in self._serving:
             if name not in here and name not in self.departed:
                 self._evict(name, ticks, "it did not answer the scheduler")
-        staying = [worker for worker in here.values() if not worker.leaving] or list(here.values())
-        serving = [worker for worker in staying if not self._is_benched(worker.member.id, ticks)] or staying
+        serving = self._fit(list(here.values()), ticks, lanes)
         names = [worker.member.id for worker in serving]
         chosen = set(names)
         self._newcomers, self._serving = chosen - set(self._serving), names
@@ -87,30 +111,30 @@ class Roster:
         self.departed.clear()
         return serving, [worker for name, worker in here.items() if name not in chosen]
 
+    def _fit(self, workers: list[Worker], ticks: int, lanes: Set[int]) -> list[Worker]:
+        """Each test is waived if nobody passes it."""
+        benched = self._bench.in_force(ticks)
+        for worker in workers:
+            if not worker.errors.keys() <= lanes:
+                worker.errors = {lane: error for lane, error in worker.errors.items() if lane in lanes}
+        workers = [worker for worker in workers if not worker.errors] or workers
+        workers = [worker for worker in workers if not worker.leaving] or workers
+        return [worker for worker in workers if worker.member.id not in benched] or workers
+
     def _settle(self, disputes: list[Dispute], here: dict[str, Worker], ticks: int) -> None:
         machines = {name: worker.member.machine for name, worker in here.items()}
         blame = Blame(disputes, self._history, machines, set(self._serving), self._newcomers)
-        for name, (until, term) in self._bench.items():
-            if blame.clears(name):
-                self._bench[name] = (min(until, ticks), term)
-        named = sorted(
-            here[other].member.address if other in here else "its ranks" for other in blame.against
-        )
-        more = f" and {len(named) - NAMED} more" if len(named) > NAMED else ""
-        self._evict(blame.culprit, ticks, f"it lost touch with {', '.join(named[:NAMED])}{more}")
-        deserted = {name for name, worker in here.items() if worker.report and worker.report.deserted}
-        for name in sorted(blame.accomplices(deserted)):
-            if not self._is_benched(name, ticks):
-                self._evict(name, ticks, "its machine lost touch with others")
+        for name in filter(blame.clears, sorted(self._bench.in_force(ticks))):
+            self._bench.lift(name, ticks)
+        others = name_workers([here[other].member for other in blame.against])
+        self._evict(blame.culprit, ticks, f"it lost touch with {others}")
+        for name in sorted(blame.accomplices() - self._bench.in_force(ticks)):
+            self._evict(name, ticks, "its machine lost touch with others")
 
     def _evict(self, name: str, ticks: int, reason: str) -> None:
-        term = min(MAX_BENCH_TICKS, 3 * self._bench[name][1]) if name in self._bench else FIRST_BENCH_TICKS
-        self._bench[name] = (ticks + term, term)
+        self._bench.impose(name, ticks)
         self.evictions += 1
         worker = self.find(name)
         self.news.append(
             f"evicted the worker at {worker.member.address if worker else 'a lost link'}: {reason}"
         )
-
-    def _is_benched(self, name: str, ticks: int) -> bool:
-        return name in self._bench and ticks < self._bench[name][0]

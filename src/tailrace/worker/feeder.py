@@ -44,6 +44,8 @@ class Feeder:
         self.link: Link = self._machine.dial(EXECUTOR)
         self.loaded = False
         self.error = ""
+        """Why this worker cannot load the program. The scheduler then gives the work to others."""
+        self.stuck = False
         self._crashes: Counter[int | None] = Counter()
         self.install(view, analysis)
 
@@ -68,7 +70,7 @@ class Feeder:
             for item in self._replicas.items.values():
                 self.added(item)
         start = max(track.head.step, lane.resume.step)
-        used = [step for step in ledger.notice.live if step >= track.first and step in lane.steps]
+        used = track.leased
         retain = tasks.Retain(start, [step for step in used if step < start][::-1][: lane.depth])
         if retain != self._retained:
             self._retained = retain
@@ -81,19 +83,20 @@ class Feeder:
         for place, step in enumerate(used[done : done + lane.at_once], done):
             if step < decided and step not in self._windows:
                 self._windows[step] = used[max(0, place - lane.depth) : place][::-1]
-                if self.error:
-                    self._end(step, "failed", self.error)
-                elif step not in self._finished:
+                if step not in self._finished:
                     self._machine.send(self.link, tasks.Begin(step, self._windows[step]))
         self._carry()
 
     def added(self, item: Item) -> None:
         key = item.copy.key
         if key.kind is m.Kind.PIECE and key.home in self._reads:
-            if key.step == self.analysis.static_step or self._uses(key.step):
-                self._machine.send(
-                    self.link, tasks.Arrived(key.step, key.home, item.copy.parts), item.payload
-                )
+            copy, lane = item.copy, self._lane.id
+            if key.step == self.analysis.static_step:
+                self._machine.send(self.link, tasks.Arrived(key.step, key.home, copy.parts), item.payload)
+            elif lane in key.readers and self._uses(key.step):
+                tiles = copy.counts[key.readers.index(lane)]
+                arrived = tasks.Arrived(key.step, key.home, copy.parts, copy.tile, tiles)
+                self._machine.send(self.link, arrived, item.payload)
         elif key.kind is m.Kind.STATE and key.lane == self._lane.id:
             self._carry()
 
@@ -140,7 +143,6 @@ class Feeder:
             return
         del self._crashes[death.step]
         if not self.loaded:
-            self.loaded = True
             self._break(f"loading the analysis {death.cause}")
             return
         # One that keeps dying between tasks is choking on its inputs, and the earliest are to blame.
@@ -151,7 +153,7 @@ class Feeder:
             self._end(step, "failed", f"the analysis {death.cause}")
 
     def restart(self) -> None:
-        self.link = self._machine.dial(EXECUTOR)
+        self.link, self.stuck = self._machine.dial(EXECUTOR), False
         self._load()
 
     def report_losses(self) -> None:
@@ -159,20 +161,25 @@ class Feeder:
         ledger = self._view.ledger
         for step in self._windows:
             if step < ledger.notice.reached:
-                for key in self._inputs(step):
-                    if self._replicas.is_coming(key):
-                        continue
-                    if self._ranks.never_put(key.home, key.step):
-                        self._end(step, "lost", f"rank {key.home} closed before it put the step")
-                    elif ledger.complete and self._ranks.cannot_supply(key.home, key.step):
-                        self._end(step, "lost", f"no copy is left of rank {key.home}'s data for the step")
-                    else:
-                        continue
-                    break
+                reasons = (self._why_missing(key) for key in self._inputs(step))
+                if reason := next(filter(None, reasons), ""):
+                    self._end(step, "lost", reason)
         due = self._due()
         if ledger.complete and due is not None and not all(map(self._replicas.is_coming, self._states())):
             reason = "no copy is left of the carried state, which starts again after this step"
             self._tell(self._lane.keepers[0], m.Ended(self._lane.id, due, "lost", reason, restart=True), b"")
+
+    def _why_missing(self, key: m.Key) -> str:
+        """Why an input will never come. Nothing if it is here, or may yet come."""
+        if self._ranks.never_put(key.home, key.step):
+            reason = f"rank {key.home} closed before it put the step"
+        elif self._view.ledger.complete and self._ranks.cannot_supply(key.home, key.step):
+            reason = f"no copy is left of rank {key.home}'s data for the step"
+        else:
+            return ""
+        if key.kind is m.Kind.PIECE and key.step >= 0:
+            return "" if self._replicas.tiles_coming(key.step, key.home, self._lane.id) else reason
+        return "" if self._replicas.is_coming(key) else reason
 
     def _inputs(self, step: int) -> Iterator[m.Key]:
         assert self._view.run
@@ -202,13 +209,13 @@ class Feeder:
 
     def _break(self, error: str) -> None:
         if error and not self.error:
-            self.error = error
+            self.error, self.loaded = error, False
             self._machine.hangup(self.link)
-            for step in self._windows:
-                self._end(step, "failed", error)
 
     def _uses(self, step: int) -> bool:
-        return self._first is not None and step >= self._first and step in self._lane.steps
+        withheld = self._view.ledger.notice.withheld.get(step, ())
+        started = self._first is not None and step >= self._first
+        return started and step in self._lane.steps and self._lane.id not in withheld
 
     def _due(self) -> int | None:
         """The one step whose starting state is known. The ledger and the keeper's turns race to say."""

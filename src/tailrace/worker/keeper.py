@@ -6,7 +6,7 @@ the record is on two workers as well.
 
 from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import KEEPER, ResultStatus
-from tailrace.protocol.ledger import UNKNOWN
+from tailrace.protocol.ledger import Track
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.placement import Head
 from tailrace.worker.feeder import Surroundings
@@ -36,13 +36,18 @@ class Keeper:
         elif message.restart or message.step not in self._losses:
             self._losses[message.step] = message
 
+    @property
+    def has_stopped(self) -> bool:
+        """Whether its job is cancelled, and every record that it has written is committed."""
+        return self._lane.id not in self._view.analyses and self.committed in (None, self._written)
+
     def advance(self) -> None:
         track = self._view.ledger.tracks.get(self._lane.id)
         if track is None:
             return
         if self._written.step < track.first:
             self._written = track.head
-        while self._written.step < self._view.ledger.end_of(self._lane) and self._write_next():
+        while self._lane.id in self._view.analyses and self._write_next(track):
             pass
         self.committed = self.committed or track.head
         while self.committed.step < self._written.step:
@@ -50,18 +55,23 @@ class Keeper:
                 break
             self.committed = found[0].head
 
-    def _write_next(self) -> bool:
+    def _write_next(self, track: Track) -> bool:
         ledger, head = self._view.ledger, self._written
         notice, end = ledger.notice, ledger.end_of(self._lane)
+        if head.step >= end:
+            return False
         asked = self._lane.steps.between(head.step, end)
         if not asked:
             self._write(Head(end, head.base), "skipped")
-        elif asked[0] in notice.admitted:
+        elif asked[0] in track.leased:
             return self._settle(asked[0])
         elif asked[0] < (known := min(notice.reached, notice.decided)):
-            reason, until = ledger.why_skipped(asked[0])
-            stop = min(known, until, end, *(step for step in notice.admitted if step in asked))
-            self._write(Head(stop, head.base), None if reason == UNKNOWN else "skipped", reason)
+            stop = min(known, end, *track.uncommitted(head))
+            if asked[0] < notice.unknown_before:
+                self._write(Head(min(stop, notice.unknown_before), head.base), None)
+            else:
+                reason, until = ledger.why_skipped(asked[0], self._lane.id)
+                self._write(Head(min(stop, until), head.base), "skipped", reason)
         else:
             return False
         return True
@@ -73,10 +83,12 @@ class Keeper:
             pass
         elif ended and time is not None and self._saved.get(step, set()) >= self._state_homes:
             base = step if self._state_homes else None
+        elif self._lane.error and step < self._view.ledger.notice.reached:
+            ended, payload = m.Ended(self._lane.id, step, "failed", self._lane.error), b""
         elif step in self._losses:
             ended, payload = self._losses[step], b""
-            doubted = step < self._lane.doubted or self._view.ledger.why_skipped(step)[0] == UNKNOWN
-            base = None if ended.restart and not doubted else base
+            unsure = step < max(self._lane.forfeited, self._view.ledger.notice.unknown_before)
+            base = None if ended.restart and not unsure else base
         else:
             return False
         for waiting in (self._outcomes, self._losses, self._saved):

@@ -2,38 +2,32 @@
 
 There is one recovery path. `Seal` stops all work and reports what is here. `Install` voids the work that
 the new epoch does not build on, offers every item to its new holders, and resumes each analysis from its
-committed state.
+committed state. A job comes or goes by `Amend`, which touches nothing of the other jobs.
 """
 
 from collections.abc import Callable, Set
+
+from msgspec.structs import replace
 
 from tailrace.protocol import documents, tasks
 from tailrace.protocol import messages as m
 from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import JobSpec
-from tailrace.protocol.ledger import Ledger, Tally
-from tailrace.protocol.machine import (
-    BEAT_TICKS,
-    DOUBT_TICKS,
-    SCHEDULER,
-    SUSPECT_TICKS,
-    Ending,
-    Link,
-    Machine,
-    Message,
-    Payload,
-)
+from tailrace.protocol.ledger import Ledger
+from tailrace.protocol.machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.placement import Member, Placement
+from tailrace.protocol.tally import Tally
+from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.worker.feeder import Feeder, Surroundings
 from tailrace.worker.keeper import Keeper
+from tailrace.worker.lifelines import Lifelines
 from tailrace.worker.peers import Peers
 from tailrace.worker.ranks import Ranks
 from tailrace.worker.relay import Relay
 from tailrace.worker.replicas import Item, Replicas
 from tailrace.worker.results import Results
+from tailrace.worker.uplink import Uplink
 from tailrace.worker.view import View
-
-RETRY_TICKS = 2
 
 
 class Store(Machine):
@@ -47,21 +41,21 @@ class Store(Machine):
         """Why the scheduler will not have this worker."""
         self._sealed = 0
         """The latest epoch heard of. The store runs only while its view is of that epoch."""
-        self._documents: dict[str, bytes] = {}
+        self._documents: dict[str, Payload] = {}
         self._specs: dict[int, JobSpec] = {}
-        self._scheduler: Link | None = None
-        self._dial_at = self._adrift_ticks = 0
-        self._accused: list[str] = []
+        self._uplink = Uplink(self)
         self._stamps: dict[int, float] = {}
         self._peers = Peers(self)
         self._replicas = Replicas(self, self._peers, self.view, added=self._added, secured=self._secured)
-        self._ranks = Ranks(self, self._replicas, self.view)
+        self._lifelines = Lifelines(self, self._peers, self.view)
+        self._ranks = Ranks(self, self._lifelines, self._replicas, self.view)
         self._results = Results(self, self._replicas, self.view)
         self._around = Surroundings(self, self._replicas, self._ranks, self._stamps, self._tell)
         self._relay: Relay | None = None
         self._keepers: dict[int, Keeper] = {}
         self._executors: dict[Link, Feeder] = {}
         self._stirred = False
+        """Whether anything but pieces and heartbeats has come since the last tally, which is costly."""
 
     @property
     def running(self) -> bool:
@@ -72,36 +66,41 @@ class Store(Machine):
         return self._peers.suspects()
 
     @property
+    def is_drained(self) -> bool:
+        """Whether it is on the bench, and others have taken over everything that it held."""
+        return self.running and not (self.view.serving or self._replicas.items or self._replicas.results)
+
+    @property
     def may_leave(self) -> bool:
         """Whether everything has been handed over, or there is nobody to take it."""
         if self.running and not self.view.serving:
-            return not (self._replicas.items or self._replicas.results)
-        return self.view.placement.closing or not self.view.epoch or self._adrift_ticks > 2 * SUSPECT_TICKS
+            return self.is_drained
+        forlorn = self._uplink.adrift_ticks > TIMEOUTS.failover
+        return self.view.placement.closing or not self.view.epoch or forlorn
 
     def leave(self) -> None:
         self.leaving = True
-        if self._scheduler is not None:
-            self.send(self._scheduler, m.Enlist(self.member, self._sealed, self.leaving))
+        self._uplink.tell(m.Enlist(self.member, self._sealed, self.leaving))
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         self._stirred = self._stirred or not isinstance(message, m.Beat | m.Copy)
-        if link in self._ranks.attached:
-            self._ranks.receive(link, message, payload)
+        if self._ranks.owns(link):
+            self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._adrift)
         elif link in self._executors:
             self._from_executor(self._executors[link], message, payload)
         elif link in self._peers.workers:
             self._from_peer(link, message, payload)
-        elif link == self._scheduler:
-            self._from_scheduler(link, message)
+        elif link == self._uplink.link:
+            self._from_scheduler(link, message, payload)
         elif not self._peers.holds_back(link, message, payload):
             self._from_stranger(link, message)
 
     def closed(self, link: Link, ending: Ending) -> None:
         self._stirred = True
-        if link == self._scheduler:
-            self._scheduler, self._dial_at = None, self.ticks + RETRY_TICKS
-        elif link in self._ranks.attached:
-            self._ranks.closed(link)
+        if link == self._uplink.link:
+            self._uplink.closed()
+        elif self._ranks.owns(link):
+            self._ranks.closed(link, ending)
         elif link in self._executors and not self._executors[link].error:
             if self.running:
                 self._executors[link].restart()
@@ -114,22 +113,20 @@ class Store(Machine):
 
     def watch(self, heard: Set[Link]) -> None:
         self._stirred = True
-        self._adrift_ticks += 1
-        if self.running and self._scheduler is not None and self._dial_at == 0:
-            self._adrift_ticks = 0
+        self._uplink.watch(self.running)
         for link in self._peers.watch(heard):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
-        self._ranks.watch(heard, self._doubt)
-        if self.running and self.ticks % BEAT_TICKS == 0:
-            self._accused = []
+        self._ranks.watch(heard, self._adrift)
+        if self.running and self.ticks % TIMEOUTS.beat == 0:
             for feeder in self.feeders.values():
                 feeder.report_losses()
+            for unreachable in self._lifelines.upheld_complaints():
+                self._uplink.tell(unreachable)
 
     def advance(self, now: float) -> None:
-        if self._scheduler is None and self.ticks >= self._dial_at and not self.refusal:
-            self._scheduler, self._dial_at = self.dial(SCHEDULER), self.ticks + 1
-            self.send(self._scheduler, m.Enlist(self.member, self._sealed, self.leaving))
+        if not self.refusal:
+            self._uplink.dial_if_due(m.Enlist(self.member, self._sealed, self.leaving))
         if not self._stirred:
             return
         self._replicas.announce_more()
@@ -137,36 +134,42 @@ class Store(Machine):
             keeper.advance()
         self._stirred = False
         if self._relay:
-            self._relay.pass_up(self._tally(), self._scheduler)
-        if self._relay or self.leaving:  # A stalled handover needs a new epoch too.
-            suspects = self.suspects
-            if suspects and suspects != self._accused and self._scheduler is not None:
-                self.send(self._scheduler, m.Accuse(self.view.epoch, suspects))
-            self._accused = suspects
-        self._results.answer(self.running, self._doubt)
+            self._relay.pass_up(self._tally(), self._uplink.link)
+        # A stalled handover needs a new epoch too.
+        if (self._relay or self.leaving) and (suspects := self.suspects):
+            self._uplink.tell_once(m.Accuse(self.view.epoch, suspects))
+        for lane, feeder in self.feeders.items():
+            if feeder.error:
+                self._uplink.tell_once(m.Unfit(lane, feeder.error))
+        if self.is_drained:
+            self._uplink.tell_once(m.Drained(self.view.epoch))
+        self._results.answer(self.running, self._adrift)
 
     @property
-    def _doubt(self) -> bool:
+    def _adrift(self) -> bool:
         """Whether the cluster may have gone on without this worker."""
-        return self._adrift_ticks > SUSPECT_TICKS or bool(self._peers.suspects(DOUBT_TICKS))
+        return self._uplink.adrift_ticks > TIMEOUTS.suspect or bool(self._peers.suspects(TIMEOUTS.uneasy))
 
-    def _from_scheduler(self, link: Link, message: Message) -> None:
-        self._dial_at = 0
+    def _from_scheduler(self, link: Link, message: Message, payload: Payload) -> None:
+        self._uplink.heard()
         match message:
             case Ledger() if self._relay:
                 self._follow(message)
             case m.Seal() if message.epoch >= self._sealed and message.epoch > self.view.epoch:
-                suspects = self._peers.suspects(DOUBT_TICKS, broken=False)
+                suspects = self._peers.suspects(TIMEOUTS.uneasy, broken=False)
                 self._seal(message.epoch)
                 view, heads, held = self.view, self._results.heads(), list(self._documents)
-                known = (view.placement, view.ledger, heads, held)
-                self.send(link, m.Report(message.epoch, *known, suspects, self._ranks.deserted))
+                self.send(link, m.Report(message.epoch, view.placement, view.ledger, heads, held, suspects))
             case m.Install() if message.placement.epoch == self._sealed:
                 self._install(message)
+            case m.Amend() if self.running and message.epoch == self.view.epoch:
+                self._amend(replace(self.view.placement, revision=message.revision, jobs=message.jobs))
             case m.Wait():
                 self.refusal = message.reason
             case m.Fetch():
                 self.send(link, m.Fetched(message.name), self._documents.get(message.name, b""))
+            case m.Fetched():
+                self._documents[message.name] = payload
 
     def _from_peer(self, link: Link, message: Message, payload: Payload) -> None:
         worker = self._peers.workers[link]
@@ -181,11 +184,15 @@ class Store(Machine):
                 self.send(link, m.Got(self._replicas.consider(link, message.keys)))
             case m.Want():
                 self._replicas.supply(link, message.keys)
-            case Ledger():
+            case m.Lack():
+                self._replicas.ask_elsewhere(link, message.keys)
+            case m.Sightings():
+                self._ranks.sighted(worker, message)
+            case Ledger() if self._relay:
                 self._follow(message)
             case Tally() if self._relay:
                 self._relay.hear(worker, message)
-            case tasks.Stamped():
+            case tasks.Stamped() if self._relay:
                 self._stamp(message)
             case _:
                 self._tell(self.view.me, message, payload)
@@ -195,6 +202,8 @@ class Store(Machine):
             feeder.receive(message, payload)
         elif isinstance(message, m.Died) and self.running:
             feeder.died(message)
+        elif isinstance(message, m.Stuck):
+            feeder.stuck = message.stuck
 
     def _from_stranger(self, link: Link, message: Message) -> None:
         match message:
@@ -205,9 +214,23 @@ class Store(Machine):
             case m.Poll():
                 self._results.poll(link, message)
             case m.Probe():
-                merged = self._relay.merged if self._relay else None
-                stall_s, received_bytes = merged.stall_s if merged else 0.0, self._ranks.received_bytes
-                self.send(link, m.Vitals(self.running, self.view.ledger, stall_s, received_bytes, 0, 0.0))
+                self.send(link, self._vitals())
+
+    def _vitals(self) -> m.Vitals:
+        """The shell adds the memory and the CPU time."""
+        merged = self._relay.merged if self._relay else None
+        return m.Vitals(
+            running=self.running,
+            ledger=self.view.ledger,
+            stall_s=merged.stall_s if merged else 0.0,
+            received_bytes=self._ranks.received_bytes,
+            memory_bytes=0,
+            cpu_s=0.0,
+            member=self.member.id,
+            version=self.view.placement.version,
+            adrift=self._uplink.adrift_ticks > TIMEOUTS.retry,
+            silent_ranks=self._ranks.silent(),
+        )
 
     def _tell(self, worker: int, message: Message, payload: Payload) -> None:
         if worker != self.view.me:
@@ -218,26 +241,22 @@ class Store(Machine):
                 self.feeders[message.lane].value(message.step, payload)
             case m.Turn() if message.lane in self.feeders:
                 self.feeders[message.lane].turn(message)
-            case m.Ended() | m.Saved():
+            case m.Ended() | m.Saved() if message.lane in self._keepers:
                 self._keepers[message.lane].receive(message, payload)
 
     def _seal(self, epoch: int) -> None:
         self._sealed, self._relay, self._keepers = epoch, None, {}
+        self._uplink.forget_told()
         self._peers.seal()
         self._replicas.seal()
         self._ranks.seal()
 
     def _install(self, install: m.Install) -> None:
         placement, before = install.placement, self.view
-        known = self._documents | install.documents
-        self._documents = {name: known[name] for name in placement.documents()}
-        self._specs = {
-            job.id: self._specs.get(job.id) or documents.unpack(known[job.document], JobSpec)
-            for job in placement.running()
-        }
+        self._open_documents(placement)
         run = before.run
         if placement.run != before.placement.run:
-            run = documents.unpack(known[placement.run], Run) if placement.run else None
+            run = documents.unpack(self._documents[placement.run], Run) if placement.run else None
         view = self.view = View(placement, install.ledger, self.member.id, run, self._specs)
         self._stamps.clear()
         self._peers.install(view, before)
@@ -245,23 +264,44 @@ class Store(Machine):
         self._replicas.install(view, _voider(before, view))
         self._results.install(view)
         self._ranks.install(view)
-        self._start_analyses(view)
+        self._start_analyses(afresh=True)
         for item in list(self._replicas.items.values()):
             if item.copy.key.kind is m.Kind.STAMP:
                 self._added(item)
         for link, message, payload in self._peers.early():
             self.receive(link, message, payload)
 
-    def _start_analyses(self, view: View) -> None:
-        before, self.feeders = self.feeders, {}
+    def _amend(self, placement: Placement) -> None:
+        forgotten = self.view.lanes.keys() - placement.lanes().keys()
+        self._open_documents(placement)
+        self.view.amend(placement, self._specs)
+        self._replicas.collect()
+        if forgotten:
+            self._replicas.forget_results()
+        self._results.install(self.view)
+        self._start_analyses(afresh=False)
+        self._ranks.amend()
+
+    def _open_documents(self, placement: Placement) -> None:
+        self._documents = {name: self._documents[name] for name in placement.documents()}
+        self._specs = {
+            job.id: self._specs.get(job.id) or documents.unpack(self._documents[job.document], JobSpec)
+            for job in placement.running()
+        }
+
+    def _start_analyses(self, *, afresh: bool) -> None:
+        """Gives each running lane its keeper and its feeder. A new epoch starts them `afresh`."""
+        view, before, self.feeders = self.view, self.feeders, {}
+        open_lanes = {lane.id for job in view.placement.jobs if not job.is_over for lane in job.lanes}
+        self._keepers = {lane: keeper for lane, keeper in self._keepers.items() if lane in open_lanes}
         for lane, analysis in view.analyses.items():
-            if analysis.lane.keepers[0] == view.me:
+            if analysis.lane.keepers[0] == view.me and lane not in self._keepers:
                 self._keepers[lane] = Keeper(self._around, self._results, view, analysis)
         for lane, analysis in view.analyses.items():
             homes = {*analysis.spec.homes, *analysis.spec.reads, 0}  # Rank 0's primary vouches for the time.
             if lane not in self._keepers and homes.isdisjoint(view.ranks):
                 continue
-            if feeder := before.pop(lane, None):
+            if (feeder := before.pop(lane, None)) and afresh:
                 feeder.install(view, analysis)
             self.feeders[lane] = feeder or Feeder(self._around, view, analysis)
         for feeder in before.values():
@@ -291,7 +331,7 @@ class Store(Machine):
     def _added(self, item: Item) -> None:
         key = item.copy.key
         self._stirred = self._stirred or key.kind is not m.Kind.PIECE
-        self._ranks.note(key)
+        self._ranks.note(item.copy)
         if key.kind is m.Kind.RESULT:
             self._results.added(item)
         elif key.kind is m.Kind.STAMP:
@@ -309,13 +349,20 @@ class Store(Machine):
             self._ranks.secured(key)
 
     def _tally(self) -> Tally:
+        view, keepers, feeders = self.view, self._keepers.items(), self.feeders.items()
         own = Tally(
-            heads={lane: keeper.committed for lane, keeper in self._keepers.items() if keeper.committed},
-            loading=frozenset(lane for lane, feeder in self.feeders.items() if not feeder.loaded),
-            broken={lane: feeder.error for lane, feeder in self.feeders.items() if feeder.error},
+            epoch=view.epoch,
+            serial=view.ledger.notice.serial,
+            revision=view.placement.revision,
+            answered=view.placement.revision,
+            adopted=view.placement.revision,
+            heads={lane: keeper.committed for lane, keeper in keepers if keeper.committed},
+            loading=frozenset(lane for lane, feeder in feeders if not feeder.loaded),
+            stuck=frozenset(lane for lane, feeder in feeders if feeder.stuck),
+            stopped=frozenset(lane for lane, keeper in keepers if keeper.has_stopped),
             settled=self._replicas.settled,
         )
-        return self._ranks.tally().merge(own)
+        return own.merge(self._ranks.tally())
 
 
 def _voider(before: View, view: View) -> Callable[[m.Key], bool]:

@@ -7,24 +7,12 @@ second link, so that no heartbeat or small message waits behind one, or shares i
 
 from collections.abc import Iterator, Set
 
-from tailrace.protocol.machine import (
-    BEAT_TICKS,
-    DOUBT_TICKS,
-    STALL_TICKS,
-    SUSPECT_TICKS,
-    Link,
-    Machine,
-    Message,
-    Payload,
-)
+from tailrace.protocol.machine import Link, Machine, Message, Payload
 from tailrace.protocol.messages import Beat, Hello
+from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.worker.view import View
 
-INSTALL_PATIENCE_TICKS = 50
-"""How long a worker vouches for itself to a peer that has the next placement before it does."""
 BULK_BYTES = 256 << 10
-DIAL_TICKS = 10
-"""Extra time for a new epoch's first word from a peer that was heard until then. A lost SYN costs this."""
 
 
 class Peers:
@@ -36,8 +24,9 @@ class Peers:
         self._silent: dict[Link, int] = {}
         self._unheard: dict[str, int] = {}
         """By member: the ticks since any link to it was heard. Frequent epochs must not hide a cut."""
-        self._graced: set[str] = set()
-        """Those that have not been heard since they got `DIAL_TICKS`."""
+        self._dialling: set[str] = set()
+        """Members that were heard until this epoch began, and not since. A lost SYN may be all that is wrong,
+        so their silence is borne for `TIMEOUTS.uneasy` longer."""
         self._broken: set[int] = set()
         self._early: dict[Link, tuple[int, list[tuple[Message, Payload]]]] = {}
 
@@ -52,12 +41,12 @@ class Peers:
         earlier = {member.id for member in before.placement.members if before.serving}
         staying = earlier & {member.id for member in view.placement.members}
         if view.placement.members != before.placement.members:  # One eviction must not set off the next.
-            self._unheard, self._graced = {}, set()
-        self._unheard = {name: min(DOUBT_TICKS, self._unheard.get(name, 0)) for name in staying}
-        for name in staying - self._graced:
-            if self._unheard[name] <= BEAT_TICKS:
-                self._unheard[name] = -DIAL_TICKS
-        self._graced = staying
+            self._unheard, self._dialling = {}, set()
+        lately = {name for name in staying if self._unheard.get(name, 0) <= TIMEOUTS.beat}
+        self._dialling = (self._dialling & staying) | lately
+        self._unheard = {name: self._unheard.get(name, 0) for name in staying}
+        for name, ticks in self._unheard.items():  # Each gets a few ticks to show up on its new link.
+            self._unheard[name] = min(ticks, TIMEOUTS.uneasy + self._grace_ticks(name))
 
     def early(self) -> Iterator[tuple[Link, Message, Payload]]:
         """What arrived ahead of the placement."""
@@ -102,21 +91,27 @@ class Peers:
         alive = {self._name(self.workers[link]) for link in self.workers.keys() & heard}
         for name in map(self._name, set(self.workers.values())):
             self._unheard[name] = 0 if name in alive else self._unheard.get(name, 0) + 1
-        self._graced -= alive
-        if ticks % BEAT_TICKS == 0:
-            recent = [link for link, (at, _) in self._early.items() if ticks - at < INSTALL_PATIENCE_TICKS]
+        self._dialling -= alive
+        if ticks % TIMEOUTS.beat == 0:
+            recent = [link for link, (at, _) in self._early.items() if ticks - at < TIMEOUTS.install]
             for link in (*self.workers, *recent):
                 self._machine.send(link, Beat())
-        return [link for link in self._silent_for(SUSPECT_TICKS) if not self._serves(self.workers[link])]
+        return [link for link in self._silent_for(TIMEOUTS.suspect) if not self._serves(self.workers[link])]
 
-    def suspects(self, silent_ticks: int = SUSPECT_TICKS, *, broken: bool = True) -> list[str]:
+    def suspects(self, silent_ticks: int = TIMEOUTS.suspect, *, broken: bool = True) -> list[str]:
         if self._view is None:
             return []
-        found = {self.workers[link] for link in self._silent_for(STALL_TICKS)}
+        found = {self.workers[link] for link in self._silent_for(TIMEOUTS.stall)}
         silent_ticks *= self._view.placement.patience
-        found |= {w for w in self.workers.values() if self._unheard.get(self._name(w), 0) >= silent_ticks}
+        for worker in self.workers.values():
+            name = self._name(worker)
+            if self._unheard.get(name, 0) >= silent_ticks + self._grace_ticks(name):
+                found.add(worker)
         found |= self._broken if broken else set()
         return [self._name(worker) for worker in sorted(found) if self._serves(worker)]
+
+    def _grace_ticks(self, name: str) -> int:
+        return TIMEOUTS.uneasy if name in self._dialling else 0
 
     def _silent_for(self, ticks: int) -> list[Link]:
         ticks *= self._view.placement.patience if self._view else 1

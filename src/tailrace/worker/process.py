@@ -20,8 +20,20 @@ from tailrace.net.shell import Shell
 from tailrace.protocol import memory, tasks
 from tailrace.protocol.ledger import Notice
 from tailrace.protocol.machine import EXECUTOR, TICK_S, Ending, Link, Message, Payload, Use
-from tailrace.protocol.messages import Beat, Copy, Install, Kind, Route, Vitals, Wait
+from tailrace.protocol.messages import (
+    Amend,
+    Assignment,
+    Attach,
+    Beat,
+    Copy,
+    Install,
+    Kind,
+    Stuck,
+    Vitals,
+    Wait,
+)
 from tailrace.protocol.placement import ONE_THREAD, Member
+from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.worker import executors, limits, precedence
 from tailrace.worker.arena import Arena
 from tailrace.worker.executors import Executor
@@ -138,11 +150,13 @@ class _StoreShell(Shell[Store]):
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if isinstance(message, Wait):
             signal.raise_signal(signal.SIGTERM)
+        if isinstance(message, Attach) and not message.bulk:
+            self.connections[link].make_lifeline()
         if payload and isinstance(message, Copy):
             self._intake.end(self.connections[link])
         serving = self.machine.view.serving
         super().received(link, message, payload)
-        if isinstance(message, Install):
+        if isinstance(message, Install | Amend):
             view = self.machine.view
             if serving != view.serving:
                 logger.info("benched" if serving else "serving")
@@ -166,7 +180,7 @@ class _StoreShell(Shell[Store]):
             to.send_latest(message)
         elif isinstance(message, Beat):
             to.send_latest(replace(message, intake_s=self._intake.slowest_s))
-        elif isinstance(message, Route):
+        elif isinstance(message, Assignment):
             to.send(replace(message, intake_s=self._intake.slowest_s))
         elif isinstance(message, Vitals):
             self._cpu_s.update((link, executor.cpu_s()) for link, executor in self._executors.items())
@@ -195,6 +209,7 @@ class _StoreShell(Shell[Store]):
             if executor.is_dead:
                 self._bury(link)
         self._share_cpu()
+        self._report_stuck()
         if self.machine.ticks % MEMORY_CHECK_TICKS == 0 and self._executors:
             sizes = {executor: executor.own_bytes() for executor in self._executors.values()}
             if sum(sizes.values()) > self._shares.task_bytes and self._memory_bytes() > self._limit_bytes:
@@ -213,11 +228,16 @@ class _StoreShell(Shell[Store]):
         self.received(link, death, b"")
         super().lost(link, death.cause, Ending.CLOSED)
 
+    def _report_stuck(self) -> None:
+        for feeder in self.machine.feeders.values():
+            if executor := self._executors.get(feeder.link):
+                stuck = executor.stuck_s() >= TIMEOUTS.stuck * TICK_S
+                if stuck != feeder.stuck:
+                    self.received(feeder.link, Stuck(stuck), b"")
+
     def _share_cpu(self) -> None:
         claims = {
-            executor: precedence.Claim(
-                getattr(feeder.analysis, "priority", 0), executor.cost_s(), executor.stuck_s()
-            )
+            executor: precedence.Claim(feeder.analysis.priority, executor.cost_s(), executor.stuck_s())
             for feeder in self.machine.feeders.values()
             if (executor := self._executors.get(feeder.link))
         }

@@ -1,236 +1,259 @@
-"""A primary's side of its ranks: their routes, pieces, votes and departures."""
+"""A primary's side of its ranks: their contracts, pieces, votes and departures.
+
+Silence never ends a rank, since its thread may not run for minutes. It is gone once its machine has closed a
+lifeline and neither holder has another, or once the ledger says that silent ranks are forsaken.
+"""
 
 from collections.abc import Set
-from dataclasses import dataclass, field
 
 from tailrace.protocol import messages as m
-from tailrace.protocol.jobs import FOREVER
-from tailrace.protocol.ledger import Tally
-from tailrace.protocol.machine import BACKOFF_TICKS, BEAT_TICKS, DOUBT_TICKS, Link, Machine, Message, Payload
+from tailrace.protocol.machine import TICK_S, Ending, Link, Machine, Message, Payload
+from tailrace.protocol.tally import Tally
+from tailrace.protocol.tiles import Term
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.worker.lifelines import Lifelines
 from tailrace.worker.replicas import Replicas
+from tailrace.worker.seat import Seat, count_votes
 from tailrace.worker.view import View
 
-UNSEEN_FACTOR = 6
-"""A rank that has not come at all may only be busy, so it gets longer than one that hung up."""
-
-
-@dataclass(slots=True)
-class Seat:
-    link: Link | None = None
-    hung_up: bool = False
-    silent_ticks: int = 0
-    standing: m.Standing | None = None
-    """From this epoch."""
-    closed_at: int | None = None
-    reached: int = 0
-    """How many steps its copies here bear witness to. They outlive an epoch, and the rank."""
-    gone: bool = False
-    """The run may have been ended without it, so whatever it brings now comes too late."""
-    beside: bool = False
-    """On this machine while the standby is not, so its buffer does not count as a second copy."""
-    to_confirm: set[m.Key] = field(default_factory=set)
-    to_release: set[m.Key] = field(default_factory=set)
+SMALL_RANKS = 32
+SMALL_BYTES = 4 << 20
+"""A larger run cannot expect its slowest rank to be accepted within a default `put`'s wait."""
 
 
 class Ranks:
-    def __init__(self, machine: Machine, replicas: Replicas, view: View) -> None:
-        self.attached: dict[Link, m.Attach] = {}
+    def __init__(self, machine: Machine, lifelines: Lifelines, replicas: Replicas, view: View) -> None:
         self.received_bytes = 0
-        self._machine, self._replicas, self._view = machine, replicas, view
+        self._machine, self._lifelines, self._replicas, self._view = machine, lifelines, replicas, view
         self._seats: dict[int, Seat] = {}
+        self._bulk: dict[Link, m.Attach] = {}
+        self._sightings: dict[int, m.Sightings] = {}
+        """By worker, in this epoch."""
         self._sealed = True
-        self._heard: set[Link] = set()
-        self._lingered_at = 0
-        """A rank that has just let go of a former primary needs time to reach this one."""
+        self._heard: set[int] = set()
+        """The ranks that were heard since the last heartbeat."""
 
-    @property
-    def deserted(self) -> bool:
-        return min((seat.silent_ticks for seat in self._seats.values()), default=0) >= DOUBT_TICKS
+    def owns(self, link: Link) -> bool:
+        return link in self._bulk or link in self._lifelines.attached
 
     def seal(self) -> None:
         self._sealed = True
 
     def install(self, view: View) -> None:
         before = self._seats if view.placement.run == self._view.placement.run else {}
-        self._view, self._sealed = view, False
-        self._seats = {rank: Seat() for rank in view.ranks}
-        for rank in self._seats.keys() & before.keys():
-            self._seats[rank] = Seat(hung_up=before[rank].hung_up, silent_ticks=before[rank].silent_ticks)
-        for key in self._replicas.items:
-            self.note(key)
-        for link in list(self.attached):
+        self._view, self._sealed, self._sightings = view, False, {}
+        self._lifelines.install(view)
+        self._seats = {rank: Seat(silent_ticks=before.get(rank, Seat()).silent_ticks) for rank in view.ranks}
+        for item in self._replicas.items.values():
+            self.note(item.copy)
+        for link in list(self._lifelines.attached):
             self._route(link)
+        self._find_severed()
+
+    def amend(self) -> None:
+        for rank, seat in self._seats.items():
+            if seat.link is not None:
+                self._machine.send(seat.link, self._assignment(rank))
 
     def attach(self, link: Link, attach: m.Attach) -> None:
-        self.attached[link] = attach
+        if attach.bulk:
+            for older in [
+                older for older, its in self._bulk.items() if its.rank == attach.rank and older < link
+            ]:
+                self._machine.hangup(older)
+                self.closed(older, Ending.UNKNOWN)
+                self._replicas.closed(older)
+            self._bulk[link] = attach
+            return
+        link = self._lifelines.attach(link, attach)
         if not self._sealed:
             self._route(link)
+            self._find_severed()
 
-    def receive(self, link: Link, message: Message, payload: Payload) -> None:
-        seat = self._seats.get(self.attached[link].rank)
-        if seat is None or seat.link != link:
-            return
+    def receive(self, link: Link, message: Message, payload: Payload, adrift: bool) -> None:
+        attach = self._bulk.get(link) or self._lifelines.attached[link]
+        seat = self._seats.get(attach.rank) if attach.run == self._view.placement.run else None
         match message:
+            case m.Detach() if not attach.bulk:
+                self._lifelines.detach(link)
+                self._unseat(link, attach.rank)
+            case m.Complaint() if not attach.bulk:
+                self._lifelines.complain(link, message)
+                self._machine.send(link, m.Beat(adrift))
+            case m.Copy(m.Key(m.Kind.FAREWELL)) if seat is None and self._lifelines.of(attach.rank) == link:
+                if _may_send(attach.rank, message.key) and attach.rank < len(self._view.placement.primaries):
+                    self._replicas.add(message, b"", shared=True)
+            case _ if seat is None:
+                pass
             case _ if seat.gone or self._outlives_run(message):
-                seat.gone = True
-                self._machine.send(link, m.Route(self._view.epoch, ""))
-            case m.Standing() if message.epoch == self._view.epoch:
+                self._dismiss(seat)
+            case m.Standing() if link == seat.link and message.epoch == self._view.epoch:
                 seat.standing = message
-            case m.Copy():
-                self.received_bytes += len(payload)
-                self._replicas.add(message, payload, shared=False)
-                self._confirm(seat, [message.key])
-            case m.Have() if seat.beside:  # Its confirmation must wait for the standby, whoever supplies it.
-                self._machine.send(link, m.Want([k for k in message.keys if not self._replicas.get(k)]))
-                self._confirm(seat, message.keys)
+            case m.Copy() if _may_send(attach.rank, message.key):
+                self._take(seat, message, payload)
             case m.Have() if not self._sealed:
-                self._confirm(seat, self._replicas.consider(link, message.keys))
-            case m.Release():
-                seat.to_release.update(message.keys)
-                self._answer(seat)
+                keys = [key for key in message.keys if _may_send(attach.rank, key)]
+                self._tell(seat, m.Got(self._replicas.consider(link, keys)))
+            case m.Lack():
+                self._replicas.ask_elsewhere(link, message.keys)
+            case m.Secure():
+                seat.to_secure.update(key for key in message.keys if _may_send(attach.rank, key))
+                self._secure(seat)
 
-    def closed(self, link: Link) -> None:
-        rank = self.attached.pop(link).rank
-        if (seat := self._seats.get(rank)) and seat.link == link:
-            seat.link, seat.hung_up, seat.silent_ticks = None, True, 0
+    def closed(self, link: Link, ending: Ending) -> None:
+        if self._bulk.pop(link, None):
+            return
+        rank = self._lifelines.attached[link].rank
+        self._lifelines.closed(link, ending)
+        if self._unseat(link, rank):  # It may have died, and its pending steps may yet be saved.
             for key in [key for key in self._replicas.items if key.home == rank]:
                 self._replicas.share(key)
 
-    def note(self, key: m.Key) -> None:
-        if key.kind is m.Kind.FAREWELL and key.home in self._seats:
-            self._seats[key.home].closed_at = key.step
-        elif key.kind in (m.Kind.PIECE, m.Kind.STAMP) and (seat := self._seats.get(key.home)):
+    def sighted(self, worker: int, sightings: m.Sightings) -> None:
+        self._sightings[worker] = sightings
+        self._find_severed()
+
+    def note(self, copy: m.Copy) -> None:
+        """Takes in what an item says about its rank."""
+        key = copy.key
+        if key.lane or (seat := self._seats.get(key.home)) is None:
+            return
+        if key.kind is m.Kind.FAREWELL:
+            seat.farewell = copy
+        elif key.kind is m.Kind.DEATH:
+            seat.gone = seat.farewell is None
+        else:
             seat.reached = max(seat.reached, key.step + 1)
 
     def secured(self, key: m.Key) -> None:
         if seat := self._seats.get(key.home):
-            self._answer(seat)
+            self._secure(seat)
 
     def announce(self) -> None:
         for seat in self._seats.values():
-            if seat.link is not None:
-                self._machine.send(seat.link, self._view.ledger.notice)
-                self._answer(seat)
+            if not seat.gone:
+                self._tell(seat, self._view.ledger.notice)
+                self._secure(seat)
 
-    def watch(self, heard: Set[Link], doubt: bool) -> None:
-        self._heard |= heard
-        if self._machine.ticks % BEAT_TICKS == 0:
-            reachable = {each.machine for link, each in self.attached.items() if link in self._heard}
-            recent = {seat.link for seat in self._seats.values() if seat.silent_ticks < BACKOFF_TICKS}
-            for link, attach in self.attached.items():
-                if link in self._heard or (link in recent and attach.machine in reachable):
-                    self._machine.send(link, m.Beat(doubt))
-            self._heard.clear()
-        if self._view.ledger.lingering:
-            self._lingered_at = self._machine.ticks
-        if not doubt and not self._sealed:
-            for seat in self._seats.values():
-                seat.silent_ticks = 0 if seat.link in heard else seat.silent_ticks + 1
-                seat.gone = seat.gone or (seat.closed_at is None and self._is_overdue(seat))
+    def watch(self, heard: Set[Link], adrift: bool) -> None:
+        heard_now = {attach.rank for link, attach in self._bulk.items() if link in heard}
+        heard_now |= {rank for rank, seat in self._seats.items() if seat.link in heard}
+        self._heard |= heard_now
+        for rank, seat in self._seats.items():
+            seat.silent_ticks = 0 if rank in heard_now else seat.silent_ticks + 1
+        if self._machine.ticks % TIMEOUTS.beat == 0:
+            self._beat(adrift)
+        if not self._sealed:
+            self._lifelines.report_sightings()
+        if not (self._sealed or adrift):
+            for rank, seat in self._seats.items():
+                if not seat.has_left and self._is_dead(rank, seat):
+                    self._replicas.add(m.Copy(m.Key(m.Kind.DEATH, 0, rank)), b"", shared=True, fresh=True)
 
     def never_put(self, rank: int, step: int) -> bool:
-        closed_at = self._seats[rank].closed_at
-        return closed_at is not None and max(step, 0) >= closed_at
+        farewell, run = self._seats[rank].farewell, self._view.run
+        return farewell is not None and run is not None and max(step, run.first_step) >= farewell.key.step
 
     def cannot_supply(self, rank: int, step: int) -> bool:
-        seat = self._seats[rank]
-        if seat.closed_at is not None or seat.gone:
-            return True
-        return bool(
-            seat.standing and 0 <= step < seat.standing.position and step not in seat.standing.holding
-        )
+        return self._seats[rank].cannot_supply(step)
+
+    def silent(self) -> dict[int, float]:
+        return {
+            rank: seat.silent_ticks * TICK_S
+            for rank, seat in self._seats.items()
+            if seat.silent_ticks >= TIMEOUTS.failover and not seat.has_left
+        }
 
     def tally(self) -> Tally:
-        offers = frozenset(self._view.ledger.notice.offers)
-        yes, no, gone = offers, frozenset[int](), set()
-        reached, low, stall_s, present, active, closing = 0, FOREVER, 0.0, True, 0, 0
-        impatient = any(seat.standing and seat.standing.impatient for seat in self._seats.values())
+        return count_votes(self._seats, frozenset(self._view.ledger.notice.offers))
+
+    def _beat(self, adrift: bool) -> None:
+        """A rank whose machine is heard may only be waiting for its turn on a full link, so it gets one."""
+        machines = self._view.run.machines if self._view.run else []
+        reachable = {machines[rank] for rank in self._heard & self._seats.keys()}
         for rank, seat in self._seats.items():
-            standing, reached = seat.standing, max(reached, seat.reached)
-            if standing:
-                reached, stall_s = max(reached, standing.position), max(stall_s, standing.stall_s)
-            if seat.closed_at is not None:
-                reached, yes = max(reached, seat.closed_at), frozenset()
-            elif seat.gone:
-                gone.add(rank)
-                yes = frozenset()
-            elif standing:
-                active, closing, low = active + 1, closing + standing.closing, min(low, standing.low)
-                yes, no = yes & standing.yes, no | standing.no
-                present = present and standing.ready and seat.link is not None
-            else:
-                active, low, yes, present = active + 1, 0, frozenset(), False
-        return Tally(
-            epoch=self._view.epoch,
-            serial=self._view.ledger.notice.serial,
-            reached=reached,
-            low=low,
-            yes=yes if self._seats else None,
-            no=no & offers,
-            present=present,
-            lingering=any(attach.rank not in self._seats for attach in self.attached.values()),
-            putting=active > closing,
-            active=active > 0,
-            left=active < len(self._seats) or impatient,
-            gone=frozenset(gone),
-            stall_s=stall_s,
-            severed=any(seat.hung_up and seat.closed_at is None for seat in self._seats.values()),
-        )
+            if rank in self._heard or (seat.silent_ticks < TIMEOUTS.abandon and machines[rank] in reachable):
+                self._tell(seat, m.Beat(adrift))
+        self._heard.clear()
+
+    def _is_dead(self, rank: int, seat: Seat) -> bool:
+        view = self._view
+        standby = view.placement.standbys[view.me]
+        sightings = self._sightings.get(standby)
+        borne_out = standby == view.me or (sightings is not None and rank not in sightings.open)
+        seat.dead_ticks = seat.dead_ticks + 1 if seat.severed and borne_out else 0
+        silent_ticks = seat.silent_ticks if view.ledger.forsaken else 0
+        return max(seat.dead_ticks, silent_ticks) > view.placement.rank_timeout_ticks
+
+    def _find_severed(self) -> None:
+        for rank, seat in self._seats.items():
+            closed = self._lifelines.was_closed(rank) or any(
+                rank in s.closed for s in self._sightings.values()
+            )
+            seat.severed = closed and seat.link is None
+
+    def _unseat(self, link: Link, rank: int) -> bool:
+        seat = self._seats.get(rank)
+        if seat is None or seat.link != link:
+            return False
+        seat.link = None
+        self._find_severed()
+        return True
 
     def _outlives_run(self, message: Message) -> bool:
         """Whether a rank that was given up on has woken, and is putting steps that the run never had."""
         return isinstance(message, m.Standing) and message.position > self._view.ledger.end
 
-    def _is_overdue(self, seat: Seat) -> bool:
-        """A rank that is connected but silent is only paused, unless the run is being wound up anyway."""
-        timeout = self._view.placement.rank_timeout_ticks
-        if self._view.ledger.notice.aborted or self._view.ledger.contested:
-            return seat.silent_ticks > timeout
-        if seat.hung_up:
-            return seat.silent_ticks > timeout
-        unvouched = self._machine.ticks - self._lingered_at > timeout
-        return seat.link is None and unvouched and seat.silent_ticks > UNSEEN_FACTOR * timeout
+    def _dismiss(self, seat: Seat) -> None:
+        seat.gone = seat.farewell is None
+        self._tell(seat, m.Route(self._view.epoch, None))
 
     def _route(self, link: Link) -> None:
-        view, attach = self._view, self.attached[link]
-        if attach.epoch > view.epoch:
-            return
-        if attach.run != view.placement.run:
-            self._machine.send(link, m.Route(view.epoch, ""))
-            return
-        holders = [view.workers[worker] for worker in view.placement.holders(attach.rank)]
-        if (seat := self._seats.get(attach.rank)) is None:
-            self._machine.send(link, m.Route(view.epoch, holders[0].address))
-            return
-        if seat.link is not None:
-            older, link = sorted((seat.link, link))
-            self._machine.hangup(older)
-            self._replicas.closed(older)
-            del self.attached[older]
-        seat.link, seat.hung_up, seat.silent_ticks = link, False, 0
-        seat.beside = attach.machine == holders[0].machine != holders[-1].machine
+        if self._lifelines.route(link):
+            rank = self._lifelines.attached[link].rank
+            seat = self._seats[rank]
+            seat.link = link
+            if seat.gone:
+                self._dismiss(seat)
+            else:
+                self._tell(seat, self._assignment(rank))
+                self._tell(seat, self._view.ledger.notice)
+
+    def _assignment(self, rank: int) -> m.Assignment:
+        view = self._view
         terms = [
-            m.Term(analysis.static_step, analysis.lane.steps, analysis.spec.reads[attach.rank])
-            for analysis in view.analyses.values()
-            if attach.rank in analysis.spec.reads
+            Term(lane.id, static_step, lane.steps, spec.reads[rank], priority, lane.depth)
+            for lane, spec, static_step, _, priority in view.analyses.values()
+            if rank in spec.reads
         ]
-        self._machine.send(link, m.Route(view.epoch, holders[0].address, terms))
-        self._machine.send(link, view.ledger.notice)
+        step_bytes = sum(job.contract_bytes for job in view.placement.running())
+        small = len(view.placement.primaries) <= SMALL_RANKS and step_bytes <= SMALL_BYTES
+        return m.Assignment(view.epoch, view.placement.revision, terms, small)
 
-    def _confirm(self, seat: Seat, keys: list[m.Key]) -> None:
-        if seat.beside:
-            seat.to_confirm.update(keys)
-        elif keys and seat.link is not None:
-            self._machine.send(seat.link, m.Got(keys))
-        self._answer(seat)
+    def _take(self, seat: Seat, copy: m.Copy, payload: Payload) -> None:
+        if len(copy.counts) != len(copy.key.readers):
+            return
+        self.received_bytes += len(payload)
+        self._replicas.add(copy, payload, shared=False)
+        self._tell(seat, m.Got([copy.key]))
+        self._secure(seat)
 
-    def _answer(self, seat: Seat) -> None:
+    def _tell(self, seat: Seat, message: Message) -> None:
+        if seat.link is not None:
+            self._machine.send(seat.link, message)
+
+    def _secure(self, seat: Seat) -> None:
         """Passes on to the standby what the rank is waiting for, as it comes, and says when it is there."""
-        for keys, answer in ((seat.to_confirm, m.Got), (seat.to_release, m.Released)):
-            if keys and seat.link is not None:
-                for key in sorted(keys):
-                    self._replicas.share(key)
-                done = sorted(k for k in keys if self._replicas.is_secure(k) or self._view.is_obsolete(k))
-                if done:
-                    keys.difference_update(done)
-                    self._machine.send(seat.link, answer(done))
+        if keys := sorted(seat.to_secure):
+            for key in keys:
+                self._replicas.share(key)
+            done = [key for key in keys if self._replicas.is_secure(key) or self._view.is_obsolete(key)]
+            if done and seat.link is not None:
+                seat.to_secure.difference_update(done)
+                self._tell(seat, m.Secured(done))
+
+
+def _may_send(rank: int, key: m.Key) -> bool:
+    """Whether the key is one that this rank could have made."""
+    kinds = (m.Kind.PIECE, m.Kind.FAREWELL, m.Kind.STAMP if rank == 0 else None)
+    return key.home == rank and key.kind in kinds and not key.lane and key.step <= m.MAX_STEP

@@ -11,7 +11,8 @@ from itertools import islice
 
 from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import MAX_RESULT_BYTES
-from tailrace.protocol.machine import BEAT_TICKS, SUSPECT_TICKS, Link, Machine, Payload
+from tailrace.protocol.machine import Link, Machine, Payload
+from tailrace.protocol.timeouts import TIMEOUTS
 
 BATCH_RECORDS = 256
 SLICE_BYTES = 512 << 10
@@ -64,7 +65,7 @@ class Readers:
         self._end_transfers()
         turns = LARGE_ANSWERS
         for link, (poll, asked_at) in sorted(self._polls.items(), key=lambda each: -each[1][0].offset):
-            is_due = self._machine.ticks - asked_at >= BEAT_TICKS
+            is_due = self._machine.ticks - asked_at >= TIMEOUTS.beat
             answer = m.Records(poll.step)
             payload: Payload = b""
             if running and (turns or link not in self._queued):
@@ -107,7 +108,7 @@ class Readers:
         spare_bytes = MAX_RESULT_BYTES
         for place, transfer in list(self._transfers.items()):
             size_bytes = len(transfer.value) if self._is_dropped(*place) else 0
-            if size_bytes > spare_bytes or self._machine.ticks - transfer.asked_at > SUSPECT_TICKS:
+            if size_bytes > spare_bytes or self._machine.ticks - transfer.asked_at > TIMEOUTS.suspect:
                 del self._transfers[place]
             else:
                 spare_bytes -= size_bytes

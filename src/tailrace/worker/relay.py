@@ -1,8 +1,9 @@
 """The relay tree: ledgers and time labels go down it, and tallies are merged on their way up."""
 
-from tailrace.protocol.ledger import Tally
-from tailrace.protocol.machine import BEAT_TICKS, Link, Machine, Message
+from tailrace.protocol.machine import Link, Machine, Message
 from tailrace.protocol.messages import Beat
+from tailrace.protocol.tally import Tally
+from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.worker.peers import Peers
 from tailrace.worker.view import View
 
@@ -13,7 +14,7 @@ class Relay:
     def __init__(self, machine: Machine, peers: Peers, view: View) -> None:
         self.merged: Tally | None = None
         """None until every child has been heard in this epoch."""
-        self._machine = machine
+        self._machine, self._view = machine, view
         count, root = len(view.placement.members), view.placement.root
         place = (view.me - root) % count
         below = range(place * FAN_IN + 1, min(count, (place + 1) * FAN_IN + 1))
@@ -38,11 +39,31 @@ class Relay:
         link = scheduler if self._parent is None else self._parent
         if link is None:
             return
-        news = self.merged and (self._sent is None or self.merged.adds_to(self._sent))
-        if news or self._machine.ticks - self._sent_at >= BEAT_TICKS:
+        news = self.merged and (self._sent is None or self._is_news(self.merged, self._sent))
+        if news or self._machine.ticks - self._sent_at >= TIMEOUTS.beat:
             self._sent_at = self._machine.ticks
             if self.merged and self.merged != self._sent:
                 self._sent = self.merged
                 self._machine.send(link, self.merged)
             elif self._parent is None:
                 self._machine.send(link, Beat())
+
+    def _is_news(self, tally: Tally, sent: Tally) -> bool:
+        """The root holds back commits that change nothing for the scheduler, until the next heartbeat."""
+        if tally.adds_to(sent):
+            return True
+        if tally.heads == sent.heads:
+            return False
+        return self._parent is not None or self._awaited(tally) != self._awaited(sent)
+
+    def _awaited(self, tally: Tally) -> set[tuple[str, int, int]]:
+        """The commits that somebody waits for: a step's last in a priority level, and some lanes' own."""
+        ledger, awaited = self._view.ledger, set()
+        for lane, _, _, _, priority in self._view.analyses.values():
+            if (track := ledger.tracks.get(lane.id)) and (head := tally.heads.get(lane.id)):
+                alone = track.suspended or lane.at_once < 3
+                group = ("lane", lane.id) if alone else ("level", priority)
+                awaited |= {(*group, step) for step in track.uncommitted(head)}
+                if head.step < (end := ledger.end_of(lane)):
+                    awaited.add((*group, end))
+        return awaited

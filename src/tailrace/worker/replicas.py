@@ -1,6 +1,6 @@
 """Everything that a worker holds, and the one way in which it gets to be in two places.
 
-Pieces, time labels, farewells, carried state and results are all items. Whoever has one tells its
+Tiles, time labels, farewells, deaths, carried state and results are all items. Whoever has one tells its
 holders (`Have`); a holder asks one source for what it lacks (`Want`), and confirms to them all (`Got`).
 A worker that is no longer a holder keeps its copy until both holders have confirmed.
 """
@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from tailrace.protocol.machine import Link, Machine, Payload
-from tailrace.protocol.messages import Copy, Got, Have, Key, Kind, Want
+from tailrace.protocol.messages import Copy, Got, Have, Key, Kind, Lack, Want
 from tailrace.worker.peers import Peers
 from tailrace.worker.view import View
 
@@ -21,7 +21,7 @@ class Item:
     copy: Copy
     payload: Payload
     shared: bool
-    """False while its rank keeps the second copy."""
+    """False while only its rank has another copy."""
     waiting: set[int] = field(default_factory=set)
     """The holders that have yet to confirm it in this epoch."""
 
@@ -56,6 +56,16 @@ class Replicas:
     def is_coming(self, key: Key) -> bool:
         """Whether it is here, or on its way."""
         return key in self._shelf(key) or key in self._sources
+
+    def tiles_coming(self, step: int, rank: int, lane: int) -> bool:
+        """Whether every tile that the lane needs of a piece is here, or some are still on their way."""
+
+        def is_needed(key: Key) -> bool:
+            return (key.kind, key.step, key.home) == (Kind.PIECE, step, rank) and lane in key.readers
+
+        here = [item.copy for key, item in self.items.items() if is_needed(key)]
+        whole = any(copy.counts[copy.key.readers.index(lane)] == len(here) for copy in here)
+        return whole or any(map(is_needed, self._sources))
 
     def is_secure(self, key: Key) -> bool:
         """Whether both of its workers hold it."""
@@ -106,7 +116,7 @@ class Replicas:
     def share(self, key: Key, *, fresh: bool = False) -> None:
         """Has the standby hold the item too."""
         item = self.get(key)
-        if item is None or item.shared:
+        if item is None or item.shared or not self._view.may_share(key):
             return
         item.shared = True
         item.waiting = set(self._view.holders(key)) - {self._view.me}
@@ -133,6 +143,8 @@ class Replicas:
         for key in keys:
             if item := self.get(key):
                 self._machine.send(link, item.copy, item.payload)
+            else:
+                self._machine.send(link, Lack([key]))
 
     def confirm(self, worker: int, keys: Iterable[Key]) -> None:
         for key in keys:
@@ -147,14 +159,23 @@ class Replicas:
                         self.drop(key)
 
     def closed(self, link: Link) -> None:
-        for key, links in list(self._sources.items()):
-            if link in links:
+        self.ask_elsewhere(link, list(self._sources))
+
+    def ask_elsewhere(self, link: Link, keys: Iterable[Key]) -> None:
+        """These will not come from `link`, so the next source is asked for those that it was to send."""
+        for key in keys:
+            if link in (links := self._sources.get(key, [])):
                 asked = links[0] == link
                 links[:] = [other for other in links if other != link]
                 if not links:
                     del self._sources[key]
                 elif asked:
                     self._machine.send(links[0], Want([key]))
+
+    def forget_results(self) -> None:
+        """Drops those of jobs that the placement no longer lists."""
+        for key in [key for key in self.results if key.lane not in self._view.lanes]:
+            self.drop(key)
 
     def collect(self) -> None:
         """Drops what the latest ledger has made obsolete."""

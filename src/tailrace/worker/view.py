@@ -11,19 +11,19 @@ from tailrace.protocol.placement import Lane, Placement
 
 
 class Analysis(NamedTuple):
-    """A running lane, with what its job's document says about it."""
+    """A running lane, with what its job and the job's document say about it."""
 
     lane: Lane
     spec: AnalysisSpec
     static_step: int
-    deadline_s: float
+    deadline_s: float | None
+    priority: int
 
 
 class View:
     def __init__(
         self, placement: Placement, ledger: Ledger, member: str, run: Run | None, specs: Mapping[int, JobSpec]
     ) -> None:
-        self.placement = placement
         self.epoch = placement.epoch
         self.ledger = ledger
         self.run = run
@@ -31,13 +31,18 @@ class View:
         self.me = next((i for i, worker in enumerate(self.workers) if worker.id == member), -1)
         self.serving = 0 <= self.me < len(placement.members)
         self.ranks = [rank for rank, primary in enumerate(placement.primaries) if primary == self.me]
+        self.amend(placement, specs)
+
+    def amend(self, placement: Placement, specs: Mapping[int, JobSpec]) -> None:
+        """Takes a placement that differs in its jobs alone."""
+        self.placement = placement
         self.lanes = placement.lanes()
         self.analyses = {
-            lane.id: Analysis(lane, spec, job.static_step, specs[job.id].deadline_s)
+            lane.id: Analysis(lane, spec, job.static_step, specs[job.id].deadline_s, job.priority)
             for job in placement.running()
             for lane, spec in zip(job.lanes, specs[job.id].analyses, strict=True)
         }
-        self._static_steps = {job.static_step for job in placement.running()}
+        self._static_revisions = {job.static_step: job.revision for job in placement.running()}
 
     def holders(self, key: Key) -> list[int]:
         return self.placement.holders(key.home, self.lanes.get(key.lane))
@@ -48,20 +53,29 @@ class View:
     @property
     def steps_kept(self) -> int:
         """How many are here at once while the analyses keep up."""
-        return 1 + max((analysis.spec.depth for analysis in self.analyses.values()), default=0)
+        return 1 + min(1, max((analysis.spec.depth for analysis in self.analyses.values()), default=0))
 
     def piece_sizes(self) -> list[int]:
         """Of a step that every analysis asks for."""
         specs = [analysis.spec for analysis in self.analyses.values()]
         return list(filter(None, bytes_by_rank(specs, self.run.layouts, self.ranks))) if self.run else []
 
+    def may_share(self, key: Key) -> bool:
+        """A worker that has yet to hear of a job would take its static piece for obsolete, and drop it."""
+        return key.step >= 0 or self._static_revisions.get(key.step, 0) <= self.ledger.revision
+
     def is_obsolete(self, key: Key) -> bool:
-        """Once true it stays true, so a worker with an older ledger only errs towards keeping."""
+        """Whether no lease covers the item.
+
+        Once true it stays true, so a worker with an older ledger only errs towards keeping.
+        """
         match key.kind:
-            case Kind.PIECE | Kind.STAMP if key.step >= 0:
-                return self.ledger.notice.is_spent(key.step)
+            case Kind.PIECE if key.step >= 0:
+                return not self.ledger.is_needed(key.step, key.readers)
             case Kind.PIECE:
-                return key.step not in self._static_steps
+                return key.step not in self._static_revisions
+            case Kind.STAMP:
+                return self.ledger.notice.is_spent(key.step)
             case Kind.STATE if key.lane in self.analyses:
                 track = self.ledger.tracks.get(key.lane)
                 return track is not None and key.step < track.head.step and key.step != track.head.base

@@ -1,0 +1,181 @@
+"""A rank's part in one run: its contract, its votes and its farewell.
+
+A yes vote is a promise to copy the step, so it needs a buffer in hand. Reaching a step without having
+voted yes is the no vote. Neither is ever taken back while the run lasts.
+"""
+
+from collections.abc import Collection
+from functools import partial
+from typing import NamedTuple
+
+from tailrace.bridge.buffers import Buffers, Promise
+from tailrace.bridge.links import Links
+from tailrace.bridge.outbox import Outbox, Parcel
+from tailrace.bridge.statics import Statics
+from tailrace.protocol import messages as m
+from tailrace.protocol.ledger import Notice
+from tailrace.protocol.machine import Link, Machine, Payload
+from tailrace.protocol.tally import NO_REVISION
+
+
+class Situation(NamedTuple):
+    """What the simulation has done with the bridge so far."""
+
+    position: int
+    promise: Promise
+    phase: m.RankPhase
+    failure: str
+    stall_s: float
+
+
+class Enrolment:
+    def __init__(self, machine: Machine, join: m.Join, run: str, outbox: Outbox, statics: Statics) -> None:
+        self.run = run
+        self.links = Links(machine, run, join.rank)
+        self.notice = Notice()
+        self.buffers = Buffers(join.blocks, join.buffer_bytes)
+        self.assignment = m.Assignment(0, NO_REVISION, [])
+        self.said_farewell = False
+        self._machine, self._rank, self._outbox, self._statics = machine, join.rank, outbox, statics
+        self._votes: dict[int, Collection[int]] = {}
+        """The steps that it has voted for, each with the lanes that the offer withheld it from."""
+        self._adopted = (NO_REVISION, 0)
+        """The latest revision whose contract it has taken up in this epoch, and from which step."""
+        self._static_pieces: dict[int, tuple[m.Copy, Payload]] = {}
+        """By static step. The rank keeps them, so that a job outlives the loss of both of their holders."""
+        self._offered_on: tuple[int, Link | None] = (0, None)
+        """The epoch and the bulk link for which the primary knows what the outbox holds."""
+        self._told: m.Standing | None = None
+
+    @property
+    def has_left(self) -> bool:
+        """Whether two workers hold its farewell."""
+        return self.said_farewell and not self._outbox.parcels
+
+    def hear(self, notice: Notice, position: int) -> None:
+        if notice.version <= self.notice.version:
+            return
+        self.notice = notice
+        self._outbox.judge(notice)
+        for step in self._votes.keys() - notice.offers - set(notice.admitted):
+            if not position <= step < notice.unknown_before:
+                del self._votes[step]
+                self.buffers.reserved.pop(step, None)
+
+    def assign(self, assignment: m.Assignment) -> None:
+        if assignment.terms != self.buffers.terms:
+            self.buffers.terms = assignment.terms
+            for step in self._static_pieces.keys() - {term.static_step for term in assignment.terms}:
+                self._outbox.abandon([step])
+                del self._static_pieces[step]
+        if assignment.epoch != self.assignment.epoch:
+            self._adopted = (NO_REVISION, 0)
+            for step in self._static_pieces.keys() - self._outbox.parcels.keys():
+                self._add(*self._static_pieces[step]).sent = True  # So it is only offered.
+        self.assignment = assignment
+        self.report_again()
+
+    def report_again(self) -> None:
+        self._told = None
+
+    def watch(self, stall_s: float) -> None:
+        farewells = self._outbox.parcels.values() if self.said_farewell else ()
+        self.links.watch([copy for parcel in farewells for copy, _ in (parcel.copies or {}).values()])
+        if self._told and self._told.stall_s != stall_s and self._machine.ticks % 10 == 0:
+            self.report_again()
+
+    def advance(self, now: Situation) -> None:
+        outbox, buffers = self._outbox, self.buffers
+        leaving = now.phase is not m.RankPhase.PUTTING or bool(self.notice.aborted)
+        if self._add_static():  # No step may be accepted without them.
+            outbox.accept_secured()
+        if leaving and not self.said_farewell and not outbox.pending():
+            self._say_farewell(now)
+        if self.links.primary is None:
+            return
+        shortage = 0 if leaving else self._vote(now)
+        since = buffers.renew(now.position, now.promise)
+        if since is not None and self._adopted[0] != self.assignment.revision:
+            self._adopted = (self.assignment.revision, since)
+        if not leaving:
+            buffers.stock()
+        if chore := buffers.chore:
+            buffers.chore = None
+            self._machine.delegate(chore)
+        self._report(now)
+        if self.links.bulk is None:
+            return
+        if self._offered_on != (offered_on := (self.assignment.epoch, self.links.bulk)):
+            self._offered_on = offered_on
+            outbox.offer_again()
+        outbox.push()
+        if leaving:
+            outbox.hand_over()
+        elif shortage > 0:
+            outbox.secure([step for step in outbox.held() if self._is_long_lease(step)][:shortage])
+
+    def _is_long_lease(self, step: int) -> bool:
+        """The notice knows nothing yet of a step that it has not seen admitted."""
+        return step in self.notice.leased and step not in self.notice.kept
+
+    def _vote(self, now: Situation) -> int:
+        """Votes yes on the nearest offers. Returns how many more buffers it would take to do so on all."""
+        unvoted = [step for step in self.notice.offers if step >= now.position and step not in self._votes]
+        if not unvoted:
+            return 0
+        free = self.buffers.slots - len(self._outbox.held()) - len(self.buffers.reserved)
+        for step in unvoted[: max(0, free)]:
+            withheld = self.notice.withheld.get(step, ())
+            if self.buffers.reserve(step, withheld, now.promise if step == now.position else None):
+                self._votes[step] = withheld
+        return len(unvoted) - free
+
+    def _report(self, now: Situation) -> None:
+        notice, parcels, told = self.notice, self._outbox.parcels, self._told
+        # After a change of scheduler, a step may be offered again to lanes that its cut has left out.
+        void = {s for s, left_out in self._votes.items() if left_out and left_out != notice.withheld.get(s)}
+        yes = frozenset(self._votes.keys() - void)
+        no = frozenset(s for s in notice.offers if s in void or (s < now.position and s not in yes))
+        low = min([now.position, *(step for step, parcel in parcels.items() if not parcel.admitted)])
+        standing = m.Standing(
+            self.assignment.epoch,
+            now.position,
+            low,
+            yes,
+            no,
+            frozenset(step for step, parcel in parcels.items() if parcel.copies != {}),
+            *self._adopted,
+            now.phase,
+            now.failure,
+            now.stall_s,
+        )
+        if told is None or standing.is_news_after(told):
+            self._told = standing
+            self.links.tell(standing)
+
+    def _add_static(self) -> bool:
+        """Returns whether each job's static arrays have entered the outbox, as far as they can."""
+        cut_out, self._statics.pieces = self._statics.pieces, {}
+        if self._statics.arrays is None or self.said_farewell:
+            return True
+        if not self.buffers.is_current:
+            return False
+        for step, cut in self.buffers.contract.static.items():
+            if step in cut_out and step not in self._static_pieces:
+                self._static_pieces[step] = cut_out[step]
+                self._add(*cut_out[step])
+            elif step not in self._static_pieces:
+                self._machine.delegate(partial(self._statics.cut, step, self._rank, cut))
+        return self.buffers.contract.static.keys() <= self._static_pieces.keys()
+
+    def _say_farewell(self, now: Situation) -> None:
+        """With no step pending, nothing that the outbox still holds can be needed."""
+        self.said_farewell = True
+        self._outbox.abandon()
+        self._static_pieces.clear()
+        self._add(m.Copy(m.Key(m.Kind.FAREWELL, now.position, self._rank), failure=now.failure), b"")
+
+    def _add(self, copy: m.Copy, payload: Payload) -> Parcel:
+        parcel = self._outbox.parcels[copy.key.step] = Parcel(admitted=True)
+        self._outbox.fill(copy.key.step, [(copy, payload)])
+        return parcel

@@ -1,0 +1,180 @@
+"""A rank's links during one run: a lifeline to each of its two holders, and a bulk link to the primary.
+
+The rank never closes an open lifeline. A holder can therefore take a close as proof that the rank has died,
+however long the rank's thread goes without running. The lifeline to the standby also brings the address of a
+new primary, so that a failover needs neither the scheduler nor the contact file.
+"""
+
+from dataclasses import dataclass
+
+from tailrace.protocol import messages as m
+from tailrace.protocol.machine import Ending, Link, Machine, Message, Payload, Use
+from tailrace.protocol.timeouts import TIMEOUTS
+
+
+@dataclass(slots=True)
+class Lifeline:
+    address: str
+    is_open: bool = False
+
+
+class Links:
+    def __init__(self, machine: Machine, run: str, rank: int) -> None:
+        self.epoch = 0
+        self.holders: list[str] = []
+        self.primary: Link | None = None
+        """The lifeline on which the primary has given this rank its assignment."""
+        self.bulk: Link | None = None
+        self.silent_ticks = 0
+        """Since the primary's last heartbeat. It sends them while it hears the rank, so both ways work."""
+        self._machine, self._run, self._rank = machine, run, rank
+        self._lifelines: dict[Link, Lifeline] = {}
+        self._bulk_is_open = False
+        self._dialled_at = 0
+        self._severed = False
+        """The lifeline to the primary has broken, and no other has taken its place."""
+        self._refusing: set[str] = set()
+        self._unheard_ticks = self._unvouched_ticks = 0
+        """Since any holder's heartbeat, and since one from a holder that is in touch with the cluster."""
+
+    @property
+    def connected(self) -> bool:
+        return self.primary is not None and self._bulk_is_open and self.silent_ticks < TIMEOUTS.suspect
+
+    @property
+    def is_connecting(self) -> bool:
+        """Whether it has only just dialled, so that a few round trips should connect it."""
+        fresh = self._machine.ticks - self._dialled_at < TIMEOUTS.retry
+        return fresh and not self.connected and self.holders[0] not in self._refusing
+
+    @property
+    def refused(self) -> bool:
+        """Whether the machines of both holders say that those are dead."""
+        return self._refusing.issuperset(self.holders)
+
+    @property
+    def lost(self) -> bool:
+        """Whether only the scheduler can say where the rank should go."""
+        return (
+            self.refused
+            or self._unheard_ticks >= TIMEOUTS.failover
+            or self._unvouched_ticks >= TIMEOUTS.stall
+        )
+
+    def follow(self, epoch: int, holders: list[str]) -> None:
+        if epoch < self.epoch:
+            return
+        if holders[:1] != self.holders[:1]:
+            self._drop_bulk()
+            self.primary, self._severed = None, False
+            self.silent_ticks = self._unheard_ticks = self._unvouched_ticks = 0
+        self.epoch, self.holders = epoch, holders
+        self._refusing &= set(holders)
+        self._dial_missing()
+
+    def assigned(self, link: Link, epoch: int) -> bool:
+        """Returns whether the assignment is that of the present primary."""
+        if epoch != self.epoch or not self.is_primary(link):
+            return False
+        if link != self.primary:  # Whatever stalled the old lifeline will have stalled the bulk link too.
+            self._drop_bulk()
+            self.primary, self._severed = link, False
+        self.silent_ticks = self._unheard_ticks = self._unvouched_ticks = 0
+        self._dial_missing()
+        for other, lifeline in list(self._lifelines.items()):
+            if lifeline.address not in self.holders:
+                self._let_go(other)
+        return True
+
+    def is_primary(self, link: Link) -> bool:
+        return link in self._lifelines and self._lifelines[link].address == self.holders[0]
+
+    def heard(self, link: Link, beat: m.Beat) -> None:
+        self._unheard_ticks = 0
+        if not beat.adrift:
+            self._unvouched_ticks = 0
+        if link == self.primary:
+            self.silent_ticks = 0
+
+    def opened(self, link: Link) -> None:
+        if link == self.bulk:
+            self._bulk_is_open = True
+        elif lifeline := self._lifelines.get(link):
+            lifeline.is_open = True
+            self._refusing.discard(lifeline.address)
+
+    def closed(self, link: Link, ending: Ending) -> None:
+        lifeline = self._lifelines.pop(link, None)
+        was_open = lifeline.is_open if lifeline else link == self.bulk and self._bulk_is_open
+        if link == self.bulk:
+            self.bulk, self._bulk_is_open = None, False
+        elif link == self.primary:
+            self.primary, self._severed = None, True
+        if lifeline and ending is Ending.REFUSED:
+            self._refusing.add(lifeline.address)
+        if was_open:  # The next heartbeat may be minutes away, for a solver that holds the GIL.
+            self._dial_missing()
+
+    def watch(self, farewell: list[m.Copy]) -> None:
+        """The standby gets the `farewell` if the primary is silent, so that the rank is not seen to crash."""
+        self.silent_ticks += 1
+        self._unheard_ticks += 1
+        self._unvouched_ticks += 1
+        ticks = self._machine.ticks
+        if self.silent_ticks % TIMEOUTS.stall == 0 and all(each.is_open for each in self._lifelines.values()):
+            # After a long cut, TCP may take minutes to try an old connection again.
+            for address in self.holders:
+                self._dial(address)
+        if ticks % TIMEOUTS.beat == 0:
+            self._dial_missing()
+            self.tell(m.Beat())
+            if self.silent_ticks >= TIMEOUTS.suspect:
+                firm = self._severed or self.silent_ticks >= TIMEOUTS.stall
+                self._tell_standby(m.Complaint(self.holders[0], firm))
+                for copy in farewell:
+                    self._tell_standby(copy)
+
+    def tell(self, message: Message) -> None:
+        if self.primary is not None:
+            self._machine.send(self.primary, message)
+
+    def ship(self, message: Message, payload: Payload = b"") -> None:
+        """Sends on the bulk link, behind the pieces that are already on their way."""
+        if self.bulk is not None:
+            self._machine.send(self.bulk, message, payload)
+
+    def hang_up(self) -> None:
+        """The rank has left the run, so its holders may take it for dead."""
+        self._drop_bulk()
+        for link in self._lifelines:
+            self._machine.hangup(link)
+
+    def _tell_standby(self, message: Message) -> None:
+        for link, lifeline in self._lifelines.items():
+            if lifeline.is_open and lifeline.address in self.holders[1:]:
+                self._machine.send(link, message)
+
+    def _dial_missing(self) -> None:
+        linked = {lifeline.address for lifeline in self._lifelines.values()}
+        for address in self.holders:
+            if address not in linked:
+                self._dial(address)
+        if self.primary is not None and self.bulk is None:
+            self.bulk, self._dialled_at = self._machine.dial(self.holders[0], Use.BULK), self._machine.ticks
+            self.ship(m.Attach(self._run, self.epoch, self._rank, bulk=True))
+
+    def _dial(self, address: str) -> None:
+        link, self._dialled_at = self._machine.dial(address, Use.LIFELINE), self._machine.ticks
+        self._lifelines[link] = Lifeline(address)
+        self._machine.send(link, m.Attach(self._run, self.epoch, self._rank))
+
+    def _let_go(self, link: Link) -> None:
+        if self._lifelines.pop(link).is_open:
+            self._machine.send(link, m.Detach())
+        else:
+            self._machine.hangup(link)
+
+    def _drop_bulk(self) -> None:
+        if self.bulk is not None:
+            self._machine.hangup(self.bulk)
+        self.bulk, self._bulk_is_open = None, False

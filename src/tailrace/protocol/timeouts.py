@@ -1,0 +1,53 @@
+"""How long the roles wait for each other, in ticks. `docs/architecture.md` has them as a table.
+
+A timeout may move work to another worker. It never gives up data, ends a run or changes a result.
+"""
+
+from dataclasses import astuple, dataclass
+
+
+@dataclass(frozen=True)
+class Timeouts:
+    """The fields are in ascending order, and each relies on being no shorter than those above it."""
+
+    retry: int = 2
+    """Between two dials of a peer that did not answer, and between workers that join together."""
+    suspect_report: int = 3
+    """A seal waits this long for a worker that another has accused."""
+    beat: int = 4
+    """Between two heartbeats on a link."""
+    report: int = 8
+    """A seal stops waiting once no report has come for this long."""
+    uneasy: int = 10
+    """A silence that is too short for an accusation, but long enough to bear out another worker's."""
+    suspect: int = 15
+    """A peer that has been silent for this long is reported, and its work moves."""
+    failover: int = 30
+    """A failover has normally ended by now, so a rank that has heard of none asks the scheduler.
+    It is also the first term on the bench, and the silence after which the status names a rank."""
+    install: int = 50
+    """A worker vouches for itself for this long to a peer that has the next placement before it does."""
+    storm: int = 60
+    """Evictions that follow each other within this time, with no result between them, are a storm."""
+    stall: int = 75
+    """One link is silent, while others to the same peer are heard. This allows TCP five timeouts in a row."""
+    farewell: int = 90
+    """A closing rank with no step left waits until even its lone complaint would have had an answer."""
+    stuck: int = 200
+    """An analysis whose task has run or slept for this long may be suspended."""
+    abandon: int = 300
+    """A closing rank that hears no worker gives up its pending steps."""
+    longest_term: int = 450
+    """The longest that a worker is benched, or that ranks are kept away from it, before another try."""
+    calm: int = 600
+    """The timeouts that a storm has lengthened return to normal after this."""
+    drain: int = 6000
+    """A closing rank gives up its pending steps even though a worker is still taking them."""
+
+    def __post_init__(self) -> None:
+        assert list(astuple(self)) == sorted(astuple(self))
+        assert self.failover >= self.suspect + self.report + self.beat
+        assert self.farewell >= self.stall + self.suspect
+
+
+TIMEOUTS = Timeouts()

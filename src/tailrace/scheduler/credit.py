@@ -1,0 +1,147 @@
+"""The credit windows: which lanes a step may be offered to.
+
+Each priority level has a window of the steps that its lanes were offered, and have yet to commit.
+A step goes to the levels from the top down, as far as the first whose window or memory is full. So lanes of
+one priority share their verdicts, and a lower level can hold only the memory that the higher ones can spare.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from tailrace.protocol.ledger import Ledger
+from tailrace.protocol.placement import JobEntry, Lane
+from tailrace.scheduler.budget import MAX_CREDITS, Budget
+
+SUSPENDED = "suspended: one of its tasks has gone on for so long that other analyses would have to skip"
+SUSPENSION_CREDITS = 2
+"""Lanes that share their verdicts leave this much memory unused, for the others to go on in if one hangs."""
+
+
+class Grant(NamedTuple):
+    lanes: list[int]
+    withheld: dict[int, str]
+    """The other lanes that ask for the step, each with the reason."""
+
+
+class Level(NamedTuple):
+    priority: int
+    lanes: list[Lane]
+    """Those that are not suspended."""
+    window: set[int]
+    limit: int
+    """The most steps in the window."""
+    room: float
+    """The most memory that this level and the lower ones may hold together, in whole steps."""
+
+
+def kept_lags(lanes: Sequence[Lane], budget: Budget) -> int:
+    """How many committed steps a rank keeps for these lanes' lags, rather than having them forwarded."""
+    return min(budget.slots // 4, max((lane.depth for lane in lanes), default=0))
+
+
+def active_lanes(ledger: Ledger, jobs: Sequence[JobEntry]) -> dict[int, list[Lane]]:
+    """By priority, highest first: the lanes that are neither suspended nor at their end."""
+    levels: dict[int, list[Lane]] = defaultdict(list)
+    for job in sorted(jobs, key=lambda job: -job.priority):
+        for lane in job.lanes:
+            track = ledger.tracks.get(lane.id)
+            if track is None or not (track.suspended or track.head.step >= ledger.end_of(lane)):
+                levels[job.priority].append(lane)
+    return dict(levels)
+
+
+class Credit:
+    def __init__(self, ledger: Ledger, jobs: Sequence[JobEntry], budget: Budget, most_steps: int) -> None:
+        """`most_steps` limits a window whatever the memory, so that results stay live."""
+        self.full: set[int] = set()
+        """The priorities whose own windows or memory have kept a step from them."""
+        self._ledger, self._budget = ledger, budget
+        self._jobs = {lane.id: job for job in jobs for lane in job.lanes}
+        self._lanes = [lane for job in jobs for lane in job.lanes]
+        self._held = {lane.id: set(self._open_steps(lane)) for lane in self._lanes}
+        self._levels: list[Level] = []
+        room, active = budget.room, active_lanes(ledger, jobs)
+        if sum(map(len, active.values())) == len(self._lanes) > 1:
+            room -= min(SUSPENSION_CREDITS, budget.credits // 4)
+        for priority, lanes in active.items():
+            limit = min(MAX_CREDITS, most_steps)
+            if not self._levels:  # Ranks keep the top level's steps, so their buffers are its window too.
+                limit = min(limit, budget.slots - kept_lags(lanes, budget))
+            if (stretch := max(lane.stretch for lane in lanes)) > 1:
+                limit = max(limit, stretch + budget.ahead)
+            window = set().union(*(self._held[lane.id] for lane in lanes))
+            self._levels.append(Level(priority, lanes, window, limit, room))
+            room -= (budget.ahead + 1) * budget.cost([lane.id for lane in lanes])
+
+    def grant(self, step: int, slowest_rank: int) -> Grant:
+        """Takes the credits of the lanes that get the step. `slowest_rank` is that rank's next step."""
+        asking = {lane.id for lane in self._lanes if self._asks(lane, step)}
+        granted: list[int] = []
+        withheld, reason = dict.fromkeys(asking, SUSPENDED), ""
+        for level in self._levels:
+            if lanes := [lane for lane in level.lanes if lane.id in asking]:
+                if not reason and not self._has_room(level, lanes, step):
+                    self.full.add(level.priority)
+                    reason = self._explain(level, slowest_rank)
+                for lane in lanes:
+                    if reason:
+                        withheld[lane.id] = reason
+                    else:
+                        del withheld[lane.id]
+                        granted.append(lane.id)
+                        level.window.add(step)
+                        self._held[lane.id].add(step)
+        return Grant(granted, withheld)
+
+    def _asks(self, lane: Lane, step: int) -> bool:
+        track = self._ledger.tracks.get(lane.id)
+        return step in lane.steps and (track is None or track.first <= step < track.end)
+
+    def _open_steps(self, lane: Lane) -> list[int]:
+        notice, track = self._ledger.notice, self._ledger.tracks.get(lane.id)
+        # A lane that has yet to start will get the admitted steps that no rank has put.
+        promised = (
+            notice.offers if track else [s for s in notice.offers + notice.admitted if s >= notice.reached]
+        )
+        due = [s for s in promised if self._asks(lane, s) and lane.id not in notice.withheld.get(s, ())]
+        return due + (track.uncommitted() if track else [])
+
+    def _has_room(self, level: Level, asking: list[Lane], step: int) -> bool:
+        for lane in asking:  # After a skip, a lane with a time window waits until a long stretch will fit.
+            if (
+                lane.stretch > 1
+                and self._held[lane.id]
+                and step - lane.steps.stride not in self._held[lane.id]
+            ):
+                return False
+        # Lanes of fewer steps each have a credit kept for them, or skips could hit all of theirs.
+        rarest = max(lane.steps.stride for lane in asking)
+        rarer = len({lane.steps.stride for lane in level.lanes if lane.steps.stride > rarest})
+        needed = 1 + max(0, min(rarer, level.limit - 1, self._budget.credits - 1))
+        cost = needed * self._budget.cost([lane.id for lane in asking])
+        return (
+            len(level.window) + needed <= level.limit
+            and self._memory(level.priority) + cost <= level.room
+            and (level is self._levels[0] or self._memory(None, but=step) + 1 <= self._budget.room)
+        )
+
+    def _memory(self, priority: int | None, but: int | None = None) -> float:
+        """What the lanes of this priority and below hold, with the suspended ones. None stands for all."""
+        active = {lane.id for level in self._levels for lane in level.lanes}
+        holders: dict[int, list[int]] = defaultdict(list)
+        for lane, steps in self._held.items():
+            if priority is None or self._jobs[lane].priority <= priority or lane not in active:
+                for step in steps - {but}:
+                    holders[step].append(lane)
+        return sum(map(self._budget.cost, holders.values()))
+
+    def _explain(self, level: Level, slowest_rank: int) -> str:
+        reached = self._ledger.notice.reached
+        backlogs = {lane.id: [step for step in self._held[lane.id] if step < reached] for lane in level.lanes}
+        behind = max(level.lanes, key=lambda lane: len(backlogs[lane.id]))
+        if not backlogs[behind.id]:
+            return "overload: the workers' memory is taken up by other steps"
+        if slowest_rank <= min(backlogs[behind.id]):
+            return f"overload: the slowest rank is only at step {slowest_rank}"
+        return f"overload: analysis {behind.name!r} of job {self._jobs[behind.id].name!r} is behind"

@@ -1,0 +1,71 @@
+"""What the running lanes ask of memory, by rank. It does not depend on the placement."""
+
+from collections.abc import Mapping, Sequence
+from itertools import pairwise
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.protocol import documents, tiles
+from tailrace.protocol.documents import Run
+from tailrace.protocol.jobs import KEEPER, AnalysisSpec, Steps
+
+Bytes: TypeAlias = NDArray[np.float64]
+
+
+class Claim(NamedTuple):
+    lane: int
+    priority: int
+    spec: AnalysisSpec
+
+
+class Demand:
+    def __init__(self, run: Run, claims: Sequence[Claim], earlier: "Demand | None" = None) -> None:
+        """An `earlier` demand in the same run saves working out again what each lane reads."""
+        self.run, self.claims = run, claims
+        reusable = earlier.claims if earlier and earlier.run is run else []
+        known = {id(spec): earlier._read[lane] for lane, _, spec in reusable if earlier}
+        self._read: dict[int, Bytes] = {
+            lane: known[id(spec)] if id(spec) in known else self._union([spec]) for lane, _, spec in claims
+        }
+        self.piece: Bytes = self._union([claim.spec for claim in claims])
+        """What each rank sends on a step that all lanes ask for, with each element counted once."""
+        self.whole: Bytes = self.piece.copy()
+        """The same with the second copies that some lanes get."""
+        self.pinned: dict[int, Bytes] = {}
+        """By lane: the tiles of a step that stay alive while that lane alone leases it."""
+        largest = np.max([np.zeros(run.size), *self._read.values()], axis=0)
+        for lane, priority, spec in claims:
+            own = self._read[lane]
+            apart = own <= tiles.own_copy_share(spec.depth) * largest
+            shared = sum(self._read[other.lane] for other in claims if other.priority >= priority)
+            self.pinned[lane] = np.where(apart, own, np.minimum(self.piece, shared))
+            self.whole += np.where(apart, own, 0)
+
+    def is_of(self, claims: Sequence[Claim]) -> bool:
+        return [(n, p, id(spec)) for n, p, spec in claims] == [(n, p, id(spec)) for n, p, spec in self.claims]
+
+    def by_rank(self, by_home: Mapping[int, int]) -> Bytes:
+        """Leaves out what lives at the keeper."""
+        sizes = np.zeros(self.run.size)
+        for home, size_bytes in by_home.items():
+            if home != KEEPER:
+                sizes[home] = size_bytes
+        return sizes
+
+    def lagged(self) -> Bytes:
+        """The earlier steps that lags keep. Lanes of one priority and the same steps lag to the same ones."""
+        groups: dict[tuple[int, Steps], list[Claim]] = {}
+        for claim in self.claims:
+            groups.setdefault((claim.priority, claim.spec.steps), []).append(claim)
+        total = np.zeros(self.run.size)
+        for group in groups.values():
+            depths = sorted({0, *(claim.spec.depth for claim in group)})
+            for shallower, depth in pairwise(depths):
+                pinned = sum(self.pinned[claim.lane] for claim in group if claim.spec.depth >= depth)
+                total += (depth - shallower) * np.minimum(self.whole, pinned)
+        return total
+
+    def _union(self, specs: Sequence[AnalysisSpec]) -> Bytes:
+        return np.array(documents.bytes_by_rank(specs, self.run.layouts, range(self.run.size)), np.float64)

@@ -1,0 +1,73 @@
+"""Analysts' requests to submit and cancel jobs. Each is answered once it has taken effect."""
+
+from tailrace.protocol import messages as m
+from tailrace.protocol.machine import Link, Machine, Payload
+from tailrace.protocol.placement import JobEntry, Placement
+from tailrace.protocol.tally import Tally
+from tailrace.scheduler.catalogue import Catalogue
+
+REMEMBERED_REFUSALS = 64
+
+
+class Desk:
+    def __init__(self, machine: Machine, catalogue: Catalogue) -> None:
+        self._machine, self._catalogue = machine, catalogue
+        self._requests: dict[Link, tuple[m.Submit | m.Cancel, Payload]] = {}
+        self._refusals: dict[int, str] = {}
+        """The jobs that were taken on, and then failed to load."""
+
+    def enter(self, link: Link, request: m.Submit | m.Cancel, payload: Payload) -> None:
+        self._requests[link] = (request, payload)
+
+    def leave(self, link: Link) -> None:
+        self._requests.pop(link, None)
+
+    def refuse(self, job: JobEntry, reason: str) -> None:
+        self._catalogue.discard(job.id)
+        self._refusals = dict([*self._refusals.items(), (job.id, reason)][-REMEMBERED_REFUSALS:])
+
+    def serve(self, placement: Placement) -> None:
+        for link, (request, packed) in list(self._requests.items()):
+            answer = (
+                self._cancel(request)
+                if isinstance(request, m.Cancel)
+                else self._submit(request, packed, placement)
+            )
+            if answer:
+                del self._requests[link]
+                self._machine.send(link, answer)
+
+    def _submit(self, request: m.Submit, packed: Payload, placement: Placement) -> m.Answer | None:
+        catalogue = self._catalogue
+        if request.job in self._refusals:
+            return m.Answer(self._refusals.pop(request.job))
+        if (job := catalogue.jobs.get(request.job)) is None:
+            refusal = catalogue.submit(request, packed, placement)
+            return m.Answer(refusal) if refusal else None
+        if (tally := self._tally_since(job)) is None:
+            return None
+        ids = {lane.id for lane in job.lanes}
+        if job.state != "running" or ids <= tally.heads.keys():
+            return m.Answer()
+        # A silent rank delays the job's first step, but need not keep the analyst waiting.
+        return m.Answer() if ids.isdisjoint(tally.loading) and not catalogue.has_started(job) else None
+
+    def _cancel(self, request: m.Cancel) -> m.Answer | None:
+        catalogue = self._catalogue
+        catalogue.cancel(request.job)
+        if (job := catalogue.jobs.get(request.job)) is None:
+            return m.Answer()
+        if not job.is_over or (tally := self._tally_since(job)) is None:
+            return None
+        if catalogue.run is None or job.run != catalogue.run.id:
+            return m.Answer()
+        notice = catalogue.admission.ledger.notice
+        # A silent rank still has the old contract, for the steps that it has voted for.
+        promised = [] if tally.adopted >= job.revision else notice.offers + notice.admitted
+        last_step = max([notice.reached - 1, tally.since - 1, *promised])
+        return m.Answer(last_step=last_step if last_step >= catalogue.run.first_step else None)
+
+    def _tally_since(self, job: JobEntry) -> Tally | None:
+        """The latest tally, if every worker and every rank that answers knows the job's present state."""
+        tally = self._catalogue.admission.tally
+        return tally if tally and tally.answered >= job.revision else None

@@ -1,0 +1,107 @@
+"""Each lane's track: when it starts, how far it has come, and which steps' pieces it still needs."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from tailrace.protocol.ledger import Ledger, Skip, Track
+from tailrace.protocol.placement import Head, JobEntry, Lane
+from tailrace.protocol.tally import Tally
+from tailrace.scheduler.budget import Budget
+from tailrace.scheduler.credit import active_lanes, kept_lags
+
+
+def start_jobs(ledger: Ledger, jobs: Sequence[JobEntry], tally: Tally) -> Ledger:
+    """Gives a track to each lane of the running jobs that every rank and every executor is ready for."""
+    notice, tracks = ledger.notice, dict(ledger.tracks)
+    for job in jobs:
+        ids = {lane.id for lane in job.lanes}
+        if job.state != "running" or not ids.isdisjoint(tracks) or tally.adopted < job.revision:
+            continue
+        if tally.ranks.active and not ids.isdisjoint(tally.loading):
+            continue
+        first = max(notice.reached, tally.since)
+        replaced = [
+            lane.id for old in jobs if old.id == job.replaces for lane in old.lanes if lane.id in tracks
+        ]
+        if replaced:  # Their keepers may publish any step that has been offered, without asking anybody.
+            first = max([first, *(step + 1 for step in notice.offers + notice.admitted)])
+            tracks |= {lane: replace(tracks[lane], end=min(first, tracks[lane].end)) for lane in replaced}
+        for lane in job.lanes:
+            tracks[lane.id] = _lease(Track(first, Head(first)), lane, ledger, notice.admitted)
+    return replace(ledger, tracks=tracks)
+
+
+def renew(ledger: Ledger, jobs: Sequence[JobEntry], tally: Tally, won: Sequence[int]) -> Ledger:
+    """Moves the heads on, leases the newly admitted steps, and ends the leases that are over."""
+    tracks = {}
+    for job in jobs:
+        for lane in job.lanes:
+            # A worker that has yet to hear of a job's end must not take the lane for one that never began.
+            if (track := ledger.tracks.get(lane.id)) is None or (
+                job.is_over and tally.revision >= job.revision
+            ):
+                continue
+            head = max(track.head, tally.heads.get(lane.id, track.head), key=lambda head: head.step)
+            track = _lease(track, lane, ledger, won)
+            committed = sum(step < head.step for step in track.leased)
+            over = job.is_over or head.step >= ledger.end_of(lane)
+            tracks[lane.id] = replace(
+                track,
+                head=head,
+                leased=[] if over else track.leased[max(0, committed - lane.depth) :],
+                skips=[skip for skip in track.skips if skip.stop > head.step],
+                suspended=track.suspended and lane.id in tally.stuck,
+            )
+    return replace(ledger, tracks=tracks)
+
+
+def summarise(ledger: Ledger, running: Sequence[JobEntry], budget: Budget, heard: int) -> Ledger:
+    """Brings the notice in line with the tracks. Every rank has the verdicts of the steps before `heard`."""
+    notice, tracks = ledger.notice, ledger.tracks
+    leased = {step for track in tracks.values() for step in track.leased}
+    uncommitted = {step for track in tracks.values() for step in track.uncommitted()}
+    # A rank that was given up may yet wake, and must not take an admitted step for a skipped one.
+    admitted = [step for step in notice.admitted if step in leased or step >= heard or notice.aborted]
+    withheld = {s: lanes for s, lanes in notice.withheld.items() if s in admitted or s in notice.offers}
+    low = min((track.head.step for track in tracks.values()), default=notice.reached)
+    notice = replace(
+        notice,
+        admitted=admitted,
+        withheld=withheld,
+        leased=sorted(leased),
+        uncommitted=sorted(uncommitted),
+        kept=_kept(ledger, running, budget),
+    )
+    return replace(ledger, notice=notice, skips=[skip for skip in ledger.skips if skip.stop > low])
+
+
+def with_skip(skips: Sequence[Skip], new: Skip, most: int) -> list[Skip]:
+    """Beyond the `most` reasons, the oldest steps share the next one's."""
+    if skips and skips[-1].reason == new.reason:
+        return [*skips[:-1], Skip(min(skips[-1].start, new.start), max(skips[-1].stop, new.stop), new.reason)]
+    if len(skips) >= most:
+        return [skips[1]._replace(start=skips[0].start), *skips[2:], new]
+    return [*skips, new]
+
+
+def _lease(track: Track, lane: Lane, ledger: Ledger, admitted: Sequence[int]) -> Track:
+    fresh = [
+        step
+        for step in admitted
+        if track.first <= step < track.end
+        and step in lane.steps
+        and lane.id not in ledger.notice.withheld.get(step, ())
+    ]
+    return replace(track, leased=sorted(track.leased + fresh)) if fresh else track
+
+
+def _kept(ledger: Ledger, running: Sequence[JobEntry], budget: Budget) -> list[int]:
+    """The top level's steps in progress, and its latest lags. A time window's backlog is too long."""
+    lanes = next(iter(active_lanes(ledger, running).values()), [])
+    if any(lane.stretch > 1 for lane in lanes):
+        return []
+    tracks = [ledger.tracks[lane.id] for lane in lanes if lane.id in ledger.tracks]
+    in_progress = {step for track in tracks for step in track.uncommitted()}
+    lagged = sorted({step for track in tracks for step in track.leased} - in_progress, reverse=True)
+    return sorted([*in_progress, *lagged[: kept_lags(lanes, budget)]])

@@ -1,0 +1,67 @@
+"""What the workers' reports on a sealed epoch add up to. These functions change nothing."""
+
+from collections.abc import Mapping, Set
+from operator import attrgetter
+
+from msgspec.structs import replace
+
+from tailrace.protocol.ledger import Ledger
+from tailrace.protocol.messages import Report
+from tailrace.protocol.placement import FORFEIT, Head, Lane, Placement
+
+_step = attrgetter("step")
+
+
+def age(placement: Placement, ledger: Ledger) -> tuple[bool, int, int, int]:
+    """Orders what workers know, oldest first."""
+    return bool(placement.run), placement.epoch, placement.revision, ledger.notice.serial
+
+
+def newest(reports: Mapping[str, Report]) -> tuple[str, Placement, Ledger]:
+    """The latest placement, a worker that has its documents, and the latest ledger of its epoch.
+
+    Changes of the jobs and ledgers travel by different paths, so the two may come from different workers.
+    """
+    worker = max(reports, key=lambda name: age(reports[name].placement, reports[name].ledger))
+    placement = reports[worker].placement
+    ledgers = (report.ledger for report in reports.values() if report.placement.epoch == placement.epoch)
+    return worker, placement, max(ledgers, key=lambda ledger: ledger.notice.serial)
+
+
+def lacks_witnesses(placement: Placement, reported: Set[str], *, inherited: bool) -> bool:
+    """Whether there may be results or verdicts that no reporting worker knows of."""
+    members = placement.members
+    lanes = [lane for job in placement.jobs if not job.is_over for lane in job.lanes]
+    here = [[members[keeper].id in reported for keeper in lane.keepers] for lane in lanes]
+    if inherited and lanes:
+        # Under an earlier scheduler the missing workers could have gone on by themselves. And steps can
+        # be admitted without a worker that has no rank, since it has no votes to pass on.
+        voters = {members[primary].id for primary in placement.primaries}
+        if not any(map(all, here)) or voters.isdisjoint(reported):
+            return True
+    return not all(map(any, here))
+
+
+def resumed(
+    lane: Lane, before: Placement, reports: Mapping[str, Report], ledger: Ledger, outdated: bool
+) -> Lane:
+    """Resumes after the last record that every surviving keeper holds, as an analyst may have seen it.
+
+    A record that one of them lacks was never visible. Building on it would rest on a single copy.
+    """
+    track = ledger.tracks.get(lane.id)
+    if lane.span:
+        return lane
+    committed = max(lane.resume, track.head if track else Head(), key=_step)
+    held = [
+        report.heads.get(lane.id, Head()) if report.placement.epoch == before.epoch else Head()
+        for keeper in lane.keepers
+        if (report := reports.get(before.members[keeper].id))
+    ]
+    resume = max(committed, min(held, key=_step, default=committed), key=_step)
+    if held and not outdated:
+        return replace(lane, resume=resume)
+    if track is None:
+        return lane
+    forfeited = 1 + max([ledger.notice.reached, *ledger.notice.offers, *ledger.notice.admitted])
+    return replace(lane, resume=Head(resume.step, FORFEIT), forfeited=forfeited)

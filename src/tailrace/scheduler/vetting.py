@@ -1,0 +1,61 @@
+"""Checking a submitted job against the run, so that no document can upset the scheduler or a store."""
+
+import zlib
+
+import msgspec
+
+from tailrace.protocol import documents
+from tailrace.protocol.arrays import Layout
+from tailrace.protocol.documents import Run
+from tailrace.protocol.jobs import FOREVER, KEEPER, AnalysisSpec, JobSpec, Read
+from tailrace.protocol.machine import Payload
+
+MAX_ANALYSES = 1024
+MAX_FIGURE = 1 << 60
+
+
+def open_job(packed: Payload, run: Run | None) -> JobSpec | str:
+    """The job, or why it cannot be one of this run's."""
+    try:
+        spec = documents.unpack(packed, JobSpec)
+    except (zlib.error, msgspec.DecodeError, UnicodeDecodeError) as error:
+        return f"its document cannot be read: {error}"
+    if run is None or spec.run != run.id:
+        return "its arrays belong to a run that has ended. Get them again with client.array()."
+    if not 0 < len(spec.analyses) <= MAX_ANALYSES:
+        return f"it has {len(spec.analyses):,} analyses, and a job takes from 1 to {MAX_ANALYSES:,}."
+    if not 0 <= spec.read_bytes < MAX_FIGURE or not all(_fits(each, run) for each in spec.analyses):
+        return "its document does not fit the run's arrays."
+    return spec
+
+
+def _fits(analysis: AnalysisSpec, run: Run) -> bool:
+    steps, program = analysis.steps, analysis.program
+    figures = [steps.start, steps.stride - 1, analysis.depth, analysis.stretch - 1]
+    figures += [*analysis.state_bytes.values(), *analysis.scratch_bytes.values()]
+    homes = {*analysis.homes, *analysis.state_bytes, *analysis.scratch_bytes}
+    return (
+        all(0 <= figure < MAX_FIGURE for figure in figures)
+        and 0 <= steps.stop <= FOREVER
+        and all(KEEPER <= home < run.size for home in homes)
+        and program.tasks.keys() == program.uses.keys()
+        and program.shared.keys() >= {number for numbers in program.uses.values() for number in numbers}
+        and all(
+            _is_inside(read, run.layouts.get(read.array), rank)
+            for rank, reads in analysis.reads.items()
+            for read in reads
+        )
+        and all(0 <= rank < run.size for rank in analysis.reads)
+    )
+
+
+def _is_inside(read: Read, layout: Layout | None, rank: int) -> bool:
+    block = layout.blocks.get(rank) if layout else None
+    return (
+        block is not None
+        and len(block) == len(read.box)
+        and all(
+            low <= start < stop <= high and 0 < stride < MAX_FIGURE
+            for (start, stop, stride), (low, high, _) in zip(read.box, block, strict=True)
+        )
+    )

@@ -1,0 +1,82 @@
+"""What a primary knows of each of its ranks, and the tally that adds up to."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from tailrace.protocol import messages as m
+from tailrace.protocol.jobs import FOREVER
+from tailrace.protocol.machine import Link
+from tailrace.protocol.tally import NO_REVISION, Attendance, Tally, some_ranks
+from tailrace.protocol.timeouts import TIMEOUTS
+
+
+@dataclass(slots=True)
+class Seat:
+    link: Link | None = None
+    """The lifeline on which the rank has its assignment."""
+    silent_ticks: int = 0
+    severed: bool = False
+    """It has no lifeline here, and its machine has closed one."""
+    dead_ticks: int = 0
+    """For how long the standby has borne that out."""
+    standing: m.Standing | None = None
+    """From this epoch."""
+    farewell: m.Copy | None = None
+    gone: bool = False
+    """The run is being ended without it, so whatever it brings now comes too late."""
+    reached: int = 0
+    """How many steps its copies here bear witness to. They outlive an epoch, and the rank."""
+    to_secure: set[m.Key] = field(default_factory=set)
+
+    @property
+    def has_left(self) -> bool:
+        return self.farewell is not None or self.gone
+
+    def cannot_supply(self, step: int) -> bool:
+        standing = self.standing
+        return self.has_left or bool(
+            standing and 0 <= step < standing.position and step not in standing.holding
+        )
+
+
+def count_votes(seats: Mapping[int, Seat], offers: frozenset[int]) -> Tally:
+    yes, no = offers, frozenset[int]()
+    reached, low, since, stall_s, answered, adopted = 0, FOREVER, 0, 0.0, FOREVER, FOREVER
+    putting = active = left = False
+    failure = ""
+    for seat in seats.values():
+        standing, reached = seat.standing, max(reached, seat.reached)
+        if standing:
+            reached, stall_s = max(reached, standing.position), max(stall_s, standing.stall_s)
+            failure = failure or standing.failure
+        if seat.farewell:
+            reached, failure = max(reached, seat.farewell.key.step), failure or seat.farewell.failure
+        if seat.has_left:
+            yes, left = frozenset(), True
+            continue
+        active = True
+        own = standing.adopted if standing and seat.link is not None else NO_REVISION
+        adopted = min(adopted, own)
+        if seat.silent_ticks < TIMEOUTS.failover:
+            answered = min(answered, own)
+        if standing:
+            yes, no, low = yes & standing.yes, no | standing.no, min(low, standing.low)
+            since = max(since, standing.since)
+            putting = putting or standing.phase is m.RankPhase.PUTTING
+            left = left or standing.phase is m.RankPhase.OVERDUE
+        else:
+            yes, low, putting = frozenset(), 0, True
+    missing = {rank: seat for rank, seat in seats.items() if seat.farewell is None}
+    severed = some_ranks({rank for rank, seat in missing.items() if seat.severed})
+    gone = some_ranks({rank for rank, seat in missing.items() if seat.gone})
+    return Tally(
+        reached=reached,
+        low=low,
+        yes=yes if seats else None,
+        no=no & offers,
+        answered=answered,
+        adopted=adopted,
+        since=since,
+        ranks=Attendance(putting, active, left, severed, gone, failure),
+        stall_s=stall_s,
+    )

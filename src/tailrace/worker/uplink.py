@@ -1,0 +1,44 @@
+"""A worker's link to the scheduler."""
+
+from tailrace.protocol.machine import SCHEDULER, Link, Machine, Message
+from tailrace.protocol.messages import Enlist
+from tailrace.protocol.timeouts import TIMEOUTS
+
+
+class Uplink:
+    def __init__(self, machine: Machine) -> None:
+        self.link: Link | None = None
+        self.adrift_ticks = 0
+        """Since the worker last ran an epoch with a scheduler that had answered it."""
+        self._machine = machine
+        self._answered = False
+        self._dial_at = 0
+        self._told: list[Message] = []
+
+    def dial_if_due(self, enlist: Enlist) -> None:
+        if self.link is None and self._machine.ticks >= self._dial_at:
+            self.link = self._machine.dial(SCHEDULER)
+            self.tell(enlist)
+
+    def heard(self) -> None:
+        self._answered = True
+
+    def closed(self) -> None:
+        self.link, self._answered, self._told = None, False, []
+        self._dial_at = self._machine.ticks + TIMEOUTS.retry
+
+    def watch(self, running: bool) -> None:
+        self.adrift_ticks = 0 if running and self._answered else self.adrift_ticks + 1
+
+    def tell(self, message: Message) -> None:
+        if self.link is not None:
+            self._machine.send(self.link, message)
+
+    def tell_once(self, message: Message) -> None:
+        """Sends the message unless it has gone out on this link, in this epoch."""
+        if self.link is not None and message not in self._told:
+            self._told.append(message)
+            self.tell(message)
+
+    def forget_told(self) -> None:
+        self._told = []

@@ -1,0 +1,109 @@
+"""What must hold inside the state machines after every event, whatever the faults."""
+
+from collections import defaultdict
+
+from tailrace.bridge.machine import Rank
+from tailrace.protocol import memory
+from tailrace.protocol.messages import Kind
+from tailrace.scheduler.machine import Scheduler
+from tailrace.worker.machine import Store
+from tests.checker.judge import Violation
+
+
+class Invariants:
+    def __init__(self, cluster, simulation, storm):
+        self.violations = []
+        self.unknown_verdicts = False
+        self._cluster, self._simulation, self._storm = cluster, simulation, storm
+        self._holders = defaultdict(set)
+        """By step and rank: the workers that have ever held a tile of it, twice if one had no standby."""
+        self._committed = {}
+        """By lane: the furthest that any keeper has committed."""
+        self._judged = [0] * simulation.size
+        self._heads = {}
+        self._checks = {Rank: self._check_rank, Store: self._check_store, Scheduler: self._check_scheduler}
+        cluster.world.check = self._check
+
+    def _check(self, node):
+        if check := self._checks.get(type(node.machine)):
+            check(node.machine)
+
+    def _require(self, holds, promise, step, what):
+        if not holds and len(self.violations) < 10:
+            self.violations.append(Violation(promise, step, f"at {self._cluster.world.now:.3f} s, {what}"))
+
+    def _check_rank(self, machine):
+        rank = machine.join.rank
+        if enrolment := machine.enrolment:
+            buffers = enrolment.buffers
+            self._require(
+                min(buffers.reserved, default=machine.position) >= machine.position,
+                "bounded",
+                None,
+                "a buffer is reserved for a past step",
+            )
+            self._require(
+                len(machine.outbox.held()) + len(buffers.reserved) <= 64,
+                "bounded",
+                None,
+                "a rank holds too many steps",
+            )
+        receipts = self._simulation.receipts[rank]
+        while self._judged[rank] < len(receipts):
+            receipt, _ = receipts[self._judged[rank]]
+            if receipt.status == "pending" and receipt.step in machine.outbox.parcels:
+                break
+            self._judged[rank] += 1
+            if receipt.status == "accepted" and receipt.nbytes:
+                self._check_accepted(receipt.step, rank)
+
+    def _check_accepted(self, step, rank):
+        """It no longer needs its rank: two workers have had it, or the lasting job has committed it."""
+        lanes = self._cluster.scheduler.machine.placement.lanes()
+        waiting = [
+            lane
+            for lane, (head, reads) in self._committed.items()
+            if lane < 200 and lane in lanes and not lanes[lane].span and head <= step
+            if step in lanes[lane].steps and rank in reads and len(self._holders[step, rank]) < 2
+        ]
+        self._require(
+            self._storm or not waiting,
+            "saved",
+            step,
+            f"rank {rank} was told accepted before lanes {waiting} were safe",
+        )
+
+    def _check_store(self, store):
+        view, size_bytes = store.view, 0
+        for key, item in store._replicas.items.items():
+            if key.kind is Kind.PIECE and key.step >= 0:
+                size_bytes += len(item.payload)
+                self._holders[key.step, key.home].add(store.member.id)
+                if view.serving and view.placement.standbys[view.me] == view.me:
+                    self._holders[key.step, key.home].add("alone")
+        for lane, keeper in store._keepers.items():
+            if keeper.committed and lane in view.analyses:
+                head = max(keeper.committed.step, self._committed.get(lane, (0,))[0])
+                self._committed[lane] = (head, view.analyses[lane].spec.reads)
+        if store.running and view.serving and view.ledger.complete and not self._storm:
+            room_bytes = memory.divide(view.workers[view.me].memory_limit_bytes).data_bytes
+            self._require(
+                size_bytes <= room_bytes, "bounded", None, f"a store holds {size_bytes} bytes of pieces"
+            )
+
+    def _check_scheduler(self, scheduler):
+        ledger = scheduler.catalogue.admission.ledger
+        notice = ledger.notice
+        self.unknown_verdicts = self.unknown_verdicts or notice.unknown_before > 0
+        self._require(
+            set(notice.offers).isdisjoint(notice.admitted), "bounded", None, "an admitted step is on offer"
+        )
+        self._require(
+            set(notice.leased) <= set(notice.admitted), "saved", None, "a leased step is not admitted"
+        )
+        if not scheduler.epochs:  # It is still learning from the workers.
+            return
+        for lane, track in ledger.tracks.items():
+            before = self._heads.get((scheduler, lane), 0)
+            self._require(self._storm or track.head.step >= before, "whole", before, f"lane {lane} went back")
+            self._heads[scheduler, lane] = track.head.step
