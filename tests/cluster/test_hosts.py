@@ -51,7 +51,9 @@ def test_halves_on_every_step_and_the_whole_on_some(cluster, client):
 
 
 def test_a_large_job_after_a_small_one_starts_soon_and_within_buffer_bytes(cluster, client):
-    bridge, arrays = lone_rank(cluster, 250_000, buffer_bytes=4_000_000)
+    bridge, arrays = lone_rank(
+        cluster, 250_000, buffer_bytes=4_000_160
+    )  # Four times the array and the probe.
     with bridge:
         x = client.array("x")
         client.submit({"probe": x[:, :10].sum(axis=1)})
@@ -62,7 +64,7 @@ def test_a_large_job_after_a_small_one_starts_soon_and_within_buffer_bytes(clust
         for _ in range(8):
             assert bridge.wait_for_analysis(30)
             assert bridge.put(arrays).wait(30) == "accepted"
-            assert bridge.statistics().buffer_bytes <= 4_000_000
+            assert bridge.statistics().buffer_bytes <= 4_000_160
     assert values(published(job)["sum"])[-4:] == [250_000] * 4
 
 

@@ -20,7 +20,7 @@ class Invariants:
         self._committed = {}
         """By lane: the furthest that any keeper has committed."""
         self._judged = [0] * simulation.size
-        self._heads = {}
+        self._heads, self._cancelled = {}, set()
         self._checks = {Rank: self._check_rank, Store: self._check_store, Scheduler: self._check_scheduler}
         cluster.world.check = self._check
 
@@ -63,7 +63,7 @@ class Invariants:
         waiting = [
             lane
             for lane, (head, reads) in self._committed.items()
-            if lane < 200 and lane in lanes and not lanes[lane].span and head <= step
+            if lane < 200 and lane in lanes and lane not in self._cancelled and head <= step
             if step in lanes[lane].steps and rank in reads and len(self._holders[step, rank]) < 2
         ]
         self._require(
@@ -100,6 +100,9 @@ class Invariants:
         )
         self._require(
             set(notice.leased) <= set(notice.admitted), "saved", None, "a leased step is not admitted"
+        )
+        self._cancelled.update(
+            n.id for job in scheduler.placement.jobs if job.state != "running" for n in job.lanes
         )
         if not scheduler.epochs:  # It is still learning from the workers.
             return

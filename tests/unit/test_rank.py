@@ -26,7 +26,7 @@ def piece(step):
 
 
 def admitted(*steps, **changes):
-    lists = dict.fromkeys(("admitted", "leased", "uncommitted", "kept"), list(steps))
+    lists = {name: list(steps) for name in ("admitted", "leased", "uncommitted", "kept")}
     return Notice(**lists | changes)
 
 

@@ -8,7 +8,7 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tailrace.net import connection, frames
+from tailrace.net import frames
 from tailrace.protocol import memory
 from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import KEEPER, Steps
@@ -57,7 +57,7 @@ class Worker:
         first = self.ledger.tracks[lane].head.step
         for step in range(first, first + count):
             record = m.Record(step, Head(step + 1), "ok", "", step / 2)
-            payload = connection.allocate(None, len(value))
+            payload = frames.allocate(None, len(value))
             payload[:] = value
             self.add(m.Copy(m.Key(m.Kind.RESULT, step, KEEPER, lane), record=record), payload)
             if commit:
