@@ -15,9 +15,12 @@ PATIENCE_S = 180.0
 
 
 def count_traffic(client: tailrace.Client, out: Path, period_s: float) -> None:
-    """Each reading adds two messages and about 140 bytes to what it counts."""
+    """Each reading adds two messages and about 140 bytes to what it counts. The status adds none."""
     while True:
         notes.write(out / "scheduler.notes", **asdict(client.scheduler_statistics()))
+        status = client.status()
+        ranks = {worker.name: worker.ranks for worker in status.workers}
+        notes.write(out / "status.notes", state=status.state, bottleneck=status.bottleneck, ranks=ranks)
         time.sleep(period_s)
 
 
