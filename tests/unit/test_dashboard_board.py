@@ -14,14 +14,14 @@ from tailrace.dashboard.metrics import SnapshotCollector
 from tailrace.dashboard.sheets import View
 from tailrace.dashboard.snapshots import STRIP_STEPS
 from tailrace.protocol.jobs import Steps
-from tailrace.protocol.status import AnalysisStatus, JobStatus, RunStatus, Status
+from tailrace.protocol.status import AnalysisStatus, JobStatus, RunStatus, Silence, Status
 
 
 class Room:
     """A board that watches a run with one job, of one analysis."""
 
     def __init__(self, published=0):
-        self.now = 0.0
+        self.now, self.news = 0.0, {}
         self.board = board.Board(self.now)
         self.run = RunStatus(
             id="run",
@@ -50,7 +50,7 @@ class Room:
         if scheduler_answers:
             self.board.scheduler_heard_at = self.now
         status = Status(state="healthy", epoch=1, waiting_for="", run=self.run, jobs=[self.job], workers=[])
-        return self.board.update(status, self.now)
+        return self.board.update(replace(status, **self.news), self.now)
 
     def put(self, value=None, status="ok", interval_s=1, publish=True):
         run, skipped = self.run, status == "skipped"
@@ -226,9 +226,28 @@ def test_a_restart_hides_the_steps_that_it_goes_back_over():
     room = Room()
     for peak in 1, 11, 12, 15, 1, 11:
         room.put(alert(peak))
-    room.run = replace(room.run, id="second", step=3)
+    room.run = replace(room.run, id="second", step=3, first_step=3)
     room.job = replace(room.job, run="second")
+    room.put(publish=False)
+    assert room.snapshot.banner.detail.endswith("(as of step 5; it is warming up again)")
     room.publish(3, alert(2))
     sheet, (stretch,) = room.sheet(), room.snapshot.alerts
     assert (sheet.restarts, sheet.step, sheet.plots[0].lines[0].values.tolist()) == ([3], 3, [1, 11, 12, 2])
     assert (stretch.first_step, stretch.latest.step, stretch.worst.peak) == (1, 2, "12")
+
+
+def test_the_bottleneck_silence_and_a_suspended_alert_are_named():
+    room = Room()
+    room.put(alert(1))
+    room.news = {"state": "overloaded", "bottleneck": "memory on node7"}
+    room.job = replace(room.job, analyses=[replace(room.job.analyses[0], suspended=True)])
+    room.wait(1)
+    assert (room.snapshot.cluster.tone, room.snapshot.cluster.detail) == ("warning", "memory on node7")
+    assert room.states[1] == "Alerts unknown" and "hangs" in room.snapshot.banner.detail
+    room.news = {"silent": [Silence("rank", "3", 4), Silence("rank", "17", 9), Silence("worker", "w", 2)]}
+    room.wait(8)
+    assert room.snapshot.run.detail == "No step for 9 s; rank 17 and 1 more silent for 9 s"
+    assert (room.snapshot.cluster.tone, room.snapshot.cluster.detail) == (
+        "warning",
+        "worker w silent for 2 s",
+    )

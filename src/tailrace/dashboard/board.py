@@ -9,7 +9,6 @@ from tailrace.client import Result
 from tailrace.dashboard import conditions, plots
 from tailrace.dashboard.alerts import Stretch
 from tailrace.dashboard.conditions import Condition, Watch
-from tailrace.dashboard.figures import latest_jobs
 from tailrace.dashboard.history import MOST_FRAMES, Series
 from tailrace.dashboard.pace import Pace
 from tailrace.dashboard.panel import Panel
@@ -38,7 +37,7 @@ class Board:
         self.workers_heard_at = self.scheduler_heard_at = now
         # Starting from the clock keeps versions and keys apart when the server restarts under an open page.
         self._version = time.time_ns() // 1000
-        self._jobs: dict[object, _Job] = {}
+        self._jobs: dict[int, _Job] = {}
         self._pace: Pace | None = None
         self._departed: list[str] = []
         self._strips: defaultdict[str, Strip] = defaultdict(Strip)
@@ -51,8 +50,8 @@ class Board:
         over = bool(run and run.state != "running" and all(panel.ended for panel in self._panels()))
         return over or not self._workers_answer(now)
 
-    def update(self, status: Status, now: float) -> dict[str, list[Panel]]:
-        """Takes a new status, and returns the panels of the jobs that it shows for the first time."""
+    def update(self, status: Status, now: float) -> dict[int, list[Panel]]:
+        """Takes a new status, and returns by job id the panels that it shows for the first time."""
         earlier, self.status, self.workers_heard_at = self.status, status, now
         known = self._departed + [worker.name for worker in (earlier or status).workers]
         present = {worker.name for worker in status.workers}
@@ -65,6 +64,8 @@ class Board:
                 self._stalls.append(run.step - 1, None, run.stall_s * 1000)
         elif run:
             self._pace = Pace(run, now, watched_from_start=earlier is not None)
+            for panel in self._panels():
+                panel.expect_run(run.id, run.first_step)
             self._departed, self._stalls = [], Series()
             self._strips = defaultdict(Strip, {run.id: self._strips[run.id]})
         return self._update_jobs(status)
@@ -93,7 +94,7 @@ class Board:
         # A job whose name has been used again is replaced, and so no longer counts for the banner.
         current = {job.status.name: job for job in self._jobs.values()}
         jobs, views, watches = [], [], []
-        for job in self._jobs.values():
+        for job in sorted(self._jobs.values(), key=lambda job: -job.status.priority):
             waits_s = [self._waited_s(panel, job, now) for panel in job.panels]
             jobs.append(_job_view(job, waits_s))
             for panel, waited_s in zip(job.panels, waits_s, strict=True):
@@ -130,26 +131,25 @@ class Board:
         panels = {panel.key: panel for panel in self._panels()}
         return compose(panels[key], view, [panel for panel in panels.values() if panel.alerts])
 
-    def _update_jobs(self, status: Status) -> dict[str, list[Panel]]:
-        # A cancelled job's name can be used again, and then only the first step tells the two apart.
-        listed: dict[object, JobStatus] = {
-            (job.run, job.name, job.first_step): job
+    def _update_jobs(self, status: Status) -> dict[int, list[Panel]]:
+        """A job that has stopped stays on the board until the next run begins."""
+        listed = {
+            job.id: job
             for job in status.jobs
-            if job.first_step is not None and (not status.run or job.run == status.run.id)
+            if job.state in ("starting", "running") or not status.run or job.run == status.run.id
         }
         for gone in self._jobs.keys() - listed.keys():
             for panel in self._jobs.pop(gone).panels:
                 panel.dropped = True
         fresh = {}
-        for key, job in listed.items():
-            if key in self._jobs:
-                self._jobs[key].status = job
-            elif latest_jobs(status)[job.name] is job:
-                fresh[job.name] = [
+        for job in listed.values():
+            shown = self._jobs.setdefault(job.id, _Job(job, []))
+            shown.status = job
+            if job.first_step is not None and job.analyses and not shown.panels:
+                fresh[job.id] = shown.panels = [
                     Panel(str(self._tick()), job.name, analysis.name, analysis.steps, analysis.committed)
                     for analysis in job.analyses
                 ]
-                self._jobs[key] = _Job(job, fresh[job.name])
         return fresh
 
     def _make_room(self, grown: Panel) -> None:

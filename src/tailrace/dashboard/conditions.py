@@ -44,8 +44,12 @@ def of_cluster(status: Status | None, workers_answer: bool, scheduler_answers: b
         return Condition("connecting", "neutral")
     serving = sum(worker.state == "serving" for worker in status.workers)
     detail = f"{serving} of {counted(len(status.workers), 'worker')} serving"
-    if status.state != "healthy" and status.waiting_for:
+    if status.state == "overloaded":
+        detail = status.bottleneck or detail
+    elif status.state != "healthy" and status.waiting_for:
         detail = f"Waiting for {status.waiting_for}"
+    if status.state == "healthy" and (silent := _silent(status, "worker")):
+        return Condition("waiting", "warning", silent)
     return Condition(status.state, "good" if status.state == "healthy" else "warning", detail)
 
 
@@ -62,7 +66,8 @@ def of_run(status: Status | None, pace: Pace | None, workers_answer: bool, now: 
     if not pace.has_stepped and not run.accepted + run.skipped:
         return Condition("starting", "neutral", f"No step yet after {age}")
     if pace.age_s(now) > pace.patience_s:
-        return Condition("stalled", "bad", f"No step for {'' if pace.has_stepped else 'at least '}{age}")
+        overdue = f"No step for {'' if pace.has_stepped else 'at least '}{age}"
+        return Condition("stalled", "bad", "; ".join(filter(None, [overdue, _silent(status, "rank")])))
     if not pace.has_stepped:
         return Condition("unknown", "neutral", f"No step in the {age} watched so far")
     skipped, steps = pace.recent_skips
@@ -83,7 +88,7 @@ def of_analysis(
         return Condition(state, "neutral", detail + " while firing" * bool(firing))
     if panel.is_catching_up(job.first_step or 0):
         return Condition("unknown", "warning", "reading earlier results")
-    doubt = _doubt(panel, run, waited_s, patience_s)
+    doubt = _doubt(panel, job, run, waited_s, patience_s)
     if firing:
         since = f"since step {firing.first_step}{' or earlier' * firing.maybe_earlier}"
         found = firing.latest
@@ -129,8 +134,21 @@ def banner(watches: list[Watch], cluster: Condition, run: RunStatus | None) -> C
     return Condition("No alert is watching", "neutral")
 
 
-def _doubt(panel: Panel, run: Condition, waited_s: float, patience_s: float) -> Condition | None:
+def _silent(status: Status, role: str) -> str:
+    """The workers or the ranks that have not been heard lately, in words."""
+    silent = sorted((each for each in status.silent if each.role == role), key=lambda each: -each.seconds)
+    if not silent:
+        return ""
+    others = f" and {len(silent) - 1} more" if len(silent) > 1 else ""
+    return f"{role} {silent[0].name}{others} silent for {duration(silent[0].seconds)}"
+
+
+def _doubt(
+    panel: Panel, job: JobStatus, run: Condition, waited_s: float, patience_s: float
+) -> Condition | None:
     """Why the analysis may not know what the simulation is doing now. None if it does."""
+    if any(each.suspended for each in job.analyses if each.name == panel.analysis):
+        return Condition("suspended", "warning", "it hangs, and is given no new steps")
     if panel.failing:
         return Condition("failing", "warning", "it is failing")
     if run.state in ("stalled", "unknown"):

@@ -84,18 +84,18 @@ class Monitor:
         status = self._client.status()
         with self._lock:
             fresh = self._board.update(status, time.monotonic())
-        for name, panels in fresh.items():
-            _start(self._attach, name, panels, status.run.arrays if status.run else [])
+        for job_id, panels in fresh.items():
+            _start(self._attach, job_id, panels, status.run.arrays if status.run else [])
 
-    def _attach(self, name: str, panels: list[Panel], arrays: list[ArrayStatus]) -> None:
+    def _attach(self, job_id: int, panels: list[Panel], arrays: list[ArrayStatus]) -> None:
         """Finding a job takes the scheduler, whose absence must not hold up the status."""
         while self._wanted(panels[0]):
             try:
-                job = self._client.job(name)
+                job = {job.id: job for job in self._client.jobs()}[job_id]
                 for panel, spec in zip(panels, job.spec.analyses, strict=True):
                     panel.legend = _legend(spec, arrays)
             except TROUBLE as error:
-                log.debug("Cannot open job %r: %s", name, error)
+                log.debug("Cannot open job %r: %s", panels[0].job, error)
                 self._closed.wait(1)
             else:
                 for panel in panels:

@@ -46,14 +46,22 @@ class Panel:
         self.series: dict[str, Series] = {}
         self._after_gap = False
         self._run: str | None = None
+        self._resumes_at: int | None = None
+        """The first step of a new run from which no result has come yet."""
 
     @property
     def latest(self) -> Frame | None:
         return self.reel.frames[-1] if self.reel.frames else None
 
+    def expect_run(self, run: str, first_step: int) -> None:
+        """A new run has begun. What the analysis found in the last one says nothing of it."""
+        if self._run not in (None, run):
+            self._resumes_at, self.interrupted = first_step, True
+
     def next_step(self, first_step: int) -> int | None:
         """The step whose result is due next, in a job that began at `first_step`."""
-        due = self._steps.between(first_step if self.step is None else self.step + 1)
+        start = first_step if self.step is None else self.step + 1
+        due = self._steps.between(start if self._resumes_at is None else self._resumes_at)
         return due[0] if due and not self.ended else None
 
     def is_catching_up(self, first_step: int) -> bool:
@@ -98,7 +106,7 @@ class Panel:
         self.restarts.append(step)
         self.known_from = min(self.known_from, step)
         self.statuses.clear()
-        self.interrupted = True
+        self._resumes_at, self.interrupted = None, True
         self.reel.forget_from(step)
         for series in self.series.values():
             series.forget_from(step)

@@ -75,8 +75,9 @@ export function showPanels(panels) {
     card.box.remove();
     cards.delete(key);
   }
-  for (const panel of panels) {
+  for (const [place, panel] of panels.entries()) {
     if (!cards.has(panel.key)) cards.set(panel.key, new Card(panel));
+    cards.get(panel.key).box.style.order = place;
     cards.get(panel.key).show(panel);
   }
 }

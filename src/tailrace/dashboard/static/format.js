@@ -18,3 +18,5 @@ export const named = ({ job, analysis }) => `${job} / ${analysis}`;
 export const axisLabel = ({ name, units }) => (units ? `${name} (${units})` : name);
 export const moment = (step, time) =>
   `step ${step}${Number.isFinite(time) ? ` · t = ${number(time, 6)}` : ""}`;
+export const clock = (unixS) =>
+  new Date(unixS * 1000).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });

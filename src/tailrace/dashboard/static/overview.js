@@ -1,15 +1,25 @@
 // Everything but the cards: the banner, the states, the strip of steps and the tables.
 
 import { byId, children, fillTable, showCondition, write } from "./dom.js";
-import { count, counted, named, number, percent, size } from "./format.js";
+import { clock, count, counted, named, number, percent, size } from "./format.js";
 import { goTo, view } from "./view.js";
 
 const STRIP_CELLS = 200;
 const LISTED_WORKERS = 6;
-const TONES = { running: "good", serving: "good", benched: "warning", unreachable: "bad", gone: "bad" };
+const TONES = {
+  running: "good",
+  serving: "good",
+  benched: "warning",
+  silent: "warning",
+  unreachable: "bad",
+  gone: "bad",
+};
 const VERDICTS = { partly: "skipped for some jobs" };
 
-const stateCell = (state) => ({ text: state, className: `state ${TONES[state] ?? "neutral"}` });
+const stateCell = (state, seconds) => ({
+  text: seconds ? `${state} ${Math.round(seconds)} s` : state,
+  className: `state ${TONES[state] ?? "neutral"}`,
+});
 
 export function showStates({ banner, cluster, run }) {
   showCondition(byId("alarm-state"), byId("alarm-detail"), banner);
@@ -23,7 +33,8 @@ export function showStates({ banner, cluster, run }) {
 export function showFlow({ status, counts, verdicts, skip_reason }) {
   const run = status?.run;
   const arrays = run?.arrays.map((array) => `${array.name} ${array.shape.join("×")}`).join(", ");
-  write(byId("run"), run ? `run ${run.id} · ${counted(run.ranks, "rank")} · ${arrays}` : "");
+  write(byId("run"), run ? `run of ${clock(run.started)} · ${counted(run.ranks, "rank")} · ${arrays}` : "");
+  byId("run").title = run ? `run ${run.id}` : "";
   ["steps", "accepted", "skipped"].forEach((id, place) => write(byId(id), count(counts[place])));
   byId("skipped").className = counts.at(-1) ? "warning" : "";
   children(byId("strip"), STRIP_CELLS, "i").forEach((cell, place) => {
@@ -61,17 +72,18 @@ export function showAlerts({ alerts, panels }) {
   write(byId("alerts-note"), `${gap} ${rows.length ? "" : none}`.trim());
 }
 
-export function showJobs({ jobs }) {
+export function showJobs({ jobs, status }) {
   const rows = jobs.map(({ status: job, share, delay_s }) => ({
     cells: [
       { text: job.name, className: `state ${TONES[job.state] ?? "neutral"}` },
-      String(job.priority ?? 0),
+      String(job.priority),
       share === null ? "" : { text: percent(share), share, className: share < 1 ? "warning" : "" },
       delay_s === null ? job.state : `${number(Math.round(delay_s * 10) / 10, 3)} s`,
       { text: `${size(job.contract_bytes)} · ${percent(job.contract_share)}`, share: job.contract_share },
     ],
   }));
   fillTable(byId("jobs"), rows);
+  write(byId("bottleneck"), status?.bottleneck ? `Bottleneck: ${status.bottleneck}` : "");
   write(byId("jobs-note"), rows.length ? "" : "No job has been submitted.");
 }
 
@@ -79,7 +91,12 @@ export function showJobs({ jobs }) {
 export function showWorkers({ status, departed }) {
   const fullness = (worker) => worker.memory_bytes / worker.memory_limit_bytes || 0;
   const memory = (worker) => `${size(worker.memory_bytes)} of ${size(worker.memory_limit_bytes)}`;
-  const workers = [...(status?.workers ?? []), ...departed.map((name) => ({ name, state: "gone" }))];
+  const silences = (status?.silent ?? []).filter((silence) => silence.role === "worker");
+  const silentS = new Map(silences.map((silence) => [silence.name, silence.seconds]));
+  const present = (status?.workers ?? []).map((worker) =>
+    silentS.has(worker.name) && worker.state === "serving" ? { ...worker, state: "silent" } : worker,
+  );
+  const workers = [...present, ...departed.map((name) => ({ name, state: "gone" }))];
   const troubled = workers.filter((worker) => worker.state !== "serving");
   const serving = workers.filter((worker) => worker.state === "serving");
   const isMany = workers.length > LISTED_WORKERS;
@@ -94,7 +111,7 @@ export function showWorkers({ status, departed }) {
     className: worker.state,
     cells: [
       worker.name,
-      stateCell(worker.state),
+      stateCell(worker.state, silentS.get(worker.name)),
       String(worker.ranks ?? ""),
       worker.memory_bytes ? { text: memory(worker), share: fullness(worker) } : "",
     ],
