@@ -30,7 +30,9 @@ def test_the_demo_analyses_a_real_run_and_leaves_nothing_behind():
         assert demo.wait() == 0
         assert demo.family() == []
         expect(page.locator("#alarm.neutral")).to_contain_text("server has stopped")
+        page_jobs = [row.split("\t")[:2] for row in page.locator("#jobs tbody tr").all_inner_texts()]
     fields = solve(1, solver.ripples(), picture.step)
+    assert page_jobs == [["safety", "1"], ["edge", "0"]]
     expected, power = fields["density"], abs(np.fft.rfft(fields["phi"][analyses.EDGE :])) ** 2
     np.testing.assert_allclose(spectrum, power.mean(axis=0), atol=1e-6)
     np.testing.assert_allclose(picture.value, expected, atol=1e-8)

@@ -48,14 +48,15 @@ class Log:
     """Prints each alert as it begins, and the progress and the latest results now and then."""
 
     def __init__(self) -> None:
-        self._announced = -1
+        self._announced: dict[str, int] = {}
+        """By analysis, the first step of the latest alert that was printed."""
         self._due = 0.0
 
     def show(self, monitor: Monitor) -> None:
         snapshot = monitor.snapshot()
         for stretch in reversed(snapshot.alerts):
-            if stretch.first_step > self._announced:
-                self._announced = stretch.first_step
+            if stretch.first_step > self._announced.get(stretch.analysis, -1):
+                self._announced[stretch.analysis] = stretch.first_step
                 say(_alert(stretch))
         run = snapshot.status and snapshot.status.run
         if snapshot.verdicts and run and (time.monotonic() > self._due or run.state != "running"):

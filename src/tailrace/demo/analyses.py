@@ -12,6 +12,8 @@ from tailrace.protocol.labels import Labels
 START_TIMEOUT_S = 120
 EDGE = 96
 BLOB_DENSITY = 10.0
+WALL = 120
+WALL_DENSITY = 11.0
 WINDOW_STEPS = 40
 PADDED_STEPS = 256
 """Padding a window with zeros gives its spectrum finer steps in frequency."""
@@ -19,6 +21,7 @@ FREQUENCIES = 64
 
 
 def submit(client: tailrace.Client) -> tailrace.Job:
+    """Returns the main job. A second one has priority over it, so overload would not blind its alert."""
     density, phi = client.array("density", timeout=START_TIMEOUT_S), client.array("phi")
     edge = phi[:, EDGE:]
     analyses = {
@@ -29,7 +32,9 @@ def submit(client: tailrace.Client) -> tailrace.Job:
         "spectrogram": spectrogram(tailrace.derivative(phi[:, EDGE, ::16])),
         "modes": tailrace.incremental_pca(edge, n_components=6, feature_axes="y"),
     }
-    return client.submit(analyses, name="edge")
+    job = client.submit(analyses, name="edge")
+    client.submit({"wall": tailrace.alert(density[:, WALL:], above=WALL_DENSITY)}, name="safety", priority=1)
+    return job
 
 
 def spectrum(field: VirtualArray) -> VirtualArray:
