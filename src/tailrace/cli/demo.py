@@ -33,6 +33,7 @@ def run(ranks: int, workers: int, steps: int, port: int) -> None:
         note(f"Waiting for {ranks} rank{'s' * (ranks > 1)} of a Hasegawa-Wakatani turbulence solver")
         simulation = stack.enter_context(Simulation(cluster.address, ranks, steps))
         job = analyses.submit(client)
+        simulation.begin()
         print(job.contract, flush=True)
         with _display() as show:
             while simulation.running:

@@ -182,12 +182,15 @@ class Board:
 
 
 def _job_view(job: _Job, waits_s: list[float]) -> JobView:
-    statuses = [status for panel in job.panels for status in panel.statuses]
-    if not statuses:
+    shares = [
+        sum(status not in ("skipped", "lost") for status in panel.statuses) / len(panel.statuses)
+        for panel in job.panels
+        if panel.statuses
+    ]
+    if not shares:
         return JobView(job.status, None, None)
-    share = sum(status not in ("skipped", "lost") for status in statuses) / len(statuses)
     delay_s = max(*waits_s, *(panel.delay_s for panel in job.panels))
-    return JobView(job.status, share, delay_s if job.status.state == "running" else None)
+    return JobView(job.status, min(shares), delay_s if job.status.state == "running" else None)
 
 
 def _panel_view(panel: Panel, condition: Condition) -> PanelView:

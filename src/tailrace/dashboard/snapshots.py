@@ -38,7 +38,7 @@ class PanelView(Struct, frozen=True):
 class JobView(Struct, frozen=True):
     status: JobStatus
     share: float | None
-    """Of its latest steps, those that were neither skipped nor lost."""
+    """Of its latest steps, those that were neither skipped nor lost, for the analysis that got fewest."""
     delay_s: float | None
     """From a step's put to the result of its slowest analysis."""
 

@@ -54,6 +54,7 @@ def simulate(orders: Orders) -> Report:
     stalls_s: deque[float] = deque(maxlen=10_000)
     worst_stall_s = 0.0
     with tailrace.Bridge(orders.address, rank=orders.rank, size=orders.size, arrays=blocks) as bridge:
+        os.read(sys.stdin.fileno(), 1)  # The demo sends one byte once all its jobs are submitted.
         while not bridge.wait_for_analysis(timeout=0.2) and not _told_to_stop(0):
             pass
         for _ in range(orders.steps) if orders.steps else count():

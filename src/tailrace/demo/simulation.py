@@ -70,6 +70,13 @@ class Simulation:
     def running(self) -> bool:
         return all(process.poll() is None for process in self._ranks)
 
+    def begin(self) -> None:
+        """Lets the ranks take their first step."""
+        for process in self._ranks:
+            assert process.stdin
+            with suppress(BrokenPipeError):  # `finish` reports a rank that has died.
+                os.write(process.stdin.fileno(), b"g")
+
     def finish(self) -> list[Report]:
         """Ends the run after the current step, unless it is over, and returns each rank's report."""
         ranks, self._ranks = self._ranks, []

@@ -83,7 +83,8 @@ export function showJobs({ jobs, status }) {
     ],
   }));
   fillTable(byId("jobs"), rows);
-  write(byId("bottleneck"), status?.bottleneck ? `Bottleneck: ${status.bottleneck}` : "");
+  const bottleneck = status?.bottleneck.replace(/^overload: /, "");
+  write(byId("bottleneck"), bottleneck ? `Bottleneck: ${bottleneck}` : "");
   write(byId("jobs-note"), rows.length ? "" : "No job has been submitted.");
 }
 
@@ -93,10 +94,10 @@ export function showWorkers({ status, departed }) {
   const memory = (worker) => `${size(worker.memory_bytes)} of ${size(worker.memory_limit_bytes)}`;
   const silences = (status?.silent ?? []).filter((silence) => silence.role === "worker");
   const silentS = new Map(silences.map((silence) => [silence.name, silence.seconds]));
-  const present = (status?.workers ?? []).map((worker) =>
-    silentS.has(worker.name) && worker.state === "serving" ? { ...worker, state: "silent" } : worker,
+  const listed = [...(status?.workers ?? []), ...departed.map((name) => ({ name, state: "gone" }))];
+  const workers = listed.map((worker) =>
+    silentS.has(worker.name) ? { ...worker, state: "silent" } : worker,
   );
-  const workers = [...present, ...departed.map((name) => ({ name, state: "gone" }))];
   const troubled = workers.filter((worker) => worker.state !== "serving");
   const serving = workers.filter((worker) => worker.state === "serving");
   const isMany = workers.length > LISTED_WORKERS;
