@@ -39,6 +39,11 @@ def check_everything_that_is_traced():
         np.testing.assert_allclose(
             SIM.values(tailrace.incremental_pca(X, 2, axes))[-1].explained_variance, variances
         )
+    # Each of these arrays is freed before the next is made, which then tends to get the same `id`.
+    equal(
+        X.map(lambda step: [tailrace.reduce_chunks(np.max, max, step + n) for n in range(20)]),
+        DATA.max((1, 2))[:, None] + np.arange(20),
+    )
     if dask_adapter.QUERY_PLANNING:
         with pytest.raises(NotImplementedError, match="DASK_ARRAY__QUERY_PLANNING=False"):
             X.map(lambda step: step @ step.T)

@@ -13,7 +13,6 @@ from uuid import uuid4
 import dask.array as da
 import numpy as np
 from dask.delayed import Delayed
-from dask.highlevelgraph import HighLevelGraph
 from dask.task_spec import DataNode, Task, TaskRef
 from dask.utils import cached_cumsum
 
@@ -78,8 +77,7 @@ def reduce_chunks(
     tasks = [Task((name, number), hinted, *row) for number, row in enumerate(rows)]
     if len(tasks) > 1:
         tasks.append(Task(name, Hinted(merge, nbytes, merges=True), *(task.ref() for task in tasks)))
-    inputs: Sequence[Any] = arrays
-    graph = HighLevelGraph.from_collections(name, {task.key: task for task in tasks}, inputs)
+    graph = dask_adapter.graph_of(name, {task.key: task for task in tasks}, arrays)
     return Delayed(tasks[-1].key, graph, layer=name)
 
 

@@ -62,11 +62,26 @@ def explaining_gaps() -> Iterator[None]:
         ) from error
 
 
+def graph_of(name: str, tasks: Mapping[Any, Any], inputs: Iterable[Any]) -> HighLevelGraph:
+    """The inputs' graphs, and the tasks as a further layer.
+
+    Dask would name an expression's layer by the `id` of its array. A later array can get the same `id`, and
+    its layer would then replace the first. So each expression becomes a layer under its own name.
+    """
+    layered: list[Any] = [
+        Delayed(each.name, HighLevelGraph.from_collections(each.name, each.dask), layer=each.name)
+        if QUERY_PLANNING and isinstance(each, da.Array)
+        else each
+        for each in inputs
+    ]
+    return HighLevelGraph.from_collections(name, tasks, layered)
+
+
 def array_of(
     name: str, tasks: Mapping[Any, Any], inputs: Sequence[Any], chunks: Chunks, dtype: np.dtype[Any]
 ) -> da.Array:
     """The array whose chunks are the tasks `(name, *position)`, which may refer to the inputs' keys."""
-    graph = HighLevelGraph.from_collections(name, tasks, inputs)
+    graph = graph_of(name, tasks, inputs)
     meta = np.empty((0,) * len(chunks), dtype)
     if QUERY_PLANNING:
         expression = _FromTasks(graph.to_dict(), meta, chunks, name, _determ_token=name)  # type: ignore[no-untyped-call]
@@ -133,7 +148,7 @@ def chunk_sizes(collections: Sequence[Any]) -> dict[str, ChunkSize]:
 
 
 def _layers(collections: Iterable[Any]) -> Mapping[str, Any]:
-    return HighLevelGraph.from_collections("", {}, list(collections)).layers
+    return graph_of("", {}, collections).layers
 
 
 def _without_suffix(key: Any) -> Any:
