@@ -121,9 +121,8 @@ def pay_visits(
         name = f"visit{number}_{count}"
         visit = Visit(name, sums.draw(chance, arrays["phi"].shape[1]), time.time())
         visit.priority = chance.choice(priorities)
-        options = {"priority": visit.priority} if visit.priority else {}
         try:
-            job = client.submit({name: running_sum(visit.sum, arrays)}, name=name, **options)
+            job = client.submit({name: running_sum(visit.sum, arrays)}, name=name, priority=visit.priority)
         except tailrace.JobRefused as refusal:
             visit.refusal = str(refusal)
         else:

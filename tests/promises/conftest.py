@@ -4,6 +4,7 @@ from contextlib import ExitStack
 import pytest
 
 import tailrace
+from tests.promises.company import Company
 from tests.promises.network import Network
 from tests.promises.run import Run
 from tests.system import lacking, need
@@ -35,3 +36,24 @@ def network(stack):
         lacking("root, to make network namespaces")
     need("ip", "nft", "tc")
     return stack.enter_context(Network())
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    """For the tests of a file that leave its workers as they found them."""
+    with tailrace.LocalCluster(workers=2) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def company(cluster, tmp_path):
+    with Company(cluster.address, tmp_path / "run") as company:
+        yield company
+
+
+@pytest.fixture
+def gate(tmp_path):
+    """A file that keeps `gated` analyses hanging until the test removes it, or ends."""
+    (path := tmp_path / "gate").touch()
+    yield path
+    path.unlink(missing_ok=True)

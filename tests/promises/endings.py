@@ -32,7 +32,7 @@ OFFSET_S = (-1.0, 0.6)
 KINDS = [kind for kind in FAULTS if not kind.startswith("executors-")]
 """Executors end with their run."""
 HARMLESS = {"scheduler-paused", "scheduler-restarted", "slow-link", "cut-analyst"}
-"""These put no copy out of reach, so they excuse no loss even when ranks die too."""
+"""These put no copy out of reach, so they leave one fault if a worker dies with the ranks."""
 
 
 def close(site: Site, run: Run) -> None:
@@ -59,6 +59,7 @@ def kill_one(site: Site, run: Run) -> None:
 
 
 def kill_all(site: Site, run: Run) -> None:
+    send(signal.SIGKILL, [pid for process in run.simulation for pid in process.pids])
     for process in run.simulation:
         process.kill()
 
@@ -89,6 +90,7 @@ def strike(site: Site, fault: str, victim: int, delay_s: float, length_s: float)
 def play(site: Site, directory: Path, options: argparse.Namespace) -> int:
     """Returns how many runs broke a promise."""
     chance, until, broken = random.Random(options.seed), time.time() + options.seconds, 0
+    site.chance.seed(options.seed)
     pairs = [
         (ending, fault)
         for ending, fault in itertools.product(options.endings, options.faults)
@@ -98,27 +100,31 @@ def play(site: Site, directory: Path, options: argparse.Namespace) -> int:
     def simulation(number: int) -> Run:
         run = site.enter_context(Run(site.address, directory / f"run{number}", site.on))
         field = Field(8, chance.choice([4096, 1_000_000]), seed=number, extras=True)
-        run.start_ranks("--wait", chance.choice(list(WAITS)), field=field, period_s=0.08, processes=3)
+        habits = [habit for habit in ("--hold-gil", "--lend") if chance.random() < 0.4]
+        run.start_ranks(
+            "--wait", chance.choice(list(WAITS)), *habits, field=field, period_s=0.08, processes=3
+        )
         return run
 
     run = simulation(0)
     for number, (ending, fault) in enumerate(chance.sample(pairs, len(pairs))):
         if time.time() > until:
             break
-        run.start_analyst("--only", *ANALYSES, "--visitors", 1)
+        run.start_analyst("--only", *ANALYSES, "--visitors", 1, "--priorities", -1, 0, 1)
         run.repaired(len(MACHINES))
         victim, offset_s = chance.randrange(len(MACHINES)), chance.uniform(*OFFSET_S)
         print(f"{time.time():.3f} run {number}: {ending}; {fault}, worker {victim}, at {offset_s:+.2f} s")
         with ThreadPoolExecutor(1) as pool:
-            striking = pool.submit(strike, site, fault, victim, max(0, offset_s), chance.uniform(*FAULT_S))
+            striking = pool.submit(
+                strike, site, fault, victim, max(0, offset_s), chance.uniform(*options.lasting)
+            )
             time.sleep(max(0, -offset_s))
             ENDINGS[ending](site, run)
             ended, run = run, simulation(number + 1)
             striking.result()
         assert ended.analyst.wait() == 0, "the analyst raised"
-        died = not ending.startswith("close")
         try:
-            ended.judge(lost=died and fault not in HARMLESS)
+            ended.judge()
         except AssertionError as verdict:
             print(f"run {number} is broken: {verdict}")
             broken += 1
@@ -132,6 +138,9 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--endings", nargs="+", choices=ENDINGS, default=list(ENDINGS))
     parser.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS, help="each pair once")
+    parser.add_argument(
+        "--lasting", type=float, nargs=2, default=FAULT_S, help="a fault's least and most seconds"
+    )
     options = parser.parse_args()
     directory = options.directory.absolute()
     directory.mkdir(parents=True)

@@ -1,8 +1,9 @@
-"""Faults of one node. Each lasts for a `with` block, after which the cluster has all its workers again."""
+"""Faults of one node, and cuts. Each lasts for a `with` block, after which all workers are there again."""
 
 import signal
 from contextlib import contextmanager
 from functools import partial
+from itertools import product
 
 from tests.promises.processes import paused, send
 from tests.promises.site import Site
@@ -65,6 +66,21 @@ def cut(kind: str, site: Site, victim: int):
     return site.network.cut(outward + inward)
 
 
+def split(site: Site, side: set[str]):
+    """Cuts these hosts off from all the others, both ways."""
+    outward = list(product(side, site.network.ips.keys() - side))
+    return site.network.cut(outward + [pair[::-1] for pair in outward])
+
+
+def split_with(company: str, site: Site, victim: int):
+    return split(site, {site.machines[victim], company})
+
+
+def split_anywhere(site: Site, _: int):
+    hosts = sorted(site.network.ips)
+    return split(site, set(site.chance.sample(hosts, site.chance.randrange(1, len(hosts)))))
+
+
 SIGNALS = {
     "pause": pause,
     "executors-killed": partial(signal_executors, signal.SIGKILL),
@@ -73,13 +89,23 @@ SIGNALS = {
 CUTS = {f"cut-{kind}": partial(cut, kind) for kind in ("full", "mute", "deaf", "ranks", "peer", "scheduler")}
 WORKER_FAULTS = {"kill": kill} | SIGNALS | CUTS
 """Results go on during each of these."""
-FAULTS = WORKER_FAULTS | {
-    "kill-machine": kill_machine,
-    "retire": retire,
-    "cut-analyst": partial(cut, "analyst"),
-    "slow-link": lambda site, victim: site.network.capped(site.machines[victim], SLOW_MBIT_S),
-    "scheduler-paused": lambda site, _: paused(site.scheduler.pids),
-    "scheduler-restarted": restart_scheduler,
+SPLITS = {
+    "cut-with-scheduler": partial(split_with, "scheduler"),
+    "cut-with-ranks": partial(split_with, "ranks"),
+    "cut-anywhere": split_anywhere,
 }
-NETWORKED = {*CUTS, "cut-analyst", "slow-link"}
+"""These leave the cluster on two sides, so results may stop until they heal. Nothing may be lost."""
+FAULTS = (
+    WORKER_FAULTS
+    | SPLITS
+    | {
+        "kill-machine": kill_machine,
+        "retire": retire,
+        "cut-analyst": partial(cut, "analyst"),
+        "slow-link": lambda site, victim: site.network.capped(site.machines[victim], SLOW_MBIT_S),
+        "scheduler-paused": lambda site, _: paused(site.scheduler.pids),
+        "scheduler-restarted": restart_scheduler,
+    }
+)
+NETWORKED = {*CUTS, *SPLITS, "cut-analyst", "slow-link"}
 """These need a `Network`."""

@@ -1,21 +1,23 @@
 """A cluster whose workers stand on named machines: hosts of a `Network`, or else mere labels."""
 
+import json
+import random
 from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
 from tests.promises.network import Network
 from tests.promises.processes import Python
-from tests.system import eventually
+from tests.system import ROOT, eventually
 
 PRELUDE = (
-    "import logging, pathlib, sys;"
+    "import json, logging, pathlib, sys;"
     "logging.basicConfig(level='INFO', format='%(created).3f %(process)d %(message)s');"
 )
 SCHEDULER = (
     "from tailrace.scheduler import serve; serve(host=sys.argv[2], contact_file=pathlib.Path(sys.argv[1]))"
 )
-WORKER = "from tailrace.worker import serve; serve(sys.argv[1], machine=sys.argv[2])"
+WORKER = "from tailrace.worker import serve; serve(sys.argv[1], **json.loads(sys.argv[2]))"
 
 
 class Site(ExitStack):
@@ -25,6 +27,8 @@ class Site(ExitStack):
         self.network = network
         self.machines: list[str] = []
         self.workers: list[Python] = []
+        self.chance = random.Random(0)
+        """What faults draw their details from."""
         self._first_machines = machines
 
     def __enter__(self):
@@ -47,14 +51,16 @@ class Site(ExitStack):
             Python("-c", PRELUDE + SCHEDULER, self.address, host, prefix=prefix)
         )
 
-    def add_worker(self, machine: str) -> None:
-        self.workers.append(self._worker(machine))
+    def add_worker(self, machine: str, **options) -> None:
+        self.workers.append(self._worker(machine, **options))
         self.machines.append(machine)
 
     def replace_worker(self, number: int) -> None:
         self.workers[number] = self._worker(self.machines[number])
 
-    def _worker(self, machine: str) -> Python:
+    def _worker(self, machine: str, cwd: Path = ROOT, **options) -> Python:
+        """The worker can import the modules in `cwd`. The `options` are those of its `serve`."""
+        settings = json.dumps(options | {"machine": machine})
         return self.enter_context(
-            Python("-c", PRELUDE + WORKER, self.address, machine, prefix=self.on(machine))
+            Python("-c", PRELUDE + WORKER, self.address, settings, prefix=self.on(machine), cwd=cwd)
         )

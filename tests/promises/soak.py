@@ -11,6 +11,7 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+from tests.checker.__main__ import WAITS
 from tests.checker.__main__ import parser as checker_parser
 from tests.checker.field import Field
 from tests.promises.faults import FAULTS, NETWORKED
@@ -28,6 +29,7 @@ KINDS = [*FAULTS, "rank-paused"]
 def strike(site: Site, run: Run, options: argparse.Namespace) -> None:
     """Deals the kinds like a deck of cards. `benchmarks.machines.figures --faults` reads their list."""
     chance, kinds = random.Random(options.seed), options.faults
+    site.chance.seed(options.seed)
     until, deck, struck = time.time() + options.seconds, [], []
     while deck or time.time() < until:
         deck = deck or chance.sample(kinds, len(kinds))
@@ -58,6 +60,10 @@ def main() -> None:
     )
     parser.add_argument("--period", type=float, default=0.3, help="seconds between steps")
     parser.add_argument("--visitors", type=int, default=2, help="jobs that come and go at a time")
+    parser.add_argument("--priorities", type=int, nargs="+", default=[-1, 0, 1], help="the visitors' choice")
+    parser.add_argument("--wait", choices=WAITS, default="default", help="whether put waits for its verdict")
+    parser.add_argument("--hold-gil", action="store_true", help="the ranks keep the GIL between puts")
+    parser.add_argument("--lend", action="store_true", help="the ranks use `buffer` and `wants`")
     options, for_the_judge = parser.parse_known_args()
     judging = checker_parser().parse_args(["judge", str(options.directory), "--gap", "3", *for_the_judge])
     directory = options.directory.absolute()
@@ -67,8 +73,9 @@ def main() -> None:
         network = stack.enter_context(Network()) if NETWORKED & {*options.faults} else None
         site = stack.enter_context(Site(directory, MACHINES, network))
         run = stack.enter_context(Run(site.address, directory, site.on))
-        run.start_analyst("--visitors", options.visitors)
-        run.start_ranks("--small-pages", field=field, period_s=options.period, processes=field.size)
+        run.start_analyst("--visitors", options.visitors, "--priorities", *options.priorities)
+        habits = ["--wait", options.wait, *["--hold-gil"] * options.hold_gil, *["--lend"] * options.lend]
+        run.start_ranks("--small-pages", *habits, field=field, period_s=options.period, processes=field.size)
         run.repaired(len(MACHINES))
         strike(site, run, options)
         run.stop()

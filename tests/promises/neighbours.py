@@ -1,0 +1,233 @@
+"""Measures what somebody else's job costs a safety alert: python -m tests.promises.neighbours.
+
+Each case has a fresh cluster of three workers, and a simulation that keeps its pace. It prints a line of
+figures, and is held to the promises. A broken promise exits with 1.
+"""
+
+import argparse
+import os
+import statistics
+import tempfile
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+import tailrace
+from tests.checker import logs, report
+from tests.checker.field import THRESHOLD, Field
+from tests.promises.company import SMALL, Company, dawdling, gated
+from tests.promises.processes import Python
+from tests.promises.site import Site
+
+PERIOD_S = 0.1
+LARGE = Field(size=4, chunk_bytes=15_500_000, heavy=1)
+LARGE_PERIOD_S = 0.5
+MEMORY_LIMIT_BYTES = 2_000_000_000
+READER = """
+import sys, tailrace
+results = tailrace.Client(sys.argv[1]).job("whole").results("whole", start=-1)
+while True:
+    try:
+        next(results)
+    except tailrace.ResultsMissed:
+        pass
+"""
+
+
+class Scene(Company):
+    """A run with an alert on the whole field."""
+
+    def __init__(self, site: Site, directory: Path, field: Field, priority: int) -> None:
+        super().__init__(site.address, directory / "run", field)
+        self.site, self.gate, self.corner = site, directory / "gate", self.phi[:, :1, :1]
+        self.submit("alert", tailrace.alert(self.phi, above=THRESHOLD)["count"], priority=priority)
+        self.step("alert")
+
+    def seen(self, label: str = "alert", since: int = 0) -> str:
+        statuses = [got.status for got in self.readings[label].results if got.step >= since]
+        return f"{label} got {len(statuses) - statuses.count('skipped')} of {len(statuses)} steps"
+
+    def delay(self, steps: range, label: str = "alert") -> str:
+        puts = logs.load([self.out])[1].ranks[-1].puts
+        used = [got for got in self.readings[label].results if got.step in steps and got.status == "ok"]
+        delays = [got.at - puts[got.step].started_at for got in used]
+        return f"{statistics.median(delays):.3f} s (worst {max(delays):.3f})"
+
+    def memory_mb(self) -> float:
+        return max(worker.memory_bytes for worker in self.client.status().workers) / 1e6
+
+    def evictions(self) -> str:
+        return f"{self.client.scheduler_statistics().evictions} evictions"
+
+    @contextmanager
+    def meanwhile(self, action, period_s: float):
+        """Repeats `action` in another thread, and yields the list of what it returns."""
+        over, outcomes = threading.Event(), []
+
+        def repeat() -> None:
+            while not over.wait(period_s):
+                outcomes.append(action())
+
+        with ThreadPoolExecutor(1) as pool:
+            repeating = pool.submit(repeat)
+            try:
+                yield outcomes
+            finally:
+                over.set()
+            repeating.result()
+
+
+def hangs(scene: Scene) -> str:
+    scene.gate.touch()
+    scene.submit("hung", gated(scene.corner, scene.gate).sum(axis=(1, 2)))
+    with scene.meanwhile(lambda: scene.client.status().state, 1) as states:
+        scene.play(450, PERIOD_S)
+    (hung,) = next(job.analyses for job in scene.client.status().jobs if job.name == "hung")
+    began = time.monotonic()
+    scene.ranks.close(60)
+    close_s = time.monotonic() - began
+    scene.gate.unlink()
+    scene.judge(suspended=frozenset({"hung"}))
+    late = f"from 25 s on, {scene.seen(since=250)}"
+    return f"{scene.seen()}; {late}; suspended: {hung.suspended}; {Counter(states)}; close {close_s:.1f} s"
+
+
+def too_slow(times: float, priority: int, scene: Scene, period_s: float = PERIOD_S) -> str:
+    """The ideal share is 1 / `times`. The first third is left out, while the window fills."""
+    slow = dawdling(scene.phi[:, :1], times * period_s).sum(axis=(1, 2)) + scene.phi.sum(axis=(1, 2))
+    scene.submit("slow", slow, priority=priority)
+    scene.play(steps := round(45 / period_s), period_s)
+    scene.finish()
+    return f"{scene.seen(since=steps // 3)}; {scene.seen('slow', steps // 3)}"
+
+
+def churn(scene: Scene) -> str:
+    def visit() -> None:
+        scene.client.submit({"sum": scene.phi.sum(axis=(1, 2))}).cancel()
+
+    scene.submit("slow", dawdling(scene.corner, 3).sum(axis=(1, 2)))
+    scene.play(3, 3.5)
+    with scene.meanwhile(visit, 2) as visits:
+        scene.play(10, 3.5)
+    scene.finish()
+    calm, busy = (scene.delay(steps, "slow") for steps in (range(4), range(4, 14)))
+    return f"{scene.seen('slow')}, after {calm} alone and {busy} beside {len(visits)} submits and cancels"
+
+
+def lags(build, scene: Scene) -> str:
+    scene.play(10, LARGE_PERIOD_S / 2)
+    before = scene.memory_mb()
+    scene.submit("lagged", build(scene))
+    scene.play(90, LARGE_PERIOD_S / 2)
+    grown = scene.memory_mb() - before
+    scene.finish()
+    return f"the fullest worker grew by {grown:.0f} MB, with the new executor; {scene.seen()}"
+
+
+def cheaper_probe(scene: Scene) -> str:
+    def niceness(block):
+        until = time.thread_time() + 0.01
+        while time.thread_time() < until:
+            pass
+        return 0 * block + os.getpriority(os.PRIO_PROCESS, 0)
+
+    costly = scene.corner.map_blocks(niceness, dtype="float32").max(axis=(1, 2))
+    scene.submit("costly", costly, priority=2)
+    scene.play(50, PERIOD_S)
+    scene.submit("probe", scene.corner.sum(axis=(1, 2)))
+    scene.play(100, PERIOD_S)
+    scene.finish()
+    values = [got.value for got in scene.readings["costly"].results if got.status == "ok"]
+    return (
+        f"the top job's niceness was {sorted(set(values[:45]))} alone, and {sorted(set(values[45:]))} after"
+    )
+
+
+def many_readers(count: int, scene: Scene) -> str:
+    scene.client.submit({"whole": scene.phi[::4]}, name="whole")
+    scene.play(20, LARGE_PERIOD_S)
+    with ExitStack() as readers, scene.meanwhile(scene.memory_mb, 0.2) as memory:
+        for _ in range(count):
+            readers.enter_context(Python("-c", READER, scene.site.address))
+        scene.play(60, LARGE_PERIOD_S)
+    scene.finish()
+    delays = f"after {scene.delay(range(5, 21))} alone and {scene.delay(range(35, 81))} with readers"
+    return f"{scene.seen()}, {delays}; at most {max(memory):.0f} MB; {scene.evictions()}"
+
+
+def large_constant(scene: Scene) -> str:
+    weights = np.random.default_rng(0).random(scene.field.shape, np.float32)
+    submitting = threading.Thread(
+        target=scene.submit, args=("weighted", (scene.phi * weights).sum(axis=(1, 2)))
+    )
+    submitting.start()
+    scene.play(25, 1.0)
+    submitting.join()
+    sent_mb = scene.client.scheduler_statistics().bytes_out / 1e6
+    scene.finish()
+    gap_s = max(gap.length_s for gap in report.gaps(scene.readings["alert"]))
+    figures = f"{gap_s:.2f} s apart at most; the scheduler sent {sent_mb:.0f} MB; {scene.evictions()}"
+    return f"{scene.seen('weighted')}; {scene.seen()}, {figures}"
+
+
+def small_worker(scene: Scene) -> str:
+    scene.site.add_worker("small", memory_limit_bytes=300_000_000)
+    scene.play(40, LARGE_PERIOD_S)
+    ranks = {worker.machine: worker.ranks for worker in scene.client.status().workers}
+    scene.finish()
+    return f"{scene.seen()}; ranks by worker: {ranks}"
+
+
+def ten_jobs(scene: Scene) -> str:
+    for number in range(9):
+        scene.submit_total(f"total{number}", priority=number % 3 - 1)
+    scene.play(5, 0.5)
+    before = scene.client.scheduler_statistics()
+    scene.play(40, 0.5)
+    after = scene.client.scheduler_statistics()
+    scene.finish()
+    messages = after.messages_in + after.messages_out - before.messages_in - before.messages_out
+    return f"{messages / 40:.1f} scheduler messages a step; {scene.seen('total0')}"
+
+
+CASES = {  # Each has its field, and the alert's priority.
+    "hangs-below": (hangs, SMALL, 1),
+    "hangs-beside": (hangs, SMALL, 0),
+    "slow-below": (partial(too_slow, 5, -1), SMALL, 0),
+    "slow-beside": (partial(too_slow, 5, 0), SMALL, 0),
+    "at-70-percent": (partial(too_slow, 1 / 0.7, 0), SMALL, 0),
+    "ten-times-over": (partial(too_slow, 10, 0, period_s=0.02), Field(4, 1 << 20, heavy=1), 0),
+    "churn": (churn, SMALL, 0),
+    "lags-an-element": (partial(lags, lambda scene: scene.corner.lag(40)), LARGE, 0),
+    "lags-an-element-far": (partial(lags, lambda scene: scene.corner.lag(512)), LARGE, 0),
+    "lags-a-maximum": (partial(lags, lambda scene: scene.phi.max(axis=(1, 2)).lag(64)), LARGE, 0),
+    "cheaper-probe": (cheaper_probe, SMALL, 1),
+    "30-readers": (partial(many_readers, 30), LARGE, 0),
+    "90-readers": (partial(many_readers, 90), LARGE, 0),
+    "large-constant": (large_constant, Field(8, 31_500_000, heavy=1), 0),
+    "small-worker": (small_worker, LARGE, 0),
+    "ten-jobs": (ten_jobs, Field(64, 256), 1),
+}
+
+
+def measure(name: str, directory: Path) -> str:
+    case, field, priority = CASES[name]
+    with Site(directory, []) as site:
+        for machine in "abc":
+            site.add_worker(machine, memory_limit_bytes=MEMORY_LIMIT_BYTES)
+        with Scene(site, directory, field, priority) as scene:
+            return case(scene)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
+    for name in parser.parse_args().cases:
+        with tempfile.TemporaryDirectory() as scratch:
+            print(f"| {name} | {measure(name, Path(scratch))} |", flush=True)
