@@ -22,7 +22,7 @@ def dawdling(array, seconds: float):
     """The same values, after a sleep for each piece."""
 
     def dawdle(block):
-        time.sleep(seconds)
+        time.sleep(seconds if block.size else 0)
         return block
 
     return array.map_blocks(dawdle, dtype=array.dtype)
@@ -32,7 +32,7 @@ def gated(array, gate: Path):
     """The same values, but each piece hangs for as long as the file `gate` exists."""
 
     def wait(block):
-        while gate.exists():
+        while block.size and gate.exists():  # Dask tries the function on an empty block.
             time.sleep(0.02)
         return block
 
