@@ -24,6 +24,7 @@ from tests.checker.field import THRESHOLD, Field
 from tests.promises.company import SMALL, Company, dawdling, gated
 from tests.promises.processes import Python
 from tests.promises.site import Site
+from tests.system import eventually
 
 PERIOD_S = 0.1
 LARGE = Field(size=4, chunk_bytes=15_500_000, heavy=1)
@@ -45,6 +46,7 @@ class Scene(Company):
 
     def __init__(self, site: Site, directory: Path, field: Field, priority: int) -> None:
         super().__init__(site.address, directory / "run", field)
+        eventually(lambda: sum(worker.state == "serving" for worker in self.client.status().workers) == 3)
         self.site, self.gate, self.corner = site, directory / "gate", self.phi[:, :1, :1]
         self.submit("alert", tailrace.alert(self.phi, above=THRESHOLD)["count"], priority=priority)
         self.step("alert")
