@@ -16,8 +16,6 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
-import numpy as np
-
 import tailrace
 from tests.checker import logs, report
 from tests.checker.field import THRESHOLD, Field
@@ -38,6 +36,13 @@ while True:
         next(results)
     except tailrace.ResultsMissed:
         pass
+"""
+WEIGHER = """
+import sys, numpy as np, tailrace
+client = tailrace.Client(sys.argv[1])
+phi = client.array("phi")
+weights = np.random.default_rng(0).random(phi.shape[1:], np.float32)
+client.submit({"sum": (phi * weights).sum(axis=(1, 2))}, name="weighted")
 """
 
 
@@ -164,18 +169,17 @@ def many_readers(count: int, scene: Scene) -> str:
 
 
 def large_constant(scene: Scene) -> str:
-    weights = np.random.default_rng(0).random(scene.field.shape, np.float32)
-    submitting = threading.Thread(
-        target=scene.submit, args=("weighted", (scene.phi * weights).sum(axis=(1, 2)))
-    )
-    submitting.start()
-    scene.play(25, 1.0)
-    submitting.join()
+    """The other analyst has a process of its own, since packing the constant holds the GIL."""
+    scene.play(3, 1.0)
+    with Python("-c", WEIGHER, scene.site.address) as analyst:
+        scene.play(25, 1.0)
+        assert analyst.wait() == 0
     sent_mb = scene.client.scheduler_statistics().bytes_out / 1e6
     scene.finish()
+    theirs = Counter((each.status, each.reason) for each in scene.client.job("weighted").results("sum"))
     gap_s = max(gap.length_s for gap in report.gaps(scene.readings["alert"]))
     figures = f"{gap_s:.2f} s apart at most; the scheduler sent {sent_mb:.0f} MB; {scene.evictions()}"
-    return f"{scene.seen('weighted')}; {scene.seen()}, {figures}"
+    return f"{scene.seen()}, {figures}; the other job got {dict(theirs)}"
 
 
 def small_worker(scene: Scene) -> str:
