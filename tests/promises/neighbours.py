@@ -57,8 +57,11 @@ class Scene(Company):
         self.step("alert")
 
     def seen(self, label: str = "alert", since: int = 0) -> str:
-        statuses = [got.status for got in self.readings[label].results if got.step >= since]
-        return f"{label} got {len(statuses) - statuses.count('skipped')} of {len(statuses)} steps"
+        results = [got for got in self.readings[label].results if got.step >= since]
+        skips = Counter(got.reason for got in results if got.status == "skipped")
+        return (
+            f"{label} got {len(results) - skips.total()} of {len(results)} steps {dict(skips) or ''}".strip()
+        )
 
     def delay(self, steps: range, label: str = "alert") -> str:
         puts = logs.load([self.out])[1].ranks[-1].puts
