@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from tailrace.graph import map_chunks as map_chunks
     from tailrace.graph import reduce_chunks as reduce_chunks
     from tailrace.graph import scan as scan
+    from tailrace.graph import steer as steer
     from tailrace.graph import without_copies as without_copies
     from tailrace.local import LocalCluster as LocalCluster
     from tailrace.offline import evaluate as evaluate
@@ -44,6 +45,7 @@ _MODULES = {
     "ResultsMissed": "errors",
     "VirtualArray": "graph",
     "scan": "graph",
+    "steer": "graph",
     "chunk_starts": "graph",
     "map_chunks": "graph",
     "reduce_chunks": "graph",

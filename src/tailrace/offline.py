@@ -9,14 +9,14 @@ from numpy.typing import ArrayLike, NDArray
 
 from tailrace.client import Result
 from tailrace.executor.runner import Runner
-from tailrace.graph import VirtualArray, compile_job, source
+from tailrace.graph import Analysis, VirtualArray, compile_job, source
 from tailrace.protocol import tasks
 from tailrace.protocol.arrays import Block, assemble
 from tailrace.protocol.jobs import AnalysisSpec, Part
 from tailrace.protocol.labels import Labels
 from tailrace.protocol.machine import Payload
 
-Recipe = Callable[[Mapping[str, VirtualArray]], Mapping[str, VirtualArray]]
+Recipe = Callable[[Mapping[str, VirtualArray]], Mapping[str, Analysis]]
 
 _STATIC_STEP = -1
 _TIME_NAMES = ("time", "t", "step")

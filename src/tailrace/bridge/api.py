@@ -21,10 +21,12 @@ from tailrace.bridge.machine import Rank
 from tailrace.bridge.promptness import Promptness
 from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.shell import RankShell
+from tailrace.bridge.steering import Steering
 from tailrace.net import contact, loops
 from tailrace.protocol.arrays import Block, check_name
 from tailrace.protocol.documents import COPY_BYTES_PER_S
 from tailrace.protocol.messages import MAX_RANKS, MAX_STEP, Join
+from tailrace.protocol.steering import SteeringValue
 
 WAIT_SHARE = 0.75
 """Of `put_timeout`. The rest is for the thread to get a core again, which has taken 30 ms on a busy node."""
@@ -114,6 +116,7 @@ class Bridge:
         self._shell = RankShell(self._machine, contact.check(address), self._lock)
         self._prompt_by_default, self._prompt_on_request = Promptness(4), Promptness(2)
         self._shell.after_flush = self._review
+        self._steering = Steering(self._shell)
         self._summary: Summary | None = None
         self._worst_stall_s = 0.0
         self._loop = loops.background()
@@ -196,6 +199,11 @@ class Bridge:
         if copied:  # Under overload, the skipped steps would hide what the others cost.
             machine.stall_s = stall_s
         return receipt
+
+    def steering(self) -> dict[str, SteeringValue]:
+        """On rank 0, this run's latest steering values. It is empty on the others, and never waits."""
+        self._check_process()
+        return self._steering.latest()
 
     def statistics(self) -> Statistics:
         self._check_process()

@@ -6,13 +6,15 @@ from collections.abc import Mapping
 from operator import index
 from typing import TYPE_CHECKING, Self
 
+from numpy.typing import ArrayLike
+
 from tailrace.client.directory import Directory
 from tailrace.client.job import Job
 from tailrace.client.survey import Survey
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import contact, loops
 from tailrace.net.waiting import Waiting
-from tailrace.protocol import documents
+from tailrace.protocol import documents, steering
 from tailrace.protocol import messages as m
 from tailrace.protocol.arrays import check_name
 from tailrace.protocol.machine import TICK_S
@@ -20,7 +22,7 @@ from tailrace.protocol.placement import Placement
 from tailrace.protocol.status import SchedulerStatistics, Status
 
 if TYPE_CHECKING:
-    from tailrace.graph import VirtualArray
+    from tailrace.graph import Analysis, VirtualArray
 
 
 class Client:
@@ -57,7 +59,7 @@ class Client:
 
     def submit(
         self,
-        analyses: Mapping[str, "VirtualArray"],
+        analyses: Mapping[str, "Analysis"],
         name: str | None = None,
         deadline: float | None = None,
         *,
@@ -98,6 +100,15 @@ class Client:
 
     def jobs(self) -> list[Job]:
         return [Job(self._directory, job) for job in self._placement().jobs]
+
+    def steer(self, name: str, value: ArrayLike) -> None:
+        """Sets `bridge.steering()[name]` for this run. Returns once it is on its way to rank 0."""
+        steering.check_name(name)
+        directory, numbers = self._directory, steering.encode(value)
+        request = m.Steer(self._placement().run, name, numbers)
+        answer, _ = loops.call(directory.ask(request, m.Answer, patience_s=directory.timeout_s))
+        if answer.refusal:
+            raise ClusterError(f"{name!r} cannot be steered: {answer.refusal}")
 
     def status(self) -> Status:
         return loops.call(self._survey.status())

@@ -28,7 +28,8 @@ RECALL   (slot, formula of the initial value): one chunk of the state before the
          of the formula, and then the slot's gates.
 SAVE     a (slot, positions of its gates among the inputs) for each of the first inputs: the home's state
          after the step. A slot stays as it was if its new value or one of its gates is ABSENT.
-PUBLISH  (). The first input is the result, and the others are its gates, or follow from every SAVE.
+PUBLISH  (whether the store needs the result as plain numbers,). The first input is the result, and the
+         others are its gates, or follow from every SAVE.
 """
 
 Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int, ...], int]

@@ -16,6 +16,7 @@ import numpy as np
 
 from tailrace.executor import failures, nested, parcels, pieces, program
 from tailrace.executor.program import ABSENT, ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS
+from tailrace.protocol import steering
 from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES, Part
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.tasks import (
@@ -316,7 +317,7 @@ class Runner:
     def _exchange(self, step: _Step, task: _Task, inputs: list[Any], absent: bool) -> Any:
         """Runs a task that takes something from the store, or gives something to it."""
         if task.kind == PUBLISH:
-            return self._publish(step, ABSENT if absent else inputs[0])
+            return self._publish(step, ABSENT if absent else inputs[0], *task.details)
         if task.kind == STEPS:
             return step.number, *(step.window or ())
         arrival = self._needs(step, task)
@@ -347,14 +348,15 @@ class Runner:
             self._last_state[task.home] = step.number, carried
         return self._emit(Carried(self._load.epoch, step.number, task.home), carried)
 
-    def _publish(self, step: _Step, value: Any) -> None:
+    def _publish(self, step: _Step, value: Any, as_numbers: bool) -> None:
         if value is ABSENT:
             self._emit(Outcome(self._load.epoch, step.number, "warmup"))
             return
         payload = parcels.pickled(nested.apply(_plain, value), "the result")
         if len(payload) > MAX_RESULT_BYTES:
             raise ValueError(program.too_large(len(payload)))
-        self._emit(Outcome(self._load.epoch, step.number, "ok"), payload)
+        numbers = steering.encode(value) if as_numbers else None
+        self._emit(Outcome(self._load.epoch, step.number, "ok", numbers=numbers), payload)
 
 
 def _count_down(step: _Step, task: _Task) -> None:

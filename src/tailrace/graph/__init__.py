@@ -7,8 +7,10 @@ from tailrace.graph.compiler import compile_job
 from tailrace.graph.contract import Contract
 from tailrace.graph.foreign import without_copies
 from tailrace.graph.origins import Origin
+from tailrace.graph.reactions import Analysis, steer
 
 __all__ = [
+    "Analysis",
     "Contract",
     "Origin",
     "VirtualArray",
@@ -19,5 +21,6 @@ __all__ = [
     "reduce_chunks",
     "scan",
     "source",
+    "steer",
     "without_copies",
 ]

@@ -16,6 +16,7 @@ from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, View
 from tailrace.graph.fields import JOIN_BYTES, MOST_STAGES
 from tailrace.graph.lowering import gather
+from tailrace.graph.reactions import Analysis, Reaction
 from tailrace.graph.tasks import ANYWHERE, Graph, Task, without_collecting
 from tailrace.graph.timeline import one_run
 from tailrace.graph.warmup import together
@@ -27,20 +28,21 @@ FRAMES_A_STAGE = 12
 _RECURSION_LOCK = Lock()
 
 
-def compile_job(name: str, analyses: Mapping[str, VirtualArray], deadline_s: float | None) -> JobSpec:
+def compile_job(name: str, analyses: Mapping[str, Analysis], deadline_s: float | None) -> JobSpec:
     if not isinstance(analyses, Mapping) or not analyses:
         raise TypeError('a job needs a dict of named analyses, such as {"peak": x.max(axis=(1, 2))}')
     for label, array in analyses.items():
         if not isinstance(label, str):
             raise TypeError(f"the name of an analysis must be a string, not {label!r}")
-        if not isinstance(array, VirtualArray):
+        if not isinstance(array, VirtualArray | Reaction):
             raise TypeError(
                 f"analysis {label!r} is a {type(array).__name__}, not a virtual array: "
                 "build it from client.array(name), and submit several values under several names"
             )
-    run = one_run([array.timeline for array in analyses.values()])
+    reactions = {label: x if isinstance(x, Reaction) else Reaction(x) for label, x in analyses.items()}
+    run = one_run([reaction.array.timeline for reaction in reactions.values()])
     dtypes: dict[str, str] = {}
-    specs = [_compile(label, array, dtypes) for label, array in analyses.items()]
+    specs = [_compile(label, reaction, dtypes) for label, reaction in reactions.items()]
     read_bytes = sum(
         boxes.size(read.box) * np.dtype(dtypes[read.array]).itemsize
         for rank in {rank for spec in specs for rank in spec.reads}
@@ -50,8 +52,9 @@ def compile_job(name: str, analyses: Mapping[str, VirtualArray], deadline_s: flo
 
 
 @without_collecting()
-def _compile(name: str, array: VirtualArray, dtypes: dict[str, str]) -> AnalysisSpec:
+def _compile(name: str, reaction: Reaction, dtypes: dict[str, str]) -> AnalysisSpec:
     """Notes in `dtypes` those of the arrays that it reads."""
+    array = reaction.array
     skeleton, expressions = nested.split(array.step, Expression)
     nbytes = sum(x.nbytes for x in expressions)
     if nbytes > MAX_RESULT_BYTES:
@@ -65,7 +68,7 @@ def _compile(name: str, array: VirtualArray, dtypes: dict[str, str]) -> Analysis
         gates = history.gates(graph, warmup)
         saved = graph.narrow(kernels.nothing, _save_state(graph), 0)
     graph.end_trees_at_keeper()
-    tasks = graph.needed_by(graph.add(PUBLISH, (), [result, *gates, *saved], 0, KEEPER))
+    tasks = graph.needed_by(graph.add(PUBLISH, (reaction.acts,), [result, *gates, *saved], 0, KEEPER))
     dtypes.update(task.details[:2] for task in tasks if task.kind == PIECE)
     records = _records(tasks)
     pickled = foreign.sent(program.dump, records, f"analysis {name!r}")
@@ -82,6 +85,7 @@ def _compile(name: str, array: VirtualArray, dtypes: dict[str, str]) -> Analysis
         warmup.stretch,
         array.published_labels(),
         _origin(array),
+        steers=reaction.steers,
     )
 
 

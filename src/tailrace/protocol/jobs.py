@@ -84,6 +84,8 @@ class AnalysisSpec(Struct, frozen=True):
     """For each labelled array in the value, by its key: "" for the value itself, and "a.b" if nested."""
     origin: tuple[tuple[int, int, int, int] | None, ...] = ()
     """For each axis of a published slice: the simulation array's axis, and the `range` of indices on it."""
+    steers: str = ""
+    """The name under which its latest value goes to the simulation, if it does."""
 
 
 class JobSpec(Struct, frozen=True):

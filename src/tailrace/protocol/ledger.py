@@ -8,10 +8,12 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.machine import Message
 from tailrace.protocol.placement import Head, Lane
+from tailrace.protocol.steering import Numbers
 
 LATE_OFFER = "late offer: a rank reached the step before it had reserved a buffer for it"
 
@@ -66,6 +68,8 @@ class Notice(Message):
     """Which rank failed first, and how."""
     unknown_before: int = 0
     """All who knew the verdicts before this step are gone, so an unlisted one may have been admitted."""
+    steering: dict[str, Numbers] = {}
+    """The run's latest steering values. Of the ranks, only the first is sent them."""
 
     @property
     def version(self) -> tuple[int, int]:
@@ -78,6 +82,9 @@ class Notice(Message):
         while step in self.admitted:
             step += 1
         return min([step, *self.offers])
+
+    def for_rank(self, rank: int) -> "Notice":
+        return replace(self, steering={}) if rank and self.steering else self
 
     def is_past(self, step: int) -> bool:
         """Whether the step has been reached and has its verdict, so that no lane can still be given it."""

@@ -12,6 +12,7 @@ from tailrace.protocol.ledger import Ledger, Notice
 from tailrace.protocol.machine import Message
 from tailrace.protocol.placement import Head, JobEntry, Member, Placement
 from tailrace.protocol.status import SchedulerStatistics, Silence
+from tailrace.protocol.steering import Numbers
 from tailrace.protocol.tally import Tally
 from tailrace.protocol.tiles import Term
 
@@ -59,6 +60,8 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
     time: float | None = None
     oldest: int = 0
     """Records before this step are no longer retained."""
+    numbers: Numbers | None = None
+    """The value, if it steers the simulation."""
 
 
 class Copy(Message):
@@ -265,6 +268,8 @@ class Ended(Message):
     reason: str = ""
     restart: bool = False
     """The carried state is lost too."""
+    numbers: Numbers | None = None
+    """As in `tasks.Outcome`."""
 
 
 class Turn(Message):
@@ -387,6 +392,14 @@ class Cancel(Message):
     job: int
 
 
+class Steer(Message):
+    """A steering value by hand. It is answered once rank 0's primary has it."""
+
+    run: str
+    name: str
+    numbers: Numbers
+
+
 class GiveUp(Message):
     """An operator's word that a silent worker, or the run's silent ranks if it is None, will not return."""
 
@@ -474,7 +487,7 @@ Wire: TypeAlias = (
     | Attach | Detach | Route | Assignment | Complaint | Standing | Notice | Secure | Secured
     | Hello | Sightings | Routed | Saved | Ended | Turn | Ledger | Tally
     | Enlist | Seal | Report | Install | Amend | Accuse | Unreachable | Unfit | Drained | Fetch | Fetched
-    | Describe | Overview | Count | Counted | Submit | Cancel | GiveUp | Answer
+    | Describe | Overview | Count | Counted | Submit | Cancel | Steer | GiveUp | Answer
     | Poll | Records | Probe | Vitals
     | tasks.Input | tasks.Output
 )  # fmt: skip

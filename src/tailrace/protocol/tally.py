@@ -5,6 +5,7 @@ from msgspec import Struct
 from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.machine import Message
 from tailrace.protocol.placement import Head
+from tailrace.protocol.steering import Setting
 
 NO_REVISION = -1
 """In place of a revision: a rank has taken up no contract in this epoch."""
@@ -70,6 +71,8 @@ class Tally(Message):
     settled: bool = True
     """All that had to move in this epoch has moved."""
     stall_s: float = 0.0
+    settings: dict[int, Setting] = {}
+    """By lane: the latest committed steering value, until the ledger has it."""
 
     @property
     def present(self) -> bool:
@@ -99,12 +102,14 @@ class Tally(Message):
             stopped=self.stopped | other.stopped,
             settled=self.settled and other.settled,
             stall_s=max(self.stall_s, other.stall_s),
+            settings=self.settings | other.settings,
         )
 
     def adds_to(self, sent: "Tally") -> bool:
         """Whether this is worth a message of its own, leaving aside how far the lanes have come."""
         new_votes: frozenset[int] = (self.yes or frozenset()) - (sent.yes or frozenset()) or self.no - sent.no
-        return bool(new_votes) or self._news() != sent._news()
+        steers = any(sent.settings.get(lane) != setting for lane, setting in self.settings.items())
+        return bool(new_votes) or steers or self._news() != sent._news()
 
     def _news(self) -> tuple[object, ...]:
         ranks = (self.reached, self.answered, self.adopted, self.ranks)

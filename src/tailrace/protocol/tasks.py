@@ -9,6 +9,7 @@ from typing import Literal, TypeAlias
 
 from tailrace.protocol.jobs import Part
 from tailrace.protocol.machine import Message
+from tailrace.protocol.steering import Numbers
 
 
 class Load(Message):
@@ -97,6 +98,8 @@ class Outcome(Message):
     step: int
     status: Literal["ok", "warmup", "failed"]
     reason: str = ""
+    numbers: Numbers | None = None
+    """The value once more, for a store that has to act on it."""
 
 
 class Finished(Message):

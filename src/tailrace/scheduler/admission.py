@@ -12,7 +12,7 @@ from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.ledger import LATE_OFFER, Ledger, Skip
 from tailrace.protocol.placement import JobEntry, Placement
 from tailrace.protocol.tally import Attendance, Tally
-from tailrace.scheduler import leases
+from tailrace.scheduler import leases, steering
 from tailrace.scheduler.budget import Budget
 from tailrace.scheduler.credit import SUSPENDED, Credit, Grant
 from tailrace.scheduler.pace import Pace
@@ -64,6 +64,11 @@ class Admission:
     @property
     def serial(self) -> int:
         return self._sent.notice.serial
+
+    @property
+    def has_news(self) -> bool:
+        """Whether the ledger differs from the latest that was sent."""
+        return self.ledger != self._sent
 
     def amend(self, placement: Placement, budget: Budget) -> None:
         self._jobs, self._budget = placement.jobs, budget
@@ -125,6 +130,7 @@ class Admission:
             self._pace.passed(reached, now)
         self._pace.voted(admitted=len(won), late=bool(late) and self.tally is not None)
         self.tally = tally
+        self.ledger = steering.take_settings(self.ledger, tally)
         ledger = leases.start_jobs(leases.renew(self.ledger, self._jobs, tally, won), self._jobs, tally)
         self.ledger = leases.summarise(ledger, self._running, self._budget, min(tally.low, passed.stop))
 
@@ -138,7 +144,7 @@ class Admission:
     def publish(self, now: float) -> Ledger | None:
         """Makes offers. Returns the ledger if it should go out: rarely, while verdicts are far ahead."""
         self._offer(now)
-        if self.ledger == self._sent:
+        if not self.has_news:
             return None
         rate = self._pace.steps_per_s(now)
         runway_s = (self._sent.notice.decided - self.ledger.notice.reached) / rate if rate else 0.0

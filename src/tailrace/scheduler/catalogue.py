@@ -7,7 +7,7 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
-from tailrace.protocol import documents
+from tailrace.protocol import documents, steering
 from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import FOREVER, JobSpec
 from tailrace.protocol.ledger import Ledger, Notice
@@ -80,6 +80,8 @@ class Catalogue:
         ]
         if namesake and not request.replace:
             return "a job of that name is running. Cancel it, choose another name, or pass replace=True."
+        if refusal := self.why_not_steer([each.steers for each in spec.analyses]):
+            return refusal
         claims = [Claim(lane, request.priority, each) for lane, each in zip(ids, spec.analyses, strict=True)]
         demand = self._demand(claims)
         plan = budget.plan(placing.arrange(placement, placement.members, demand, self._barred), demand)
@@ -119,6 +121,11 @@ class Catalogue:
                 self.jobs[job.id] = replace(job, replaces=old.replaces)
                 self.cancel(old.id)
         return ""
+
+    def why_not_steer(self, names: Sequence[str]) -> str:
+        """Why the run cannot take these steering names too. Nothing if it can."""
+        taken = [each.steers for spec in self._specs.values() for each in spec.analyses]
+        return steering.why_too_many({*names, *taken, *self.admission.ledger.notice.steering} - {""})
 
     def cancel(self, job_id: int) -> None:
         """The job is over once its keepers have said where its results end."""

@@ -1,26 +1,35 @@
-"""Analysts' requests to submit and cancel jobs. Each is answered once it has taken effect."""
+"""Analysts' requests to submit and cancel jobs, and to steer. Each is answered once it has taken effect."""
+
+from typing import TypeAlias
 
 from tailrace.protocol import messages as m
 from tailrace.protocol.machine import Link, Machine, Payload
 from tailrace.protocol.placement import JobEntry, Placement
 from tailrace.protocol.tally import Tally
+from tailrace.scheduler import steering
 from tailrace.scheduler.catalogue import Catalogue
 
 REMEMBERED_REFUSALS = 64
+
+Request: TypeAlias = m.Submit | m.Cancel | m.Steer
 
 
 class Desk:
     def __init__(self, machine: Machine, catalogue: Catalogue) -> None:
         self._machine, self._catalogue = machine, catalogue
-        self._requests: dict[Link, tuple[m.Submit | m.Cancel, Payload]] = {}
+        self._requests: dict[Link, tuple[Request, Payload]] = {}
+        self._steered: dict[Link, tuple[int, int]] = {}
+        """For each steering request: the epoch and the serial of the first ledger that has its value."""
         self._refusals: dict[int, str] = {}
         """The jobs that were taken on, and then failed to load."""
 
-    def enter(self, link: Link, request: m.Submit | m.Cancel, payload: Payload) -> None:
+    def enter(self, link: Link, request: Request, payload: Payload) -> None:
+        self.leave(link)
         self._requests[link] = (request, payload)
 
     def leave(self, link: Link) -> None:
         self._requests.pop(link, None)
+        self._steered.pop(link, None)
 
     def refuse(self, job: JobEntry, reason: str) -> None:
         self._catalogue.discard(job.id)
@@ -28,13 +37,15 @@ class Desk:
 
     def serve(self, placement: Placement) -> None:
         for link, (request, packed) in list(self._requests.items()):
-            answer = (
-                self._cancel(request)
-                if isinstance(request, m.Cancel)
-                else self._submit(request, packed, placement)
-            )
+            match request:
+                case m.Submit():
+                    answer = self._submit(request, packed, placement)
+                case m.Cancel():
+                    answer = self._cancel(request)
+                case m.Steer():
+                    answer = self._steer(link, request)
             if answer:
-                del self._requests[link]
+                self.leave(link)
                 self._machine.send(link, answer)
 
     def _submit(self, request: m.Submit, packed: Payload, placement: Placement) -> m.Answer | None:
@@ -66,6 +77,20 @@ class Desk:
         promised = [] if tally.adopted >= job.revision else notice.offers + notice.admitted
         last_step = max([notice.reached - 1, tally.since - 1, *promised])
         return m.Answer(last_step=last_step if last_step >= catalogue.run.first_step else None)
+
+    def _steer(self, link: Link, request: m.Steer) -> m.Answer | None:
+        catalogue, admission = self._catalogue, self._catalogue.admission
+        if catalogue.run is None or catalogue.run.id != request.run:
+            return m.Answer(steering.NO_RUN)
+        if link not in self._steered:
+            if refusal := steering.why_refused(request, admission.ledger) or catalogue.why_not_steer(
+                [request.name]
+            ):
+                return m.Answer(refusal)
+            admission.ledger = steering.with_values(admission.ledger, {request.name: request.numbers})
+            self._steered[link] = (admission.ledger.notice.epoch, admission.serial + admission.has_news)
+        tally = admission.tally
+        return m.Answer() if tally and (tally.epoch, tally.serial) >= self._steered[link] else None
 
     def _tally_since(self, job: JobEntry) -> Tally | None:
         """The latest tally, if every worker and every rank that answers knows the job's present state."""

@@ -12,6 +12,7 @@ from tailrace.protocol import messages as m
 from tailrace.protocol import tasks
 from tailrace.protocol.jobs import KEEPER, ResultStatus
 from tailrace.protocol.machine import EXECUTOR, Link, Machine, Message, Payload
+from tailrace.protocol.steering import Numbers
 from tailrace.worker.ranks import Ranks
 from tailrace.worker.replicas import Item, Replicas
 from tailrace.worker.view import Analysis, View
@@ -128,7 +129,7 @@ class Feeder:
                     self._unchanged.add(message.home)
                 self._replicas.add(m.Copy(key), payload, shared=True, fresh=True)
             case tasks.Outcome():
-                self._end(message.step, message.status, message.reason, payload)
+                self._end(message.step, message.status, message.reason, payload, message.numbers)
             case tasks.Finished():
                 self._finished.add(message.step)
                 self._values.pop(message.step, None)
@@ -243,7 +244,16 @@ class Feeder:
                 again = home in unchanged
                 self._machine.send(self.link, tasks.Carry(step, home, again), b"" if again else payload)
 
-    def _end(self, step: int, status: ResultStatus, reason: str, payload: Payload = b"") -> None:
+    def _end(
+        self,
+        step: int,
+        status: ResultStatus,
+        reason: str,
+        payload: Payload = b"",
+        numbers: Numbers | None = None,
+    ) -> None:
         if status == "failed":
             self._finished.add(step)
-        self._tell(self._lane.keepers[0], m.Ended(self._lane.id, step, status, reason), payload)
+        self._tell(
+            self._lane.keepers[0], m.Ended(self._lane.id, step, status, reason, numbers=numbers), payload
+        )

@@ -9,6 +9,7 @@ from tailrace.protocol.jobs import KEEPER, ResultStatus
 from tailrace.protocol.ledger import Track
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.placement import Head
+from tailrace.protocol.steering import Numbers, Setting
 from tailrace.worker.feeder import Surroundings
 from tailrace.worker.results import Results
 from tailrace.worker.view import Analysis, View
@@ -17,6 +18,9 @@ from tailrace.worker.view import Analysis, View
 class Keeper:
     def __init__(self, around: Surroundings, results: Results, view: View, analysis: Analysis) -> None:
         self.committed: Head | None = None
+        self.setting: Setting | None = None
+        """Its latest committed steering value, until the ledger has that."""
+        self._steers = analysis.spec.steers
         self._around, self._results, self._view = around, results, view
         self._lane = analysis.lane
         self._state_homes = set(analysis.spec.state_bytes)
@@ -53,7 +57,12 @@ class Keeper:
         while self.committed.step < self._written.step:
             if (found := self._results.visible(self._lane, self.committed.step)) is None:
                 break
-            self.committed = found[0].head
+            record = found[0]
+            self.committed = record.head
+            if record.numbers:
+                self.setting = Setting(record.head.step - 1, self._steers, record.numbers)
+        if self.setting and self.setting.step < track.head.step:
+            self.setting = None
 
     def _write_next(self, track: Track) -> bool:
         ledger, head = self._view.ledger, self._written
@@ -93,7 +102,7 @@ class Keeper:
             return False
         for waiting in (self._outcomes, self._losses, self._saved):
             waiting.pop(step, None)
-        self._write(Head(step + 1, base), ended.status, ended.reason, time, payload)
+        self._write(Head(step + 1, base), ended.status, ended.reason, time, payload, ended.numbers)
         for worker in self._state_workers:
             self._around.tell(worker, m.Turn(self._lane.id, self._written), b"")
         return True
@@ -105,8 +114,11 @@ class Keeper:
         reason: str = "",
         time: float | None = None,
         value: Payload = b"",
+        numbers: Numbers | None = None,
     ) -> None:
         start, self._written = self._written.step, head
-        record = m.Record(start, head, status, reason, time, self._results.oldest_to_keep(self._lane))
+        record = m.Record(
+            start, head, status, reason, time, self._results.oldest_to_keep(self._lane), numbers
+        )
         copy = m.Copy(m.Key(m.Kind.RESULT, start, KEEPER, self._lane.id), record=record)
         self._around.replicas.add(copy, value, shared=True, fresh=True)

@@ -361,6 +361,7 @@ class Store(Machine):
             stuck=frozenset(lane for lane, feeder in feeders if feeder.stuck),
             stopped=frozenset(lane for lane, keeper in keepers if keeper.has_stopped),
             settled=self._replicas.settled,
+            settings={lane: keeper.setting for lane, keeper in keepers if keeper.setting},
         )
         return own.merge(self._ranks.tally())
 

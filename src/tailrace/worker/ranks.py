@@ -130,9 +130,9 @@ class Ranks:
             self._secure(seat)
 
     def announce(self) -> None:
-        for seat in self._seats.values():
+        for rank, seat in self._seats.items():
             if not seat.gone:
-                self._tell(seat, self._view.ledger.notice)
+                self._tell(seat, self._view.ledger.notice.for_rank(rank))
                 self._secure(seat)
 
     def watch(self, heard: Set[Link], adrift: bool) -> None:
@@ -217,7 +217,7 @@ class Ranks:
                 self._dismiss(seat)
             else:
                 self._tell(seat, self._assignment(rank))
-                self._tell(seat, self._view.ledger.notice)
+                self._tell(seat, self._view.ledger.notice.for_rank(rank))
 
     def _assignment(self, rank: int) -> m.Assignment:
         view = self._view

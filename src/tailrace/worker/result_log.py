@@ -148,4 +148,10 @@ def _start(item: Item) -> int:
 
 
 def _size_bytes(item: Item) -> int:
-    return ITEM_BYTES + len(item.payload) + len(_record(item).reason)
+    record = _record(item)
+    return (
+        ITEM_BYTES
+        + len(item.payload)
+        + len(record.reason)
+        + len(record.numbers.data if record.numbers else b"")
+    )
