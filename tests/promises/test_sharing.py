@@ -69,6 +69,20 @@ def test_jobs_that_come_and_go_make_no_analysis_start_again(company, gate, tmp_p
     assert len(starts.read_text()) == company.field.size
 
 
+def test_a_newcomer_gets_none_of_the_steps_that_a_job_no_lower_must_skip(company, gate):
+    """The steps on offer when it starts were offered for a higher job, which has just been cancelled."""
+    company.submit_total("behind", gated(company.phi, gate))
+    company.play(PAST_ANY_WINDOW, 0.002)
+    for label, priority in (("equal", 0), ("lower", -1)):
+        company.submit_total(f"above-{label}", priority=1)
+        company.step(f"above-{label}")
+        company.cancel(f"above-{label}")
+        company.submit_total(label, priority=priority)
+        company.play(20, 0.005)
+    gate.unlink()
+    company.finish()
+
+
 def test_after_cancel_no_put_has_the_jobs_elements(company):
     company.submit("corner", company.phi[:, :1, :1].sum(axis=(1, 2)))
     bridges = company.ranks.bridges.values()
