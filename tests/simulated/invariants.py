@@ -13,7 +13,6 @@ from tests.checker.judge import Violation
 class Invariants:
     def __init__(self, cluster, simulation, storm):
         self.violations = []
-        self.unknown_verdicts = False
         self._cluster, self._simulation, self._storm = cluster, simulation, storm
         self._holders = defaultdict(set)
         """By step and rank: the workers that have ever held a tile of it, twice if one had no standby."""
@@ -94,7 +93,6 @@ class Invariants:
     def _check_scheduler(self, scheduler):
         ledger = scheduler.catalogue.admission.ledger
         notice = ledger.notice
-        self.unknown_verdicts = self.unknown_verdicts or notice.unknown_before > 0
         self._require(
             set(notice.offers).isdisjoint(notice.admitted), "bounded", None, "an admitted step is on offer"
         )

@@ -11,10 +11,11 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from tailrace.protocol import memory
+from tailrace.protocol import fragments, memory
+from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.placement import Member
 from tailrace.scheduler.machine import Scheduler
-from tailrace.worker import relay
+from tailrace.worker import programs, relay
 from tailrace.worker.machine import Store
 from tests.checker.judge import USED, Violation, judge
 from tests.checker.records import Excuses, Record
@@ -177,6 +178,8 @@ def run(seed, trace=None):
         if rng.random() < 0.3:  # The workers have room for only a few steps.
             data_bytes = rng.choice([1500, 2500])
             patches.enter_context(mock.patch.object(memory, "DATA_SHARE", data_bytes / MACHINE_BYTES))
+        if rng.random() < 0.2:  # Every program is large enough to go to its keepers in fragments.
+            patches.enter_context(mock.patch.multiple(fragments, INLINE_BYTES=0, FRAGMENT_BYTES=300))
         return _Scenario(rng, trace).run()
 
 
@@ -229,14 +232,20 @@ class _Scenario:
                 for reader in readers
             )
 
-        if not world.run(120, flowing):
+        def program_lost():
+            """Both of its keepers have died, and the analyst is told to submit it again."""
+            return self.storm and any(
+                got.reason == programs.LOST for r in readers for got in r.reading.results[-8:]
+            )
+
+        if not world.run(120, lambda: flowing() or program_lost()):
             return [Violation("progress", None, f"no result after step {calm_from}")]
         if rng.random() < 0.1:
             return self._cancel_the_last_job(readers)
         self._end_the_run()
-        world.run(
-            200, lambda: all(reader.done for reader in readers) and not any(n.alive for n in simulation.nodes)
-        )
+        world.run(200, lambda: all(r.done for r in readers) and not any(n.alive for n in simulation.nodes))
+        if hanging := [node for node in simulation.nodes if node.alive]:
+            return [Violation("progress", None, f"{hanging} never finished closing")]
         lanes = cluster.scheduler.machine.placement.lanes().values()
         # With both keepers gone, nobody knows what the last of their results said.
         late = (
@@ -245,13 +254,22 @@ class _Scenario:
             else cluster.read(100, self.names, "late")
         )
         world.run(60, lambda: all(reader.done for reader in late))
+        return self._judge(readers, late)
+
+    def _judge(self, readers, late):
+        simulation = self.simulation
         record = Record(simulation.logs(), [reader.reading for reader in readers + late])
         if not self.storm and any(reading.missed for reading in record.readings):
             return [Violation("whole", None, "a published result was forgotten")]
         accepted = {put.step for log in record.ranks for put in log.puts if put.final == "accepted"}
         accepted |= {got.step for reader in readers for got in reader.reading.results if got.status in USED}
         excuses = Excuses(lost=self.storm, failed=frozenset(self.names if self.storm else ()))
-        if self.cut_short or (self.storm and self.invariants.unknown_verdicts):
+        unknown = self.storm and all(
+            step < unknown_before < FOREVER
+            for closed, unknown_before in zip(simulation.closed, simulation.unknown_before, strict=True)
+            for step in (closed.undelivered if closed else ())
+        )
+        if self.cut_short or unknown:  # `close` gave up, or nobody is left who knows those steps' verdicts.
             excuses = replace(excuses, undelivered=True)
         return judge(record, users.models(self.size, sorted(accepted), self.storm), excuses)
 
@@ -265,6 +283,7 @@ class _Scenario:
             world.after(max(0, gap_s), self._kill_rank, node)
         world.run(max(0, -gap_s))
         if rng.random() < 0.6:
+            simulation.close_limit_s += 1.5 * LONG_S
             self.cut_short = self._one_fault() > LONG_S / 2
 
     def _kill_rank(self, node):
@@ -286,12 +305,10 @@ class _Scenario:
         world.task_s = task_s
         late = self.cluster.read(100, self.names, "late")
         world.run(60, lambda: all(reader.done for reader in late))
-        changed = [
-            Violation("whole", None, f"{first.reading.analysis}: a second reader got other results")
-            for first, second in zip(readers, late, strict=True)
-            if not self.storm and _contents(first) != _contents(second)
-        ]
-        return changed + self._recover_from_nothing()
+        for first, second in zip(readers, late, strict=True):
+            first.reading.stop = second.reading.stop = first.step
+        forfeited = any(lane.forfeited for lane in self.cluster.scheduler.machine.placement.lanes().values())
+        return self._judge(readers, [] if self.storm and forfeited else late) + self._recover_from_nothing()
 
     def _recover_from_nothing(self):
         self.cluster.submit(200, self.size, ("corner",))
@@ -337,7 +354,3 @@ class _Scenario:
             self.world.hung.add(job)
             lasting_s += 25
         self.world.after(lasting_s, self.cluster.cancel, job)
-
-
-def _contents(reader):
-    return [(got.step, got.status, got.value) for got in reader.reading.results]

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 import tailrace
 from tailrace.bridge.machine import Rank
 from tailrace.graph import compile_job, source
-from tailrace.protocol import arrays, documents
+from tailrace.protocol import arrays, documents, fragments
 from tailrace.protocol import messages as m
-from tailrace.protocol.machine import SCHEDULER, TICK_S, Machine
+from tailrace.protocol.machine import SCHEDULER, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tests.checker.judge import RunningSum
 from tests.checker.records import Closed, Got, Put, RankLog, Reading
@@ -115,7 +115,7 @@ class Simulation:
     ):
         self.world, self.size, self.period_s = world, size, period_s
         self.holds_gil, self.waits = holds_gil, waits
-        self.last_step = None
+        self.last_step, self.close_limit_s, self.unknown_before = None, 60.0, [0] * size
         self.nodes, self.receipts, self.closed = [], [[] for _ in range(size)], [None] * size
         for rank in range(size):
             blocks, machine = declarations(size)[rank], f"sim{rank // 3}"
@@ -184,8 +184,13 @@ class Simulation:
         if node.alive and node.machine.is_closed(firm=False):
             outbox = node.machine.outbox
             totals, took_s = (outbox.totals["accepted"], outbox.totals["skipped"]), self.world.now - began
-            self.closed[rank] = Closed(*totals, outbox.undelivered(), took_s, TIMEOUTS.drain * TICK_S)
-            self.world.kill(node)
+            self.closed[rank] = Closed(*totals, outbox.undelivered(), took_s, self.close_limit_s)
+            self.unknown_before[rank] = (
+                node.machine.enrolment.notice.unknown_before if node.machine.enrolment else 0
+            )
+            node.machine.leave_now()
+            self.world.flush(node)
+            self.world.after(0.01, self.world.kill, node)
         elif node.alive:
             self.world.after(0.02, self._await_close, rank, began)
 
@@ -250,13 +255,38 @@ class Submitter(Analyst):
 
     def question(self):
         if self.overview.open_run and not self._packed:
-            name = str(self.replaces or self.job)
-            self._packed = documents.pack(replace(self.spec, run=self.overview.open_run, name=name))
+            spec = replace(self.spec, run=self.overview.open_run, name=str(self.replaces or self.job))
+            spec, apart = fragments.split(spec)
+            self._packed = documents.pack(spec)
+            for lane, own in enumerate(apart, self.job):
+                if own:
+                    self.world.start(f"uploader{lane}", Uploader(self, lane, own))
         request = m.Submit(self.job, self.priority, bool(self.replaces))
         return (SCHEDULER, request, self._packed) if self._packed else None
 
     def answered(self, message, payload):
         self.done, self.refusal, self.answer = True, message.refusal, message
+
+
+class Uploader(Analyst):
+    patience_ticks = TIMEOUTS.suspect
+
+    def __init__(self, submitter, lane, fragments):
+        super().__init__(submitter.world)
+        self.submitter, self.lane, self.fragments, self.missing = submitter, lane, fragments, []
+
+    def question(self):
+        placement, self.done = self.overview.placement, self.submitter.done
+        if lane := placement.lanes().get(self.lane):
+            number = self.missing.pop() if self.missing else None
+            payload = b"" if number is None else self.fragments[number]
+            return placement.members[lane.keepers[0]].address, m.Upload(self.lane, number), payload
+        return None
+
+    def answered(self, message, payload):
+        self.missing += message.missing or []
+        if not self.missing:
+            self.start_over()
 
 
 class Canceller(Submitter):

@@ -235,7 +235,8 @@ class Bridge:
         shell.wait(lambda: machine.is_closed(firm=timeout != "auto"), None if timeout == "auto" else timeout)
         with self._lock:
             self._summary = Summary(outbox.totals["accepted"], outbox.totals["skipped"], outbox.undelivered())
-            outbox.abandon()
+            machine.leave_now()
+        shell.take_turn(0, TURN_S)
         self._loop.call_soon_threadsafe(shell.stop)
         atexit.unregister(self._leave_at_exit)
         return self._summary

@@ -79,8 +79,7 @@ class Enrolment:
         self._told = None
 
     def watch(self, stall_s: float) -> None:
-        farewells = self._outbox.parcels.values() if self.said_farewell else ()
-        self.links.watch([copy for parcel in farewells for copy, _ in (parcel.copies or {}).values()])
+        self.links.watch(self._farewell())
         if self._told and self._told.stall_s != stall_s and self._machine.ticks % 10 == 0:
             self.report_again()
 
@@ -114,6 +113,18 @@ class Enrolment:
         elif shortage > 0:
             outbox.secure([step for step in outbox.held() if self._is_long_lease(step)][:shortage])
 
+    def leave_now(self, now: Situation) -> None:
+        """Gives up the pending steps, and says farewell on the lifelines, where nothing is queued."""
+        if not self.said_farewell:
+            self._say_farewell(now)
+        for copy in self._farewell():
+            self.links.tell_holders(copy)
+
+    def _farewell(self) -> list[m.Copy]:
+        """The farewell, until two workers are known to hold it."""
+        parcels = self._outbox.parcels.values() if self.said_farewell else ()
+        return [copy for parcel in parcels for copy, _ in (parcel.copies or {}).values()]
+
     def _is_long_lease(self, step: int) -> bool:
         """The notice knows nothing yet of a step that it has not seen admitted."""
         return step in self.notice.leased and step not in self.notice.kept
@@ -133,7 +144,11 @@ class Enrolment:
     def _report(self, now: Situation) -> None:
         notice, parcels, told = self.notice, self._outbox.parcels, self._told
         # After a change of scheduler, a step may be offered again to lanes that its cut has left out.
-        void = {s for s, left_out in self._votes.items() if left_out and left_out != notice.withheld.get(s)}
+        void = {
+            s
+            for s, left_out in self._votes.items()
+            if left_out and not {*left_out} <= {*notice.withheld.get(s, ())}
+        }
         yes = frozenset(self._votes.keys() - void)
         no = frozenset(s for s in notice.offers if s in void or (s < now.position and s not in yes))
         low = min([now.position, *(step for step, parcel in parcels.items() if not parcel.admitted)])

@@ -138,6 +138,10 @@ class Links:
         if self.primary is not None:
             self._machine.send(self.primary, message)
 
+    def tell_holders(self, message: Message) -> None:
+        self.tell(message)
+        self._tell_standby(message)
+
     def ship(self, message: Message, payload: Payload = b"") -> None:
         """Sends on the bulk link, behind the pieces that are already on their way."""
         if self.bulk is not None:

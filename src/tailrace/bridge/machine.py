@@ -143,6 +143,12 @@ class Rank(Machine):
             self.ticks, failure and f"rank {self.join.rank} failed: {failure}"
         )
 
+    def leave_now(self) -> None:
+        """`close` has waited long enough. What is still pending stays so."""
+        if self.enrolment:
+            self.enrolment.leave_now(self._situation)
+        self.outbox.abandon()
+
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         if link == self._inquiry.link:
             self._inquiry.heard()
@@ -170,14 +176,18 @@ class Rank(Machine):
 
     def advance(self, now: float) -> None:
         if self.enrolment:
-            failure = self.closing.failure if self.closing else ""
-            self.enrolment.advance(Situation(self.position, self.promise, self._phase, failure, self.stall_s))
+            self.enrolment.advance(self._situation)
             if self.enrolment.has_left and not self.closing:
                 self._start_over()
         links = self.enrolment.links if self.enrolment else None
         if (links is None or links.lost) and self._inquiry.is_due and not self.is_closed(firm=True):
             stalled = links is not None and links.silent_ticks >= TIMEOUTS.stall
             self._inquiry.ask(replace(self.join, unreachable=links.holders[0] if links and stalled else ""))
+
+    @property
+    def _situation(self) -> Situation:
+        failure = self.closing.failure if self.closing else ""
+        return Situation(self.position, self.promise, self._phase, failure, self.stall_s)
 
     @property
     def _phase(self) -> m.RankPhase:

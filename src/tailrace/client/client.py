@@ -8,13 +8,14 @@ from typing import TYPE_CHECKING, Self
 
 from numpy.typing import ArrayLike
 
+from tailrace.client import submission
 from tailrace.client.directory import Directory
 from tailrace.client.job import Job
 from tailrace.client.survey import Survey
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import contact, loops
 from tailrace.net.waiting import Waiting
-from tailrace.protocol import documents, steering
+from tailrace.protocol import documents, fragments, steering
 from tailrace.protocol import messages as m
 from tailrace.protocol.arrays import check_name
 from tailrace.protocol.machine import TICK_S
@@ -86,7 +87,8 @@ class Client:
         for analysis in spec.analyses:
             check_name(analysis.name, "an analysis' name")
         directory, request = self._directory, m.Submit(job_id, index(priority), bool(replace))
-        answer, _ = loops.call(directory.ask(request, m.Answer, documents.pack(spec), directory.timeout_s))
+        spec, apart = fragments.split(spec)
+        answer = loops.call(submission.submit(directory, request, documents.pack(spec), apart))
         if answer.refusal:
             raise JobRefused(f"job {name!r} is refused: {answer.refusal}")
         return Job(directory, next(job for job in self._placement().jobs if job.id == job_id))
@@ -118,6 +120,8 @@ class Client:
 
         The cluster stops waiting for them, and whatever only they hold is lost.
         """
+        if worker is None and not any(each.role == "rank" for each in self.status().silent):
+            raise ClusterError("no rank is silent, so there is none to give up")
         if refusal := loops.call(self._directory.ask(m.GiveUp(worker), m.Answer))[0].refusal:
             raise ClusterError(refusal)
 

@@ -77,7 +77,7 @@ class Job:
     def cancel(self) -> int | None:
         """Ends the job. What it has published stays readable.
 
-        Returns the last step in which a rank may send elements for it, or None if there was none.
+        Returns the last step that ranks may send, or have accepted, for its sake. None if there was none.
         """
         directory = self._directory
         answer, _ = loops.call(directory.ask(m.Cancel(self.id), m.Answer, patience_s=directory.timeout_s))

@@ -64,6 +64,15 @@ class Program(Struct, frozen=True):
         return msgpack.encode(self)
 
 
+class Manifest(Struct, frozen=True):
+    """Stands for a program that is too large for its job's document, and lies in fragments at the keepers."""
+
+    count: int
+    nbytes: int
+    needs: dict[int, list[int]]
+    """By home: the numbers of the fragments that hold its tasks and what those use."""
+
+
 class AnalysisSpec(Struct, frozen=True):
     name: str
     steps: Steps
@@ -86,6 +95,8 @@ class AnalysisSpec(Struct, frozen=True):
     """For each axis of a published slice: the simulation array's axis, and the `range` of indices on it."""
     steers: str = ""
     """The name under which its latest value goes to the simulation, if it does."""
+    manifest: Manifest | None = None
+    """If there is one, `program` is empty."""
 
 
 class JobSpec(Struct, frozen=True):

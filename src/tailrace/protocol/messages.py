@@ -36,6 +36,8 @@ class Kind(IntEnum):
     RESULT = 4
     DEATH = 5
     """A rank is known to be dead, or was given up."""
+    PROGRAM = 6
+    """A fragment of a large program, whose number is `step`."""
 
 
 class Key(Struct, frozen=True, order=True, array_like=True, gc=False):
@@ -409,7 +411,7 @@ class GiveUp(Message):
 class Answer(Message):
     refusal: str = ""
     last_step: int | None = None
-    """For `Cancel`: the last step in which a rank that answers may send the job's elements."""
+    """For `Cancel`: the last step that may include the job."""
 
 
 # An analyst and a worker.
@@ -444,6 +446,18 @@ class Records(Message):
 
     def is_news(self, asked: int) -> bool:
         return bool(self.records) or self.ended or self.step != asked or self.oldest > self.step >= 0
+
+
+class Upload(Message):
+    """To a lane's keeper. Payload: a fragment of its program. With no number it asks what is missing."""
+
+    lane: int
+    number: int | None = None
+
+
+class Uploaded(Message):
+    missing: list[int] | None
+    """None from a worker that is not the lane's keeper at the moment."""
 
 
 class Probe(Message):
@@ -488,6 +502,6 @@ Wire: TypeAlias = (
     | Hello | Sightings | Routed | Saved | Ended | Turn | Ledger | Tally
     | Enlist | Seal | Report | Install | Amend | Accuse | Unreachable | Unfit | Drained | Fetch | Fetched
     | Describe | Overview | Count | Counted | Submit | Cancel | Steer | GiveUp | Answer
-    | Poll | Records | Probe | Vitals
+    | Poll | Records | Upload | Uploaded | Probe | Vitals
     | tasks.Input | tasks.Output
 )  # fmt: skip

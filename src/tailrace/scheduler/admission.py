@@ -70,6 +70,14 @@ class Admission:
         """Whether the ledger differs from the latest that was sent."""
         return self.ledger != self._sent
 
+    def has_loaded(self, job: JobEntry) -> bool:
+        tally = self.tally
+        return (
+            tally is not None
+            and tally.revision >= job.revision
+            and tally.loading.isdisjoint(n.id for n in job.lanes)
+        )
+
     def amend(self, placement: Placement, budget: Budget) -> None:
         self._jobs, self._budget = placement.jobs, budget
 

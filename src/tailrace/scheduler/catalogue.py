@@ -50,6 +50,15 @@ class Catalogue:
     def has_started(self, job: JobEntry) -> bool:
         return job.lanes[0].id in self.admission.ledger.tracks
 
+    def awaits_upload(self, job_id: int) -> bool:
+        spec = self._specs.get(job_id)
+        uploads = spec is not None and any(analysis.manifest for analysis in spec.analyses)
+        return (
+            uploads
+            and not self.has_started(self.jobs[job_id])
+            and not self.admission.has_loaded(self.jobs[job_id])
+        )
+
     def restore(self, placement: Placement, ledger: Ledger) -> None:
         """Takes over from an earlier scheduler. The documents must be here already."""
         self.run = documents.unpack(self.documents[placement.run], Run) if placement.run else None

@@ -28,8 +28,16 @@ class Desk:
         self._requests[link] = (request, payload)
 
     def leave(self, link: Link) -> None:
-        self._requests.pop(link, None)
+        """A job whose analyst has gone before its program was uploaded would never start."""
         self._steered.pop(link, None)
+        request, _ = self._requests.pop(link, (None, b""))
+        asked = {other.job for other, _ in self._requests.values() if isinstance(other, m.Submit)}
+        if (
+            isinstance(request, m.Submit)
+            and request.job not in asked
+            and self._catalogue.awaits_upload(request.job)
+        ):
+            self._catalogue.discard(request.job)
 
     def refuse(self, job: JobEntry, reason: str) -> None:
         self._catalogue.discard(job.id)
@@ -73,8 +81,9 @@ class Desk:
         if catalogue.run is None or job.run != catalogue.run.id:
             return m.Answer()
         notice = catalogue.admission.ledger.notice
-        # A silent rank still has the old contract, for the steps that it has voted for.
-        promised = [] if tally.adopted >= job.revision else notice.offers + notice.admitted
+        # A silent rank keeps the old contract for the steps that it has voted for. And a verdict is final,
+        # so a step that was withheld from other jobs may count as accepted for this one's sake alone.
+        promised = list(notice.withheld) if tally.adopted >= job.revision else notice.offers + notice.admitted
         last_step = max([notice.reached - 1, tally.since - 1, *promised])
         return m.Answer(last_step=last_step if last_step >= catalogue.run.first_step else None)
 

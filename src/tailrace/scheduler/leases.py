@@ -10,6 +10,8 @@ from tailrace.protocol.tally import Tally
 from tailrace.scheduler.budget import Budget
 from tailrace.scheduler.credit import active_lanes, kept_lags
 
+EARLIER_OVERLOAD = "overload: other analyses were behind when the job started"
+
 
 def start_jobs(ledger: Ledger, jobs: Sequence[JobEntry], tally: Tally) -> Ledger:
     """Gives a track to each lane of the running jobs that every rank and every executor is ready for."""
@@ -27,8 +29,10 @@ def start_jobs(ledger: Ledger, jobs: Sequence[JobEntry], tally: Tally) -> Ledger
         if replaced:  # Their keepers may publish any step that has been offered, without asking anybody.
             first = max([first, *(step + 1 for step in notice.offers + notice.admitted)])
             tracks |= {lane: replace(tracks[lane], end=min(first, tracks[lane].end)) for lane in replaced}
+        ledger = _share_verdicts(ledger, job, jobs)
         for lane in job.lanes:
-            tracks[lane.id] = _lease(Track(first, Head(first)), lane, ledger, notice.admitted)
+            track = Track(first, Head(first), skips=_inherited_skips(ledger, lane))
+            tracks[lane.id] = _lease(track, lane, ledger, notice.admitted)
     return replace(ledger, tracks=tracks)
 
 
@@ -83,6 +87,25 @@ def with_skip(skips: Sequence[Skip], new: Skip, most: int) -> list[Skip]:
     if len(skips) >= most:
         return [skips[1]._replace(start=skips[0].start), *skips[2:], new]
     return [*skips, new]
+
+
+def _share_verdicts(ledger: Ledger, job: JobEntry, jobs: Sequence[JobEntry]) -> Ledger:
+    """Withholds from a new job the steps on offer that a job of its own or a higher priority will not get."""
+    suspended = {lane for lane, track in ledger.tracks.items() if track.suspended}
+    betters = {
+        lane.id for other in jobs if other.priority >= job.priority for lane in other.lanes
+    } - suspended
+    own = {lane.id for lane in job.lanes}
+    withheld = {
+        step: lanes if betters.isdisjoint(lanes) else sorted({*lanes, *own})
+        for step, lanes in ledger.notice.withheld.items()
+    }
+    return replace(ledger, notice=replace(ledger.notice, withheld=withheld))
+
+
+def _inherited_skips(ledger: Ledger, lane: Lane) -> list[Skip]:
+    steps = [step for step, lanes in ledger.notice.withheld.items() if lane.id in lanes]
+    return [Skip(min(steps), max(steps) + 1, EARLIER_OVERLOAD)] if steps else []
 
 
 def _lease(track: Track, lane: Lane, ledger: Ledger, admitted: Sequence[int]) -> Track:

@@ -67,8 +67,8 @@ class Scheduler(Machine):
         self._detours = Detours()
         self._applicants: dict[Link, tuple[Link, m.Enlist]] = {}
         """New workers, by the link on which the scheduler is checking that it can reach them."""
-        self._forsaken_run = ""
-        """The run whose silent ranks an operator has given up."""
+        self._forsaking_until = 0
+        """An operator has given up the ranks that are silent, and the workers have until this tick to act."""
 
     @property
     def waiting_for(self) -> str:
@@ -122,6 +122,7 @@ class Scheduler(Machine):
                 elif catalogue.run and (catalogue.unfinished() or not catalogue.admission.ledger.vacated):
                     obstacle = "the end of the run before it"
         if run := self._lobby.muster(f"{self._epoch:x}", obstacle):
+            self._forsaking_until = 0
             catalogue.open(replace(run, started=self.unix_time))
             self.seal()
 
@@ -224,7 +225,7 @@ class Scheduler(Machine):
 
     def _give_up(self, name: str | None) -> str:
         if name is None:
-            self._forsaken_run = self.placement.run
+            self._forsaking_until = self.ticks + self._rank_timeout_ticks + TIMEOUTS.failover
             return "" if self.placement.run else "there is no run"
         absent = [member for member in self.custody.absent if name in (member.name, member.address)]
         for member in absent:
@@ -276,7 +277,7 @@ class Scheduler(Machine):
             self.custody.settle(self.placement)
             if not awaited:
                 admission.declare_complete()
-        admission.forsake(self._lobby.has_run or self._forsaken_run == self.placement.run)
+        admission.forsake(self._lobby.has_run or self.ticks < self._forsaking_until)
         if self._lobby.has_run:
             catalogue.cancel_hung_jobs()
         catalogue.end_jobs()

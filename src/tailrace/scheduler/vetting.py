@@ -11,6 +11,7 @@ from tailrace.protocol.jobs import FOREVER, KEEPER, AnalysisSpec, JobSpec, Read
 from tailrace.protocol.machine import Payload
 
 MAX_ANALYSES = 1024
+MAX_FRAGMENTS = 1 << 17
 MAX_FIGURE = 1 << 60
 
 
@@ -33,6 +34,9 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
     steps, program = analysis.steps, analysis.program
     figures = [steps.start, steps.stride - 1, analysis.depth, analysis.stretch - 1]
     figures += [*analysis.state_bytes.values(), *analysis.scratch_bytes.values()]
+    if manifest := analysis.manifest:
+        figures += [manifest.nbytes, MAX_FRAGMENTS - manifest.count, manifest.count]
+        figures += [min(n, manifest.count - 1 - n) for numbers in manifest.needs.values() for n in numbers]
     homes = {*analysis.homes, *analysis.state_bytes, *analysis.scratch_bytes}
     return (
         all(0 <= figure < MAX_FIGURE for figure in figures)

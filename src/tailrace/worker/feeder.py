@@ -10,9 +10,10 @@ from typing import NamedTuple
 
 from tailrace.protocol import messages as m
 from tailrace.protocol import tasks
-from tailrace.protocol.jobs import KEEPER, ResultStatus
+from tailrace.protocol.jobs import ResultStatus
 from tailrace.protocol.machine import EXECUTOR, Link, Machine, Message, Payload
 from tailrace.protocol.steering import Numbers
+from tailrace.worker.programs import Programs
 from tailrace.worker.ranks import Ranks
 from tailrace.worker.replicas import Item, Replicas
 from tailrace.worker.view import Analysis, View
@@ -24,6 +25,7 @@ class Surroundings(NamedTuple):
     machine: Machine
     replicas: Replicas
     ranks: Ranks
+    programs: Programs
     stamps: dict[int, float]
     tell: Callable[[int, Message, Payload], None]
     """Sends to a worker, which may be this one."""
@@ -41,16 +43,25 @@ class Feeder:
     """The homes whose state after that step the executor still has, just as it is stored."""
 
     def __init__(self, around: Surroundings, view: View, analysis: Analysis) -> None:
-        self._machine, self._replicas, self._ranks, self._stamps, self._tell = around
+        self._machine, self._replicas, self._ranks, self._programs, self._stamps, self._tell = around
         self.link: Link = self._machine.dial(EXECUTOR)
         self.loaded = False
         self.error = ""
-        """Why this worker cannot load the program. The scheduler then gives the work to others."""
+        """Why this worker cannot load the program."""
+        self.fetching = False
+        """Whether it waits for fragments of the program."""
         self.stuck = False
         self._crashes: Counter[int | None] = Counter()
         self.install(view, analysis)
 
+    @property
+    def is_unfit(self) -> bool:
+        """A worker that has never loaded the program gets no work. If another fails to, the steps fail."""
+        return bool(self.error) and not self.loaded
+
     def install(self, view: View, analysis: Analysis) -> None:
+        if self.error and self.loaded:  # The new epoch may give it less to load.
+            self.link, self.error = self._machine.dial(EXECUTOR), ""
         self._view, self.analysis, lane = view, analysis, analysis.lane
         self._lane = lane
         self._reads = {rank: analysis.spec.reads[rank] for rank in view.ranks if rank in analysis.spec.reads}
@@ -62,7 +73,7 @@ class Feeder:
 
     def follow_ledger(self) -> None:
         ledger, lane = self._view.ledger, self._lane
-        if (track := ledger.tracks.get(lane.id)) is None:
+        if self.fetching or (track := ledger.tracks.get(lane.id)) is None:
             return
         if self._first is None:
             self._first = track.first
@@ -84,7 +95,9 @@ class Feeder:
         for place, step in enumerate(used[done : done + lane.at_once], done):
             if step < decided and step not in self._windows:
                 self._windows[step] = used[max(0, place - lane.depth) : place][::-1]
-                if step not in self._finished:
+                if self.error and self.loaded:
+                    self._end(step, "failed", self.error)
+                elif step not in self._finished:
                     self._machine.send(self.link, tasks.Begin(step, self._windows[step]))
         self._carry()
 
@@ -117,7 +130,7 @@ class Feeder:
     def receive(self, message: tasks.Output, payload: Payload) -> None:
         match message:
             case tasks.Loaded():
-                self.loaded = True
+                self.loaded = self.loaded or not message.error
                 self._break(message.error)
             case _ if message.epoch != self._view.epoch:
                 pass
@@ -156,6 +169,10 @@ class Feeder:
     def restart(self) -> None:
         self.link, self.stuck = self._machine.dial(EXECUTOR), False
         self._load()
+
+    def load_if_fetched(self) -> None:
+        if self.fetching:
+            self._load()
 
     def report_losses(self) -> None:
         """Ends each step for which an input will never come."""
@@ -200,9 +217,14 @@ class Feeder:
         self._retained = tasks.Retain(0, [])
         self._carried, self._unchanged = None, set()
         if not self.error:
+            program = self._programs.share_of(analysis)
+            self.fetching = program is None
+            if program is None:
+                return
             primaries = [*view.placement.primaries, self._lane.keepers[0]]
-            load = tasks.Load(view.epoch, view.me, primaries, analysis.static_step)
-            self._machine.send(self.link, load, analysis.spec.program.share([*view.ranks, KEEPER]).pack())
+            self._machine.send(
+                self.link, tasks.Load(view.epoch, view.me, primaries, analysis.static_step), program
+            )
         for step, values in self._values.items():
             for payload in values:
                 self._machine.send(self.link, tasks.Value(view.epoch, step, view.me), payload)
@@ -210,8 +232,10 @@ class Feeder:
 
     def _break(self, error: str) -> None:
         if error and not self.error:
-            self.error, self.loaded = error, False
+            self.error = error
             self._machine.hangup(self.link)
+            for step in self._windows if self.loaded else ():
+                self._end(step, "failed", error)
 
     def _uses(self, step: int) -> bool:
         withheld = self._view.ledger.notice.withheld.get(step, ())

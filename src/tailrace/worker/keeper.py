@@ -21,6 +21,8 @@ class Keeper:
         self.setting: Setting | None = None
         """Its latest committed steering value, until the ledger has that."""
         self._steers = analysis.spec.steers
+        self.error = analysis.lane.error
+        """Why every step fails, if the analysis can no longer run at all."""
         self._around, self._results, self._view = around, results, view
         self._lane = analysis.lane
         self._state_homes = set(analysis.spec.state_bytes)
@@ -92,8 +94,8 @@ class Keeper:
             pass
         elif ended and time is not None and self._saved.get(step, set()) >= self._state_homes:
             base = step if self._state_homes else None
-        elif self._lane.error and step < self._view.ledger.notice.reached:
-            ended, payload = m.Ended(self._lane.id, step, "failed", self._lane.error), b""
+        elif self.error and step < self._view.ledger.notice.reached:
+            ended, payload = m.Ended(self._lane.id, step, "failed", self.error), b""
         elif step in self._losses:
             ended, payload = self._losses[step], b""
             unsure = step < max(self._lane.forfeited, self._view.ledger.notice.unknown_before)

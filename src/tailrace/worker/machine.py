@@ -22,6 +22,7 @@ from tailrace.worker.feeder import Feeder, Surroundings
 from tailrace.worker.keeper import Keeper
 from tailrace.worker.lifelines import Lifelines
 from tailrace.worker.peers import Peers
+from tailrace.worker.programs import LOST, Programs
 from tailrace.worker.ranks import Ranks
 from tailrace.worker.relay import Relay
 from tailrace.worker.replicas import Item, Replicas
@@ -50,7 +51,10 @@ class Store(Machine):
         self._lifelines = Lifelines(self, self._peers, self.view)
         self._ranks = Ranks(self, self._lifelines, self._replicas, self.view)
         self._results = Results(self, self._replicas, self.view)
-        self._around = Surroundings(self, self._replicas, self._ranks, self._stamps, self._tell)
+        self._programs = Programs(self._replicas, self.view, self._tell)
+        self._around = Surroundings(
+            self, self._replicas, self._ranks, self._programs, self._stamps, self._tell
+        )
         self._relay: Relay | None = None
         self._keepers: dict[int, Keeper] = {}
         self._executors: dict[Link, Feeder] = {}
@@ -93,7 +97,7 @@ class Store(Machine):
         elif link == self._uplink.link:
             self._from_scheduler(link, message, payload)
         elif not self._peers.holds_back(link, message, payload):
-            self._from_stranger(link, message)
+            self._from_stranger(link, message, payload)
 
     def closed(self, link: Link, ending: Ending) -> None:
         self._stirred = True
@@ -118,7 +122,13 @@ class Store(Machine):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
         self._ranks.watch(heard, self._adrift)
+        if self.running:
+            for feeder in self.feeders.values():
+                feeder.load_if_fetched()
         if self.running and self.ticks % TIMEOUTS.beat == 0:
+            for lane in self._keepers.keys() & self.view.analyses.keys() & self.view.ledger.tracks.keys():
+                if self._programs.is_lost(self.view.analyses[lane]):
+                    self._keepers[lane].error = LOST
             for feeder in self.feeders.values():
                 feeder.report_losses()
             for unreachable in self._lifelines.upheld_complaints():
@@ -139,7 +149,7 @@ class Store(Machine):
         if (self._relay or self.leaving) and (suspects := self.suspects):
             self._uplink.tell_once(m.Accuse(self.view.epoch, suspects))
         for lane, feeder in self.feeders.items():
-            if feeder.error:
+            if feeder.is_unfit:
                 self._uplink.tell_once(m.Unfit(lane, feeder.error))
         if self.is_drained:
             self._uplink.tell_once(m.Drained(self.view.epoch))
@@ -174,6 +184,8 @@ class Store(Machine):
     def _from_peer(self, link: Link, message: Message, payload: Payload) -> None:
         worker = self._peers.workers[link]
         match message:
+            case m.Copy(m.Key(m.Kind.PROGRAM)) if self._programs.receive(message, payload):
+                pass
             case m.Copy():
                 if not self._replicas.is_coming(message.key) or self._replicas.get(message.key):
                     self.send(link, m.Got([message.key]))
@@ -185,6 +197,7 @@ class Store(Machine):
             case m.Want():
                 self._replicas.supply(link, message.keys)
             case m.Lack():
+                self._programs.lacking(message.keys)
                 self._replicas.ask_elsewhere(link, message.keys)
             case m.Sightings():
                 self._ranks.sighted(worker, message)
@@ -205,7 +218,7 @@ class Store(Machine):
         elif isinstance(message, m.Stuck):
             feeder.stuck = message.stuck
 
-    def _from_stranger(self, link: Link, message: Message) -> None:
+    def _from_stranger(self, link: Link, message: Message, payload: Payload) -> None:
         match message:
             case m.Hello():
                 self._peers.greet(link, message, self._sealed)
@@ -213,6 +226,8 @@ class Store(Machine):
                 self._ranks.attach(link, message)
             case m.Poll():
                 self._results.poll(link, message)
+            case m.Upload():
+                self.send(link, self._programs.upload(message, payload, self.running))
             case m.Probe():
                 self.send(link, self._vitals())
 
@@ -292,6 +307,7 @@ class Store(Machine):
     def _start_analyses(self, *, afresh: bool) -> None:
         """Gives each running lane its keeper and its feeder. A new epoch starts them `afresh`."""
         view, before, self.feeders = self.view, self.feeders, {}
+        self._programs.install(view)
         open_lanes = {lane.id for job in view.placement.jobs if not job.is_over for lane in job.lanes}
         self._keepers = {lane: keeper for lane, keeper in self._keepers.items() if lane in open_lanes}
         for lane, analysis in view.analyses.items():
@@ -350,6 +366,8 @@ class Store(Machine):
 
     def _tally(self) -> Tally:
         view, keepers, feeders = self.view, self._keepers.items(), self.feeders.items()
+        starting = self._keepers.keys() & view.analyses.keys() - view.ledger.tracks.keys()
+        uploading = {lane for lane in sorted(starting) if not self._programs.secure(view.analyses[lane])}
         own = Tally(
             epoch=view.epoch,
             serial=view.ledger.notice.serial,
@@ -357,7 +375,7 @@ class Store(Machine):
             answered=view.placement.revision,
             adopted=view.placement.revision,
             heads={lane: keeper.committed for lane, keeper in keepers if keeper.committed},
-            loading=frozenset(lane for lane, feeder in feeders if not feeder.loaded),
+            loading=frozenset(lane for lane, feeder in feeders if not feeder.loaded) | uploading,
             stuck=frozenset(lane for lane, feeder in feeders if feeder.stuck),
             stopped=frozenset(lane for lane, keeper in keepers if keeper.has_stopped),
             settled=self._replicas.settled,
@@ -377,6 +395,8 @@ def _voider(before: View, view: View) -> Callable[[m.Key], bool]:
             limits[lane.id] = max(before.lanes[lane.id].resume.step, track.head.step if track else 0)
 
     def is_void(key: m.Key) -> bool:
+        if key.kind is m.Kind.PROGRAM:
+            return False
         if key.lane:
             return key.step >= limits.get(key.lane, 0)
         return view.placement.run != before.placement.run

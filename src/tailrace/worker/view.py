@@ -43,6 +43,7 @@ class View:
             for lane, spec in zip(job.lanes, specs[job.id].analyses, strict=True)
         }
         self._static_revisions = {job.static_step: job.revision for job in placement.running()}
+        self._revisions = {lane.id: job.revision for job in placement.running() for lane in job.lanes}
 
     def holders(self, key: Key) -> list[int]:
         return self.placement.holders(key.home, self.lanes.get(key.lane))
@@ -61,7 +62,9 @@ class View:
         return list(filter(None, bytes_by_rank(specs, self.run.layouts, self.ranks))) if self.run else []
 
     def may_share(self, key: Key) -> bool:
-        """A worker that has yet to hear of a job would take its static piece for obsolete, and drop it."""
+        """A worker that has yet to hear of a job would take its static piece or its program for obsolete."""
+        if key.kind is Kind.PROGRAM:
+            return self._revisions.get(key.lane, 0) <= self.ledger.revision
         return key.step >= 0 or self._static_revisions.get(key.step, 0) <= self.ledger.revision
 
     def is_obsolete(self, key: Key) -> bool:
@@ -81,6 +84,8 @@ class View:
                 return track is not None and key.step < track.head.step and key.step != track.head.base
             case Kind.STATE:
                 return True
+            case Kind.PROGRAM:
+                return key.lane not in self.analyses
             case Kind.RESULT:
                 return key.lane not in self.lanes
         return False

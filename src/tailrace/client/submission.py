@@ -1,0 +1,35 @@
+"""Submitting a compiled job: its document goes to the scheduler, and its large programs to their keepers."""
+
+import asyncio
+from contextlib import suppress
+
+from tailrace.client.directory import Directory
+from tailrace.errors import ClusterError
+from tailrace.protocol import messages as m
+from tailrace.protocol.machine import TICK_S
+
+
+async def submit(
+    directory: Directory, request: m.Submit, packed: bytes, fragments: list[list[bytes]]
+) -> m.Answer:
+    """`fragments` has those of each analysis. The scheduler answers once the job runs, which needs them."""
+    asking = asyncio.create_task(directory.ask(request, m.Answer, packed, directory.timeout_s))
+    try:
+        while any(fragments) and not (await asyncio.wait([asking], timeout=TICK_S))[0]:
+            with suppress(ClusterError):  # A keeper has failed, and the next round finds its successor.
+                await directory.describe_once()
+                for lane, own in enumerate(fragments, request.job):
+                    await _upload(directory, lane, own)
+        return (await asking)[0]
+    finally:
+        asking.cancel()
+
+
+async def _upload(directory: Directory, lane: int, fragments: list[bytes]) -> None:
+    placement = directory.placement
+    if fragments and (placed := placement.lanes().get(lane)):
+        keeper = placement.members[placed.keepers[0]].address
+        for number in (await directory.caller.ask(keeper, m.Upload(lane), m.Uploaded))[0].missing or ():
+            await directory.caller.ask(
+                keeper, m.Upload(lane, number), m.Uploaded, fragments[number], directory.timeout_s
+            )
