@@ -4,6 +4,10 @@ The job is abs(derivative(x)).max(), an incremental PCA of the last axis, and an
 A barrier couples the ranks' steps, lost time is never made up, and warm-up steps are not timed.
 
   stall       the slowest rank's time in put, on each accepted step
+  first stall the same on the run's first step
+  overruns    steps on which some rank's put took longer than the default put_timeout, 0.2 s
+  fill        with --buffer: the slowest rank's time to get its buffer and copy its chunk into it
+  threads     the CPU time of a rank process's background threads in a step, which includes sending
   bare copy   the same for np.copyto into a reused buffer, by all ranks at once, 3/4 into each step
   alert       from the last put's return to the alert in the analyst's hands
   results     the same, to the last of the three results
@@ -39,6 +43,7 @@ RANKS_PER_WORKER = 16
 MOST_PROCESSES = 64
 BARE_COPY_PERIOD_S = 0.25
 """In shorter steps the bare copies would disturb the analysis, so none are made."""
+PUT_TIMEOUT_S = 0.2
 RUNG_S, MOST_RUNGS = 6, 8
 
 
@@ -53,7 +58,8 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
     add("--steps", type=int, help="timed steps")
     add("--warm", type=int, help="untimed steps before them")
     add("--period", type=float, help="seconds a step")
-    add("--no-wait", action="store_true", help="put(wait=False)")
+    add("--wait", action=argparse.BooleanOptionalAction, help="put(wait=True or False); default: as put's")
+    add("--buffer", action="store_true", help="the ranks fill bridge.buffer, and put that")
     add("--pin", action="store_true", help="cores: 2 a worker in 0-7, scheduler 8-9, analyst 10, ranks 11-23")
     add("--uneven", action="store_true", help="the first row of the grid of ranks holds half of the array")
     add("--strided", action="store_true", help="the job reads x[..., ::2]")
@@ -80,27 +86,30 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     variations = {name: getattr(options, name) for name in ("uneven", "strided", "fortran", "ghosts")}
     field = Field(options.ranks, tuple(options.chunk), options.seed, **variations)
     cores = Cores.plan(options.workers, options.pin)
-    shown = "ranks", "workers", "processes", "chunk", "steps", "period", "seed", "kill_worker_at"
+    shown = "ranks", "workers", "processes", "chunk", "steps", "period", "seed", "kill_worker_at", "wait"
     setup = {name: value for name, value in vars(options).items() if name in shown and value is not None}
-    setup |= {name: True for name in ("no_wait", "pin", *variations) if getattr(options, name)}
+    setup |= {name: True for name in ("buffer", "pin", *variations) if getattr(options, name)}
     with Simulation(field, [cores.ranks] * options.processes) as simulation:
         unbridged = usage.memory({"ranks": simulation.pids})["ranks"].pss_bytes
         with rig.running(simulation, cores) as run:
             start_s = {"join": round(run.join_s, 2), "submit": round(run.submit_s, 2)}
             figures = {"setup": setup, "start_s": start_s}
             with usage.Sampler(run.roles, cores.scheduler) as sampler:
-                run.play(_pace(options, options.warm))
+                warm_up = run.play(_pace(options, options.warm)).played
+                figures["first_stall_ms"] = round(1e3 * warm_up.slowest("stall")[0], 2)
                 figures |= _timed_steps(run, options)
             figures["memory_mb"] = {role: sampler.peak_mb(role) for role in run.roles}
             figures["memory_mb"]["ranks"] -= round(unbridged / 1e6)
             figures["memory_mb"]["largest_worker"] = sampler.peak_mb("workers", "largest_bytes")
             if options.ladder:
-                figures |= _ladder(run, options.ladder, not options.no_wait)
+                figures |= _ladder(run, options)
             return figures | {"answers": run.answers()}
 
 
 def _pace(options: argparse.Namespace, steps: int) -> Pace:
-    return Pace([options.period] * steps, not options.no_wait, options.period >= BARE_COPY_PERIOD_S)
+    return Pace(
+        [options.period] * steps, options.wait, options.period >= BARE_COPY_PERIOD_S, buffer=options.buffer
+    )
 
 
 def _timed_steps(run: Run, options: argparse.Namespace) -> dict[str, Any]:
@@ -149,8 +158,11 @@ def _delays(phase: Phase, pace: Pace) -> dict[str, Any]:
             "pending_puts": played.pending,
             "a_second": round(len(played.steps) / played.elapsed_s, 2),
             "longest_gap_s": round(np.diff(moments).max(initial=0), 2),
+            "overruns": int(np.count_nonzero(played.slowest("stall") > PUT_TIMEOUT_S)),
         },
         "stall_ms": milliseconds(played.slowest("stall")[phase.accepted]),
+        "fill_ms": milliseconds(played.slowest("fill")) if pace.buffer else None,
+        "threads_cpu_ms": milliseconds(played.timings["aside"].ravel()),
         "bare_copy_ms": milliseconds(played.slowest("bare")) if pace.bare_copies else None,
         "alert_ms": milliseconds(phase.delays_s("alert")),
         "results_ms": milliseconds(phase.delays_s(*phase.arrived)),
@@ -163,10 +175,10 @@ def _kill_worker(run: Run, barrier: int) -> None:
     run.cluster.workers[-1].kill()
 
 
-def _ladder(run: Run, rate: float, wait: bool) -> dict[str, Any]:
-    good, bad, rungs = 0.0, None, {}
+def _ladder(run: Run, options: argparse.Namespace) -> dict[str, Any]:
+    rate, good, bad, rungs = options.ladder, 0.0, None, {}
     while len(rungs) < MOST_RUNGS and not (bad and good > 0.88 * bad):
-        phase = run.play(Pace([1 / rate] * max(6, int(RUNG_S * rate)), wait))
+        phase = run.play(Pace([1 / rate] * max(6, int(RUNG_S * rate)), options.wait, buffer=options.buffer))
         rungs[f"{rate:.4g}"] = failure = _shortfall(phase, rate)
         good, bad = (rate, bad) if failure == "holds" else (good, rate)
         rate = (good + bad) / 2 if bad else 2 * rate

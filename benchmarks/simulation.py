@@ -20,23 +20,28 @@ LEAD_S = 0.2
 PATIENCE_S = 120.0
 BARE_COPY_AT = 0.75
 """The share of a step after which the bare copies are made, when its analysis is normally over."""
+FILL_LEAD = 0.125
+"""The share of a step by which the filling of a buffer comes before its put."""
 
 TIMINGS = np.dtype(
-    [(name, float) for name in ("began", "put", "stall", "bare", "work", "busy", "aside", "left")]
+    [(name, float) for name in ("began", "put", "stall", "fill", "bare", "work", "busy", "aside", "left")]
 )
 """Of one step in one process. `began`, `put` (the last put's return) and `left` (the barrier) are read
 from the machine's monotonic clock. `work` is the work's wall time, `busy` its CPU time, and `aside`
-the CPU time of the process's other threads meanwhile."""
+the CPU time of the process's other threads in the whole step. `fill` is the time to ask for the bridge's
+buffer and to copy the chunk into it, which stands for a solver's last write of its field."""
 
 
 @dataclass(frozen=True)
 class Pace:
     periods_s: Sequence[float]
     """From each step's start to the next one's. Lost time is never made up."""
-    wait: bool = True
+    wait: bool | None = None
     bare_copies: bool = False
     work: int = 0
     """Matrix products after each put."""
+    buffer: bool = False
+    """The ranks fill `bridge.buffer` before the step is due, and put that."""
 
 
 @dataclass(frozen=True)
@@ -98,10 +103,14 @@ class _Ranks:
         timings = np.zeros(len(pace.periods_s), TIMINGS)
         for step, period_s in enumerate(pace.periods_s, first):
             row = timings[step - first]
-            chunks = self._stamped(step)
+            chunks = given = self._stamped(step)
+            aside_s = time.process_time() - time.thread_time()
+            if pace.buffer and self.bridges:
+                _sleep_until(due - FILL_LEAD * period_s)
+                given, row["fill"] = self._filled(chunks)
             _sleep_until(due)
             row["began"] = time.monotonic()
-            for bridge, chunk in zip(self.bridges, chunks, strict=False):
+            for bridge, chunk in zip(self.bridges, given, strict=False):
                 arrays, now = {"x": chunk}, time_of(step)
                 began = time.monotonic()
                 receipt = bridge.put(arrays, time=now, wait=pace.wait)
@@ -110,17 +119,26 @@ class _Ranks:
                 pending += receipt.status == "pending"
                 receipts.append(receipt)
             if pace.work:
-                began, used, by_all = time.monotonic(), time.thread_time(), time.process_time()
+                began, used = time.monotonic(), time.thread_time()
                 compute(pace.work)
                 row["busy"], row["work"] = time.thread_time() - used, time.monotonic() - began
-                row["aside"] = time.process_time() - by_all - row["busy"]
             self._barrier()
             row["left"] = time.monotonic()
             if pace.bare_copies:
                 _sleep_until(due + BARE_COPY_AT * period_s)
                 row["bare"] = max(map(_time_copy, self.copies, chunks))
+            row["aside"] = time.process_time() - time.thread_time() - aside_s
             due = max(due + period_s, float(row["left"]))
         return timings, self._verdicts(receipts, len(timings)), pending, due - start
+
+    def _filled(self, chunks: list[np.ndarray]) -> tuple[list[np.ndarray], float]:
+        lent, longest_s = [], 0.0
+        for bridge, chunk in zip(self.bridges, chunks, strict=True):
+            began = time.monotonic()
+            lent.append(bridge.buffer("x", "F" if self.field.fortran else "C"))
+            np.copyto(lent[-1], chunk)
+            longest_s = max(longest_s, time.monotonic() - began)
+        return lent, longest_s
 
     def _stamped(self, step: int) -> list[np.ndarray]:
         chunks = [variants[step % VARIANTS] for variants in self.chunks]
@@ -209,7 +227,8 @@ class Simulation:
         """Returns once every put has its verdict. Without `join`, the steps have no put."""
         steps = range(self._step, self._step + len(pace.periods_s))
         self._step = steps.stop
-        replies = self._call("play", steps.start, time.monotonic() + LEAD_S, pace)
+        lead_s = LEAD_S + pace.buffer * FILL_LEAD * pace.periods_s[0]
+        replies = self._call("play", steps.start, time.monotonic() + lead_s, pace)
         timings, verdicts, pending, elapsed_s = zip(*replies, strict=True)
         return Played(steps, np.array(timings), *sum(verdicts), sum(pending), max(elapsed_s))
 

@@ -1,6 +1,6 @@
 """How much longer a compute-bound simulation's whole step takes with a bridge than with none.
 
-Each rank has one core, which its bridge's background thread shares. A step is put(wait=False), a fixed
+Each rank has one core, which its bridge's background thread shares. A step is a default put, a fixed
 number of matrix products, and a barrier, so the sending overlaps the work. The same processes run
 stretches with no bridge and no cluster, and stretches with the main job, in the order ABBA.
 
@@ -8,11 +8,14 @@ stretches with no bridge and no cluster, and stretches with the main job, in the
   taken       the time that a rank's thread spent in put or off its core, over the step's length, for
               the worst rank of the median step. It misses the harm to caches, but also the noise
               in the processor's speed. "extra" is the bridged stretches' less the plain ones'.
-  thread      the CPU time of a bridge's background thread during one step's work
+  thread      the CPU time of a bridge's background threads in one step
+  fill        with --buffer: the copy into bridge.buffer, which stands for the solver's own last write of
+              its field, and is in neither the step nor the time taken
 """
 
 import argparse
 import time
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -34,6 +37,7 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
     add("--steps", type=int, default=3, help="timed in each stretch; default: 3")
     add("--warm", type=int, default=2, help="untimed before a bridged stretch; default: 2")
     add("--rounds", type=int, default=4, help="pairs of stretches; default: 4")
+    add("--buffer", action="store_true", help="the ranks fill bridge.buffer, and put that")
     add("--pin", action="store_true", help="cores: 2 a worker in 0-7, scheduler 8-9, analyst 10, ranks 11-23")
     return parser.parse_args(arguments)
 
@@ -43,7 +47,7 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     if options.ranks > len(cores.ranks):
         raise SystemExit(f"each rank needs a core of its own: use --ranks {len(cores.ranks)} or fewer")
     work = _products_in(options.seconds)
-    pace = Pace([0.0] * options.steps, wait=False, work=work)
+    pace = Pace([0.0] * options.steps, work=work, buffer=options.buffer)
     plain, bridged, answers = [], [], []
     field = Field(options.ranks, tuple(options.chunk), options.seed)
     with Simulation(field, [[core] for core in cores.ranks[-options.ranks :]]) as simulation:
@@ -52,7 +56,7 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
                 plain.append(simulation.play(pace))
                 continue
             with rig.running(simulation, cores) as run:
-                run.play(Pace([0.0] * options.warm, wait=False, work=work))
+                run.play(replace(pace, periods_s=[0.0] * options.warm))
                 bridged.append(run.play(pace).played)
                 answers.append(run.answers())
     step_s = np.array([[np.median(_step_s(played)) for played in side] for side in (plain, bridged)])
@@ -69,6 +73,7 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
         },
         "taken_percent": {"plain": round(taken[0], 2), "extra": round(taken[1] - taken[0], 2)},
         "stall_ms": milliseconds(np.concatenate([played.slowest("stall") for played in bridged])),
+        "fill_ms": milliseconds(np.concatenate([played.slowest("fill") for played in bridged])),
         "thread_cpu_ms": milliseconds(np.ravel([played.timings["aside"] for played in bridged])),
         "skipped": sum(int(np.count_nonzero(played.skipped)) for played in bridged),
         "answers": rig.total(answers),

@@ -23,7 +23,7 @@ def benchmark(command):
 
 
 def test_live_checks_every_answer_through_a_kill():
-    awkward = "--uneven --strided --fortran --kill-worker-at 2"
+    awkward = "--uneven --strided --fortran --buffer --kill-worker-at 2"
     figures = json.loads(benchmark(f"live {TINY} --steps 12 --period 0.25 {awkward} --json"))
     assert figures["answers"]["checked"] == 3 * 13
     assert figures["answers"]["wrong"] == 0
