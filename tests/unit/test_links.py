@@ -16,8 +16,9 @@ import pytest
 
 import tailrace
 from tailrace.errors import ClusterError
-from tailrace.net import connection, contact, frames, handshake, loops
+from tailrace.net import connection, contact, frames, handshake, loops, pages
 from tailrace.net.locator import Locator
+from tailrace.net.pool import Pool
 from tailrace.protocol.machine import Ending, Use
 from tailrace.protocol.messages import Beat, Wait
 from tests.system import eventually
@@ -252,3 +253,32 @@ def test_a_rank_names_a_stale_contact_file(tmp_path):
         bridge = tailrace.Bridge(path, rank=0, size=1, arrays={"x": tailrace.Block((1,), (0,), (1,), "f8")})
         eventually(lambda: f"contact file {path} left over" in bridge.statistics().waiting_for)
         bridge.close(timeout=0)
+
+
+def borrowed_piece(pool, link):
+    piece = pool.take(pool.size_bytes)
+    piece[:] = content = np.random.default_rng(len(pool)).bytes(len(piece))
+    link.send(piece)
+    return frames.head(Beat(), len(piece), frames.BORROWED) + content
+
+
+def test_borrowed_pages_are_used_again_only_once_the_peer_has_returned_them():
+    link, pool = Link(Use.BULK), Pool(BIG_BYTES, pages.allocate)
+    expected = borrowed_piece(pool, link)
+    assert link.peer.recv(len(expected), socket.MSG_WAITALL) == expected
+    link.peer.sendall(frames.head(Beat(), 0))
+    assert link.next() == Beat() and not pool.idle
+    link.peer.sendall(frames.RETURN)
+    eventually(lambda: pool.idle)
+    link.peer.sendall(frames.RETURN)
+    assert link.next() is Ending.UNKNOWN
+
+
+def test_a_paused_peer_reads_no_later_step_from_the_pages_that_it_borrowed():
+    link, pool = Link(Use.BULK), Pool(BIG_BYTES, pages.allocate)
+    expected = borrowed_piece(pool, link)
+    eventually(lambda: len(link.peer.recv(30_000, socket.MSG_PEEK)) == 30_000)
+    on_loop(link.connection.close)
+    eventually(lambda: len(pool) == 0)
+    pool.take(BIG_BYTES)[:] = bytes(BIG_BYTES)
+    assert link.peer.recv(30_000, socket.MSG_WAITALL) == expected[:30_000]

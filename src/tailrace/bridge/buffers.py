@@ -9,9 +9,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
-import numpy as np
-
 from tailrace.bridge.cutting import Contract, Cut
+from tailrace.net import pages
 from tailrace.net.pool import Buffer, Pool
 from tailrace.protocol.arrays import Block
 from tailrace.protocol.documents import LEAST_SLOTS, buffer_slots
@@ -132,4 +131,6 @@ class Buffers:
 
 def touched(size_bytes: int) -> Buffer:
     """Has its pages faulted in now, so that `put` does not pay for them."""
-    return np.full(size_bytes, 0, np.uint8)
+    buffer = pages.allocate(size_bytes)
+    buffer.fill(0)
+    return buffer

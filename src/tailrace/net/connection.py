@@ -7,12 +7,13 @@ the solver holds the GIL, and must not blame the peer for that.
 import asyncio
 import socket
 from bisect import bisect_right
+from collections import deque
 from dataclasses import dataclass
 from itertools import accumulate
 from typing import Protocol, cast
 
 from tailrace.errors import ClusterError
-from tailrace.net import _sender, contact, frames, handshake, sockets
+from tailrace.net import _sender, contact, frames, handshake, pages, sockets
 from tailrace.protocol.machine import TICK_S, Ending, Message, Payload, Use
 
 LOOK_S = 0.5
@@ -227,7 +228,17 @@ class Connection(asyncio.BufferedProtocol):
         self._start_writing()
         if self._listener:
             self._listener.opened()
-        yield from frames.parse(self._deliver, self._allocate)
+        yield from frames.parse(self._deliver, self._allocate, borrowing=self._borrowing)
+
+    def _borrowing(self, is_return: bool) -> None:
+        if is_return:
+            self._take_back()
+        else:
+            self._queue.append(frames.RETURN)
+            self.drain()
+
+    def _take_back(self) -> None:
+        raise ClusterError("the peer returned a payload that it had not borrowed")
 
     def _await_handshake(self, looks_left: int) -> None:
         if looks_left:
@@ -279,21 +290,38 @@ class BulkConnection(Connection):
     ) -> None:
         super().__init__(listener, token, dialled=True, allocate=allocate)
         self._native = _sender.create()
+        self._frames: list[tuple[bytes, Payload, bool]] = []
+        self._borrowed: deque[tuple[Payload, pages.Pages]] = deque()
+        """The payloads whose pages the kernel may still read, oldest first."""
 
     def send(self, message: Message, payload: Payload = b"", offset: int = frames.INLINE) -> None:
         self.traffic.messages_out += 1
-        self._queue.extend((frames.head(message, len(payload)), payload))  # No thread comes between the two.
+        mapping = pages.behind(payload) if len(payload) >= pages.BORROW_BYTES else None
+        if mapping:
+            self._borrowed.append((payload, mapping))
+        head = frames.head(message, len(payload), frames.BORROWED if mapping else frames.INLINE)
+        self._frames.append((head, payload, mapping is not None))
 
     def send_latest(self, message: Message) -> None:
         self.send(message)
 
     def drain(self, delay_s: float = 0.0) -> None:
         """Has what was sent written after the delay, behind all that was drained before."""
-        self.traffic.bytes_out += _sender.push(self._native, self._queue, delay_s)
+        self.traffic.bytes_out += _sender.push(self._native, self._frames, delay_s)
 
     def close(self) -> None:
         super().close()
+        for _, mapping in self._borrowed:
+            mapping.is_retired = True
+        self._borrowed.clear()
+        self._frames.clear()
         _sender.close(self._native)
+
+    def _take_back(self) -> None:
+        if not self._borrowed:
+            super()._take_back()
+        self._borrowed.popleft()
+        _sender.release()
 
     def _start_writing(self) -> None:
         try:

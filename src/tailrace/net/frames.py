@@ -15,6 +15,9 @@ PREFIX = struct.Struct("<IQq")
 """The sizes of the message and of the payload, and the payload's place in shared memory."""
 INLINE = -1
 """In place of an offset: the payload follows the message."""
+BORROWED = -2
+"""The same, and the sender leaves the payload's memory alone until the receiver answers with `RETURN`."""
+RETURN = PREFIX.pack(0, 0, BORROWED)
 MAX_MESSAGE_BYTES = 256 << 20
 MAX_PAYLOAD_BYTES = 16 << 30
 READ_BYTES = 16 << 10
@@ -50,21 +53,27 @@ def parse(
     deliver: Callable[[Message, Payload], None],
     allocate: Allocate = allocate,
     shared: Callable[[int, int], memoryview] | None = None,
+    borrowing: Callable[[bool], None] = lambda is_return: None,
 ) -> Parser:
     """Delivers frames for ever, and raises ClusterError for one that it cannot take.
 
     `shared(offset, size_bytes)` finds a payload in shared memory, where the two ends have any.
+    `borrowing` hears of each payload that needs a `RETURN`, and of each `RETURN`.
     """
     while True:
-        yield from _parse_one(deliver, allocate, shared)  # Its end lets go of the payload.
+        yield from _parse_one(deliver, allocate, shared, borrowing)  # Its end lets go of the payload.
 
 
 def _parse_one(
     deliver: Callable[[Message, Payload], None],
     allocate: Allocate,
     shared: Callable[[int, int], memoryview] | None,
+    borrowing: Callable[[bool], None],
 ) -> Parser:
     message_bytes, payload_bytes, offset = PREFIX.unpack((yield PREFIX.size))
+    if offset == BORROWED and not message_bytes:
+        borrowing(True)
+        return
     if message_bytes > MAX_MESSAGE_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
         raise ClusterError(f"the peer sent an oversized frame ({message_bytes} + {payload_bytes} bytes)")
     payload: Payload = b""
@@ -82,6 +91,8 @@ def _parse_one(
         raise ClusterError(
             f"there is no memory for a frame of {message_bytes + payload_bytes} bytes"
         ) from None
+    if offset == BORROWED:
+        borrowing(False)
     deliver(message, payload)
 
 

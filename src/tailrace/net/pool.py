@@ -8,6 +8,8 @@ from typing import TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.net import pages
+
 Buffer: TypeAlias = NDArray[np.uint8]
 
 
@@ -34,4 +36,6 @@ class Pool:
         return lease.data
 
     def _give_back(self, watcher: object) -> None:
-        self.idle.append(self._lent.pop(id(watcher))[1])
+        _, buffer = self._lent.pop(id(watcher))
+        if not ((mapping := pages.behind(buffer)) and mapping.is_retired):
+            self.idle.append(buffer)

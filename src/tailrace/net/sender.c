@@ -4,6 +4,8 @@
  * all the queues of a process. It puts each buffer that it has written on a list, and signals an eventfd.
  * Python then calls `release`, because giving a buffer back needs the GIL.
  *
+ * A borrowed buffer's pages go to the socket by way of a pipe, uncopied. pages.py has the rule for those.
+ *
  * One mutex guards everything. It is never held during a write or a wait, so no caller waits for a socket.
  */
 #define Py_LIMITED_API 0x030B0000
@@ -19,11 +21,13 @@
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #define NEVER INT64_MAX
 #define NS_PER_S 1000000000
 #define BUFFERS_PER_WRITE 64
+#define PIPE_BYTES (256 << 10) /* All of a user's pipes share a limit, which is 64 MiB by default. */
 #define FIRST_SOCKET 2
 #define CAPSULE_NAME "tailrace.net._sender.Queue"
 
@@ -33,6 +37,7 @@ typedef struct Item {
     Py_ssize_t written_bytes;
     int64_t due_ns; /* The earliest time at which it may be written. */
     bool ends_push;
+    bool borrowed;
 } Item;
 
 typedef struct Queue {
@@ -40,6 +45,8 @@ typedef struct Queue {
     Item *first, *last;
     int fd;         /* The queue's own duplicate of the socket, or -1 before `attach` and after `close`. */
     int error;      /* The errno of the write that failed, or 0. */
+    int pipe[2];    /* For borrowed buffers, or -1 until the first of them. */
+    Py_ssize_t piped_bytes; /* Of the first item: those that lie in the pipe. */
     bool active;    /* The queue is on the thread's list, and so only the thread may close or free it. */
     bool writing;   /* The thread is reading the first items without the mutex. */
     bool closed;
@@ -85,6 +92,7 @@ static void tidy(Queue *queue) {
     if (queue->active) return;
     if (queue->closed && queue->fd >= 0) {
         close(queue->fd);
+        if (queue->pipe[0] >= 0) close(queue->pipe[0]), close(queue->pipe[1]);
         queue->fd = -1;
     }
     if (queue->abandoned) free(queue);
@@ -106,18 +114,47 @@ static void nudge(void) {
     eventfd_write(nudge_fd, 1);
 }
 
+static struct iovec unwritten(const Item *item) {
+    return (struct iovec){(char *)item->view.buf + item->written_bytes, item->view.len - item->written_bytes};
+}
+
+/* Puts the next pages of a borrowed item into the pipe, unless it has some. Returns whether that worked. */
+static bool fill_pipe(Queue *queue, const Item *item) {
+    if (queue->piped_bytes) return true;
+    if (queue->pipe[0] < 0) {
+        if (pipe2(queue->pipe, O_CLOEXEC | O_NONBLOCK) < 0) return false;
+        fcntl(queue->pipe[0], F_SETPIPE_SZ, PIPE_BYTES);
+    }
+    struct iovec rest = unwritten(item);
+    ssize_t count = vmsplice(queue->pipe[1], &rest, 1, SPLICE_F_NONBLOCK);
+    queue->piped_bytes = Py_MAX(0, count);
+    return count > 0;
+}
+
+static ssize_t drain_pipe(Queue *queue, const Item *item) {
+    int more = item->written_bytes + queue->piped_bytes < item->view.len ? SPLICE_F_MORE : 0;
+    ssize_t count = splice(queue->pipe[0], NULL, queue->fd, NULL, queue->piped_bytes, SPLICE_F_NONBLOCK | more);
+    if (count > 0) queue->piped_bytes -= count;
+    return count;
+}
+
 /* Writes as much as the socket takes now. The mutex is let go of during the write. */
 static void write_some(Queue *queue) {
     struct iovec parts[BUFFERS_PER_WRITE];
     struct msghdr message = {.msg_iov = parts};
     int64_t now = now_ns();
     Item *item = queue->first;
-    for (; item && item->due_ns <= now && message.msg_iovlen < BUFFERS_PER_WRITE; item = item->next)
-        parts[message.msg_iovlen++] =
-            (struct iovec){(char *)item->view.buf + item->written_bytes, item->view.len - item->written_bytes};
+    Item *first = item;
+    do {
+        parts[message.msg_iovlen++] = unwritten(item);
+        item = item->next;
+    } while (item && item->due_ns <= now && !item->borrowed && message.msg_iovlen < BUFFERS_PER_WRITE);
     queue->writing = true;
     pthread_mutex_unlock(&mutex);
-    ssize_t count = sendmsg(queue->fd, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    /* Some containers forbid vmsplice. The bytes are then copied like any others. */
+    ssize_t count = first->borrowed && fill_pipe(queue, first)
+                        ? drain_pipe(queue, first)
+                        : sendmsg(queue->fd, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
     int error = count < 0 ? errno : 0;
     pthread_mutex_lock(&mutex);
     queue->writing = false;
@@ -283,7 +320,7 @@ static PyObject *release(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothin
 static PyObject *create(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
     Queue *queue = calloc(1, sizeof *queue);
     if (!queue) return PyErr_NoMemory();
-    queue->fd = -1;
+    queue->fd = queue->pipe[0] = -1;
     PyObject *capsule = PyCapsule_New(queue, CAPSULE_NAME, abandon);
     if (!capsule) free(queue);
     return capsule;
@@ -306,21 +343,23 @@ static PyObject *attach(PyObject *Py_UNUSED(module), PyObject *arguments) {
 
 static PyObject *push(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Queue *queue;
-    PyObject *buffers;
+    PyObject *frames;
     double delay_s;
-    if (!PyArg_ParseTuple(arguments, "O&O!d", as_queue, &queue, &PyList_Type, &buffers, &delay_s)) return NULL;
+    if (!PyArg_ParseTuple(arguments, "O&O!d", as_queue, &queue, &PyList_Type, &frames, &delay_s)) return NULL;
     int64_t due_ns = now_ns() + (int64_t)(delay_s * NS_PER_S);
     Item *first = NULL, *last = NULL;
     Py_ssize_t size_bytes = 0;
-    for (Py_ssize_t i = 0; i < PyList_Size(buffers); i++) {
+    for (Py_ssize_t i = 0; i < 2 * PyList_Size(frames); i++) { /* Each frame has a head and a payload. */
+        PyObject *frame = PyList_GetItem(frames, i / 2);
         Item *item = calloc(1, sizeof *item);
-        if (!item || PyObject_GetBuffer(PyList_GetItem(buffers, i), &item->view, PyBUF_SIMPLE) < 0) {
+        if (!item || PyObject_GetBuffer(PyTuple_GetItem(frame, i % 2), &item->view, PyBUF_SIMPLE) < 0) {
             release_items(first);
             if (!item) return PyErr_NoMemory();
             free(item);
             return NULL;
         }
         item->due_ns = due_ns;
+        item->borrowed = i % 2 && PyTuple_GetItem(frame, 2) == Py_True;
         size_bytes += item->view.len;
         if (item->view.len == 0) release_items(item);
         else if (last) last = last->next = item;
@@ -329,7 +368,7 @@ static PyObject *push(PyObject *Py_UNUSED(module), PyObject *arguments) {
     bool is_due = false;
     pthread_mutex_lock(&mutex);
     if (first && !is_over(queue)) {
-        last->ends_push = true;
+        last->ends_push = !last->borrowed; /* Python releases a borrowed one when the peer returns it. */
         *(queue->first ? &queue->last->next : &queue->first) = first;
         queue->last = last;
         first = NULL;
@@ -337,7 +376,7 @@ static PyObject *push(PyObject *Py_UNUSED(module), PyObject *arguments) {
     }
     pthread_mutex_unlock(&mutex);
     if (is_due) nudge();
-    int status = PyList_SetSlice(buffers, 0, PY_SSIZE_T_MAX, NULL);
+    int status = PyList_SetSlice(frames, 0, PY_SSIZE_T_MAX, NULL);
     release_items(first);
     return status < 0 ? NULL : PyLong_FromSsize_t(size_bytes);
 }
@@ -366,8 +405,8 @@ static PyMethodDef methods[] = {
     {"attach", attach, METH_VARARGS,
      "attach(queue, fd): gives an open queue its socket, once. Returns the queue's duplicate of `fd`."},
     {"push", push, METH_VARARGS,
-     "push(queue, buffers, delay_s): empties the list into the queue, to be written no sooner than the delay. "
-     "Returns the number of bytes."},
+     "push(queue, frames, delay_s): empties a list of (head, payload, is_borrowed) into the queue, to be written "
+     "no sooner than the delay. Returns the number of bytes."},
     {"error", error, METH_O, "error(queue): the errno of the write that failed, or 0."},
     {"close", close_queue, METH_O, "close(queue): drops whatever is unwritten, without waiting."},
     {NULL},
