@@ -8,6 +8,7 @@ import sys
 import threading
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import partial
 from math import isfinite, prod
 from operator import index
 from time import perf_counter
@@ -16,6 +17,8 @@ from typing import Any, Literal, Protocol, Self
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from tailrace.bridge.buffers import Reservation
+from tailrace.bridge.cutting import Arrays, Tiles
 from tailrace.bridge.handover import Handover
 from tailrace.bridge.machine import Rank
 from tailrace.bridge.promptness import Promptness
@@ -37,6 +40,7 @@ MAX_QUIET_S = 0.05
 """Sending competes with the ranks that are still copying, so it holds back for as long as the copy took."""
 TURN_S = 0.05
 """The most that the background thread is given in a put, if the solver holds the GIL between puts."""
+FIRST_TURN_S = 0.005
 FAILURE_CHARACTERS = 200
 
 
@@ -173,11 +177,16 @@ class Bridge:
                 raise ValueError("the bridge is closed")
             receipt, reservation = machine.begin()
             try:
-                checked, in_place = self._handover.take_back(checked, reservation)
+                checked, postponed = self._handover.take_back(checked, reservation)
                 if reservation:
                     cut, piece, _ = reservation
-                    tiles = cut.copy(checked, piece, receipt.step, self.rank, in_place=in_place)
-                    machine.finish(receipt.step, label, tiles)
+                    tiles = cut.copy(checked, piece, receipt.step, self.rank, postponed=postponed)
+                    if postponed:
+                        shell.postponed.append(
+                            partial(self._finish, receipt.step, label, reservation, postponed, tiles)
+                        )
+                    else:
+                        machine.finish(receipt.step, label, tiles)
                     wait_until = self._plan_wait(receipt, wait, began)
                     del piece, tiles  # The buffer may be wanted for another step while this thread waits.
             except BaseException:
@@ -252,6 +261,12 @@ class Bridge:
         """Python keeps the exception that ended a script. An interactive prompt outlives its exceptions."""
         self.__exit__(None, None if hasattr(sys, "ps1") else getattr(sys, "last_value", None), None)
 
+    def _finish(self, step: int, time: float, reservation: Reservation, lent: Arrays, tiles: Tiles) -> None:
+        """The rest of a put of lent arrays, in the background thread."""
+        reservation.cut.complete_piece(lent, reservation.piece)
+        with self._lock:
+            self._machine.finish(step, time, tiles)
+
     def _plan_wait(self, receipt: Receipt, wait: bool | None, began: float) -> float | None:
         """Has the step secured if the caller may wait for it. Returns until when it should, if at all."""
         machine, now = self._machine, perf_counter()
@@ -270,7 +285,10 @@ class Bridge:
         return deadline if feasible and promptness.is_prompt else None
 
     def _turn_s(self, began: float) -> float:
-        return _clamp(began + WAIT_SHARE * self.put_timeout - perf_counter(), 0, TURN_S)
+        """A first put cannot know whether the solver holds the GIL, so its turn is a short one."""
+        is_first = self._machine.position <= self._machine.join.first_step + 1
+        left_s = began + WAIT_SHARE * self.put_timeout - perf_counter()
+        return _clamp(left_s, 0, FIRST_TURN_S if is_first else TURN_S)
 
     def _review(self) -> None:
         self._prompt_by_default.review()

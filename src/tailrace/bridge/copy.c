@@ -97,6 +97,7 @@ static int copy(char *to, const Py_buffer *source) {
     }
     Py_ssize_t run = source->itemsize;
     if (depth && axes[depth - 1].stride == run) run *= axes[--depth].count;
+    if (to == source->buf && depth == 0) return fortran; /* The simulation computed it in its place. */
     int streams = source->len >= STREAM_BYTES && !(((uintptr_t)to | run) % 4);
     walk(to, source->buf, axes, depth, run, streams ? stream : memcpy);
     _mm_sfence(); /* Another thread sends the piece. */

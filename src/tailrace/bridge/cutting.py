@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
+from math import prod
 from operator import attrgetter
 from typing import Any, NamedTuple, TypeAlias
 
@@ -20,6 +21,7 @@ ALIGN_BYTES = 64
 """Of each array's first part in a tile. Its other parts follow without a gap."""
 
 Arrays: TypeAlias = Mapping[str, NDArray[Any]]
+Tiles: TypeAlias = list[tuple[Copy, memoryview]]
 
 
 class _Move(NamedTuple):
@@ -49,7 +51,8 @@ class Cut:
     def __init__(self, divided: Sequence[Tile], blocks: Mapping[str, Block]) -> None:
         reads = [read for tile in divided for read in tile.reads]
         self.arrays = {read.array for read in reads}
-        self.nbytes = tiles.read_bytes(documents.union(reads) if len(divided) > 1 else reads, blocks)
+        distinct = documents.union(reads) if len(divided) > 1 else reads
+        self.nbytes = tiles.read_bytes(distinct, blocks)
         """The contracted bytes, each counted once."""
         self.sent_bytes = tiles.read_bytes(reads, blocks)
         """The same with the second copies that some lanes get."""
@@ -57,6 +60,13 @@ class Cut:
         """The room that the piece takes, with padding."""
         self.wholes: dict[str, int] = {}
         """For each block that lies in the piece as one part: its offset."""
+        self.complete = {
+            name
+            for name in self.arrays
+            if sum(boxes.size(read.box) for read in distinct if read.array == name)
+            == prod(blocks[name].shape)
+        }
+        """The blocks of which every element is contracted, in one part or in several."""
         counts = Counter(lane for tile in divided for lane in tile.readers)
         self._extents: list[_Extent] = []
         for tile in divided:
@@ -72,23 +82,30 @@ class Cut:
         step: int,
         rank: int,
         *,
-        in_place: Collection[str] = (),
+        postponed: Collection[str] = (),
         hold_gil: bool = True,
-    ) -> list[tuple[Copy, memoryview]]:
-        """Fills the piece, and returns its tiles. The blocks that are `in_place` lie in it already."""
+    ) -> Tiles:
+        """Fills the piece, and returns its tiles. It leaves the `postponed` arrays to `complete_piece`."""
         filled = []
         for number, (readers, counts, start, stop, moves) in enumerate(self._extents):
             parts = []
             for in_c, in_f, selection, gap, offset in moves:
-                source = arrays[in_c.array] if selection is None else arrays[in_c.array][selection]
-                if in_c.array in in_place and offset == self.wholes[in_c.array]:
-                    piece[gap:offset] = bytes(offset - gap)
-                    parts.append(in_c if source.flags.c_contiguous else in_f)
+                array = arrays[in_c.array]
+                if in_c.array in postponed:
+                    parts.append(in_c if array.flags.c_contiguous else in_f)
                 else:
+                    source = array if selection is None else array[selection]
                     parts.append(in_f if _copy.gather(source, piece, gap, offset, hold_gil) else in_c)
             key = Key(Kind.PIECE, step, rank, readers=readers)
             filled.append((Copy(key, parts, tile=number, counts=counts), piece[start:stop]))
         return filled
+
+    def complete_piece(self, postponed: Arrays, piece: memoryview) -> None:
+        """Copies the parts that `copy` left out, but for those that were computed in their place."""
+        for extent in self._extents:
+            for part, _, selection, gap, offset in extent.moves:
+                if (array := postponed.get(part.array)) is not None:
+                    _copy.gather(array if selection is None else array[selection], piece, gap, offset, False)
 
     def _lay_out(self, reads: list[Read], start: int, blocks: Mapping[str, Block]) -> list[_Move]:
         moves: list[_Move] = []

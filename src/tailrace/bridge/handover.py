@@ -1,6 +1,7 @@
 """The arrays that a simulation passes to `put`: checking them, and lending it arrays to compute into."""
 
 from collections.abc import Collection, Mapping
+from math import prod
 from typing import Any, Literal
 
 import numpy as np
@@ -8,6 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from tailrace.bridge.buffers import Reservation
 from tailrace.bridge.cutting import Arrays
+from tailrace.net.pool import Buffer, Pool
 from tailrace.protocol.arrays import Block
 
 
@@ -15,7 +17,7 @@ class Handover:
     def __init__(self, blocks: Mapping[str, Block], first_step: int) -> None:
         self._blocks, self._first_step = blocks, first_step
         self._dtypes = {name: np.dtype(block.dtype) for name, block in blocks.items()}
-        self._scratch: dict[str, NDArray[Any]] = {}
+        self._scratch: dict[str, Pool] = {}
         self._lent: dict[str, NDArray[Any]] = {}
         """What `lend` has returned for the next step."""
 
@@ -44,35 +46,47 @@ class Handover:
         return checked
 
     def lend(self, name: str, order: Literal["C", "F"], room: memoryview | None) -> NDArray[Any]:
-        """An array in the next step's piece, or in scratch memory if that has no `room` for the block."""
-        block, dtype = self._blocks[name], self._dtypes[name]
-        if name in self._lent and self._lent[name].flags[f"{order}_CONTIGUOUS"]:  # type: ignore[index]
+        """An array in the next step's piece, or in scratch memory if that has no `room` for the block.
+
+        Its memory is not used again while the simulation holds any view of it.
+        """
+        shape, dtype = self._blocks[name].shape, self._dtypes[name]
+        if name in self._lent and self._lent[name].flags["C" if order == "C" else "F"]:
             return self._lent[name]
         if room is None:
-            if name not in self._scratch:
-                self._scratch[name] = np.empty(block.shape, dtype)
-            room = self._scratch[name].data
-        self._lent[name] = np.ndarray(block.shape, dtype, room, order=order)
+            size_bytes = prod(shape) * dtype.itemsize
+            room = self._scratch.setdefault(name, Pool(size_bytes, _untouched)).take(size_bytes)
+        self._lent[name] = np.frombuffer(room, dtype, prod(shape)).reshape(shape, order=order)
         return self._lent[name]
 
-    def take_back(self, arrays: Arrays, reservation: Reservation | None) -> tuple[Arrays, Collection[str]]:
-        """Ends the loans. Returns arrays that are safe to cut, and the names of those already in place."""
+    def take_back(self, arrays: Arrays, reservation: Reservation | None) -> tuple[Arrays, Arrays]:
+        """Ends the loans. Returns arrays that are safe to cut, and those of them that need no cutting now.
+
+        The second are the lent arrays that are wholly contracted. They are the bridge's own from now on.
+        """
         if not self._lent:
-            return arrays, ()
+            return arrays, {}
         lent, self._lent = self._lent, {}
         for array in lent.values():
             array.flags.writeable = False
         if reservation is None:
-            return arrays, ()
-        piece, safe, in_place = np.asarray(reservation.piece), dict(arrays), []
+            return arrays, {}
+        safe, postponed = dict(arrays), {}
         for name, array in arrays.items():
-            if np.may_share_memory(array, piece):
-                offset = _address(array) - _address(piece)
-                if array.flags.forc and offset == reservation.cut.wholes.get(name):
-                    in_place.append(name)
-                else:  # Cutting would overwrite it as it reads it.
-                    safe[name] = array.copy()
-        return safe, in_place
+            if name in lent and name in reservation.cut.complete and _covers(array, lent[name]):
+                postponed[name] = array
+            elif np.may_share_memory(array, reservation.piece):  # Cutting would overwrite it as it reads it.
+                safe[name] = array.copy()
+        return safe, postponed
+
+
+def _covers(array: NDArray[Any], lent: NDArray[Any]) -> bool:
+    """Whether an array of the block's shape is the lent one, or a contiguous view of all of it."""
+    return array is lent or (array.flags.forc and _address(array) == _address(lent))
+
+
+def _untouched(size_bytes: int) -> Buffer:
+    return np.empty(size_bytes, np.uint8)
 
 
 def _address(array: NDArray[Any]) -> int:

@@ -65,6 +65,13 @@ class Rank(Machine):
         """Whether it has voted for the next step."""
         return self.enrolment is not None and self.position in self.enrolment.buffers.reserved
 
+    def may_rest(self, heard_on: Link | None = None) -> bool:
+        """Whether all that it has to time is the primary's next heartbeat. One came on `heard_on`."""
+        if self.enrolment is None or self.closing or self._inquiry.link is not None:
+            return False
+        links = self.enrolment.links
+        return links.connected and links.silent_ticks <= TIMEOUTS.beat and heard_on in (None, links.primary)
+
     def is_closed(self, *, firm: bool) -> bool:
         """Whether `close` may return. A `firm` close waits for pending steps until its caller's timeout."""
         if self.closing is None or self.enrolment is None or self.enrolment.has_left:

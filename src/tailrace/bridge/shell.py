@@ -1,19 +1,29 @@
-"""A rank's shell: when it sends, and what the simulation's thread waits on."""
+"""A rank's shell: when it wakes and sends, and what the simulation's thread waits on.
+
+Each waking takes the solver's core, and finds the caches cold. So while all is well the shell rests: it stops
+its own clock, and runs several ticks together when the primary's heartbeat wakes it anyway.
+"""
 
 import os
 import threading
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from time import perf_counter
 
 from tailrace.bridge import _copy
 from tailrace.bridge.machine import Rank
+from tailrace.bridge.punctuality import Punctuality
 from tailrace.net import loops
 from tailrace.net.connection import Connection
 from tailrace.net.shell import Shell
 from tailrace.net.waiting import Waiting
 from tailrace.protocol.machine import TICK_S, Link, Message, Payload
-from tailrace.protocol.messages import Copy
+from tailrace.protocol.messages import Beat, Copy
+from tailrace.protocol.timeouts import TIMEOUTS
+
+REST_TICKS = TIMEOUTS.beat + 1
+"""A rest ends if no heartbeat has come for this long."""
 
 
 class RankShell(Shell[Rank]):
@@ -23,8 +33,11 @@ class RankShell(Shell[Rank]):
         self.after_flush: Callable[[], None] = lambda: None
         """Runs in the background thread, with the lock held."""
         self._changed = threading.Condition(lock)
-        self._last_put: tuple[float, int] | None = None
-        """The time and the tick of the previous put."""
+        self.postponed: deque[Callable[[], None]] = deque()
+        """What puts have left to the background thread. It runs without the lock, before the next flush."""
+        self._punctuality = Punctuality()
+        self._tick_due = 0.0
+        self._resting_since: float | None = None
         self._alarm = _copy.timer()
         self._alarm_set = False
         self._quiet_until = 0.0
@@ -65,15 +78,27 @@ class RankShell(Shell[Rank]):
         self._alarm_set, self._quiet_until = False, perf_counter() + delay_s
         self._loop.call_soon_threadsafe(self._finish_turn, self._turns_asked)
         self.wait(lambda: self._turns_done == self._turns_asked and not self.machine.is_connecting, timeout_s)
+        self.hand_on(TICK_S / 100)  # How late this alarm rings shows whether the next put needs a turn too.
 
     def wait(self, until: Callable[[], bool], timeout: float | None) -> None:
         with self._changed:
             self._changed.wait_for(until, timeout)
 
     def was_starved(self, now: float) -> bool:
-        """Whether the background thread missed most of its ticks in the last step, or there was none."""
-        last, self._last_put = self._last_put, (now, self.machine.ticks)
-        return last is None or 2 * (self.machine.ticks - last[1]) + 2 < (now - last[0]) / TICK_S
+        return self._punctuality.was_starved(now, self._due)
+
+    def received(self, link: Link, message: Message, payload: Payload) -> None:
+        if type(message) is Beat and self.machine.may_rest(link):
+            for _ in range(TIMEOUTS.beat - self.machine.ticks % TIMEOUTS.beat):  # Up to its own heartbeat.
+                self.tick()
+            self._resting_since = perf_counter()
+            self.set_timer(REST_TICKS, self._end_rest)
+        super().received(link, message, payload)
+
+    def set_timer(self, ticks: int, ring: Callable[[], None]) -> None:
+        self._punctuality.woke(now := perf_counter(), self._due)
+        self._tick_due = now + ticks * TICK_S
+        super().set_timer(ticks, ring)
 
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         to.send(message, payload)
@@ -83,6 +108,10 @@ class RankShell(Shell[Rank]):
     def flush(self) -> None:
         if self._alarm_set and perf_counter() < self._quiet_until:
             return
+        if self._resting_since is not None and not self.machine.may_rest():
+            self._end_rest()
+        while self.postponed:
+            self.postponed.popleft()()
         super().flush()
         with self._changed:
             self.after_flush()
@@ -96,13 +125,28 @@ class RankShell(Shell[Rank]):
     def stop(self) -> None:
         with self._lock:
             super().stop()
+            self._resting_since = None
             self.machine.enrolment = None
         self._loop.remove_reader(self._alarm)
         os.close(self._alarm)
 
+    @property
+    def _due(self) -> float:
+        """When the background thread should next have run."""
+        return min(self._tick_due, self._quiet_until) if self._alarm_set else self._tick_due
+
+    def _end_rest(self) -> None:
+        assert self._resting_since is not None
+        rested_s, self._resting_since = perf_counter() - self._resting_since, None
+        for _ in range(min(REST_TICKS, round(rested_s / TICK_S))):
+            self.tick()
+        self.set_timer(1, self._tick)
+        self.flush_soon()
+
     def _ring(self) -> None:
         with suppress(BlockingIOError):  # It has been set again meanwhile.
             os.read(self._alarm, 8)
+            self._punctuality.woke(perf_counter(), self._due)
             self._alarm_set = False
             self.flush()
 

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from itertools import count
@@ -169,8 +169,13 @@ class Shell(Generic[M]):
         with self._lock:
             self.machine.tick(heard)
 
+    def set_timer(self, ticks: int, ring: Callable[[], None]) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = self._loop.call_later(ticks * TICK_S, ring)
+
     def _tick(self) -> None:
-        self._timer = self._loop.call_later(TICK_S, self._tick)
+        self.set_timer(1, self._tick)
         self.tick()
         self.flush()
 
