@@ -18,7 +18,7 @@ from pathlib import Path
 
 from tests.checker.__main__ import WAITS
 from tests.checker.field import Field
-from tests.promises.faults import FAULTS, NETWORKED
+from tests.promises.faults import FAULTS, NETWORKED, SPLITS
 from tests.promises.network import Network
 from tests.promises.processes import send
 from tests.promises.run import Run
@@ -33,6 +33,9 @@ KINDS = [kind for kind in FAULTS if not kind.startswith("executors-")]
 """Executors end with their run."""
 HARMLESS = {"scheduler-paused", "scheduler-restarted", "slow-link", "cut-analyst"}
 """These put no copy out of reach, so they leave one fault if a worker dies with the ranks."""
+STOP_VERDICTS = {*SPLITS, "scheduler-paused", "scheduler-restarted"}
+CLOSE_OUTLASTS_S = 25
+"""If no verdict can come for longer, `close` may return, and name the steps that are still pending."""
 
 
 def close(site: Site, run: Run) -> None:
@@ -114,17 +117,16 @@ def play(site: Site, directory: Path, options: argparse.Namespace) -> int:
         run.repaired(len(MACHINES))
         victim, offset_s = chance.randrange(len(MACHINES)), chance.uniform(*OFFSET_S)
         print(f"{time.time():.3f} run {number}: {ending}; {fault}, worker {victim}, at {offset_s:+.2f} s")
+        length_s = chance.uniform(*options.lasting)
         with ThreadPoolExecutor(1) as pool:
-            striking = pool.submit(
-                strike, site, fault, victim, max(0, offset_s), chance.uniform(*options.lasting)
-            )
+            striking = pool.submit(strike, site, fault, victim, max(0, offset_s), length_s)
             time.sleep(max(0, -offset_s))
             ENDINGS[ending](site, run)
             ended, run = run, simulation(number + 1)
             striking.result()
         assert ended.analyst.wait() == 0, "the analyst raised"
         try:
-            ended.judge()
+            ended.judge(undelivered=fault in STOP_VERDICTS and length_s > CLOSE_OUTLASTS_S)
         except AssertionError as verdict:
             print(f"run {number} is broken: {verdict}")
             broken += 1
