@@ -71,7 +71,7 @@ def test_the_cluster_waits_for_silent_workers_until_an_operator_gives_them_up(st
     client = stack.enter_context(tailrace.Client(cluster.address))
     names = {worker.address: worker.name for worker in client.status().workers}
     *gone, left = (names[worker.address] for worker in cluster.workers)
-    for unfit in (left, "nobody"):
+    for unfit in (left, "nobody", None):
         with pytest.raises(tailrace.ClusterError):
             client.give_up(unfit)
     with paused(cluster.workers[0].pids + cluster.workers[1].pids):
