@@ -27,6 +27,8 @@ from tests.system import eventually
 PERIOD_S = 0.1
 LARGE = Field(size=4, chunk_bytes=15_500_000, heavy=1)
 LARGE_PERIOD_S = 0.5
+MAIN_PERIOD_S = 5
+"""That of the main job. The longer a step, the more heartbeats it has."""
 MEMORY_LIMIT_BYTES = 2_000_000_000
 READER = """
 import sys, tailrace
@@ -117,6 +119,23 @@ def too_slow(times: float, priority: int, scene: Scene, period_s: float = PERIOD
     return f"{scene.seen(since=steps // 3)}; {scene.seen('slow', steps // 3)}"
 
 
+def outlasts_its_run(scene: Scene) -> str:
+    """A task of 45 s is under way when the next simulation comes. Its analysis keeps its accepted steps."""
+    scene.gate.touch()
+    scene.submit_total("slow", gated(scene.phi, scene.gate))
+    threading.Timer(45, scene.gate.unlink).start()
+    scene.play(5, PERIOD_S)
+    scene.ranks.close(None)
+    began = time.monotonic()
+    with Company(scene.site.address, scene.out.with_name("next")) as following:
+        following.submit_total("total")
+        following.step("total")
+        waited_s = time.monotonic() - began
+        following.finish()
+    scene.judge()
+    return f"{scene.seen('slow')}; the next run's first result came after {waited_s:.1f} s"
+
+
 def churn(scene: Scene) -> str:
     def visit() -> None:
         scene.client.submit({"sum": scene.phi.sum(axis=(1, 2))}).cancel()
@@ -196,13 +215,13 @@ def small_worker(scene: Scene) -> str:
 def ten_jobs(scene: Scene) -> str:
     for number in range(9):
         scene.submit_total(f"total{number}", priority=number % 3 - 1)
-    scene.play(5, 0.5)
+    scene.play(2, MAIN_PERIOD_S)
     before = scene.client.scheduler_statistics()
-    scene.play(40, 0.5)
+    scene.play(8, MAIN_PERIOD_S)
     after = scene.client.scheduler_statistics()
     scene.finish()
     messages = after.messages_in + after.messages_out - before.messages_in - before.messages_out
-    return f"{messages / 40:.1f} scheduler messages a step; {scene.seen('total0')}"
+    return f"{messages / 8:.1f} scheduler messages a step; {scene.seen('total0')}"
 
 
 CASES = {  # Each has its field, and the alert's priority.
@@ -212,6 +231,7 @@ CASES = {  # Each has its field, and the alert's priority.
     "slow-beside": (partial(too_slow, 5, 0), SMALL, 0),
     "at-70-percent": (partial(too_slow, 1 / 0.7, 0), SMALL, 0),
     "ten-times-over": (partial(too_slow, 10, 0, period_s=0.02), Field(4, 1 << 20, heavy=1), 0),
+    "outlasts-its-run": (outlasts_its_run, SMALL, 0),
     "churn": (churn, SMALL, 0),
     "lags-an-element": (partial(lags, lambda scene: scene.corner.lag(40)), LARGE, 0),
     "lags-an-element-far": (partial(lags, lambda scene: scene.corner.lag(512)), LARGE, 0),
