@@ -4,7 +4,7 @@ One rank puts the interior of a float32 array with two ghost cells on every side
 that take the maximum of all of it. Every maximum is checked. The languages take turns in each round.
 
   stall      the time in put as the host measures it, over all rounds' accepted steps, without each
-             round's first 5. "wait" is the default put, and "no wait" returns after the local copy
+             round's first 5. The default put waits in a small run, and "no wait" never does
   start-up   from before `import tailrace` or `tailrace_open` until the bridge exists, with warm file
              caches: the median. The Python rank has NumPy loaded by then, and the others load it too
   memory     the growth of the resident set over the same stretch, and the part of it that is anonymous,
@@ -62,7 +62,9 @@ def measure(
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--steps", type=int, default=65, help="in each round; every other one waits")
+    parser.add_argument(
+        "--steps", type=int, default=65, help="in each round; every other one has the default put"
+    )
     options = parser.parse_args()
 
     start_ups = defaultdict(list)
@@ -77,7 +79,7 @@ def main() -> None:
             for language, steps in puts.items():
                 waits, statuses, stalls_s = np.transpose(steps)
                 line = f"{size} {language:8}"
-                for label, wait in (("wait", 1), ("no wait", 0)):
+                for label, wait in (("default", 1), ("no wait", 0)):
                     median, p95 = 1e3 * np.percentile(stalls_s[(waits == wait) & (statuses == 0)], [50, 95])
                     line += f"  {label}: median {median:7.3f} ms, p95 {p95:7.3f} ms"
                 print(f"{line}  ({np.count_nonzero(statuses)} of {len(steps)} skipped)", flush=True)

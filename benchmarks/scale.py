@@ -18,7 +18,7 @@ from benchmarks import live, rig
 
 ROOT = Path(__file__).parent.parent
 SIZES = [64, 128, 256, 512, 1024, 2048, 4096]
-SMALL = ["--chunk", "8", "8", "16", "--processes", "16", "--steps", "30", "--no-wait"]
+SMALL = ["--chunk", "8", "8", "16", "--processes", "16", "--steps", "30"]
 
 
 def record(sizes: list[int], extra: list[str], results: Path) -> None:

@@ -40,8 +40,9 @@ int main(int argc, char **argv) {
     for (int step = 0; step < steps; step++) {
         tailrace_receipt receipt;
         x[3][4][5] = step + 1;
+        int wait = step % 2 ? TAILRACE_DEFAULT_WAIT : TAILRACE_NO_WAIT;
         double began = now();
-        tailrace_put(bridge, step, &(tailrace_array){.name = "x", .data = x}, 1, step % 2, &receipt);
+        tailrace_put(bridge, step, &(tailrace_array){.name = "x", .data = x}, 1, wait, &receipt);
         double stall_s = now() - began;
         usleep(atoi(argv[6]));
         printf("%d %d %g\n", step % 2, tailrace_wait_for_receipt(bridge, &receipt, 60), stall_s);

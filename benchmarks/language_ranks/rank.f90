@@ -32,7 +32,11 @@ program language_rank
   do step = 0, argument(5) - 1
     x(4, 3, 2) = step + 1
     began = now()
-    call tailrace_put(bridge, dble(step), "x", x(1:nx, 1:ny, 1:nz), wait=mod(step, 2) == 1, receipt=receipt)
+    if (mod(step, 2) == 1) then
+      call tailrace_put(bridge, dble(step), "x", x(1:nx, 1:ny, 1:nz), receipt=receipt)
+    else
+      call tailrace_put(bridge, dble(step), "x", x(1:nx, 1:ny, 1:nz), wait=.false., receipt=receipt)
+    end if
     stall_s = now() - began
     call usleep(argument(6))
     call tailrace_wait_for_receipt(bridge, receipt, 60d0)

@@ -27,7 +27,7 @@ def main():
     for step in range(steps):
         x[3, 4, 5] = step + 1
         began = time.perf_counter()
-        receipt = bridge.put({"x": x[2:-2, 2:-2, 2:-2]}, time=step, wait=step % 2)
+        receipt = bridge.put({"x": x[2:-2, 2:-2, 2:-2]}, time=step, wait=None if step % 2 else False)
         stall_s = time.perf_counter() - began
         time.sleep(pause_us / 1e6)
         receipt.wait(60)

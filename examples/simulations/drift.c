@@ -42,11 +42,11 @@ int main(int argc, char **argv) {
     tailrace_wait_for_analysis(bridge, 60);
     for (int step = 0; step < steps; step++) {
         tailrace_array array = {.name = "phi", .data = phi};
-        tailrace_put(bridge, 0.1 * step, &array, 1, TAILRACE_WAIT, NULL);
+        tailrace_put(bridge, 0.1 * step, &array, 1, TAILRACE_DEFAULT_WAIT, NULL);
         advance(phi, rows, rank, size);
     }
     tailrace_totals totals;
-    tailrace_close(bridge, 600, &totals);
+    tailrace_close(bridge, TAILRACE_AUTO_TIMEOUT, &totals);
 
     if (rank == 0) printf("%" PRId64 " steps accepted, %" PRId64 " skipped\n", totals.accepted, totals.skipped);
     free(phi);

@@ -56,11 +56,11 @@ int main(int argc, char **argv) {
     tailrace_bridge *bridge = tailrace_open(argv[1], rank, size, &block, 1, nullptr);
     tailrace_wait_for_analysis(bridge, 60);
     for (int step = 0; step < steps; step++) {
-        tailrace_put(bridge, 0.1 * step, &array, 1, TAILRACE_WAIT, nullptr);
+        tailrace_put(bridge, 0.1 * step, &array, 1, TAILRACE_DEFAULT_WAIT, nullptr);
         advance(grid, rows, rank, size);
     }
     tailrace_totals totals;
-    tailrace_close(bridge, 600, &totals);
+    tailrace_close(bridge, TAILRACE_AUTO_TIMEOUT, &totals);
 
     if (rank == 0) std::cout << totals.accepted << " steps accepted, " << totals.skipped << " skipped\n";
     MPI_Finalize();

@@ -1,7 +1,9 @@
 ! A blob drifts across a periodic grid. The analyst sees phi(i, j) of step t as phi[t, i-1, j-1].
 !
 !   mpifort $(tailrace config --fortran-module) drift.f90 $(tailrace config --libs) -o drift
-!   mpiexec -n 4 ./drift ADDRESS [STEPS]
+!   mpiexec -n 4 ./drift ADDRESS [STEPS [GAIN]]
+!
+! A gain above 1 makes it blow up. It then stops as soon as the analysis in guard.py steers it to.
 program drift
   use mpi
   use tailrace
@@ -16,6 +18,7 @@ program drift
 
   integer, parameter :: nx = 96, ny = 64
   double precision, allocatable :: phi(:, :)
+  double precision :: gain = 1, halt = 0
   character(4096) :: address, argument
   integer :: rank, size, thread_level, ierr, first, columns, steps, step, i, j
   type(tailrace_bridge) :: bridge
@@ -28,6 +31,8 @@ program drift
   call get_command_argument(2, argument)
   steps = 100
   if (argument /= "") read (argument, *) steps
+  call get_command_argument(3, argument)
+  if (argument /= "") read (argument, *) gain
   first = ny * rank / size
   columns = ny * (rank + 1) / size - first
 
@@ -42,8 +47,12 @@ program drift
   do step = 0, steps - 1
     call tailrace_put(bridge, 0.1d0 * step, "phi", phi(1:nx, 1:columns))
     call advance()
+    call tailrace_steering(bridge, "halt", halt)  ! Only rank 0 hears it, and tells the others.
+    call MPI_Bcast(halt, 1, MPI_DOUBLE_PRECISION, 0, MPI_COMM_WORLD, ierr)
+    if (halt > 0) exit
   end do
-  call tailrace_close(bridge, 600d0, totals)
+  if (halt > 0 .and. rank == 0) print '(a, i0)', "halted after step ", step
+  call tailrace_close(bridge, totals=totals)
 
   if (rank == 0) print '(i0, a, i0, a)', totals%accepted, " steps accepted, ", totals%skipped, " skipped"
   call MPI_Finalize(ierr)
@@ -57,6 +66,7 @@ contains
     phi(0, :) = phi(nx, :)
     phi(1:nx, 1:columns) = 0.25d0 * phi(1:nx, 1:columns) + 0.5d0 * phi(0:nx - 1, 1:columns) &
                            + 0.25d0 * phi(1:nx, 0:columns - 1)
+    phi = gain * phi
     call usleep(50000)  ! Stands in for a real solver's work.
   end subroutine
 

@@ -4,8 +4,9 @@ import sys
 
 import pytest
 
-from tests.cluster.native import BARE, EXAMPLES, check_drift, config, run
-from tests.system import BIN, need
+import tailrace
+from tests.cluster.native import BARE, EXAMPLES, check_drift, config, drifted, run, running
+from tests.system import BIN, PATIENCE_S, need
 
 
 @pytest.fixture(scope="module")
@@ -24,3 +25,14 @@ def test_python_ranks():
 @pytest.mark.parametrize("language", ["c", "cpp", "fortran"])
 def test_compiled_ranks(built, language):
     check_drift("mpiexec", "-n", "3", built / f"drift_{language}", env=BARE)
+
+
+def test_steering_halts_a_fortran_run_that_blows_up(built):
+    with tailrace.LocalCluster(workers=1) as cluster:
+        command = ("mpiexec", "-n", "3", built / "drift_fortran", cluster.address, "1200", "2")
+        with running(*command, env=BARE) as ranks:
+            blown_up = int(run(sys.executable, EXAMPLES / "guard.py", cluster.address).split()[1])
+            said, totals = ranks.stdout.read().splitlines()
+            assert ranks.wait(PATIENCE_S) == 0
+    assert blown_up >= next(step for step, phi in enumerate(drifted(9)) if 2**step * phi.max() >= 10)
+    assert said.startswith("halted after step") and blown_up <= int(said.split()[-1]) < 1199, totals

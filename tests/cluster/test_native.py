@@ -10,6 +10,7 @@ import pytest
 import tailrace
 from tailrace import native
 from tailrace.native import build as builder
+from tailrace.protocol.labels import Labels
 from tests.cluster.native import (
     BARE,
     HERE,
@@ -93,6 +94,25 @@ def test_fortran_sections_arrive_with_their_axes_in_order_and_are_not_copied(clu
     assert seen["kind"].startswith("-1") and "logical(c_bool)" in seen["kind"]
     assert seen["axes"].startswith("-1") and "as many in global_shape" in seen["axes"]
     assert seen["ghosts"].startswith("-1") and "(9, 8, 5)" in seen["ghosts"]
+
+
+@pytest.mark.parametrize(
+    ("source", "failure"), [("restart.c", "it exited with status 3"), ("restart.f90", "the solver diverged")]
+)
+def test_a_restarted_run_fills_labelled_buffers_is_steered_and_fails(
+    cluster, client, tmp_path, source, failure
+):
+    with running(build(HERE / source, tmp_path, *STRICT), cluster.address, env=BARE) as host:
+        job = client.submit({"phi": client.array("phi", timeout=PATIENCE_S)})
+        assert first(job, "phi").step == 7
+        client.steer("gains", np.array([2, 5]))
+        seen = facts(host.communicate(timeout=PATIENCE_S)[0])
+    assert seen == {"wants": "1 0", "unknown": "1", "gains": "2 5", "too_few": "-1"}
+    for result in job.results("phi", start=0, timeout=PATIENCE_S):
+        np.testing.assert_array_equal(result.value, 10 * result.step + np.arange(6).reshape(2, 3))
+    assert job.labels("phi")[""] == Labels(("r", "theta"), {"r": (0.5, 0.9)}, "V", {"r": "m"})
+    run = client.status().run
+    assert (run.state, run.reason) == ("aborted", f"rank 0 failed: {failure}")
 
 
 def test_exit_closes_the_bridge_and_a_forked_child_leaves_it_alone(cluster, client, tmp_path):

@@ -95,6 +95,17 @@ def test_a_step_admitted_during_its_copy_is_sent_at_once(driven):
     assert bytes(sent.payload) == VALUES.tobytes()
 
 
+def test_a_stamp_names_the_last_two_checkpoints_up_to_its_step_whether_skipped_or_not():
+    driven = Driven(offers=[2, 3])
+    driven.rank.join.rank = 0
+    driven.hear("old", admitted(2, 3))
+    for checkpoint in (True, True, False, True):
+        driven.rank.begin(checkpoint)
+    for step in (2, 3):
+        driven.rank.finish(step, 0.0, [])
+    assert [each.checkpoints for each in driven.sent(m.Copy)] == [(0, 1), (1, 3)]
+
+
 def test_one_workers_copy_does_not_make_a_step_accepted_and_its_commit_does(driven):
     driven.hear("old", admitted(0))
     receipt = driven.put()

@@ -158,9 +158,17 @@ class Bridge:
         return self._handover.lend(name, order, room)
 
     def put(
-        self, arrays: Mapping[str, ArrayLike], time: float | None = None, wait: bool | None = None
+        self,
+        arrays: Mapping[str, ArrayLike],
+        time: float | None = None,
+        wait: bool | None = None,
+        *,
+        checkpoint: bool = False,
     ) -> Receipt:
-        """Hands over one step. The caller's own arrays are the caller's again as soon as this returns."""
+        """Hands over one step. The caller's own arrays are the caller's again as soon as this returns.
+
+        `checkpoint`, on all ranks, says that the simulation can later restart at the step after this one.
+        """
         began = perf_counter()
         machine, shell = self._machine, self._shell
         self._check_process()
@@ -175,7 +183,7 @@ class Bridge:
         with self._lock:
             if machine.closing:
                 raise ValueError("the bridge is closed")
-            receipt, reservation = machine.begin()
+            receipt, reservation = machine.begin(checkpoint)
             try:
                 checked, postponed = self._handover.take_back(checked, reservation)
                 if reservation:
@@ -203,6 +211,8 @@ class Bridge:
             shell.hand_on(quiet_s)
         if wait_until is not None:
             receipt.wait(wait_until - perf_counter())
+        if starved:  # How late this alarm rings shows whether the next put needs a turn too.
+            shell.hand_on(MIN_QUIET_S)
         stall_s = perf_counter() - began
         self._worst_stall_s = max(self._worst_stall_s, stall_s)
         if copied:  # Under overload, the skipped steps would hide what the others cost.

@@ -74,7 +74,9 @@ class Handover:
         safe, postponed = dict(arrays), {}
         for name, array in arrays.items():
             if name in lent and name in reservation.cut.complete and _covers(array, lent[name]):
-                postponed[name] = array
+                # A view that C made does not keep the memory alive, as this one does.
+                order: Literal["C", "F"] = "C" if array.flags.c_contiguous else "F"
+                postponed[name] = lent[name].ravel("K").reshape(array.shape, order=order)
             elif np.may_share_memory(array, reservation.piece):  # Cutting would overwrite it as it reads it.
                 safe[name] = array.copy()
         return safe, postponed

@@ -35,6 +35,8 @@ class Rank(Machine):
         self.join = join
         self.position = join.first_step
         """The next step to be put."""
+        self.checkpoints: tuple[int, ...] = ()
+        """The last two steps that were put as checkpoints."""
         self.promise = Promise()
         self.outbox = Outbox(self._ship)
         self.statics = Statics(join.blocks)
@@ -43,6 +45,8 @@ class Rank(Machine):
         self.stall_s = self.intake_s = 0.0
         self.waiting = m.Wait("the scheduler")
         self._inquiry = Inquiry(self)
+        self._marked: dict[int, tuple[int, ...]] = {}
+        """The checkpoints as of each step that has begun. A later step may begin before it finishes."""
         self._owed: set[int] = set()
         """Steps that it voted for in a run that it has left. Other ranks may have had them accepted."""
 
@@ -111,16 +115,20 @@ class Rank(Machine):
         self.promise.lent.add(name)
         return reservation.piece[reservation.cut.wholes[name] :]
 
-    def begin(self) -> tuple[Receipt, Reservation | None]:
+    def begin(self, checkpoint: bool = False) -> tuple[Receipt, Reservation | None]:
         """Starts a put. Given a reservation, the caller cuts the step into it and calls `finish`."""
         step, enrolment = self.position, self.enrolment
         self.position += 1
+        if checkpoint:
+            self.checkpoints = (*self.checkpoints[-1:], step)
         if self.promise.unwanted or self.promise.lent:
             self.promise = Promise()
         reservation = enrolment.buffers.reserved.pop(step, None) if enrolment else None
         if reservation and enrolment and not enrolment.said_farewell:
             receipt = Receipt(step, "pending", reservation.cut.nbytes)
             self.outbox.parcels[step] = Parcel(receipt, admitted=step in enrolment.notice.admitted)
+            if self.checkpoints and self.join.rank == 0:
+                self._marked[step] = self.checkpoints
             return receipt, reservation
         if reservation or step in self._owed:
             receipt = Receipt(step, "pending")
@@ -132,7 +140,9 @@ class Rank(Machine):
 
     def finish(self, step: int, time: float, tiles: Sequence[tuple[m.Copy, Payload]]) -> None:
         if self.join.rank == 0:
-            tiles = [(m.Copy(m.Key(m.Kind.STAMP, step, 0), time=time), b""), *tiles]
+            marked = self._marked.pop(step, ())
+            stamp = m.Copy(m.Key(m.Kind.STAMP, step, 0), time=time, checkpoints=marked)
+            tiles = [(stamp, b""), *tiles]
         self.outbox.fill(step, tiles)
         if self.enrolment and step not in self.enrolment.notice.uncommitted:
             self.outbox.judge(self.enrolment.notice)

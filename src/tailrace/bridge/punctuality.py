@@ -13,9 +13,11 @@ class Punctuality:
         self._woke_at = 0.0
         self._last_put_at: float | None = None
 
+    def late_s(self, now: float, due: float) -> float:
+        return self._late_s + max(0.0, now - max(due, self._woke_at))
+
     def woke(self, now: float, due: float) -> None:
-        self._late_s += max(0.0, now - max(due, self._woke_at))
-        self._woke_at = now
+        self._late_s, self._woke_at = self.late_s(now, due), now
 
     def was_starved(self, now: float, due: float) -> bool:
         """Whether the thread was overdue for most of the step that ends now, or there was no such step."""

@@ -78,7 +78,6 @@ class RankShell(Shell[Rank]):
         self._alarm_set, self._quiet_until = False, perf_counter() + delay_s
         self._loop.call_soon_threadsafe(self._finish_turn, self._turns_asked)
         self.wait(lambda: self._turns_done == self._turns_asked and not self.machine.is_connecting, timeout_s)
-        self.hand_on(TICK_S / 100)  # How late this alarm rings shows whether the next put needs a turn too.
 
     def wait(self, until: Callable[[], bool], timeout: float | None) -> None:
         with self._changed:
@@ -86,6 +85,10 @@ class RankShell(Shell[Rank]):
 
     def was_starved(self, now: float) -> bool:
         return self._punctuality.was_starved(now, self._due)
+
+    def was_held_up(self) -> bool:
+        """Whether the background thread has been kept from running since the last put."""
+        return self._punctuality.late_s(perf_counter(), self._due) > TICK_S
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if type(message) is Beat and self.machine.may_rest(link):

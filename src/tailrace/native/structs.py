@@ -20,6 +20,10 @@ DTYPES = dict(
 Axes = c_int64 * MAX_DIMS
 
 
+class CAxis(Structure):
+    _fields_ = (("name", c_char_p), ("coords", POINTER(c_double)), ("count", c_int64), ("units", c_char_p))
+
+
 class CBlock(Structure):
     _fields_ = (
         ("name", c_char_p),
@@ -31,6 +35,8 @@ class CBlock(Structure):
         ("ghosts", Axes),
         ("every", c_int),
         ("is_static", c_int),
+        ("units", c_char_p),
+        ("axes", CAxis * MAX_DIMS),
     )
 
 
@@ -43,7 +49,7 @@ class CArray(Structure):
 
 
 class COptions(Structure):
-    _fields_ = (("put_timeout_s", c_double), ("buffer_bytes", c_int64))
+    _fields_ = (("put_timeout_s", c_double), ("buffer_bytes", c_int64), ("first_step", c_int64))
 
 
 class CReceipt(Structure):
@@ -70,14 +76,14 @@ class Memory(NamedTuple):
     offset: int = 0
 
 
-def name_of(item: CBlock | CArray) -> str:
-    if item.name is None:
-        raise ValueError("an array has no name")
-    return str(item.name, "utf-8")
+def text(name: bytes | None) -> str:
+    if name is None:
+        raise ValueError("a name is missing")
+    return str(name, "utf-8")
 
 
 def declared(block: CBlock) -> tuple[Block, Memory]:
-    name = name_of(block)
+    name = text(block.name)
     dtype = _element_type(name, block)
     global_shape, start, shape, ghosts = (
         tuple(axes[: block.ndim]) for axes in (block.global_shape, block.start, block.shape, block.ghosts)
@@ -86,8 +92,9 @@ def declared(block: CBlock) -> tuple[Block, Memory]:
         raise ValueError(f"the global_shape of {name!r} has more axes than its ndim, {block.ndim}")
     if any(cells < 0 for cells in ghosts):
         raise ValueError(f"{name!r} has a negative number of ghost cells: {ghosts}")
+    labels = _labels(name, block)
     try:
-        checked = Block(global_shape, start, shape, dtype, block.every or 1, block.is_static)
+        checked = Block(global_shape, start, shape, dtype, block.every or 1, block.is_static, **labels)
     except ValueError as error:
         raise ValueError(f"{name!r}, with start counted from 0: {error}") from None
 
@@ -118,6 +125,26 @@ def view(name: str, array: CArray, memory: Memory) -> NDArray[Any]:
         "data": (array.data + offset, True),
     }
     return np.asarray(SimpleNamespace(__array_interface__=interface))
+
+
+def _labels(name: str, block: CBlock) -> dict[str, Any]:
+    """The arguments `dims`, `coords` and `units` of a Block."""
+    units = {"": text(block.units)} if block.units else {}
+    used = [number for number, axis in enumerate(block.axes) if axis.name or axis.coords or axis.units]
+    if not used:
+        return {"units": units or None}
+    if used != list(range(block.ndim)) or not all(axis.name for axis in block.axes[: block.ndim]):
+        raise ValueError(f"{name!r} has labels, so each of its {block.ndim} axes needs a name, and no other")
+    coords = {}
+    for axis, length in zip(block.axes[: block.ndim], block.global_shape, strict=False):
+        if axis.coords and not 0 <= axis.count <= length:
+            raise ValueError(f"{name!r} has {axis.count} coordinates on an axis of length {length}")
+        if axis.coords:
+            coords[text(axis.name)] = axis.coords[: axis.count]
+        if axis.units:
+            units[text(axis.name)] = text(axis.units)
+    dims = [text(axis.name) for axis in block.axes[: block.ndim]]
+    return {"dims": dims, "coords": coords or None, "units": units or None}
 
 
 def _element_type(name: str, item: CBlock | CLayout) -> np.dtype[Any]:

@@ -79,6 +79,8 @@ class Copy(Message):
     """For each of a tile's readers: how many of the piece's tiles it reads."""
     failure: str = ""
     """For a farewell: the error that made the rank close."""
+    checkpoints: tuple[int, ...] = ()
+    """For a stamp: the last two steps up to this one that were put as checkpoints."""
 
 
 class Have(Message):

@@ -17,9 +17,19 @@ extern "C" {
 
 #define TAILRACE_MAX_DIMS 8
 #define TAILRACE_ERROR (-1)
+#define TAILRACE_AUTO_TIMEOUT (-1.0) /* For tailrace_close. */
 
 enum tailrace_status { TAILRACE_ACCEPTED, TAILRACE_SKIPPED, TAILRACE_PENDING };
-enum tailrace_wait { TAILRACE_NO_WAIT, TAILRACE_WAIT };
+
+/* How long tailrace_put waits for its step to be accepted. */
+enum tailrace_wait {
+    TAILRACE_NO_WAIT,     /* Not at all. */
+    TAILRACE_WAIT,        /* For up to three quarters of put_timeout_s. */
+    TAILRACE_DEFAULT_WAIT /* For up to 10 ms, and only in a small run in which that is enough. */
+};
+
+/* Added to one of those with |, on all ranks: the simulation can later restart at the step after this one. */
+#define TAILRACE_CHECKPOINT 4
 
 enum tailrace_dtype {
     TAILRACE_FLOAT32 = 1,
@@ -39,6 +49,14 @@ enum tailrace_dtype {
 
 typedef struct tailrace_bridge tailrace_bridge;
 
+/* The labels of one axis. If one axis of a block has a name, all of them need one. */
+typedef struct tailrace_axis {
+    const char *name;
+    const double *coords; /* Those of the whole axis or of this block, without ghost cells, or NULL. */
+    int64_t count;        /* Of coords. */
+    const char *units;    /* Of coords, or NULL. */
+} tailrace_axis;
+
 /* One rank's part of an array. The fields after `shape` may be left zero. */
 typedef struct tailrace_block {
     const char *name;
@@ -49,7 +67,9 @@ typedef struct tailrace_block {
     int64_t shape[TAILRACE_MAX_DIMS];  /* Without ghost cells. */
     int64_t ghosts[TAILRACE_MAX_DIMS]; /* Cells that the rank's memory has at each end of an axis. */
     int every;                         /* Put only on steps that are multiples of this. */
-    int is_static;                     /* Put only on step 0. */
+    int is_static;                     /* Put only on the run's first step. */
+    const char *units;                 /* Of the values. */
+    tailrace_axis axes[TAILRACE_MAX_DIMS];
 } tailrace_block;
 
 /* Where elements lie, for memory that is padded, interleaved or not row-major. */
@@ -72,6 +92,7 @@ typedef struct tailrace_array {
 typedef struct tailrace_options {
     double put_timeout_s;
     int64_t buffer_bytes;
+    int64_t first_step; /* The number of the first put, in a run that starts from a checkpoint. */
 } tailrace_options;
 
 typedef struct tailrace_receipt {
@@ -98,6 +119,15 @@ tailrace_bridge *tailrace_open(const char *address, int rank, int size, const ta
  * is missing. Fails if the ranks' blocks overlap, leave a gap or disagree. */
 int tailrace_wait_for_analysis(tailrace_bridge *bridge, double timeout_s);
 
+/* Returns 1 if the next step may read this rank's block, and 0 if the next put does not need it. The
+ * answer differs between ranks, so it must not guard a collective call. */
+int tailrace_wants(tailrace_bridge *bridge, const char *name);
+
+/* Memory to compute the next step's block into: row-major, with no ghost cells, and with undefined
+ * contents. Pass it to the next put, which takes it back without a copy. Ask again for each step.
+ * It is NULL only for a wrong name or bridge. */
+void *tailrace_buffer(tailrace_bridge *bridge, const char *name);
+
 /* Offers one step and returns its status. The arrays may be overwritten as soon as it returns.
  * A failed call uses up no step. `receipt` may be NULL. */
 int tailrace_put(tailrace_bridge *bridge, double time, const tailrace_array *arrays, int count, int wait,
@@ -109,12 +139,22 @@ int tailrace_stage(tailrace_bridge *bridge, const tailrace_array *array);
 /* Waits while a receipt, one of the latest 1,024, is pending. Updates it and returns its status. */
 int tailrace_wait_for_receipt(tailrace_bridge *bridge, tailrace_receipt *receipt, double timeout_s);
 
+/* On rank 0, writes the latest steering value of this name to `values`, in row-major order, and returns 1.
+ * Returns 0 and leaves `values` alone if there is none yet, and on other ranks. Fails unless the value
+ * has `count` real numbers. It never waits. */
+int tailrace_steering(tailrace_bridge *bridge, const char *name, double *values, int count);
+
 /* Returns 0. */
 int tailrace_statistics(tailrace_bridge *bridge, tailrace_totals *totals);
 
+/* Says why the simulation is about to end early, so that the run is shown as aborted once the bridge
+ * closes. Returns 0. */
+int tailrace_fail(tailrace_bridge *bridge, const char *reason);
+
 /* Hands over what is in flight and frees the bridge. Returns the number of steps that it could not
- * deliver, which tailrace_error() then names. `totals` may be NULL. A bridge that is still open
- * when the program exits is closed then: within 30 s, or 600 s while a worker still takes its steps. */
+ * deliver, which tailrace_error() then names. `totals` may be NULL. TAILRACE_AUTO_TIMEOUT allows
+ * 30 s, or 600 s while a worker still takes its steps. A bridge that is still open when the program
+ * exits is closed in that way, and an exit status other than 0 shows the run as aborted. */
 int tailrace_close(tailrace_bridge *bridge, double timeout_s, tailrace_totals *totals);
 
 /* The calling thread's latest failure, or "". */

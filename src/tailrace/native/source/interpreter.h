@@ -8,12 +8,16 @@
 struct tailrace_calls {
     int (*open)(const char *, int, int, const tailrace_block *, int, const tailrace_options *);
     int (*wait_for_analysis)(tailrace_bridge *, double);
+    int (*wants)(tailrace_bridge *, const char *);
+    int (*buffer)(tailrace_bridge *, const char *, void **);
     int (*put)(tailrace_bridge *, double, const tailrace_array *, int, int, tailrace_receipt *);
     int (*stage)(tailrace_bridge *, const tailrace_array *);
     int (*wait_for_receipt)(tailrace_bridge *, tailrace_receipt *, double);
+    int (*steering)(tailrace_bridge *, const char *, double *, int);
     int (*statistics)(tailrace_bridge *, tailrace_totals *);
+    int (*fail)(tailrace_bridge *, const char *);
     int (*close)(tailrace_bridge *, double, tailrace_totals *);
-    int (*close_all)(void);
+    int (*close_all)(int);
 };
 
 /* Leaves `calls` as it is on failure, and passes the cause to `report`. */

@@ -1,4 +1,6 @@
 /* The public functions. Each shields the host from Python, and forwards to embedded.py. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
 #include <fenv.h>
 #include <pthread.h>
 #include <signal.h>
@@ -55,15 +57,20 @@ static int is_forked(void) {
 }
 
 /* As exit flushes files. A signal handler may exit in the middle of a call, which then holds locks. */
-static void close_at_exit(void) {
+static void close_at_exit(int status, void *unused) {
+    (void)unused;
     if (owner == getpid() && !calls_under_way && tailrace_interpreter_runs())
-        SHIELDED(calls.close_all());
+        SHIELDED(calls.close_all(status & 0xff));
 }
 
 static void start(void) {
     owner = getpid();
     tailrace_start_interpreter(&calls, report);
-    if (calls.close_all) atexit(close_at_exit);
+    if (!calls.close_all) return;
+    /* If this code lies in a plugin, the plugin must stay loaded until the handler has run. */
+    Dl_info object;
+    if (dladdr(&calls, &object)) dlopen(object.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
+    on_exit(close_at_exit, NULL);
 }
 
 tailrace_bridge *tailrace_open(const char *address, int rank, int size, const tailrace_block *blocks,
@@ -94,6 +101,16 @@ int tailrace_wait_for_analysis(tailrace_bridge *bridge, double timeout_s) {
     FORWARD(wait_for_analysis, bridge, timeout_s);
 }
 
+int tailrace_wants(tailrace_bridge *bridge, const char *name) { FORWARD(wants, bridge, name); }
+
+static int lend(tailrace_bridge *bridge, const char *name, void **data) { FORWARD(buffer, bridge, name, data); }
+
+void *tailrace_buffer(tailrace_bridge *bridge, const char *name) {
+    void *data = NULL;
+    lend(bridge, name, &data);
+    return data;
+}
+
 int tailrace_put(tailrace_bridge *bridge, double time, const tailrace_array *arrays, int count, int wait,
                  tailrace_receipt *receipt) {
     if (receipt) *receipt = (tailrace_receipt){.step = -1, .status = TAILRACE_ERROR};
@@ -105,6 +122,12 @@ int tailrace_stage(tailrace_bridge *bridge, const tailrace_array *array) { FORWA
 int tailrace_wait_for_receipt(tailrace_bridge *bridge, tailrace_receipt *receipt, double timeout_s) {
     FORWARD(wait_for_receipt, bridge, receipt, timeout_s);
 }
+
+int tailrace_steering(tailrace_bridge *bridge, const char *name, double *values, int count) {
+    FORWARD(steering, bridge, name, values, count);
+}
+
+int tailrace_fail(tailrace_bridge *bridge, const char *reason) { FORWARD(fail, bridge, reason); }
 
 int tailrace_statistics(tailrace_bridge *bridge, tailrace_totals *totals) {
     if (totals) *totals = (tailrace_totals){0};

@@ -11,10 +11,13 @@ module tailrace
   public :: tailrace_bridge, tailrace_block, tailrace_receipt, tailrace_totals
   public :: tailrace_open, tailrace_wait_for_analysis, tailrace_put, tailrace_stage
   public :: tailrace_wait_for_receipt, tailrace_statistics, tailrace_close, tailrace_error
+  public :: tailrace_label_axis, tailrace_wants, tailrace_buffer, tailrace_steering
 
   integer, parameter, public :: TAILRACE_FAILED = -1
   integer, parameter, public :: TAILRACE_ACCEPTED = 0, TAILRACE_SKIPPED = 1, TAILRACE_PENDING = 2
   integer, parameter :: MAX_DIMS = 8, MAX_ARRAYS = 8
+  integer(c_int), parameter :: DEFAULT_WAIT = 2, CHECKPOINT_FLAG = 4
+  real(c_double), parameter :: AUTO_TIMEOUT = -1
 
   type :: tailrace_bridge
     private
@@ -31,11 +34,19 @@ module tailrace
     real(c_double) :: worst_stall_s = 0
   end type
 
+  type, bind(c) :: c_axis
+    type(c_ptr) :: name = c_null_ptr, coords = c_null_ptr
+    integer(c_int64_t) :: count = 0
+    type(c_ptr) :: units = c_null_ptr
+  end type
+
   type, bind(c) :: c_block
     type(c_ptr) :: name = c_null_ptr
     integer(c_int) :: dtype = 0, ndim = 0
     integer(c_int64_t), dimension(MAX_DIMS) :: global_shape = 0, start = 0, shape = 0, ghosts = 0
     integer(c_int) :: every = 0, is_static = 0
+    type(c_ptr) :: units = c_null_ptr
+    type(c_axis) :: axes(MAX_DIMS)
   end type
 
   type, bind(c) :: c_layout
@@ -49,12 +60,19 @@ module tailrace
 
   type, bind(c) :: c_options
     real(c_double) :: put_timeout_s = 0
-    integer(c_int64_t) :: buffer_bytes = 0
+    integer(c_int64_t) :: buffer_bytes = 0, first_step = 0
+  end type
+
+  ! What a c_axis points to.
+  type :: axis_labels
+    character(kind=c_char, len=:), allocatable :: name, units
+    real(c_double), allocatable :: coords(:)
   end type
 
   type :: tailrace_block
     private
-    character(kind=c_char, len=:), allocatable :: name
+    character(kind=c_char, len=:), allocatable :: name, units
+    type(axis_labels) :: axes(MAX_DIMS)
     type(c_block) :: fields
   end type
 
@@ -66,6 +84,10 @@ module tailrace
 
   interface tailrace_block
     module procedure block_like
+  end interface
+
+  interface tailrace_steering
+    module procedure steering_scalar, steering_array
   end interface
 
   interface
@@ -88,6 +110,32 @@ module tailrace
       import
       type(c_ptr), value :: bridge
       real(c_double), value :: timeout_s
+    end function
+
+    integer(c_int) function c_wants(bridge, name) bind(c, name="tailrace_wants")
+      import
+      type(c_ptr), value :: bridge
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+
+    type(c_ptr) function c_buffer(bridge, name) bind(c, name="tailrace_buffer")
+      import
+      type(c_ptr), value :: bridge
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+
+    integer(c_int) function c_steering(bridge, name, values, count) bind(c, name="tailrace_steering")
+      import
+      type(c_ptr), value :: bridge
+      character(kind=c_char), intent(in) :: name(*)
+      real(c_double), intent(inout) :: values(*)
+      integer(c_int), value :: count
+    end function
+
+    integer(c_int) function c_fail(bridge, reason) bind(c, name="tailrace_fail")
+      import
+      type(c_ptr), value :: bridge
+      character(kind=c_char), intent(in) :: reason(*)
     end function
 
     integer(c_int) function c_put(bridge, time, arrays, count, wait, receipt) bind(c, name="tailrace_put")
@@ -140,12 +188,13 @@ contains
 
   ! One rank's part of an array. `mold` gives its type and shape, and is not read. `start` is the
   ! number of global cells before it on each axis, as in MPI_Type_create_subarray.
-  function block_like(name, mold, global_shape, start, every, static) result(block)
+  function block_like(name, mold, global_shape, start, every, static, units) result(block)
     character(*), intent(in) :: name
     type(*), target :: mold(..)
     integer, intent(in) :: global_shape(:), start(:)
     integer, intent(in), optional :: every
     logical, intent(in), optional :: static
+    character(*), intent(in), optional :: units
     type(tailrace_block) :: block
     type(c_layout) :: layout
     type(c_ptr) :: unused
@@ -165,9 +214,27 @@ contains
     end if
     if (present(every)) block%fields%every = int(every, c_int)
     if (present(static)) block%fields%is_static = merge(1_c_int, 0_c_int, static)
+    if (present(units)) block%units = trim(units) // c_null_char
   end function
 
-  subroutine tailrace_open(bridge, address, rank, size, blocks, put_timeout, buffer_bytes, stat)
+  ! Names an axis, counted from 1. `coords` are those of the whole axis or of this block, without ghost
+  ! cells. If one axis of a block has a name, all of them need one.
+  subroutine tailrace_label_axis(block, axis, name, coords, units)
+    type(tailrace_block), intent(inout) :: block
+    integer, intent(in) :: axis
+    character(*), intent(in) :: name
+    real(c_double), intent(in), optional :: coords(:)
+    character(*), intent(in), optional :: units
+    integer :: place
+
+    place = axis
+    if (axis < 1 .or. axis > MAX_DIMS) place = MAX_DIMS  ! tailrace_open reports it.
+    block%axes(place)%name = trim(name) // c_null_char
+    if (present(coords)) block%axes(place)%coords = coords
+    if (present(units)) block%axes(place)%units = trim(units) // c_null_char
+  end subroutine
+
+  subroutine tailrace_open(bridge, address, rank, size, blocks, put_timeout, buffer_bytes, stat, first_step)
     type(tailrace_bridge), intent(out) :: bridge
     character(*), intent(in) :: address
     integer, intent(in) :: rank, size
@@ -175,16 +242,17 @@ contains
     real(c_double), intent(in), optional :: put_timeout
     integer(c_int64_t), intent(in), optional :: buffer_bytes
     integer, intent(out), optional :: stat
+    integer, intent(in), optional :: first_step
     type(c_block) :: fields(ubound(blocks, 1))
     type(c_options) :: options
     integer :: i
 
     do i = 1, ubound(blocks, 1)
-      fields(i) = blocks(i)%fields
-      fields(i)%name = c_loc(blocks(i)%name)
+      call point_to(blocks(i), fields(i))
     end do
     if (present(put_timeout)) options%put_timeout_s = put_timeout
     if (present(buffer_bytes)) options%buffer_bytes = buffer_bytes
+    if (present(first_step)) options%first_step = first_step
     bridge%handle = c_open(trim(address) // c_null_char, int(rank, c_int), int(size, c_int), &
                            fields, ubound(blocks, 1, c_int), options)
     if (present(stat)) stat = merge(0, TAILRACE_FAILED, c_associated(bridge%handle))
@@ -202,16 +270,35 @@ contains
     call set_stat(outcome, stat)
   end subroutine
 
+  ! Whether the next step may read this rank's block. The answer differs between ranks, so it must not
+  ! guard a collective call.
+  logical function tailrace_wants(bridge, name)
+    type(tailrace_bridge), intent(in) :: bridge
+    character(*), intent(in) :: name
+
+    tailrace_wants = c_wants(bridge%handle, trim(name) // c_null_char) == 1
+  end function
+
+  ! Memory to compute the next step's block into, for c_f_pointer with the block's shape. The next put
+  ! takes it back. It is a null pointer only for a wrong name or bridge.
+  type(c_ptr) function tailrace_buffer(bridge, name)
+    type(tailrace_bridge), intent(in) :: bridge
+    character(*), intent(in) :: name
+
+    tailrace_buffer = c_buffer(bridge%handle, trim(name) // c_null_char)
+  end function
+
   ! Offers one step. The arrays are arguments of this one call because an expression's value, or a
   ! compiler's temporary, lives no longer than that. Any beyond eight go through tailrace_stage.
   subroutine tailrace_put(bridge, time, name1, array1, name2, array2, name3, array3, name4, array4, &
-                          name5, array5, name6, array6, name7, array7, name8, array8, wait, receipt, stat)
+                          name5, array5, name6, array6, name7, array7, name8, array8, wait, receipt, stat, &
+                          checkpoint)
     type(tailrace_bridge), intent(in) :: bridge
     real(c_double), intent(in) :: time
     character(*), intent(in), optional :: name1, name2, name3, name4, name5, name6, name7, name8
     type(*), dimension(..), intent(in), optional, target :: array1, array2, array3, array4
     type(*), dimension(..), intent(in), optional, target :: array5, array6, array7, array8
-    logical, intent(in), optional :: wait
+    logical, intent(in), optional :: wait, checkpoint
     type(tailrace_receipt), intent(out), optional :: receipt
     integer, intent(out), optional :: stat
     type(description), target :: described(MAX_ARRAYS)
@@ -227,8 +314,9 @@ contains
     if (present(array6)) call add(name6, array6)
     if (present(array7)) call add(name7, array7)
     if (present(array8)) call add(name8, array8)
-    waits = 1
+    waits = DEFAULT_WAIT
     if (present(wait)) waits = merge(1_c_int, 0_c_int, wait)
+    if (present(checkpoint)) waits = waits + merge(CHECKPOINT_FLAG, 0_c_int, checkpoint)
     call set_stat(c_put(bridge%handle, time, arrays, count, waits, receipt), stat)
 
   contains
@@ -265,6 +353,34 @@ contains
     call set_stat(c_wait_for_receipt(bridge%handle, receipt, timeout), stat)
   end subroutine
 
+  ! On rank 0, sets `values` to the latest steering value of this name. If there is none yet, and on other
+  ! ranks, it leaves them alone.
+  subroutine steering_array(bridge, name, values, found, stat)
+    type(tailrace_bridge), intent(in) :: bridge
+    character(*), intent(in) :: name
+    real(c_double), intent(inout) :: values(:)
+    logical, intent(out), optional :: found
+    integer, intent(out), optional :: stat
+    integer(c_int) :: outcome
+
+    outcome = c_steering(bridge%handle, trim(name) // c_null_char, values, size(values, kind=c_int))
+    if (present(found)) found = outcome == 1
+    call set_stat(outcome, stat)
+  end subroutine
+
+  subroutine steering_scalar(bridge, name, value, found, stat)
+    type(tailrace_bridge), intent(in) :: bridge
+    character(*), intent(in) :: name
+    real(c_double), intent(inout) :: value
+    logical, intent(out), optional :: found
+    integer, intent(out), optional :: stat
+    real(c_double) :: values(1)
+
+    values = value
+    call steering_array(bridge, name, values, found, stat)
+    value = values(1)
+  end subroutine
+
   subroutine tailrace_statistics(bridge, totals, stat)
     type(tailrace_bridge), intent(in) :: bridge
     type(tailrace_totals), intent(out) :: totals
@@ -274,14 +390,23 @@ contains
   end subroutine
 
   ! `undelivered` counts the steps that could not be handed over, which tailrace_error() then names.
-  subroutine tailrace_close(bridge, timeout, totals, undelivered, stat)
+  ! Without a timeout it allows 30 s, or 600 s while a worker still takes its steps. A `failure` says why
+  ! the simulation is ending early, and has the run shown as aborted.
+  subroutine tailrace_close(bridge, timeout, totals, undelivered, stat, failure)
     type(tailrace_bridge), intent(in) :: bridge
-    real(c_double), intent(in) :: timeout
+    real(c_double), intent(in), optional :: timeout
     type(tailrace_totals), intent(out), optional :: totals
     integer, intent(out), optional :: undelivered, stat
+    character(*), intent(in), optional :: failure
     integer(c_int) :: outcome
+    real(c_double) :: limit
 
-    outcome = c_close(bridge%handle, timeout, totals)
+    limit = AUTO_TIMEOUT
+    if (present(timeout)) limit = timeout
+    if (present(failure)) then
+      if (failure /= "") outcome = c_fail(bridge%handle, trim(failure) // c_null_char)
+    end if
+    outcome = c_close(bridge%handle, limit, totals)
     if (present(undelivered)) undelivered = max(int(outcome), 0)
     call set_stat(outcome, stat)
   end subroutine
@@ -295,6 +420,23 @@ contains
     allocate(character(size(letters)) :: message)
     if (size(letters) > 0) message = transfer(letters, message)
   end function
+
+  subroutine point_to(block, fields)
+    type(tailrace_block), intent(in), target :: block
+    type(c_block), intent(out) :: fields
+    integer :: i
+
+    fields = block%fields
+    fields%name = c_loc(block%name)
+    if (allocated(block%units)) fields%units = c_loc(block%units)
+    do i = 1, MAX_DIMS
+      if (allocated(block%axes(i)%name)) fields%axes(i)%name = c_loc(block%axes(i)%name)
+      if (allocated(block%axes(i)%units)) fields%axes(i)%units = c_loc(block%axes(i)%units)
+      if (.not. allocated(block%axes(i)%coords)) cycle
+      fields%axes(i)%count = size(block%axes(i)%coords)
+      if (fields%axes(i)%count > 0) fields%axes(i)%coords = c_loc(block%axes(i)%coords)
+    end do
+  end subroutine
 
   subroutine describe(name, array, described, pointers)
     character(*), intent(in), optional :: name
