@@ -44,14 +44,14 @@ class Haltable(Simulation):
 class Story:
     """A run whose first results have come."""
 
-    def __init__(self, workers=2, analysis="total", machines=None):
+    def __init__(self, workers=2, analysis="total", machines=None, period_s=0.2, **options):
         self.world = World(random.Random(0))
         self.cluster = Cluster(self.world, workers, machines)
-        self.simulation = Haltable(self.world, SIZE, 0.2)
+        self.simulation = Haltable(self.world, SIZE, period_s, **options)
         self.scheduler = self.cluster.scheduler.machine
         self.reader = self.submit(100, analysis)
         self.simulation.start()
-        assert self.world.run(10, lambda: len(self.results) >= 3)
+        assert self.world.run(10 + 4 * period_s, lambda: len(self.results) >= 3)
 
     @property
     def results(self):
@@ -61,8 +61,17 @@ class Story:
     def aborted(self):
         return self.scheduler.catalogue.admission.ledger.notice.aborted
 
-    def submit(self, job, analysis):
-        submitter = self.cluster.submit(job, SIZE, (analysis,))
+    @property
+    def tracks(self):
+        return self.scheduler.catalogue.admission.ledger.tracks
+
+    def cancel(self, job):
+        canceller = self.cluster.cancel(job)
+        assert self.world.run(20, lambda: canceller.done)
+        return canceller.answer
+
+    def submit(self, job, analysis, **options):
+        submitter = self.cluster.submit(job, SIZE, (analysis,), **options)
         assert self.world.run(20, lambda: submitter.done)
         assert not submitter.refusal
         return self.cluster.read(job, (analysis,))[0]
@@ -84,7 +93,10 @@ class Story:
         """Closes the ranks after a few more steps. Returns what the checker objects to."""
         simulation = self.simulation
         simulation.last_step = simulation.position + 3
-        assert self.world.run(60, lambda: self.reader.done and all(simulation.closed))
+        assert self.world.run(
+            60 + 5 * simulation.period_s * simulation.holds_gil,
+            lambda: self.reader.done and all(simulation.closed),
+        )
         used = [got.step for got in self.results if got.status in USED]
         return judge(Record(simulation.logs(), [self.reader.reading]), users.models(SIZE, used))
 

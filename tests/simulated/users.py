@@ -104,17 +104,26 @@ def models(size, accepted, lossy=False):
 
 
 class Simulation:
-    """Ranks that step at the same pace, but never quite together.
+    """Ranks that step at the same pace, but apart by up to a `spread` of a step.
 
     With `holds_gil`, a rank's thread runs only inside `put` and `close`.
     With `waits`, each put asks for its verdict.
     """
 
     def __init__(
-        self, world, size, period_s, buffer_bytes=None, *, holds_gil=False, waits=False, name="rank"
+        self,
+        world,
+        size,
+        period_s,
+        buffer_bytes=None,
+        *,
+        holds_gil=False,
+        waits=False,
+        spread=0.5,
+        name="rank",
     ):
         self.world, self.size, self.period_s = world, size, period_s
-        self.holds_gil, self.waits = holds_gil, waits
+        self.holds_gil, self.waits, self.spread = holds_gil, waits, spread
         self.last_step, self.close_limit_s, self.unknown_before = None, 60.0, [0] * size
         self.nodes, self.receipts, self.closed = [], [[] for _ in range(size)], [None] * size
         for rank in range(size):
@@ -137,7 +146,7 @@ class Simulation:
         ]
 
     def _schedule(self, rank, due):
-        jitter_s = self.world.rng.uniform(0, self.period_s / 2)
+        jitter_s = self.world.rng.uniform(0, self.period_s * self.spread)
         self.world.after(max(0, due - self.world.now) + jitter_s, self._begin, rank, due)
 
     def _begin(self, rank, due):
@@ -292,6 +301,15 @@ class Uploader(Analyst):
 class Canceller(Submitter):
     def question(self):
         return SCHEDULER, m.Cancel(self.job), b""
+
+
+class Operator(Submitter):
+    def __init__(self, world, request):
+        super().__init__(world, None, None)
+        self.request = request
+
+    def question(self):
+        return SCHEDULER, self.request, b""
 
 
 class Reader(Analyst):

@@ -1,0 +1,106 @@
+"""Silence may move work. It never gives up data or ends a run: that takes evidence, or an operator."""
+
+import random
+
+import pytest
+
+from tailrace.protocol import messages as m
+from tests.simulated.scenario import LONG_S, Cluster
+from tests.simulated.story import SIZE, Story, both_ways
+from tests.simulated.users import Operator, Simulation
+from tests.simulated.world import World
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill", "power loss"])
+def test_ranks_that_run_only_inside_long_steps_outlive_a_workers_fault(fault):
+    story = Story(workers=3, period_s=35, holds_gil=True)
+    victim = story.primary(1)
+    if fault == "pause":
+        victim.paused = True
+    else:
+        story.world.kill(victim, silently=fault == "power loss")
+    story.world.run(200)
+    story.world.resume(victim)
+    assert story.finish() == []
+    assert not story.aborted
+    assert [got.status for got in story.results].count("ok") >= len(story.results) - 1
+
+
+@pytest.mark.parametrize("beside", range(4))
+def test_a_scheduler_on_the_small_side_of_a_long_cut_gives_nothing_up(beside):
+    story = Story(workers=4, analysis="chunked")
+    small = {story.cluster.scheduler, story.cluster.workers[beside]}
+    story.world.cuts |= (cuts := both_ways(small, set(story.world.nodes.values()) - small))
+    story.world.run(2 * LONG_S)
+    assert "may hold the only copies" in story.scheduler.waiting_for
+    story.world.heal(cuts)
+    assert story.world.run(60, story.cluster.is_repaired)
+    assert story.finish() == []
+
+
+def test_the_wait_for_two_silent_holders_ends_on_an_operators_word():
+    story = Story(workers=4, analysis="chunked")
+    placement = story.scheduler.placement
+    pair = [placement.members[worker] for worker in placement.holders(1)]
+    for member in pair:
+        story.world.kill(story.world.nodes[member.address], silently=True)
+    story.world.run(2 * LONG_S)
+    seen = len(story.results)
+    assert {each.name for each in story.scheduler.custody.silences()} == {member.name for member in pair}
+    assert "lost" not in {got.status for got in story.results}
+    for member in pair:
+        story.world.start(f"operator for {member.id}", Operator(story.world, m.GiveUp(member.name)))
+    assert story.world.run(10, lambda: story.results[-1].status == "ok" and len(story.results) > seen)
+
+
+def test_ranks_whose_machines_lost_power_hold_their_run_open_until_an_operator_gives_them_up():
+    story = Story()
+    for node in story.simulation.nodes:
+        story.world.kill(node, silently=True)
+    story.world.run(20 * LONG_S)
+    assert not story.aborted
+    silent = {rank for node in story.cluster.workers for rank in node.machine._vitals().silent_ranks}
+    assert silent == set(range(SIZE))
+    story.world.start("operator", Operator(story.world, m.GiveUp(None)))
+    assert story.world.run(3, lambda: story.reader.done)
+    assert "vanished" in story.aborted
+
+
+def test_a_reset_of_one_lifeline_does_not_end_a_rank_that_holds_the_gil():
+    story = Story(workers=3, period_s=35, holds_gil=True)
+    story.world.run(20)
+    rank, primary = story.simulation.nodes[2], story.primary(2)
+    for end in [end for end in primary.ends.values() if end.other.node is rank]:
+        story.world.reset(end)
+    story.world.run(100)
+    assert not story.aborted
+    assert story.finish() == []
+
+
+def test_the_rank_that_died_first_is_named_though_the_others_are_killed_or_fail_at_once():
+    story = Story()
+    nodes = story.simulation.nodes
+    story.world.kill(nodes[2])
+    story.world.run(0.1)
+    nodes[0].machine.close("MPIException: a peer is gone")
+    story.world.kill(nodes[1])
+    assert story.world.run(10, lambda: story.aborted)
+    assert story.aborted == "rank 2 vanished"
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_a_failover_costs_the_scheduler_no_more_for_more_ranks(fault):
+    def messages(size):
+        world = World(random.Random(0), delay_s=0.0005)
+        cluster, simulation = Cluster(world, 4), Simulation(world, size, period_s=2.5, spread=0.02)
+        submitter = cluster.submit(100, size, ("total",))
+        assert world.run(20, lambda: submitter.done)
+        simulation.start()
+        world.run(6)
+        cluster.scheduler.messages, victim = 0, cluster.workers[1]
+        setattr(victim, "paused", True) if fault == "pause" else world.kill(victim)
+        world.run(5)
+        assert len(cluster.scheduler.machine.placement.members) == 3
+        return cluster.scheduler.messages
+
+    assert messages(256) <= 1.25 * messages(16)
