@@ -5,6 +5,7 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import suppress
 from pathlib import Path
 
 import dask.array as da
@@ -144,7 +145,8 @@ def poll_status(address: str, out: Path, period_s: float) -> None:
     log = Log(out / "status.jsonl")
     with tailrace.Client(address) as client:
         while True:
-            log.write(Polled(time.time(), client.status()))
+            with suppress(tailrace.ClusterError):  # A cut may part the analyst from the whole cluster.
+                log.write(Polled(time.time(), client.status()))
             time.sleep(period_s)
 
 
