@@ -3,10 +3,13 @@
 import signal
 import time
 
+import numpy as np
 import psutil
 import pytest
 
+import tailrace
 from tests.checker.field import Field
+from tests.promises.company import Company
 from tests.promises.faults import CUTS, SIGNALS
 from tests.promises.processes import paused, send
 from tests.promises.run import Run
@@ -26,6 +29,23 @@ def test_every_worker_is_killed_and_replaced_in_turn(running):
         "that every new worker has a share of the load",
     )
     run.finish()
+
+
+def test_a_job_with_a_large_constant_outlives_every_process_in_turn(stack, tmp_path):
+    cluster = stack.enter_context(tailrace.LocalCluster(workers=2))
+    company = stack.enter_context(Company(cluster.address, tmp_path / "run", Field(4, 2_000_000, heavy=1)))
+    noise = np.random.default_rng(0).integers(1, 100, company.field.shape).astype("float32")
+    company.submit_total("total", company.phi * noise / noise)
+    company.step("total")
+    for worker in list(cluster.workers):
+        cluster.add_worker()
+        worker.kill()
+        company.step("total")
+        eventually(lambda: company.step("total") and company.client.status().state == "healthy", "repair")
+    cluster.restart_scheduler()
+    for _ in range(3):
+        company.step("total")
+    company.finish()
 
 
 def test_stores_are_killed_down_to_the_last(running):
