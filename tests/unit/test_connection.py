@@ -1,14 +1,20 @@
 """A connection, over loopback."""
 
 import asyncio
+import socket
+import struct
+from unittest import mock
 
 import numpy as np
 import pytest
 import uvloop
 
-from tailrace.net import contact
+from tailrace.net import contact, frames
 from tailrace.net.connection import Connection
+from tailrace.net.filling import Fillers
+from tailrace.protocol.machine import Ending
 from tailrace.protocol.messages import Beat
+from tailrace.worker.batches import BATCH_BYTES, Batches
 
 
 class Inbox(asyncio.Queue):
@@ -43,3 +49,44 @@ def test_more_than_2_gib_can_be_queued_at_once(count, size_bytes):
         server.close()
 
     uvloop.run(exchange())
+
+
+@pytest.mark.parametrize("fate", ["pauses", "closes", "resets"])
+def test_a_thread_gives_the_socket_back_whatever_the_sender_does(fate):
+    payload = np.random.default_rng(0).bytes(24 << 20)
+    frame = frames.head(Beat(), len(payload)) + payload
+
+    async def exchange():
+        loop, heard, listener = asyncio.get_running_loop(), asyncio.Queue(), mock.Mock()
+        listener.received = lambda message, payload: heard.put_nowait(bytes(payload))
+        listener.lost = lambda reason, ending: heard.put_nowait(ending)
+        receiver = Connection(listener, None, dialled=False)
+        receiver.fillers = mock.Mock(wraps=Fillers())
+        server = await loop.create_server(lambda: receiver, "127.0.0.1")
+        with socket.create_connection(server.sockets[0].getsockname()) as sender:
+            await asyncio.to_thread(sender.sendall, frame + frame[: 9 << 20])
+            if fate == "pauses":
+                await asyncio.sleep(0.05)
+                await asyncio.to_thread(sender.sendall, frame[9 << 20 :] + frames.head(Beat(), 0))
+            elif fate == "resets":
+                sender.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        for expected in [payload, *([payload, b""] if fate == "pauses" else []), Ending.CLOSED]:
+            assert await asyncio.wait_for(heard.get(), 30) == expected
+        assert receiver.fillers.fill.called
+        server.close()
+
+    uvloop.run(exchange())
+
+
+def test_a_batch_of_pieces_ends_when_it_is_full_or_when_no_more_come():
+    async def hand_over():
+        batches, executor, drained = Batches(), mock.Mock(), asyncio.Event()
+        executor.drain = drained.set
+        batches.add(executor, BATCH_BYTES)
+        assert not batches.is_open(executor)
+        batches.add(executor, 1)
+        assert batches.is_open(executor)
+        await asyncio.wait_for(drained.wait(), 30)
+        assert not batches.is_open(executor)
+
+    uvloop.run(hand_over())

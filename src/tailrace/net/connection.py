@@ -14,6 +14,7 @@ from typing import Protocol, cast
 
 from tailrace.errors import ClusterError
 from tailrace.net import _sender, contact, frames, handshake, pages, sockets
+from tailrace.net.filling import Filled, Fillers
 from tailrace.protocol.machine import TICK_S, Ending, Message, Payload, Use
 
 LOOK_S = 0.5
@@ -63,6 +64,9 @@ class Connection(asyncio.BufferedProtocol):
         self.proven = False
         """Whether the handshake has passed."""
         self.traffic = Traffic()
+        self.fillers: Fillers | None = None
+        """Set it to have large payloads received in threads."""
+        self._held = self._filling = False
         self._listener: Listener | None = listener
         self._dialled, self._lifeline = dialled, lifeline
         self._allocate = allocate
@@ -132,8 +136,8 @@ class Connection(asyncio.BufferedProtocol):
 
     def hold(self, held: bool) -> None:
         """Stops reading for the time being, or goes on."""
-        if self._transport and not self._transport.is_closing():
-            (self._transport.pause_reading if held else self._transport.resume_reading)()
+        self._held = held
+        self._pause_or_resume()
 
     def close(self) -> None:
         """Drops whatever is unsent, and tells the listener nothing more."""
@@ -193,6 +197,27 @@ class Connection(asyncio.BufferedProtocol):
             self._reader.filled(nbytes)
         except ClusterError as error:
             self.fail(str(error))
+        if self.fillers and not (self._held or self._is_closing()):
+            self._filling = self.fillers.fill(self._fds[0], self._reader.room(), self._filled)
+            if self._filling:
+                self._pause_or_resume()
+
+    def _filled(self, filled: Filled) -> None:
+        """A thread has received more of a large payload, and gives the socket back."""
+        self._filling = False
+        if self._is_closing():
+            return
+        if filled.error:
+            self._end(sockets.ending_of_error(filled.error.errno))
+            return
+        self._pause_or_resume()
+        if filled.size_bytes:
+            self.buffer_updated(filled.size_bytes)
+
+    def _pause_or_resume(self) -> None:
+        if self._transport and not self._transport.is_closing():
+            paused = self._held or self._filling
+            (self._transport.pause_reading if paused else self._transport.resume_reading)()
 
     @property
     def _socket(self) -> socket.socket:

@@ -10,13 +10,14 @@ import threading
 import weakref
 from collections import deque
 from contextlib import suppress
-from statistics import median_low
 
 from tailrace.net.memfd import memfd
 
 IDLE = -1
 LOADING = -2
 SETTLED_STEPS = 3
+COSTED_STEPS = 12
+"""Steps that overlap are charged each other's time, so only the mean of several tells their cost."""
 NICEST = 19
 MOST_DEMOTION = 24
 """Beyond the highest niceness lies SCHED_IDLE, which weighs about as much as a niceness of 26 would."""
@@ -33,7 +34,7 @@ class Progress:
         weakref.finalize(self, os.close, self.fd)
         os.ftruncate(self.fd, _SIZE_BYTES)
         self._words = memoryview(mmap.mmap(self.fd, _SIZE_BYTES)).cast("q")
-        self._recent: deque[int] = deque(maxlen=2 * SETTLED_STEPS)
+        self._recent: deque[int] = deque(maxlen=COSTED_STEPS)
         self._promotions = 0
         if fd is None:
             self.mark(LOADING)
@@ -51,7 +52,7 @@ class Progress:
         """Takes note of a finished step's CPU time."""
         self._recent.append(cpu_ns)
         if len(self._recent) >= SETTLED_STEPS:
-            self._words[_COST_NS] = median_low(self._recent)
+            self._words[_COST_NS] = sum(self._recent) // len(self._recent)
 
     def take_over(self) -> None:
         """Makes the calling thread, which must be new, the one that runs the tasks."""
@@ -84,6 +85,9 @@ class Progress:
     def thread(self) -> int:
         """The kernel's number for the thread that runs the tasks, or 0."""
         return self._words[_THREAD]
+
+    def demotion(self) -> int:
+        return self._words[_DEMOTION]
 
     def demote(self, demotion: int) -> None:
         """A greater demotion holds at once, and a smaller one from the next batch of tasks."""

@@ -124,6 +124,9 @@ class Shell(Generic[M]):
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         to.send(message, payload)
 
+    def drain(self, link: Link, to: Connection) -> None:
+        to.drain()
+
     def hangup(self, link: Link) -> None:
         self._doubt_contact(link)
         if link in self.connections:
@@ -145,18 +148,18 @@ class Shell(Generic[M]):
             return
         with self._lock:
             actions = self.machine.flush(time.monotonic())
-        written: dict[Connection, None] = {}
+        written: dict[Link, Connection] = {}
         for action in actions:
             if type(action) is Send:
                 if to := self.connections.get(action.link):
                     self.send(action.link, to, action.message, action.payload)
-                    written[to] = None
+                    written[action.link] = to
             elif type(action) is Dial:
                 self.dial(*action)
             elif type(action) is Hangup:
                 self.hangup(action.link)
-        for to in written:
-            to.drain()
+        for link, to in written.items():
+            self.drain(link, to)
         for action in actions:
             if type(action) is Chore:
                 action.work()

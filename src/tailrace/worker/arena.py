@@ -5,6 +5,7 @@ import mmap
 import os
 from bisect import bisect_left
 from collections import Counter
+from ctypes import addressof, c_char
 
 import numpy as np
 
@@ -67,7 +68,8 @@ class Arena:
 
     def offset(self, piece: memoryview) -> int:
         """Its place in the shared memory, or INLINE if it lies elsewhere."""
-        offset = np.frombuffer(piece, np.uint8).ctypes.data - self._origin
+        offset = 0 if piece.readonly or not piece else addressof(c_char.from_buffer(piece))
+        offset -= self._origin
         return offset if 0 <= offset < len(self._all) else INLINE
 
     def tick(self, budget_bytes: int) -> None:

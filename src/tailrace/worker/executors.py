@@ -118,6 +118,10 @@ class Executor:
         """
         return self._stuck_s if self._progress.batches() == self._batch else 0.0
 
+    @property
+    def is_demoted(self) -> bool:
+        return self._progress.demotion() > 0
+
     def demote(self, demotion: int) -> None:
         """Sets by how many steps of niceness it stands behind the worker's most urgent executors."""
         self._progress.demote(demotion)

@@ -59,7 +59,7 @@ class Store(Machine):
         self._keepers: dict[int, Keeper] = {}
         self._executors: dict[Link, Feeder] = {}
         self._stirred = False
-        """Whether anything but pieces and heartbeats has come since the last tally, which is costly."""
+        """Whether anything but pieces, standings and heartbeats has come since the last, costly tally."""
 
     @property
     def running(self) -> bool:
@@ -87,7 +87,7 @@ class Store(Machine):
         self._uplink.tell(m.Enlist(self.member, self._sealed, self.leaving))
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
-        self._stirred = self._stirred or not isinstance(message, m.Beat | m.Copy)
+        self._stirred = self._stirred or type(message) not in (m.Copy, m.Standing, m.Beat)
         if self._ranks.owns(link):
             self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._adrift)
         elif link in self._executors:
@@ -137,7 +137,7 @@ class Store(Machine):
     def advance(self, now: float) -> None:
         if not self.refusal:
             self._uplink.dial_if_due(m.Enlist(self.member, self._sealed, self.leaving))
-        if not self._stirred:
+        if not (self._stirred or (self._relay and self._ranks.has_news)):
             return
         self._replicas.announce_more()
         for keeper in self._keepers.values():

@@ -12,6 +12,8 @@ from tailrace.net.progress import MOST_DEMOTION
 
 COSTLY_FACTOR = 1.25
 """An analysis is costly if a step takes this many times the CPU of the cheapest at its priority."""
+STILL_COSTLY_FACTOR = 1.05
+"""The same for one that is demoted already. It gets its pieces in batches, which makes it look cheaper."""
 COSTLY_DEMOTION = 10
 """The most by which costly analyses stand behind cheap ones. They keep a tenth of the core."""
 LEVEL_GAPS = 3
@@ -24,6 +26,7 @@ class Claim(NamedTuple):
     cost_s: float
     """The CPU time of a step, or 0 until it is known."""
     stuck_s: float
+    is_demoted: bool = False
 
 
 def demotions(claims: Sequence[Claim]) -> list[int]:
@@ -33,7 +36,8 @@ def demotions(claims: Sequence[Claim]) -> list[int]:
     def class_of(claim: Claim) -> tuple[int, bool]:
         costs_s = [each.cost_s for each in moving if each.priority == claim.priority and each.cost_s]
         cheapest_s = min(costs_s, default=float("inf"))
-        return -claim.priority, max(claim.cost_s, claim.stuck_s) > COSTLY_FACTOR * cheapest_s
+        factor = STILL_COSTLY_FACTOR if claim.is_demoted else COSTLY_FACTOR
+        return -claim.priority, max(claim.cost_s, claim.stuck_s) > factor * cheapest_s
 
     classes = {claim: class_of(claim) for claim in moving}
     order = sorted(set(classes.values()))

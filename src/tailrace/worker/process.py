@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from tailrace.errors import ClusterError
 from tailrace.net import contact, hosts, loops
 from tailrace.net.connection import Connection
+from tailrace.net.filling import Fillers
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
 from tailrace.protocol import memory, tasks
@@ -36,6 +37,7 @@ from tailrace.protocol.placement import ONE_THREAD, Member
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.worker import executors, limits, precedence
 from tailrace.worker.arena import Arena
+from tailrace.worker.batches import Batches
 from tailrace.worker.executors import Executor
 from tailrace.worker.intake import Intake
 from tailrace.worker.machine import Store
@@ -117,6 +119,8 @@ class _StoreShell(Shell[Store]):
         own = psutil.Process().memory_info()
         self._started_bytes: int = own.rss - own.shared
         self._intake = Intake()
+        self._fillers = Fillers()
+        self._batches = Batches()
         self._cpu_s: dict[Link, float] = {}
         self._executors: dict[Link, Executor] = {}
 
@@ -138,6 +142,7 @@ class _StoreShell(Shell[Store]):
 
     def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
         if isinstance(message, Copy) and message.key.kind is Kind.PIECE:
+            self.connections[link].fillers = self._fillers
             self._intake.begin(self.connections[link], size_bytes)
             return self._arena.take(size_bytes)
         if size_bytes >= REUSED_STATE_BYTES and (
@@ -176,6 +181,9 @@ class _StoreShell(Shell[Store]):
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         if isinstance(message, tasks.Arrived) and isinstance(payload, memoryview):
             to.send(message, payload, self._arena.offset(payload))
+            if (executor := self._executors.get(link)) and executor.is_demoted:
+                self._batches.add(to, len(payload))
+                return
         elif isinstance(message, Notice):
             to.send_latest(message)
         elif isinstance(message, Beat):
@@ -188,6 +196,11 @@ class _StoreShell(Shell[Store]):
             to.send(replace(message, memory_bytes=self._memory_bytes(), cpu_s=cpu_s))
         else:
             to.send(message, payload)
+        self._batches.end(to)
+
+    def drain(self, link: Link, to: Connection) -> None:
+        if not self._batches.is_open(to):
+            to.drain()
 
     def hangup(self, link: Link) -> None:
         super().hangup(link)
@@ -237,7 +250,9 @@ class _StoreShell(Shell[Store]):
 
     def _share_cpu(self) -> None:
         claims = {
-            executor: precedence.Claim(feeder.analysis.priority, executor.cost_s(), executor.stuck_s())
+            executor: precedence.Claim(
+                feeder.analysis.priority, executor.cost_s(), executor.stuck_s(), executor.is_demoted
+            )
             for feeder in self.machine.feeders.values()
             if (executor := self._executors.get(feeder.link))
         }

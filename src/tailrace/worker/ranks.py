@@ -13,7 +13,7 @@ from tailrace.protocol.tiles import Term
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.worker.lifelines import Lifelines
 from tailrace.worker.replicas import Replicas
-from tailrace.worker.seat import Seat, count_votes
+from tailrace.worker.seat import Seat, count_votes, is_news
 from tailrace.worker.view import View
 
 SMALL_RANKS = 32
@@ -24,6 +24,8 @@ SMALL_BYTES = 4 << 20
 class Ranks:
     def __init__(self, machine: Machine, lifelines: Lifelines, replicas: Replicas, view: View) -> None:
         self.received_bytes = 0
+        self.has_news = False
+        """Whether a standing has come since the last tally that calls for another."""
         self._machine, self._lifelines, self._replicas, self._view = machine, lifelines, replicas, view
         self._seats: dict[int, Seat] = {}
         self._bulk: dict[Link, m.Attach] = {}
@@ -88,7 +90,8 @@ class Ranks:
             case _ if seat.gone or self._outlives_run(message):
                 self._dismiss(seat)
             case m.Standing() if link == seat.link and message.epoch == self._view.epoch:
-                seat.standing = message
+                before, seat.standing = seat.standing, message
+                self.has_news = self.has_news or is_news(self._seats, before, message)
             case m.Copy() if _may_send(attach.rank, message.key):
                 self._take(seat, message, payload)
             case m.Have() if not self._sealed:
@@ -165,6 +168,7 @@ class Ranks:
         }
 
     def tally(self) -> Tally:
+        self.has_news = False
         return count_votes(self._seats, frozenset(self._view.ledger.notice.offers))
 
     def _beat(self, adrift: bool) -> None:
@@ -235,11 +239,14 @@ class Ranks:
             return
         self.received_bytes += len(payload)
         self._replicas.add(copy, payload, shared=False)
-        self._tell(seat, m.Got([copy.key]))
+        seat.received.append(copy.key)
         self._secure(seat)
 
     def _tell(self, seat: Seat, message: Message) -> None:
         if seat.link is not None:
+            if seat.received:
+                self._machine.send(seat.link, m.Got(seat.received))
+                seat.received = []
             self._machine.send(seat.link, message)
 
     def _secure(self, seat: Seat) -> None:

@@ -27,6 +27,8 @@ class Seat:
     reached: int = 0
     """How many steps its copies here bear witness to. They outlive an epoch, and the rank."""
     to_secure: set[m.Key] = field(default_factory=set)
+    received: list[m.Key] = field(default_factory=list)
+    """The copies that it has yet to be told of. That goes with the next message, to spare it a wake-up."""
 
     @property
     def has_left(self) -> bool:
@@ -37,6 +39,21 @@ class Seat:
         return self.has_left or bool(
             standing and 0 <= step < standing.position and step not in standing.holding
         )
+
+
+def is_news(seats: Mapping[int, Seat], before: m.Standing | None, standing: m.Standing) -> bool:
+    """Whether a rank's new standing could change the tally in a way that cannot wait for the next tick.
+
+    Of a worker's ranks, only the first to put a step and the last to vote for one bring such news.
+    """
+    if before is None or (before.adopted, before.phase) != (standing.adopted, standing.phase):
+        return True
+    if standing.no - before.no or standing.phase is not m.RankPhase.PUTTING:
+        return True
+    others = [seat.standing for seat in seats.values() if seat.standing and seat.standing is not standing]
+    if standing.position > before.position and all(each.position < standing.position for each in others):
+        return True
+    return any(all(step in each.yes for each in others) for step in standing.yes - before.yes)
 
 
 def count_votes(seats: Mapping[int, Seat], offers: frozenset[int]) -> Tally:

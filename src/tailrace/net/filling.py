@@ -1,0 +1,65 @@
+"""Receiving a large payload in a thread, so that a store copies on several cores and its loop stays free."""
+
+import asyncio
+import os
+import select
+import socket
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+LEAST_BYTES = 2 << 20
+"""Less than this is received sooner by the event loop itself."""
+THREADS = 3
+WAKE_BYTES = 1 << 20
+PATIENCE_MS = 10
+"""A thread gives the socket back to the event loop if `WAKE_BYTES` take longer than this to come."""
+
+
+class Filled(NamedTuple):
+    size_bytes: int
+    error: OSError | None = None
+    """The kernel reports a socket's error only once, so the event loop will not see this one."""
+
+
+class Fillers:
+    def __init__(self) -> None:
+        self._threads = ThreadPoolExecutor(THREADS, "tailrace-intake")
+        self._busy = 0
+
+    def fill(self, fd: int, buffer: memoryview, done: Callable[[Filled], None]) -> bool:
+        """Starts to fill the buffer, if it is large and a thread is free. It may stop short."""
+        if len(buffer) < LEAST_BYTES or self._busy == THREADS:
+            return False
+        try:
+            own = socket.socket(fileno=os.dup(fd))  # The connection may close its descriptor meanwhile.
+        except OSError:
+            return False
+
+        def finish(future: asyncio.Future[Filled]) -> None:
+            self._busy -= 1
+            done(future.result())
+
+        self._busy += 1
+        loop = asyncio.get_running_loop()
+        loop.run_in_executor(self._threads, _receive, own, buffer).add_done_callback(finish)
+        return True
+
+
+def _receive(own: socket.socket, buffer: memoryview) -> Filled:
+    filled, poll = 0, select.poll()
+    with own:
+        poll.register(own, select.POLLIN)
+        own.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, WAKE_BYTES)
+        try:
+            while len(buffer) - filled >= WAKE_BYTES and poll.poll(PATIENCE_MS):
+                if not (count := own.recv_into(buffer[filled:])):
+                    break
+                filled += count
+        except BlockingIOError:
+            pass
+        except OSError as error:
+            return Filled(filled, error)
+        finally:
+            own.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+    return Filled(filled)
