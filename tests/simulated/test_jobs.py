@@ -43,7 +43,8 @@ def test_a_lower_job_never_costs_a_higher_one_a_step(trouble):
     story = Story(workers=3)
     if trouble == "hangs":
         story.world.hung.add(200)
-    story.world.lane_task_s[200] = 0.5
+    else:
+        story.world.lane_task_s[200] = 0.5
     lower = story.submit(200, "total", priority=-1)
     story.world.run(40)
     story.world.hung.clear()

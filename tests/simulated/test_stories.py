@@ -108,8 +108,11 @@ def test_close_returns_promptly_when_the_run_ends_before_the_ranks_have_heard():
         match item:
             case (Got(keys=[Key(kind=Kind.FAREWELL)]), _) if end.node in story.simulation.nodes:
                 stall({(end.node, end.other.node)})
-                if len(story.cluster.workers) == 2:
-                    story.cluster.add_worker()
+                if story.scheduler.placement.primaries == before:
+                    story.scheduler._detours.bar(
+                        story.scheduler.placement, "sim0", 0, None, story.scheduler.ticks
+                    )
+                    story.scheduler.seal()
             case (Hello(), _):
                 stall({(end.other.node, end.node)})
 

@@ -104,11 +104,11 @@ def test_bytes_follow_the_weights():
     assert loads == pytest.approx([weight * sum(sizes) / 2.5 for weight in weights], rel=0.1)
 
 
-def test_ranks_avoid_the_workers_that_they_cannot_reach_and_others_fill_those():
+def test_ranks_avoid_the_workers_that_they_cannot_reach_and_no_others_are_sent_there():
     sizes = [1000] * 16
     owners = placing.primaries(afresh(sizes, 4), sizes, [1] * 4, {rank: {0, 1} for rank in range(8)})
     assert set(owners[:8]) == {2, 3}
-    assert set(Counter(owners).values()) == {4}
+    assert set(owners[8:]) == {2, 3}
 
 
 def test_only_able_workers_hold_second_copies():

@@ -112,6 +112,8 @@ class Ledger(Message):
     """Every rank has left too, so another run may take this one's place."""
     complete: bool = False
     """Every copy that still exists is in its place, so a missing one is lost."""
+    rerouted: int = FOREVER
+    """Every rank came to this epoch's primary before this step, so no lost worker has published it."""
     forsaken: bool = False
     """Silent ranks are no longer waited for: another simulation is ready to run, or an operator said so."""
 

@@ -19,7 +19,8 @@ class Timeouts:
     report: int = 8
     """A seal stops waiting once no report has come for this long."""
     uneasy: int = 10
-    """A silence that is too short for an accusation, but long enough to bear out another worker's."""
+    """A silence that is too short for an accusation, but long enough to bear out another worker's.
+    It is also the time between the root's heartbeats to the scheduler."""
     suspect: int = 15
     """A peer that has been silent for this long is reported, and its work moves."""
     failover: int = 30

@@ -90,6 +90,7 @@ class Admission:
             revision=placement.revision,
             tracks={lane: track for lane, track in before.tracks.items() if lane in running},
             complete=False,
+            rerouted=FOREVER,
         )
         self.tally = None
         return self.ledger
@@ -130,10 +131,19 @@ class Admission:
             accepted=before.accepted + accepted,
             skipped=before.skipped + len(passed) - accepted,
             end=before.end if ranks.putting else reached,
+            rerouted=min(before.rerouted, reached) if tally.present else before.rerouted,
             vacated=before.vacated or not ranks.active,
         )
         if accepted < len(passed):
             self._note_skip(Skip(passed.start, passed.stop, self._why_skipped(passed, tally)))
+        elif (
+            reached > old.reached
+            and reached - 1 not in notice.offers + notice.admitted
+            and self.ledger.tracks
+        ):
+            # An earlier step still lacks a vote, so this one has yet to be counted, but it is skipped.
+            skip = Skip(old.reached, reached, self._why_skipped(range(old.reached, reached), tally))
+            self.ledger = replace(self.ledger, latest_skip=skip)
         if reached > old.reached:
             self._pace.passed(reached, now)
         self._pace.voted(admitted=len(won), late=bool(late) and self.tally is not None)
@@ -232,7 +242,8 @@ class Admission:
             return f"overload: {self._budget.shortfall}"
         if self.tally is None or not (self.tally.present and tally.present):
             return RECOVERY
-        return self._refusal.reason if steps.start < self._refusal.stop else LATE_OFFER
+        refused = steps.start < self._refusal.stop and steps.stop <= self._refusal.stop + self._budget.ahead
+        return self._refusal.reason if refused else LATE_OFFER
 
     def _why_aborted(self, ranks: Attendance) -> str:
         """One rank's death often makes the others fail or be killed, so the first sign of trouble counts."""

@@ -250,7 +250,10 @@ class Scheduler(Machine):
         if admission.tally is None or admission.tally.serial == admission.serial:
             phase.deaf_ticks = 0
         phase.deaf_ticks += 1
-        if max(phase.silent_ticks, phase.deaf_ticks) > TIMEOUTS.suspect * self.placement.patience:
+        if (
+            max(phase.silent_ticks - TIMEOUTS.uneasy, phase.deaf_ticks)
+            > TIMEOUTS.suspect * self.placement.patience
+        ):
             self.roster.accuse("", [self.placement.members[self.placement.root].id])
             self.seal()
 

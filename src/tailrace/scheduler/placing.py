@@ -106,20 +106,20 @@ def primaries(
             worker = min(allowed(rank), key=lambda w: loads[w] + sizes[rank] / weights[w])
         give(rank, worker)
 
-    givers, takers = set(workers), set(workers)
+    # A worker that some ranks cannot reach may be out of reach for others too, so it is not filled up again.
+    givers, takers = set(workers), set(workers).difference(*avoided.values())
     while givers and takers:
         heavy, light = max(givers, key=loads.__getitem__), min(takers, key=loads.__getitem__)
         gap = loads[heavy] - loads[light]
         if gap <= TOLERANCE * mean:
             break
-        fitting = [rank for rank in held[heavy] if sizes[rank] / weights[light] < gap]
-        if movable := [rank for rank in fitting if light not in avoided.get(rank, ())]:
+        if movable := [rank for rank in held[heavy] if sizes[rank] / weights[light] < gap]:
             centre = median(held[heavy])
             rank = min(movable, key=lambda r: (abs(2 * sizes[r] / weights[light] - gap), -abs(r - centre)))
             held[heavy].remove(rank)
             loads[heavy] -= sizes[rank] / weights[heavy]
             give(rank, light)
-        elif fitting or weights[light] < weights[heavy]:
+        elif weights[light] < weights[heavy]:
             takers.remove(light)
         else:
             givers.remove(heavy)

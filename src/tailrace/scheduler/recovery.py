@@ -64,4 +64,4 @@ def resumed(
     if track is None:
         return lane
     forfeited = 1 + max([ledger.notice.reached, *ledger.notice.offers, *ledger.notice.admitted])
-    return replace(lane, resume=Head(resume.step, FORFEIT), forfeited=forfeited)
+    return replace(lane, resume=replace(resume, base=FORFEIT), forfeited=forfeited)

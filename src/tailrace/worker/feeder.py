@@ -126,6 +126,7 @@ class Feeder:
     def turn(self, turn: m.Turn) -> None:
         self._turn = max(self._turn, turn.head, key=lambda head: head.step)
         self._carry()
+        self._report_lost_state()
 
     def receive(self, message: tasks.Output, payload: Payload) -> None:
         match message:
@@ -182,8 +183,16 @@ class Feeder:
                 reasons = (self._why_missing(key) for key in self._inputs(step))
                 if reason := next(filter(None, reasons), ""):
                     self._end(step, "lost", reason)
-        due = self._due()
-        if ledger.complete and due is not None and not all(map(self._replicas.is_coming, self._states())):
+        self._report_lost_state()
+
+    def _report_lost_state(self) -> None:
+        ledger, due = self._view.ledger, self._due()
+        if (
+            ledger.complete
+            and due is not None
+            and due < ledger.notice.reached
+            and not all(map(self._replicas.is_coming, self._states()))
+        ):
             reason = "no copy is left of the carried state, which starts again after this step"
             self._tell(self._lane.keepers[0], m.Ended(self._lane.id, due, "lost", reason, restart=True), b"")
 

@@ -90,6 +90,7 @@ class Keeper:
     def _settle(self, step: int) -> bool:
         base, time = self._written.base, self._around.stamps.get(step)
         ended, payload = self._outcomes.get(step, (None, b""))
+        unsure = False
         if ended and time is not None and ended.status == "failed":
             pass
         elif ended and time is not None and self._saved.get(step, set()) >= self._state_homes:
@@ -98,7 +99,9 @@ class Keeper:
             ended, payload = m.Ended(self._lane.id, step, "failed", self.error), b""
         elif step in self._losses:
             ended, payload = self._losses[step], b""
-            unsure = step < max(self._lane.forfeited, self._view.ledger.notice.unknown_before)
+            # Keepers that are gone may have published a value for it, which must not turn into `lost`.
+            ledger = self._view.ledger
+            unsure = step < max(min(self._lane.forfeited, ledger.rerouted), ledger.notice.unknown_before)
             base = None if ended.restart and not unsure else base
         else:
             return False

@@ -40,13 +40,14 @@ class Relay:
         if link is None:
             return
         news = self.merged and (self._sent is None or self._is_news(self.merged, self._sent))
-        if news or self._machine.ticks - self._sent_at >= TIMEOUTS.beat:
+        quiet_ticks = self._machine.ticks - self._sent_at
+        if self.merged and self.merged != self._sent and (news or quiet_ticks >= TIMEOUTS.beat):
+            self._sent, self._sent_at = self.merged, self._machine.ticks
+            self._machine.send(link, self.merged)
+        elif self._parent is None and quiet_ticks >= TIMEOUTS.uneasy:
+            # Other workers watch the root too, so the scheduler can do with fewer heartbeats than they.
             self._sent_at = self._machine.ticks
-            if self.merged and self.merged != self._sent:
-                self._sent = self.merged
-                self._machine.send(link, self.merged)
-            elif self._parent is None:
-                self._machine.send(link, Beat())
+            self._machine.send(link, Beat())
 
     def _is_news(self, tally: Tally, sent: Tally) -> bool:
         """The root holds back commits that change nothing for the scheduler, until the next heartbeat."""

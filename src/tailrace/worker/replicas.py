@@ -84,8 +84,11 @@ class Replicas:
             *(k for k in self.items if is_void(k) or view.is_obsolete(k)),
         ]:
             self.drop(key)
-        for item in self.items.values():
-            item.shared = item.shared or view.holders(item.copy.key)[0] != view.me
+        for key, item in list(self.items.items()):
+            if not item.shared and view.holders(key)[0] != view.me:
+                item.shared = True
+                if key.kind is Kind.PIECE:  # Its rank sends it to the new primary, and this link may be full.
+                    self.drop(key)
         unconfirmed = [item for item in self.results.values() if item.waiting]
         self._backlog = [key for key, item in self.results.items() if not item.waiting]
         self._announce([item for item in self.items.values() if item.shared] + unconfirmed)
