@@ -10,10 +10,7 @@ import time
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from tailrace.analyses import sketch
-from tailrace.analyses.basis import Layout
 from tailrace.analyses.moments import piece_moments
-from tailrace.analyses.pca import SPARE_DIRECTIONS
 from tailrace.analyses.peaks import Watch
 from tailrace.executor.chains import Chain
 from tailrace.executor.tiles import TILE_ELEMENTS, tiles
@@ -138,33 +135,6 @@ def time_weak_scatter(pieces):
     report("scatter, native, weak directions", SCATTERS["native"], pieces, error)
 
 
-def time_pod(pieces, note=""):
-    """Each piece is one step. The basis has room for all of them, so the last one's variances are exact."""
-    pieces, directions = pieces[:12], COMPONENTS + SPARE_DIRECTIONS + sketch.TRIALS
-    layout = Layout(pieces[0].dtype, COMPONENTS, directions - COMPONENTS + sketch.PROBES)
-    basis = np.zeros(layout.count_tiles(pieces[0].shape), layout.tile)
-    mean, tally = np.zeros(pieces[0].shape), sketch.empty_tally(directions)
-
-    def advance(piece):
-        nonlocal basis, mean, tally
-        offsets = sketch.sample_offsets(piece[None], mean)
-        turn = sketch.plan_turn(tally, layout.overlaps(basis, offsets))
-        basis, mean, tally = (
-            layout.turned(basis, offsets, turn),
-            sketch.next_mean(mean, offsets, turn),
-            turn.tally,
-        )
-        layout.pivots(basis)
-
-    for piece in pieces:
-        advance(piece)
-    rows = np.reshape(pieces, (len(pieces), -1)).astype(np.float64)
-    rows -= rows.mean(axis=0)
-    error = abs(tally.kept[:COMPONENTS] / np.linalg.eigvalsh(rows @ rows.T)[::-1][:COMPONENTS] - 1).max()
-    assert error < 1e-5
-    report(f"POD{note}", advance, pieces[:4], error)
-
-
 def main():
     for label, (shape, count) in PIECES.items():
         print(label, shape)
@@ -174,9 +144,7 @@ def main():
         compare(pieces, list(ALERTS))
         compare([np.asfortranarray(piece) for piece in pieces], ["native"], ", Fortran order")
         time_weak_scatter(pieces)
-        time_pod(pieces)
         _native.limit_lanes(8)
-        time_pod(pieces, ", AVX2 at most")
         compare(pieces, ["native"], ", AVX2 at most")
         _native.limit_lanes(16)
 

@@ -1,7 +1,5 @@
 """`incremental_pca` against a batch PCA of all used steps."""
 
-import math
-
 import numpy as np
 import pytest
 from sklearn.decomposition import PCA
@@ -116,7 +114,8 @@ def test_a_step_that_is_not_finite_is_left_out(axes, bad):
     values = sim.values(incremental_pca(sim["phi"], 3, axes))
     assert [value.steps_left_out for value in values] == [1] * 4 + [2] * 5
     assert values[0].n_samples == 0
-    np.testing.assert_array_equal(values[4].components, values[3].components)
+    np.testing.assert_allclose(values[4].components, values[3].components, atol=1e-7)
+    assert np.isnan(values[4].scores).all()
     assert_batch(values[-1], np.delete(phi, [0, 4], axis=0), axes, 1e-5)
 
 
@@ -148,8 +147,10 @@ def test_components_can_be_thinned_or_left_out(axes):
     )
     cut = (..., *[slice(None, None, 11)] * len(full.feature_shape))
     expected = full.components.reshape(3, *full.feature_shape)[cut]
-    np.testing.assert_array_equal(thin.components.reshape(3, *thin.feature_shape), expected)
-    np.testing.assert_array_equal(thin.mean, full.mean.reshape(full.feature_shape)[cut].ravel())
+    signs = thin.scores / full.scores
+    np.testing.assert_array_equal(abs(signs), 1)
+    np.testing.assert_allclose(thin.components * signs[:, None], expected.reshape(3, -1), atol=1e-14)
+    np.testing.assert_allclose(thin.mean, full.mean.reshape(full.feature_shape)[cut].ravel(), atol=1e-14)
     assert (bare.components, bare.mean) == (None, None)
     np.testing.assert_array_equal(bare.explained_variance, full.explained_variance)
 
@@ -185,28 +186,97 @@ def test_a_wave_that_starts_late_is_found():
 
 @pytest.mark.parametrize("spare", [0, 8])
 def test_dropped_bounds_the_true_error_and_error_estimates_it(spare):
-    phi = field(60, decay=0.95)
+    """The estimate is random, so it is judged over many steps."""
+    phi = field(90, decay=0.95)
     sim = Simulation({"phi": phi})
-    value = sim.values(incremental_pca(sim["phi"], 4, spare=spare))[-1]
-    batch = PCA(4, svd_solver="full").fit(as_rows(phi, None))
-    shortfall = batch.explained_variance_ratio_ - value.explained_variance_ratio
-    assert 0 < shortfall.min() < shortfall.sum() < value.dropped < 1
-    worst = (shortfall / batch.explained_variance_ratio_).max()
-    assert worst / 5 < value.error < worst * 5
+    ratios = []
+    for value in sim.values(incremental_pca(sim["phi"], 4, spare=spare))[40::5]:
+        batch = PCA(4, svd_solver="full").fit(as_rows(phi[: value.n_samples], None))
+        shortfall = batch.explained_variance_ratio_ - value.explained_variance_ratio
+        assert 0 < shortfall.min() < shortfall.sum() < value.dropped < 1
+        ratios.append(value.error / (shortfall / batch.explained_variance_ratio_).max())
+    assert 1 / 3 < np.median(ratios) < 3
 
 
 def test_the_basis_stays_with_the_ranks_and_does_not_grow():
-    sizes = []
-    for steps in 2, 30:
-        sim = Simulation({"phi": field(steps, (200, 100)).astype("f4")}, ([10, 100], 2))
+    sizes, sent = [], []
+    for steps, width in (15, 100), (30, 100), (15, 200):
+        sim = Simulation({"phi": field(steps, (200, width)).astype("f4")}, ([10, 100], 2))
         sim.values(incremental_pca(sim["phi"], 2, components=False, spare=2), workers=6)
         sizes.append({home: len(payload) for home, payload in sim.last_run.state.items()})
-        assert max(size for _, size in sim.last_run.sent) < 2000
-    assert sizes[0] == sizes[1]
-    spare = 2 + TRIALS + PROBES
+        sent.append(max(size for _, size in sim.last_run.sent))
+    assert sent[0] == sent[1] == sent[2] < 20_000
+    assert sizes[0] == pytest.approx(sizes[1], abs=100)
+    frozen_bytes, batch = 4 * 2 + 2 * (2 + TRIALS + PROBES) + 4 + 8, 5
     for rank, rows in enumerate([10, 10, 90, 90, 100, 100]):
-        tiles, tile_bytes = math.ceil(rows * 50 / 128), 128 * (4 * 2 + 2 * spare) + 8 * (2 + spare)
-        assert sizes[0][rank] == pytest.approx(tiles * tile_bytes + rows * 50 * 8, abs=1000)
+        assert sizes[0][rank] == pytest.approx(rows * 50 * (frozen_bytes + 4 * batch), abs=2000)
+
+
+def weighted_batch(rows, weights, forget, samples_a_step, count):
+    """Variances, the mean, and components that are orthonormal under the weights."""
+    fading = np.repeat(forget ** np.arange(len(rows) // samples_a_step)[::-1], samples_a_step)
+    roots = np.sqrt(weights).ravel()
+    covariance = np.cov(rows.T, aweights=fading)
+    variances, vectors = np.linalg.eigh(roots[:, None] * covariance * roots)
+    variances, vectors = variances[::-1], vectors[:, ::-1]
+    components = (covariance * roots @ vectors[:, :count] / variances[:count]).T
+    return variances, np.average(rows, axis=0, weights=fading), components
+
+
+@pytest.mark.parametrize(
+    ("shape", "axes"), [((30, 24), (2,)), ((30, 24), None), ((2, 50, 44), (3, 2))], ids=str
+)
+@pytest.mark.parametrize(
+    ("dtype", "kind", "forget"),
+    [("f4", "numpy", 1), ("f4", "static", 0.9), ("f8", "none", 0.8), ("c16", "numpy", 0.9)],
+)
+def test_weights_forgetting_and_scores_equal_the_batch(shape, axes, dtype, kind, forget):
+    if len(shape) == 3 and dtype != "f4":
+        shape, axes = (1, 30, 24), (3, 2)
+    phi = field(40, shape, modes=6)
+    phi = (phi[:20] + 1j * phi[20:] if dtype == "c16" else phi[:20]).astype(dtype)
+    feature_shape = [phi.shape[axis] for axis in axes] if axes else shape
+    volumes = np.random.default_rng(0).uniform(0, 3, (feature_shape[0], 1)[: len(feature_shape)])
+    volumes[3] = 0
+    sim = Simulation({"phi": phi, "volumes": volumes}, {"phi": (3, 2), "volumes": (2,)}, static={"volumes"})
+    given = {"numpy": volumes, "static": sim["volumes"], "none": None}[kind]
+    value = sim.values(incremental_pca(sim["phi"], 3, axes, weights=given, forget=forget), seed=1)[-1]
+
+    rows = as_rows(phi, axes)
+    weights, last = np.broadcast_to(1 if given is None else volumes, feature_shape), len(rows) // len(phi)
+    variances, mean, components = weighted_batch(rows, weights, forget, last, 3)
+    components /= np.sign(components[range(3), abs(components).argmax(axis=1)])[:, None]
+    np.testing.assert_allclose(value.explained_variance, variances[:3], rtol=1e-6)
+    np.testing.assert_allclose(value.explained_variance_ratio, variances[:3] / variances.sum(), rtol=1e-5)
+    np.testing.assert_allclose(value.mean, mean, atol=1e-6)
+    np.testing.assert_allclose(value.components, components, atol=1e-5)
+    scores = (rows[-last:].mean(axis=0) - mean) * weights.ravel() @ components.conj().T
+    np.testing.assert_allclose(value.scores, scores, atol=1e-4)
+    assert value.n_samples == len(rows)
+
+
+def test_scores_without_components_keep_their_signs_from_step_to_step():
+    phi = field(60, modes=3, decay=0.3).astype("f4")
+    sim = Simulation({"phi": phi}, (3,))
+    scores = np.array(sim.values(incremental_pca(sim["phi"], 2, components=False)["scores"]))
+    batch = PCA(2).fit_transform(as_rows(phi, None))
+    assert all(abs(np.corrcoef(scores[20:, n], batch[20:, n])[0, 1]) > 0.97 for n in range(2))
+
+
+def test_only_the_fields_that_are_published_are_gathered():
+    sim = Simulation({"phi": np.broadcast_to(np.float32(0), (1, 300, 300, 300))}, (4, 4))
+    pca = incremental_pca(sim["phi"], 8)
+    assert pca["scores"].window(4).shape[1:] == (4, 8)
+    for small in pca["scores"], pca["explained_variance"], pca["error"] > 0.1:
+        assert max(sim.compile(small).scratch_bytes.values()) < sim.arrays["phi"].nbytes / 15
+    with pytest.raises(ValueError, match=r"thin=N or components=False"):
+        sim.compile(pca)
+
+
+def test_a_static_weight_that_is_negative_fails_the_step():
+    sim = Simulation({"phi": field(1), "volumes": -np.ones((30, 24))}, static={"volumes"})
+    (result,) = sim.run(incremental_pca(sim["phi"], 2, weights=sim["volumes"]))
+    assert "not negative" in result.reason
 
 
 @pytest.mark.parametrize("splits", [(1, 2, 2), (2, 2, 1)])
@@ -225,7 +295,10 @@ def test_many_features_with_several_samples_a_step(splits):
         ({"feature_axes": 3, "n_components": 301}, "only 300 features"),
         ({"n_components": 0.95}, "whole number"),
         ({"feature_axes": (2, 3)}, "90,000 features and 300 samples.*slice"),
-        ({}, "thin=N.*components=False"),
+        ({"forget": 0}, "0.99 remembers"),
+        ({"forget": 1.5}, "at most 1"),
+        ({"weights": np.ones((300, 2))}, "do not broadcast"),
+        ({"weights": np.full(300, np.nan)}, "finite"),
         ({"thin": (2, 2)}, "each of the 3"),
     ],
 )

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.analyses.sketch import next_mean
+from tailrace.analyses.sketch import advance
 from tailrace.graph import dask_adapter, foreign
 from tests.system import ROOT
 from tests.unit.harness import Simulation
@@ -99,4 +99,4 @@ def test_state_is_updated_in_place_only_by_a_function_that_asks_for_it(mark):
 
 
 def test_the_code_of_the_built_in_analyses_is_trusted_no_more_than_an_analyst_s():
-    assert foreign.needs_copies(next_mean)
+    assert foreign.needs_copies(advance)

@@ -6,11 +6,8 @@ import sys
 import numpy as np
 import pytest
 
-from tailrace.analyses.basis import Layout
 from tailrace.analyses.moments import merge_moments, piece_moments
 from tailrace.analyses.peaks import Watch
-from tailrace.analyses.sketch import Turn, empty_tally
-from tailrace.analyses.spectrum import pivots
 from tailrace.executor.chains import IDENTITY, Chain
 from tailrace.executor.tiles import tiles
 from tailrace.simd import _native
@@ -200,46 +197,19 @@ def test_merged_moments_equal_those_of_the_whole(rng):
     assert_moments(merge_moments(*parts), rows, 1e-9)
 
 
-def decoded(layout, basis, features):
-    rows = np.concatenate([basis["leading"], basis["spare"]], axis=1) * basis["unit"][..., None]
-    rows = np.hstack(rows)
-    assert not rows[:, features:].any()
-    return (rows[::2] + 1j * rows[1::2] if layout.dtype.kind == "c" else rows)[:, :features]
-
-
-@pytest.mark.parametrize("dtype", ["f4", "f8", "c8", "c16"])
-@pytest.mark.parametrize("unit", [1e-40, 1, 1e40])
-def test_the_passes_over_a_basis_equal_numpy(rng, dtype, unit):
-    def normal(*shape):
-        return rng.normal(size=shape) + (1j * rng.normal(size=shape) if "c" in dtype else 0)
-
-    for features, leading, spare, new in itertools.product([1, 128, 1001], [1, 8], [2, 5, 18], [1, 6]):
-        layout = Layout(np.dtype(dtype), leading, spare)
-        basis = np.zeros(layout.count_tiles((features,)), layout.tile)
-        for fill in 1.0, 0.8:
-            basis.flags.writeable = False
-            offsets = unit * normal(new, features) * np.geomspace(1, 1e-6, features)
-            stack = np.vstack([decoded(layout, basis, features), offsets])
-            gram = stack @ stack.conj().T
-            np.testing.assert_allclose(layout.overlaps(basis, offsets), gram, atol=1e-13 * abs(gram).max())
-
-            mix = normal(leading + spare, len(stack))
-            basis = layout.turned(unaligned(basis), offsets, Turn(empty_tally(1), mix, 1.0, fill))
-            rows, exact = decoded(layout, basis, features), mix @ stack
-            errors = abs(rows - exact).max(axis=1) / abs(exact).max(axis=1)
-            for name, part in ("leading", errors[:leading]), ("spare", errors[leading:]):
-                assert part.max() < {2: 2**-15, 4: 2**-31, 8: 1e-13}[basis[name].itemsize]
-            np.testing.assert_array_equal(layout.pivots(basis), pivots(rows[:leading]))
-
-
-@pytest.mark.parametrize("dtype", ["f4", "c8"])
-def test_the_pivot_of_a_plane_wave_is_found(dtype):
-    wave = np.exp(0.01j * np.arange(30_000))[None]
-    wave[0, 25_000] *= 1.2
-    layout, offsets = Layout(np.dtype(dtype), 1, 2), wave if dtype == "c8" else wave.real
-    basis = np.zeros(layout.count_tiles(wave.shape), layout.tile)
-    basis = layout.turned(basis, offsets, Turn(empty_tally(1), np.ones((3, 4)), 1.0, 1.0))
-    np.testing.assert_allclose(abs(layout.pivots(basis)), abs(offsets).max())
+@pytest.mark.parametrize("features", [1, 33, 5001])
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+@pytest.mark.parametrize("weighted", [False, True])
+def test_projection_equals_numpy(rng, features, dtype, weighted):
+    basis = [(1000 * rng.normal(size=features)).astype(kind) for kind in ("i2", "i4", "f8")]
+    sample, *fields = [(5 + rng.normal(size=features)).astype(kind) for kind in (dtype, "f8", dtype, dtype)]
+    units, shares = rng.random(features, "f4"), np.array([0.7, 0.2, 0.1])
+    weights = rng.random(features) if weighted else np.ones(features)
+    out = np.empty(7)
+    _native.project((sample, units, *basis, *fields, *[weights] * weighted), 3, shares, out)
+    offset = sample - shares @ fields
+    rows = np.vstack([np.array(basis) * units, np.array(fields) - sample, offset])
+    np.testing.assert_allclose(out, rows @ (weights * offset), rtol=1e-10)
 
 
 def test_the_native_module_refuses_what_it_would_misread():
@@ -249,10 +219,9 @@ def test_the_native_module_refuses_what_it_would_misread():
         _native.chain(bytes([0, 0, 1]), (np.zeros(4),), np.empty(4))
     with pytest.raises(ValueError, match="features"):
         _native.moments(np.zeros((4, 3), "f4"), 1, 1, np.empty((3, 3)))
-    with pytest.raises(ValueError, match="layout"):
-        _native.overlaps((1, 4, 2, 2), np.zeros(100), np.zeros(5), 5, np.empty((4, 4)))
-    with pytest.raises(ValueError, match="layout"):
-        _native.turn((1, 4, 2, 2), np.zeros(131), np.zeros(5), 5, np.zeros((3, 3)), 1.0, np.empty(131))
+    for arrays in (np.zeros(4), np.zeros(5, "f4")), (np.zeros(4), np.zeros(4)), (np.zeros(4),):
+        with pytest.raises(ValueError, match="rows of one length"):
+            _native.project(arrays, 0, np.zeros(0), np.empty(1))
 
 
 @pytest.mark.parametrize("limit", [1, 5, 7, 40, 1000])

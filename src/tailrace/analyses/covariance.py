@@ -1,61 +1,82 @@
 """The exact PCA of few features. The state is the mean and the scatter matrix of all samples so far."""
 
+from dataclasses import replace
 from functools import partial
 from operator import itemgetter
 from typing import Any, TypeAlias
 
 import dask.array as da
 import numpy as np
-from dask.delayed import Delayed, delayed
+from dask.delayed import delayed
 from numpy.typing import NDArray
 
 from tailrace.analyses.moments import Moments, merge_moments, piece_moments, precise
 from tailrace.analyses.regroup import regroup
-from tailrace.analyses.request import Request
+from tailrace.analyses.request import Counts, Request
 from tailrace.analyses.spectrum import decompose, orientation, pivots
 from tailrace.analyses.values import PCA
-from tailrace.graph import VirtualArray, map_chunks, reduce_chunks, scan, without_copies
+from tailrace.analyses.weighting import Inputs, checked
+from tailrace.graph import VirtualArray, map_chunks, reduce_chunks, without_copies
 
 State: TypeAlias = tuple[Any, Any]
-"""The counts of samples and of steps left out, and the table of the moments."""
+"""The fields of `Counts` as an array, and the table of the moments."""
 
 
-def covariance_pca(x: VirtualArray, request: Request) -> VirtualArray:
-    table = da.zeros((request.features + 1, request.features), dtype=precise(x.dtype), chunks=-1)
-    request.require_publishable((request.n_components + 1) * table.dtype.itemsize)
-    return scan(partial(_advance, request), (np.zeros(2, np.int64), table), x)
+def covariance_pca(inputs: Inputs, request: Request) -> VirtualArray:
+    table = da.zeros((request.features + 1, request.features), dtype=precise(inputs.x.dtype), chunks=-1)
+    return inputs.scan(partial(_advance, request), lambda step: (np.array(Counts(), float), table))
 
 
-def _advance(request: Request, state: State, step: da.Array) -> tuple[State, Delayed]:
+def _advance(request: Request, state: State, step: da.Array, weights: Any) -> tuple[State, PCA]:
     moments = reduce_chunks(
         without_copies(partial(piece_moments, feature_axes=request.feature_axes, rank=request.n_components)),
         without_copies(merge_moments),
         regroup(step, request.feature_axes),
         nbytes=state[1].size * state[1].dtype.itemsize,
     )
-    updated = delayed(without_copies(_absorb))(*state, moments)
+    updated = delayed(without_copies(partial(_absorb, request.forget)))(*state, moments)
     counts, table = (
         map_chunks(itemgetter(n), updated, chunks=old.chunks, dtype=old.dtype) for n, old in enumerate(state)
     )
-    return (counts, table), delayed(without_copies(partial(_describe, request)))(updated)
+    answer = delayed(without_copies(partial(_describe, request)))(updated, weights)
+    return (counts, table), request.by_field(answer, table.dtype, table.dtype)
 
 
-def _absorb(counts: NDArray[np.int64], table: NDArray[Any], step: Moments) -> State:
-    samples, steps_left_out = counts.tolist()
-    merged = merge_moments(Moments(samples, table), step)
-    if not np.isfinite(merged.table).all():
-        return np.array([samples, steps_left_out + 1]), table
-    return np.array([merged.samples, steps_left_out]), merged.table
+def _absorb(
+    forget: float, fields: NDArray[np.float64], table: NDArray[Any], step: Moments
+) -> tuple[Any, Any, NDArray[Any]]:
+    """The next state, followed by the step's own mean less that of all samples."""
+    counts = Counts(*fields.tolist())
+    faded = table if forget == 1 else np.vstack([table[0], forget * table[1:]])
+    merged = merge_moments(Moments(forget * counts.weight, faded), step).table
+    if not np.isfinite(merged).all():
+        return np.array(counts.with_step_left_out()), table, np.full_like(table[0], np.nan)
+    return np.array(counts.with_step(step.samples, forget)), merged, step.table[0] - merged[0]
 
 
-def _describe(request: Request, state: State) -> PCA:
-    (samples, steps_left_out), table = state[0].tolist(), state[1]
-    scatters, directions = decompose(table[1:], samples)
-    vectors = None
-    if request.strides is not None:
-        leading = directions[: request.n_components]
-        rows = np.vstack([leading * orientation(pivots(leading)), table[0]])
-        rows = rows.reshape(-1, *request.feature_shape)[:, *request.thinning]
-        vectors = rows[:-1], rows[-1]
-    total = float(table[1:].trace().real)
-    return request.answer(scatters, total, vectors, samples=samples, steps_left_out=steps_left_out)
+def _describe(request: Request, updated: tuple[Any, Any, NDArray[Any]], weights: NDArray[Any] | None) -> PCA:
+    counts, table, offset = Counts(*updated[0].tolist()), updated[1], updated[2]
+    if weights is None:
+        scatters, directions = decompose(table[1:], int(counts.samples))
+        leading, total = directions[: request.n_components], table[1:].trace().real
+    else:
+        weights = np.broadcast_to(checked(weights), request.feature_shape).ravel().astype(np.float64)
+        scatters, leading = _weighted_directions(table[1:], weights, counts, request.n_components)
+        offset, total = weights * offset, weights @ table[1:].diagonal().real
+    leading = leading * orientation(pivots(leading))
+    answer = request.answer(scatters, float(total), counts, leading.conj() @ offset)
+    if request.strides is None:
+        return answer
+    rows = np.vstack([leading, table[0]]).reshape(-1, *request.feature_shape)[:, *request.thinning]
+    return replace(answer, components=rows[:-1].reshape(request.n_components, -1), mean=rows[-1].flatten())
+
+
+def _weighted_directions(
+    scatter: NDArray[Any], weights: NDArray[np.float64], counts: Counts, wanted: int
+) -> tuple[NDArray[np.float64], NDArray[Any]]:
+    """A feature without weight shapes no direction. Its entries say how it varies with the others."""
+    roots = np.sqrt(weights)
+    scatters, directions = decompose(roots[:, None] * scatter * roots, int(counts.samples))
+    leading, divisors = directions[:wanted], np.where(scatters, scatters, 1)[:wanted, None]
+    following = leading * roots @ scatter / divisors
+    return scatters, np.where(roots, leading / np.where(roots, roots, 1), following)

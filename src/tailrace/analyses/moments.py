@@ -17,7 +17,8 @@ MIN_TILE_SAMPLES = 1024
 
 
 class Moments(NamedTuple):
-    samples: int
+    samples: float
+    """Their number, or their weight once earlier ones have faded."""
     table: NDArray[Any]
     """The mean in the first row, and the scatter matrix about it below."""
 

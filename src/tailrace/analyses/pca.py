@@ -1,10 +1,13 @@
 """Principal components of a growing run: checks the request, and picks the method by its shape."""
 
 from collections.abc import Sequence
+from numbers import Real
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
+from numpy.typing import ArrayLike
 
+from tailrace.analyses import weighting
 from tailrace.analyses.arguments import require_numbers, whole_number
 from tailrace.analyses.covariance import covariance_pca
 from tailrace.analyses.pod import truncated_pca
@@ -28,6 +31,8 @@ def incremental_pca(
     components: bool = True,
     thin: int | Sequence[int] = 1,
     spare: int = SPARE_DIRECTIONS,
+    weights: ArrayLike | VirtualArray | None = None,
+    forget: float = 1.0,
 ) -> VirtualArray:
     """For each step, the `PCA` of all the steps used so far.
 
@@ -39,6 +44,10 @@ def incremental_pca(
 
     `thin` publishes every Nth point of `components` and `mean` along each feature axis, and
     `components=False` leaves both out. A step that holds NaN or infinity is counted, and not used.
+
+    `weights`, such as cell volumes, weigh the features in every inner product. They are a NumPy array or a
+    static virtual array that broadcasts to the feature axes. Each step multiplies the weight of all earlier
+    ones by the forgetting factor `forget`, so the result follows about the last `1 / (1 - forget)` steps.
     """
     require_numbers("incremental_pca", x)
     if x.static:
@@ -47,12 +56,19 @@ def incremental_pca(
     strides = [whole_number("thin", stride, 1) for stride in np.ravel(thin).tolist()]
     if len(strides) not in (1, len(axes)):
         raise ValueError(f"thin takes one number, or one for each of the {len(axes)} feature axes")
+    if not isinstance(forget, Real) or isinstance(forget, bool) or not 0 < float(forget) <= 1:
+        raise ValueError(
+            f"forget is the factor on the earlier steps' weight, above 0 and at most 1, not {forget!r}: "
+            "0.99 remembers about 100 steps, and 1 all of them"
+        )
     request = Request(
         x.shape[1:],
         axes,
         whole_number("n_components", n_components, 1),
         strides * (len(axes) // len(strides)) if components else None,
+        float(forget),
     )
+    inputs = weighting.attach(x, weights, request)
     spare = whole_number("spare", spare, 0)
     features, samples = request.features, request.samples_a_step
     if n_components > features:
@@ -61,14 +77,14 @@ def incremental_pca(
             "ask for fewer, or add feature axes"
         )
     if features <= (MAX_COVARIANCE_FEATURES if samples > 1 else CHEAP_COVARIANCE_FEATURES):
-        return covariance_pca(x, request).labelled(_mode_labels(x, request), key="mode")
+        return covariance_pca(inputs, request).labelled(_mode_labels(x, request), key="mode")
     if samples > MAX_TRUNCATED_SAMPLES:
         raise ValueError(
             f"{features:,} features and {samples:,} samples a step are too many together: slice the feature "
             f"axes down to {MAX_COVARIANCE_FEATURES:,} features, or the others down to "
             f"{MAX_TRUNCATED_SAMPLES} samples, or leave feature_axes out to make each step one sample"
         )
-    return truncated_pca(x, request, spare).labelled(_mode_labels(x, request), key="mode")
+    return truncated_pca(inputs, request, spare).labelled(_mode_labels(x, request), key="mode")
 
 
 def _mode_labels(x: VirtualArray, request: Request) -> Labels | None:

@@ -2,14 +2,38 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import Any
+from dataclasses import dataclass, fields
+from operator import attrgetter
+from typing import Any, NamedTuple
 
 import numpy as np
+from dask.delayed import Delayed, delayed
 from numpy.typing import NDArray
 
 from tailrace.analyses.values import PCA
-from tailrace.protocol.jobs import MAX_RESULT_BYTES
+from tailrace.graph import map_chunks
+
+
+class Counts(NamedTuple):
+    """How many samples a PCA has seen, and how much they weigh now that earlier ones have faded."""
+
+    samples: float = 0
+    steps_left_out: float = 0
+    weight: float = 0
+    squared_weight: float = 0
+    """The sum of the squares of the samples' weights."""
+
+    def with_step(self, samples: float, forget: float) -> "Counts":
+        weight, squared = forget * self.weight + samples, forget**2 * self.squared_weight + samples
+        return Counts(self.samples + samples, self.steps_left_out, weight, squared)
+
+    def with_step_left_out(self) -> "Counts":
+        return self._replace(steps_left_out=self.steps_left_out + 1)
+
+    @property
+    def degrees_of_freedom(self) -> float:
+        """As `numpy.cov` has them with `aweights`. Without forgetting, one fewer than the samples."""
+        return (self.weight - self.squared_weight / (self.weight or 1)) or 1
 
 
 @dataclass(frozen=True)
@@ -21,6 +45,8 @@ class Request:
     n_components: int
     strides: Sequence[int] | None
     """How the components and the mean are thinned along each feature axis. None leaves them out."""
+    forget: float = 1.0
+    """The factor by which each step multiplies the weight of the earlier samples."""
 
     @property
     def feature_shape(self) -> tuple[int, ...]:
@@ -42,37 +68,45 @@ class Request:
     def published_shape(self) -> tuple[int, ...]:
         return tuple(len(range(n)[cut]) for n, cut in zip(self.feature_shape, self.thinning, strict=True))
 
-    def require_publishable(self, bytes_a_feature: int) -> None:
-        nbytes = 0 if self.strides is None else math.prod(self.published_shape) * bytes_a_feature
-        if nbytes >= MAX_RESULT_BYTES:
-            raise ValueError(
-                f"the components and the mean take {nbytes / 2**20:,.0f} MiB a step, and a result must be "
-                f"under {MAX_RESULT_BYTES >> 20} MiB: pass thin=N to publish every Nth point along each "
-                "feature axis, or components=False; the PCA itself still uses every point"
-            )
-
     def answer(
         self,
         scatters: NDArray[np.float64],
         total: float,
-        vectors: tuple[NDArray[Any], NDArray[Any]] | None,
-        *,
-        samples: int,
-        steps_left_out: int,
+        counts: Counts,
+        scores: NDArray[Any],
         dropped: float = 0.0,
         missing: NDArray[np.float64] | None = None,
     ) -> PCA:
-        """`scatters` are the sums of squares along each direction, and `vectors` are thinned already."""
+        """A result without components or mean. `scatters` are the sums of squares along each direction."""
         scatters, total = scatters[: self.n_components], total or 1.0
         errors = [0.0] if missing is None else missing[: len(scatters)] / np.where(scatters, scatters, 1)
         return PCA(
-            components=None if vectors is None else vectors[0].reshape(self.n_components, -1),
-            explained_variance=scatters / max(1, samples - 1),
+            components=None,
+            explained_variance=scatters / counts.degrees_of_freedom,
             explained_variance_ratio=scatters / total,
-            mean=None if vectors is None else vectors[1].flatten(),
-            n_samples=samples,
+            mean=None,
+            n_samples=int(counts.samples),
             feature_shape=self.published_shape,
             error=float(max(errors)),
-            dropped=dropped / total,
-            steps_left_out=steps_left_out,
+            dropped=float(dropped / total),
+            steps_left_out=int(counts.steps_left_out),
+            scores=scores[: self.n_components].copy(),
         )
+
+    def by_field(
+        self, answer: Delayed, dtype: np.dtype[Any], components_dtype: np.dtype[Any], **others: Delayed
+    ) -> PCA:
+        """A PCA of Dask objects, so that only the fields that are published get computed.
+
+        Each field is taken from `answer`, unless `others` has it. `dtype` is that of the mean and the scores.
+        """
+        names = [field.name for field in fields(PCA)]
+        lazy: dict[str, Any] = {name: delayed(attrgetter(name))(answer) for name in names} | others
+        count, points = (self.n_components,), (math.prod(self.published_shape),)
+        lazy["scores"] = map_chunks(np.asarray, lazy["scores"], chunks=(count,), dtype=dtype)
+        if self.strides is not None:
+            lazy["mean"] = map_chunks(np.asarray, lazy["mean"], chunks=(points,), dtype=dtype)
+            lazy["components"] = map_chunks(
+                np.asarray, lazy["components"], chunks=(count, points), dtype=components_dtype
+            )
+        return PCA(**lazy)

@@ -16,7 +16,10 @@ def decompose(scatter: NDArray[Any], samples: int) -> tuple[NDArray[np.float64],
 
 
 def pivots(rows: NDArray[Any]) -> NDArray[Any]:
-    """Each row's entry of the largest magnitude."""
+    """Each row's entry of the largest magnitude, or 0 if it has no entries."""
+    if not rows.size:
+        return np.zeros(len(rows), rows.dtype)
+    rows = rows.reshape(len(rows), -1)
     return np.take_along_axis(rows, abs(rows).argmax(axis=1, keepdims=True), axis=1).ravel()
 
 
@@ -26,5 +29,5 @@ def merge_pivots(*parts: NDArray[Any]) -> NDArray[Any]:
 
 def orientation(pivot_entries: NDArray[Any]) -> NDArray[Any]:
     """A column of the factors that make each row's pivot real and positive."""
-    factors: NDArray[Any] = np.sign(pivot_entries).conj()[:, None]
+    factors: NDArray[Any] = np.sign(np.where(pivot_entries, pivot_entries, 1)).conj()[:, None]
     return factors

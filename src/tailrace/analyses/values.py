@@ -47,3 +47,8 @@ class PCA:
     """The share of the variance in directions that were dropped. No ratio is off by more."""
     steps_left_out: int
     """The steps that held NaN or infinity, and so are no part of this result."""
+    scores: NDArray[Any] | None = field(default=None, metadata={"dims": ("component",)})
+    """This step's coefficient on each component, about `mean`. Of several samples, that of their mean.
+
+    They are NaN for a step that is left out.
+    """

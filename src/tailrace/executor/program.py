@@ -64,7 +64,8 @@ def evaluate(formula: Formula, *inputs: Any) -> Any:
 def too_large(nbytes: int) -> str:
     return (
         f"the result takes {nbytes / 2**20:,.1f} MiB a step, and at most {MAX_RESULT_BYTES >> 20} MiB can be "
-        "published: reduce it over some axes, or thin it with a slice such as x[:, ::4, ::4]"
+        "published: reduce it over some axes, or thin it with a slice such as x[:, ::4, ::4]. "
+        "For a PCA, pass thin=N or components=False, or publish single fields such as pca['scores']"
     )
 
 

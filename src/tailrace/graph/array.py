@@ -183,7 +183,8 @@ class VirtualArray(ArrayMethods, Labelled):
         if (items := nested.children(self.step)) is not None and isinstance(key, str | int):
             if key not in items:
                 raise KeyError(f"{key!r} is not among the items {list(items)}")
-            return self.derive(items[key]).labelled(self.item_labels.get(str(key)))
+            item = self.derive(items[key]).labelled(self.item_labels.get(str(key)))
+            return item.altered(picked=isinstance(item.step, Expression) and item.opaque)
         if self.opaque and isinstance(key, str):
             return self.map(delayed(partial(nested.item, key))).altered(picked=True)
         if indexing.has_lists(key):

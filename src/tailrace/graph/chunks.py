@@ -93,4 +93,4 @@ def _arguments(inputs: Sequence[Any], labels: Iterable[Any] | None, calls: int) 
             f"there are {calls} chunks to work on, but the inputs and labels have {[*map(len, columns)]}: "
             "rechunk the arrays alike, and give one label for each chunk"
         )
-    return list(zip(*columns, strict=True))
+    return list(zip(*columns, strict=True)) or [()] * calls

@@ -24,30 +24,15 @@ def moments(samples: NDArray[Any], sample_axes: int, rank: int, out: NDArray[Any
     Returns False if a sample is not finite, or lies so far from the rest that digits were lost.
     """
 
-def overlaps(
-    layout: tuple[int, int, int, int],
-    basis: NDArray[Any],
-    offsets: NDArray[Any],
-    features: int,
-    out: NDArray[Any],
-    /,
+def project(
+    arrays: tuple[NDArray[Any], ...], basis_rows: int, shares: NDArray[Any], out: NDArray[Any], /
 ) -> None:
-    """Put in `out` the Gram matrix of a chunk's basis stacked on `offsets`, float64 rows of `features`.
+    """Put in `out` the overlaps of some rows with a sample's offset from the mean, and then its own.
 
-    All arrays are C-contiguous. `basis.Layout` describes the first two arguments.
+    `arrays` are contiguous and of one length: the sample, the float32 units, the rows of the basis (int16,
+    int32 or float64), a field for each of the float64 `shares`, and optionally float64 weights. The mean is
+    the sum of the fields by their shares. A basis row counts times the units, and a field less the sample.
     """
-
-def turn(
-    layout: tuple[int, int, int, int],
-    basis: NDArray[Any],
-    offsets: NDArray[Any],
-    features: int,
-    mix: NDArray[Any],
-    fill: float,
-    out: NDArray[Any],
-    /,
-) -> None:
-    """Put in `out` the basis that is `mix` times that stack. Entries use the share `fill` of their range."""
 
 def limit_lanes(lanes: int, /) -> None:
     """Use the loops of a processor whose registers hold `lanes` floats at most, to test or time them."""

@@ -23,8 +23,7 @@ typedef struct {
     Survey (*survey64)(const void *, Py_ssize_t, double, double);
     int (*moments32)(const Samples *, double *);
     int (*moments64)(const Samples *, double *);
-    int (*overlaps)(const Stack *, double *);
-    int (*turn)(const Stack *, const double *, double, char *);
+    void (*project)(const Projection *, double *);
 } Loops;
 
 /* Each loop is compiled once for each instruction set, and the processor picks at import. */
@@ -175,59 +174,52 @@ static PyObject *moments(PyObject *module, PyObject *args) {
     return result;
 }
 
-static int is_row_group(Py_ssize_t rows, Py_ssize_t bytes) {
-    return 0 < rows && rows < INT16_MAX && (bytes == 2 || bytes == 4 || bytes == 8);
+static int is_row(const Py_buffer *view, const char *formats, Py_ssize_t features) {
+    return strlen(view->format) == 1 && strchr(formats, *view->format) && view->len == features * view->itemsize;
 }
 
-/* Completes a stack whose layout and count of features are set. Returns whether the buffers fit those. */
-static int fill_stack(Stack *stack, const Py_buffer *basis, const Py_buffer *offsets) {
-    if (!is_row_group(stack->leading_rows, stack->leading_bytes) ||
-        !is_row_group(stack->spare_rows, stack->spare_bytes) || stack->features < 1 ||
-        stack->features > offsets->len / (Py_ssize_t)sizeof(double))
-        return 0;
-    stack->tiles = basis->buf;
-    stack->offsets = offsets->buf;
-    stack->offset_rows = offsets->len / sizeof(double) / stack->features;
-    return basis->len == count_tiles(stack) * tile_bytes(stack) && offsets->itemsize == sizeof(double) &&
-           ((uintptr_t)basis->buf | (uintptr_t)offsets->buf) % sizeof(double) == 0;
+/* Whether the arrays have the types and the length that `_native.pyi` asks for. */
+static int is_projectable(const Projection *work, Py_ssize_t arrays) {
+    Py_ssize_t rows = work->basis_rows + work->fields;
+    int valid = is_row(work->sample, "fd", work->features) && is_row(work->units, "f", work->features);
+    for (Py_ssize_t r = 0; r < arrays - 2; r++)
+        valid &= is_row(work->rows + r, r < work->basis_rows ? "hid" : r < rows ? "fd" : "d", work->features);
+    return valid;
 }
 
-static PyObject *stack_outcome(int fits, int done) {
-    if (!fits)
-        return PyErr_Format(PyExc_ValueError, "the arrays are unaligned, or do not fit the basis' layout");
-    return done ? Py_NewRef(Py_None) : PyErr_NoMemory();
-}
-
-static PyObject *overlaps(PyObject *module, PyObject *args) {
-    Stack stack;
-    Py_buffer basis, offsets, out;
-    if (!PyArg_ParseTuple(args, "(nnnn)y*y*nw*", &stack.leading_rows, &stack.leading_bytes, &stack.spare_rows,
-                          &stack.spare_bytes, &basis, &offsets, &stack.features, &out))
+static PyObject *project(PyObject *module, PyObject *args) {
+    Projection work = {0};
+    PyObject *arrays;
+    Py_buffer shares, out;
+    if (!PyArg_ParseTuple(args, "O!ny*w*", &PyTuple_Type, &arrays, &work.basis_rows, &shares, &out))
         return NULL;
-    int fits = fill_stack(&stack, &basis, &offsets) &&
-               out.len == stack_rows(&stack) * stack_rows(&stack) * (Py_ssize_t)sizeof(double);
-    int done = fits && loops->overlaps(&stack, out.buf);
-    PyBuffer_Release(&basis);
-    PyBuffer_Release(&offsets);
+    work.shares = shares.buf;
+    work.fields = shares.len / sizeof(double);
+    Py_ssize_t count = PyTuple_Size(arrays), held = 0, rows = work.basis_rows + work.fields;
+    Py_buffer *views = PyMem_Calloc(count + 1, sizeof(Py_buffer));
+    while (views && held < count &&
+           !PyObject_GetBuffer(PyTuple_GetItem(arrays, held), views + held, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT))
+        held++;
+    int fits = work.basis_rows >= 0 && (count == rows + 2 || count == rows + 3) && held == count &&
+               out.len == (rows + 1) * (Py_ssize_t)sizeof(double);
+    if (fits) {
+        work.sample = views, work.units = views + 1, work.rows = views + 2;
+        work.weights = count == rows + 3 ? views[count - 1].buf : NULL;
+        work.features = views->len / views->itemsize;
+        fits = is_projectable(&work, count);
+    }
+    if (fits)
+        loops->project(&work, out.buf);
+    else if (!views)
+        PyErr_NoMemory();
+    else if (!PyErr_Occurred())
+        PyErr_Format(PyExc_ValueError, "project takes aligned rows of one length, and an output for each");
+    while (held)
+        PyBuffer_Release(views + --held);
+    PyMem_Free(views);
+    PyBuffer_Release(&shares);
     PyBuffer_Release(&out);
-    return stack_outcome(fits, done);
-}
-
-static PyObject *turn(PyObject *module, PyObject *args) {
-    Stack stack;
-    Py_buffer basis, offsets, mix, out;
-    double fill;
-    if (!PyArg_ParseTuple(args, "(nnnn)y*y*ny*dw*", &stack.leading_rows, &stack.leading_bytes, &stack.spare_rows,
-                          &stack.spare_bytes, &basis, &offsets, &stack.features, &mix, &fill, &out))
-        return NULL;
-    int fits = fill_stack(&stack, &basis, &offsets) && out.len == basis.len &&
-               mix.len == basis_rows(&stack) * stack_rows(&stack) * (Py_ssize_t)sizeof(double);
-    int done = fits && loops->turn(&stack, mix.buf, fill, out.buf);
-    PyBuffer_Release(&basis);
-    PyBuffer_Release(&offsets);
-    PyBuffer_Release(&mix);
-    PyBuffer_Release(&out);
-    return stack_outcome(fits, done);
+    return fits ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyObject *limit_lanes(PyObject *module, PyObject *args) {
@@ -242,8 +234,7 @@ static PyMethodDef methods[] = {
     {"chain", chain, METH_VARARGS, NULL},
     {"survey", survey, METH_VARARGS, NULL},
     {"moments", moments, METH_VARARGS, NULL},
-    {"overlaps", overlaps, METH_VARARGS, NULL},
-    {"turn", turn, METH_VARARGS, NULL},
+    {"project", project, METH_VARARGS, NULL},
     {"limit_lanes", limit_lanes, METH_VARARGS, NULL},
     {NULL},
 };

@@ -1,0 +1,81 @@
+"""The weights of a PCA's features, such as cell volumes: their checks, and their way to the chunks."""
+
+from collections.abc import Callable
+from itertools import product
+from typing import Any, NamedTuple
+
+import dask.array as da
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.analyses.request import Request
+from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
+
+
+class Inputs(NamedTuple):
+    """What a PCA reads. `weights` has an axis for each feature axis, of its length or of length 1."""
+
+    x: VirtualArray
+    weights: VirtualArray | NDArray[np.float64] | None
+
+    def scan(self, advance: Callable[..., Any], initial: Callable[[da.Array], Any]) -> VirtualArray:
+        """`advance` takes the state, a step and the weights, as a Dask array, a NumPy array or None."""
+        x, weights = self
+        if isinstance(weights, VirtualArray):
+            return scan(
+                lambda state, both: advance(state, *both), lambda both: initial(both[0]), (x, weights)
+            )
+        return scan(lambda state, step: advance(state, step, weights), initial, x)
+
+
+def attach(x: VirtualArray, weights: Any, request: Request) -> Inputs:
+    if weights is None:
+        return Inputs(x, None)
+    if not isinstance(weights, VirtualArray):
+        weights = np.ma.filled(weights, 0)
+    elif not weights.static:
+        raise TypeError("weights must be the same on every step: pass a static array, or a NumPy array")
+    if weights.dtype.kind not in "biuf":
+        raise TypeError(f"weights must be real numbers, not {weights.dtype}")
+    shape = request.feature_shape
+    if isinstance(weights, VirtualArray):
+        _require_same_order(weights.dims, [x.labels.dims[axis] for axis in request.feature_axes])
+    if weights.ndim > len(shape) or any(
+        length not in (1, whole) for length, whole in zip(weights.shape[::-1], shape[::-1], strict=False)
+    ):
+        raise ValueError(
+            f"weights of the shape {weights.shape} do not broadcast to the feature axes' shape {shape}: "
+            "slice them as x is sliced, and give them an axis of length 1 for each that they lack"
+        )
+    weights = weights[(None,) * (len(shape) - weights.ndim) + (...,)]
+    return Inputs(x, weights if isinstance(weights, VirtualArray) else checked(weights).astype(np.float64))
+
+
+def in_chunks(weights: da.Array | NDArray[Any], chunks: tuple[tuple[int, ...], ...]) -> da.Array:
+    """The weights of every feature, in these chunks. Along an axis of length 1 they take no more memory."""
+    own = tuple(sizes if length > 1 else (1,) for length, sizes in zip(weights.shape, chunks, strict=True))
+    cut = weights.rechunk(own) if isinstance(weights, da.Array) else da.from_array(weights, chunks=own)
+    axes = tuple(range(len(chunks)))
+    shapes = map_chunks(tuple, chunks=chunks, dtype=np.float64, labels=product(*chunks))
+    spread: da.Array = da.blockwise(
+        without_copies(_spread), axes, shapes, axes, cut, axes, meta=np.empty((0,) * len(axes))
+    )
+    return spread
+
+
+def _require_same_order(own: tuple[str | None, ...], features: list[str | None]) -> None:
+    if any(a and b and a != b for a, b in zip(own[::-1], features[::-1], strict=False)):
+        raise ValueError(
+            f"the weights' axes {own} do not line up with the feature axes {tuple(features)}: "
+            "transpose them, or add the missing axes, as in weights[:, None]"
+        )
+
+
+def _spread(shape: tuple[int, ...], weights: NDArray[Any]) -> NDArray[Any]:
+    return np.broadcast_to(checked(weights), shape)
+
+
+def checked(weights: NDArray[Any]) -> NDArray[Any]:
+    if not 0 <= weights.min() <= weights.max() < np.inf:
+        raise ValueError("weights must be finite and not negative: give 0 to the cells that are not to count")
+    return weights
