@@ -201,15 +201,29 @@ def test_merged_moments_equal_those_of_the_whole(rng):
 @pytest.mark.parametrize("dtype", ["f4", "f8"])
 @pytest.mark.parametrize("weighted", [False, True])
 def test_projection_equals_numpy(rng, features, dtype, weighted):
-    basis = [(1000 * rng.normal(size=features)).astype(kind) for kind in ("i2", "i4", "f8")]
+    basis = [(1000 * rng.normal(size=features)).astype(kind) for kind in ("i2", "i4")]
     sample, *fields = [(5 + rng.normal(size=features)).astype(kind) for kind in (dtype, "f8", dtype, dtype)]
     units, shares = rng.random(features, "f4"), np.array([0.7, 0.2, 0.1])
     weights = rng.random(features) if weighted else np.ones(features)
-    out = np.empty(7)
-    _native.project((sample, units, *basis, *fields, *[weights] * weighted), 3, shares, out)
+    out, stack = np.empty(6), (units, basis[0][None], basis[1][None], *fields, sample)
+    _native.project(stack, shares, weights[: features * weighted], out)
     offset = sample - shares @ fields
     rows = np.vstack([np.array(basis) * units, np.array(fields) - sample, offset])
     np.testing.assert_allclose(out, rows @ (weights * offset), rtol=1e-10)
+
+
+@pytest.mark.parametrize("kinds", [("i4", "i2"), ("f8", "i4")])
+def test_a_basis_is_stored_to_its_last_bit_and_the_rounding_is_measured(rng, kinds):
+    stack = np.zeros(700, "f4"), np.zeros((2, 700), kinds[0]), np.zeros((3, 700), kinds[1])
+    rows, weights = rng.normal(size=(5, 601)) * np.geomspace(1, 1e-50, 601), rng.random(700)
+    factors, decoded = np.empty((2, 5, 601), "f4"), np.empty((5, 601))
+    _native.encode(stack, 99, 601, rows, 0.9, weights, factors)
+    _native.decode(stack, 99, 601, decoded)
+    ranges = np.repeat([{"i2": 2**15 - 1, "i4": 2**31 - 1, "f8": 1}[kind] for kind in kinds], [2, 3])[:, None]
+    errors = decoded / ranges - rows
+    assert (abs(errors) <= stack[0][99:] * np.where(ranges > 1, 0.501 / ranges, 1e-15)).all()
+    added, measured = (2 * rows + errors) * weights[99:] @ errors.T, factors[0] @ factors[1].T
+    np.testing.assert_allclose(measured, added, atol=1e-4 * abs(added).max())
 
 
 def test_the_native_module_refuses_what_it_would_misread():
@@ -219,9 +233,13 @@ def test_the_native_module_refuses_what_it_would_misread():
         _native.chain(bytes([0, 0, 1]), (np.zeros(4),), np.empty(4))
     with pytest.raises(ValueError, match="features"):
         _native.moments(np.zeros((4, 3), "f4"), 1, 1, np.empty((3, 3)))
-    for arrays in (np.zeros(4), np.zeros(5, "f4")), (np.zeros(4), np.zeros(4)), (np.zeros(4),):
+    for arrays in (
+        (),
+        (np.zeros(4),) * 4,
+        (np.zeros(4, "f4"), np.zeros((1, 4)), np.zeros((1, 5)), np.zeros(4)),
+    ):
         with pytest.raises(ValueError, match="rows of one length"):
-            _native.project(arrays, 0, np.zeros(0), np.empty(1))
+            _native.project(arrays, np.zeros(0), np.zeros(0), np.empty(3))
 
 
 @pytest.mark.parametrize("limit", [1, 5, 7, 40, 1000])

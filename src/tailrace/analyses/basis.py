@@ -9,6 +9,7 @@ Every array is indexed by the field's own features, so it can be cut into other 
 """
 
 from collections.abc import Iterator
+from itertools import islice
 from typing import Any, NamedTuple, SupportsIndex
 
 import numpy as np
@@ -17,7 +18,7 @@ from numpy.typing import NDArray
 from tailrace.analyses.sketch import Tally
 from tailrace.simd import _native
 
-TILE_FEATURES = 1024
+TILE_FEATURES = 512
 """This many features of every row fit the L2 cache in float64."""
 
 _Points = slice | NDArray[np.intp]
@@ -66,7 +67,7 @@ def take_step(
     """
     batch, height = len(stack.snapshots), len(tally.gram)
     overlaps = np.zeros((height + len(snapshot),) * 2, tally.gram.dtype)
-    flat_weights = None if weights is None else np.ascontiguousarray(weights, np.float64).ravel()
+    flat_weights = np.empty(0) if weights is None else np.ascontiguousarray(weights, np.float64).ravel()
     rows = _Rows(stack, tally)
     if rows.ages[-1] >= batch or (rows.ages[-1] and (tally.steps + number) % batch == 0):
         stack, overlaps[:height, :height] = _freeze(stack, rows, tally, flat_weights)
@@ -93,38 +94,39 @@ class _Rows:
 
     def __init__(self, stack: Stack, tally: Tally, wanted: slice = slice(None)) -> None:
         self.features, self.height = stack.mean.size, len(tally.gram)
-        self.leading, self.spare, (self.unit,), (self.mean,), (self._age,), *snapshots = (
+        leading, spare, (unit,), (mean,), (self._age,), *snapshots = (
             np.asarray(array).reshape(-1, self.features) for array in (*stack[:-1], *stack.snapshots)
         )
         self.ages: list[int] = np.unique(self._age if any(self._age.strides) else self._age[:1]).tolist()
-        self._is_mean = (np.arange(self.height + 1) == self.height)[wanted]
-        parts = 2 if tally.gram.dtype.kind == "c" else 1
-        self.ranges = np.repeat(
-            [np.iinfo(rows.dtype).max if rows.dtype.kind == "i" else 1 for rows in stack[:2]],
-            [len(rows) // parts for rows in stack[:2]],
-        )
-        """For each row of the frozen basis, the entry that stands for one unit."""
+        self.is_complex = mean.dtype.kind == "c"
+        self._gives_mean = self.height in range(self.height + 1)[wanted]
+
         recipes = tally.recipes[self.ages, wanted]
-        recipes[:, :, : self.height] /= self.ranges
+        ranges = [np.iinfo(rows.dtype).max if rows.dtype.kind == "i" else 1 for rows in (leading, spare)]
+        recipes[:, :, : self.height] /= np.repeat(ranges, [len(leading), len(spare)])[:: 1 + self.is_complex]
         used = np.asarray(recipes.any(axis=(0, 1)))
-        used[: self.height] = self.uses_basis = bool(used[: self.height].any())
-        self.recipes: NDArray[Any] = recipes[:, :, used]
-        """For each of the `ages`, with only the columns that are used: the basis' first, if it is."""
-        everything = [self.mean, *(sample for snapshot in snapshots for sample in snapshot)]
-        self.fields = [row for row, is_used in zip(everything, used[self.height :], strict=True) if is_used]
-        """The frozen mean and the samples that the recipes use."""
+        used[: self.height] = uses_basis = used[: self.height].any()
+        self.recipes: NDArray[Any] = np.ascontiguousarray(recipes[:, :, used])
+        """One for each of the `ages`, with only the columns that are used."""
+        fields = [mean, *(sample for snapshot in snapshots for sample in snapshot)]
+        self.fields = [row for row, is_used in zip(fields, used[self.height :], strict=True) if is_used]
+        """Those of the frozen mean and the samples that have a column."""
+        self._origin = (self.fields or [mean])[-1]
+        self.basis = _aligned(unit, *(rows if uses_basis else rows[:0] for rows in (leading, spare)))
+        self.fields = [*_aligned(*self.fields)]
 
     def decoded(self, points: _Points, origin: NDArray[Any]) -> NDArray[Any]:
         """The rows that the recipes' columns stand for, with the fields measured from `origin`."""
-        rows = np.empty((self.recipes.shape[2], len(origin)), self.recipes.dtype)
-        first = len(rows) - len(self.fields)
-        if self.uses_basis:
-            for part, stored in _pairs(rows[:first], self.leading, self.spare):
-                part[...] = stored[:, points]
-            rows[:first] *= self.unit[points].astype(np.float64)
-        for row, field in enumerate(self.fields, first):
-            rows[row] = field[points]
-        rows[first:] -= origin
+        if isinstance(points, slice) and not self.is_complex:
+            arrays, first = (*self.basis, *self.fields), points.start
+        else:
+            fields = [part for field in self.fields for part in _real_rows(field[None, points])]
+            arrays, first = _aligned(*(array[..., points] for array in self.basis), *fields), 0
+        rows: NDArray[Any] = np.empty(((1 + self.is_complex) * self.recipes.shape[2], len(origin)))
+        _native.decode(arrays, first, len(origin), rows)
+        if self.is_complex:
+            rows = rows[::2] + 1j * rows[1::2]
+        rows[len(rows) - len(self.fields) :] -= origin
         return rows
 
     def by_age(self, points: _Points) -> Iterator[tuple[NDArray[Any], Any]]:
@@ -134,15 +136,13 @@ class _Rows:
 
     def present(self, points: _Points) -> NDArray[Any]:
         """The fields are measured from one of them, which keeps a constant feature's variance at zero."""
-        origin = (self.fields or [self.mean])[-1][points].astype(self.recipes.dtype)
+        origin = self._origin[points].astype(self.recipes.dtype)
         decoded = self.decoded(points, origin)
-        values = np.empty((self.recipes.shape[1], len(origin)), decoded.dtype)
-        for recipe, chosen in self.by_age(points):
-            if isinstance(chosen, slice):
-                np.matmul(recipe, decoded, out=values)
-            else:
-                values[:, chosen] = recipe @ decoded[:, chosen]
-        values[self._is_mean] += origin
+        values: NDArray[Any] = self.recipes[0] @ decoded
+        for recipe, chosen in islice(self.by_age(points), 1, None):
+            values[:, chosen] = recipe @ decoded[:, chosen]
+        if self._gives_mean:
+            values[-1] += origin
         return values
 
 
@@ -150,58 +150,46 @@ def _tiles(count: int) -> Iterator[slice]:
     return (slice(start, start + TILE_FEATURES) for start in range(0, count, TILE_FEATURES))
 
 
-def _pairs(
-    rows: NDArray[Any], leading: NDArray[Any], spare: NDArray[Any]
-) -> Iterator[tuple[NDArray[Any], NDArray[Any]]]:
-    """Real views of a basis' rows, each with the stored rows that match it."""
-    parts = [rows.real, rows.imag] if rows.dtype.kind == "c" else [rows]
-    first = len(leading) // len(parts)
-    for number, part in enumerate(parts):
-        yield part[:first], leading[number :: len(parts)]
-        yield part[first:], spare[number :: len(parts)]
+def _aligned(*arrays: NDArray[Any]) -> tuple[NDArray[Any], ...]:
+    return tuple(np.require(array, requirements=["C", "A"]) for array in arrays)
 
 
-def _freeze(
-    stack: Stack, rows: _Rows, tally: Tally, weights: NDArray[Any] | None
-) -> tuple[Stack, NDArray[Any]]:
-    """Stores the present basis and mean. Also returns what the rounding adds to the Gram matrix."""
-    leading, spare, unit, mean = (
-        np.empty(flat.shape, flat.dtype) for flat in (rows.leading, rows.spare, rows.unit, rows.mean)
+def _real_rows(rows: NDArray[Any]) -> NDArray[Any]:
+    return (
+        np.stack([rows.real, rows.imag], axis=1).reshape(2 * len(rows), -1)
+        if rows.dtype.kind == "c"
+        else rows
     )
-    height = rows.height
-    worths = tally.recipes[0].diagonal()[:height].real / rows.ranges
-    rows.recipes[:, :height] /= np.where(worths, worths, np.inf)[:, None]
-    first_rounded = 0 if leading.dtype.kind == "i" else len(leading) * height // (len(leading) + len(spare))
+
+
+def _freeze(stack: Stack, rows: _Rows, tally: Tally, weights: NDArray[Any]) -> tuple[Stack, NDArray[Any]]:
+    """Stores the present basis and mean. Also returns what the rounding adds to the Gram matrix."""
+    frozen = [np.empty(array.shape, array.dtype) for array in stack[:4]]
+    leading, spare, (unit,), (mean,) = (array.reshape(-1, rows.features) for array in frozen)
+    lengths = tally.recipes[0].diagonal()[: rows.height].real
+    rows.recipes[:, :-1] /= np.where(lengths, lengths, np.inf)[:, None]
     # The share of their range that entries use is drawn at random. On a fixed scale, the small changes late
     # in a run would all be rounded away.
-    headroom = 1 / (np.random.default_rng(tally.steps).uniform(0.75, 0.99) * rows.ranges[:, None])
-    rounding = np.zeros_like(tally.gram)
+    fill = np.random.default_rng(tally.steps).uniform(0.75, 0.99)
+    rounding = np.zeros((len(leading) + len(spare),) * 2)
     for tile in _tiles(rows.features):
         present = rows.present(tile)
-        exact, mean[tile] = present[:height], present[height]
-        rounded = abs(exact)
-        rounded *= headroom
-        unit[tile] = rounded.max(axis=0, initial=np.finfo(unit.dtype).tiny)
-        units = unit[tile].astype(np.float64)
-        exact *= 1 / units
-        rounded = np.rint(exact)
-        rounded[:first_rounded] = exact[:first_rounded]
-        for part, stored in _pairs(rounded, leading, spare):
-            stored[:, tile] = part
-        errors = rounded - exact
-        errors *= units**2 if weights is None else units**2 * weights[tile]
-        rounded += exact
-        rounding += rounded @ errors.conj().T
-    frozen = [
-        new.reshape(old.shape) for new, old in zip((leading, spare, unit, mean), stack[:4], strict=True)
-    ]
+        exact, mean[tile] = _real_rows(present[:-1]), present[-1]
+        factors = np.empty((2, *exact.shape), np.float32)
+        _native.encode((unit, leading, spare), tile.start, exact.shape[1], exact, fill, weights, factors)
+        rounding += factors[0] @ factors[1].T
+    rounding = (rounding + rounding.T) / 2
+    if rows.is_complex:
+        rounding = (
+            rounding[::2, ::2] + rounding[1::2, 1::2] + 1j * (rounding[1::2, ::2] - rounding[::2, 1::2])
+        )
     for array in frozen:
         array.flags.writeable = False  # So that it is copied to a second worker once, and not on each step.
     renewed = Stack._make([*frozen, uniform(np.uint8(0), stack.age.shape), stack.snapshots])
-    return renewed, (rounding + rounding.conj().T) / 2 * np.outer(worths, worths)
+    return renewed, rounding * np.outer(lengths, lengths)
 
 
-def _project(rows: _Rows, samples: NDArray[Any], weights: NDArray[Any] | None) -> NDArray[Any]:
+def _project(rows: _Rows, samples: NDArray[Any], weights: NDArray[Any]) -> NDArray[Any]:
     """The overlaps of the present basis, and then of the step's offsets, with those offsets."""
     overlaps = np.zeros((rows.height + len(samples), len(samples)), rows.recipes.dtype)
     for tile in _tiles(rows.features):
@@ -210,22 +198,16 @@ def _project(rows: _Rows, samples: NDArray[Any], weights: NDArray[Any] | None) -
         offsets[1:] -= offsets[0]
         for recipe, chosen in rows.by_age(tile):
             offsets[0, chosen] = -recipe[-1] @ decoded[:, chosen]
-        weighted = (offsets if weights is None else offsets * weights[tile]).conj().T
+        weighted = (offsets * weights[tile] if weights.size else offsets).conj().T
         for recipe, chosen in rows.by_age(tile):
             overlaps[: rows.height] += recipe[:-1] @ (decoded[:, chosen] @ weighted[chosen])
         overlaps[rows.height :] += offsets @ weighted
     return overlaps
 
 
-def _project_natively(rows: _Rows, samples: NDArray[Any], weights: NDArray[Any] | None) -> NDArray[Any]:
+def _project_natively(rows: _Rows, samples: NDArray[Any], weights: NDArray[Any]) -> NDArray[Any]:
     """`_project` for one real sample and one age. It reads each stored row once, and writes nothing."""
     (recipe,) = rows.recipes
-    basis = [*rows.leading, *rows.spare] if rows.uses_basis else []
-    extras = [] if weights is None else [weights]
-    arrays = (
-        np.require(each, requirements=["C", "A"])
-        for each in (samples[0], rows.unit, *basis, *rows.fields, *extras)
-    )
-    overlaps = np.empty(recipe.shape[1] + 1)
-    _native.project(tuple(arrays), len(basis), recipe[-1, len(basis) :].copy(), overlaps)
+    shares, overlaps = recipe[-1, -len(rows.fields) :].copy(), np.empty(recipe.shape[1] + 1)
+    _native.project((*rows.basis, *rows.fields, *_aligned(samples[0])), shares, weights, overlaps)
     return np.append(recipe[:-1] @ overlaps[:-1], overlaps[-1])[:, None]

@@ -1,4 +1,4 @@
-from typing import Any
+from typing import Any, TypeAlias
 
 from numpy.typing import NDArray
 
@@ -24,14 +24,28 @@ def moments(samples: NDArray[Any], sample_axes: int, rank: int, out: NDArray[Any
     Returns False if a sample is not finite, or lies so far from the rest that digits were lost.
     """
 
-def project(
-    arrays: tuple[NDArray[Any], ...], basis_rows: int, shares: NDArray[Any], out: NDArray[Any], /
-) -> None:
-    """Put in `out` the overlaps of some rows with a sample's offset from the mean, and then its own.
+_Array: TypeAlias = NDArray[Any]
+_Stack: TypeAlias = tuple[_Array, ...]
+"""Contiguous arrays with one length on their last axes: float32 units, two matrices with the rows of a basis
+(int16, int32 or float64, counted in those units), and any number of float32 or float64 fields."""
 
-    `arrays` are contiguous and of one length: the sample, the float32 units, the rows of the basis (int16,
-    int32 or float64), a field for each of the float64 `shares`, and optionally float64 weights. The mean is
-    the sum of the fields by their shares. A basis row counts times the units, and a field less the sample.
+def project(stack: _Stack, shares: _Array, weights: _Array, out: _Array, /) -> None:
+    """Put in `out` each row's overlap with the offset of the last field, a sample, from the mean.
+
+    The mean is the sum of the other fields by their `shares`. Those fields count less the sample, and the
+    sample's place in `out` gets the offset's overlap with itself. `weights` are float64, or empty.
+    """
+
+def decode(stack: _Stack, first: int, count: int, out: _Array, /) -> None:
+    """Put in `out` every row's values in float64, for `count` features from `first` on."""
+
+def encode(
+    stack: _Stack, first: int, count: int, rows: _Array, fill: float, weights: _Array, out: _Array, /
+) -> None:
+    """Store float64 `rows` as the basis of up to 1,024 features. A unit is the largest value over `fill`.
+
+    `out` gets two float32 matrices like `rows`. The symmetric part of the first times the second's transpose
+    is what the rounding adds to the rows' Gram matrix.
     """
 
 def limit_lanes(lanes: int, /) -> None:

@@ -1,61 +1,89 @@
-/* The pass that a truncated PCA makes on every step: the overlaps of its stored rows with a new sample.
+/* The passes of a truncated PCA over its stored rows, which have few bits while the sums need float64.
  *
- * The rows are stored in few bits, but the sums need float64. BLAS would need a float64 copy of each row. */
+ * Products of matrices are left to BLAS, between `decode` and `encode`. */
 
-/* The sum of (row - origin) * other. `origin` may be NULL. Many partial sums let it be vectorised. */
-TARGET INLINE double VARIANT(dot)(const void *row, char format, const double *origin, const double *other,
-                                  Py_ssize_t count) {
-    double sums[2 * LANES] = {0}, sum = 0;
+#define RUN (4 * LANES)
+
+/* The sum of (row - origin) * other, where `origin` may be NULL. The partial sums let it be vectorised. */
+TARGET INLINE double VARIANT(dot)(Row row, const double *origin, const double *other, Py_ssize_t count) {
+    double sums[RUN] = {0}, sum = 0;
     Py_ssize_t i = 0;
-    for (; i + 2 * LANES <= count; i += 2 * LANES)
-#pragma GCC unroll 1
-        for (int lane = 0; lane < 2 * LANES; lane++)
-            sums[lane] += (entry(row, format, i + lane) - (origin ? origin[i + lane] : 0)) * other[i + lane];
-    for (; i < count; i++)
-        sum += (entry(row, format, i) - (origin ? origin[i] : 0)) * other[i];
-    for (int lane = 0; lane < 2 * LANES; lane++)
-        sum += sums[lane];
-    return sum;
+    WITH_ENTRIES(row, {
+        for (; i + RUN <= count; i += RUN) {
+            fetch(entries + i + TILE_FEATURES, RUN * sizeof *entries);
+            _Pragma("GCC unroll 4") for (int lane = 0; lane < RUN; lane++)
+                sums[lane] += (entries[i + lane] - (origin ? origin[i + lane] : 0)) * other[i + lane];
+        }
+        for (; i < count; i++)
+            sum += (entries[i] - (origin ? origin[i] : 0)) * other[i];
+    })
+    for (int width = RUN / 2; width; width /= 2)
+        for (int lane = 0; lane < width; lane++)
+            sums[lane] += sums[lane + width];
+    return sum + sums[0];
 }
 
-TARGET static void VARIANT(project)(const Projection *work, double *out) {
-    const Py_buffer *fields = work->rows + work->basis_rows;
-    double *field_overlaps = out + work->basis_rows;
-    memset(out, 0, (work->basis_rows + work->fields + 1) * sizeof(double));
-    for (Py_ssize_t first = 0; first < work->features; first += TILE_FEATURES) {
-        Py_ssize_t count = Py_MIN(TILE_FEATURES, work->features - first);
-        _Alignas(CACHE_LINE_BYTES) double sample[TILE_FEATURES], offset[TILE_FEATURES];
-        const void *row = tile_of(work->sample, first);
-        char format = *work->sample->format;
+TARGET static void VARIANT(project)(const Stack *stack, const double *shares, const double *weights, double *out) {
+    Py_ssize_t rows = stack->basis_rows + stack->field_rows - 1;
+    memset(out, 0, (rows + 1) * sizeof(double));
+    for (Py_ssize_t first = 0; first < stack->features; first += TILE_FEATURES) {
+        Py_ssize_t count = Py_MIN(TILE_FEATURES, stack->features - first);
+        _Alignas(CACHE_LINE_BYTES) double sample[TILE_FEATURES], offset[TILE_FEATURES], weighted[TILE_FEATURES];
+        const float *units = (const float *)stack->units->buf + first;
+        Row latest = row_of(stack, rows, first);
+        WITH_ENTRIES(latest, for (Py_ssize_t i = 0; i < count; i++) sample[i] = entries[i], offset[i] = 0)
+        for (Py_ssize_t r = stack->basis_rows; r < rows; r++) {
+            double share = shares[r - stack->basis_rows];
+            Row field = row_of(stack, r, first);
+            WITH_ENTRIES(field, for (Py_ssize_t i = 0; i < count; i++) offset[i] += share * (sample[i] - entries[i]))
+        }
         for (Py_ssize_t i = 0; i < count; i++)
-            sample[i] = format == 'f' ? entry(row, 'f', i) : entry(row, 'd', i), offset[i] = 0;
-        for (Py_ssize_t r = 0; r < work->fields; r++) {
-            double share = work->shares[r];
-            row = tile_of(fields + r, first), format = *fields[r].format;
-            for (Py_ssize_t i = 0; i < count; i++)
-                offset[i] += share * (sample[i] - (format == 'f' ? entry(row, 'f', i) : entry(row, 'd', i)));
-        }
-        if (work->weights) {
-            _Alignas(CACHE_LINE_BYTES) double plain[TILE_FEATURES];
-            for (Py_ssize_t i = 0; i < count; i++)
-                plain[i] = offset[i], offset[i] *= work->weights[first + i];
-            field_overlaps[work->fields] += VARIANT(dot)(plain, 'd', NULL, offset, count);
-        } else {
-            field_overlaps[work->fields] += VARIANT(dot)(offset, 'd', NULL, offset, count);
-        }
-        for (Py_ssize_t r = 0; r < work->fields; r++) {
-            row = tile_of(fields + r, first);
-            field_overlaps[r] += *fields[r].format == 'f' ? VARIANT(dot)(row, 'f', sample, offset, count)
-                                                          : VARIANT(dot)(row, 'd', sample, offset, count);
-        }
-        const float *units = tile_of(work->units, first);
+            weighted[i] = weights ? offset[i] * weights[first + i] : offset[i];
+        out[rows] += VARIANT(dot)((Row){(char *)offset, 'd', sizeof(double)}, NULL, weighted, count);
+        for (Py_ssize_t r = stack->basis_rows; r < rows; r++)
+            out[r] += VARIANT(dot)(row_of(stack, r, first), sample, weighted, count);
         for (Py_ssize_t i = 0; i < count; i++)
-            offset[i] *= units[i];
-        for (Py_ssize_t r = 0; r < work->basis_rows; r++) {
-            row = tile_of(work->rows + r, first), format = *work->rows[r].format;
-            out[r] += format == 'h'   ? VARIANT(dot)(row, 'h', NULL, offset, count)
-                      : format == 'i' ? VARIANT(dot)(row, 'i', NULL, offset, count)
-                                      : VARIANT(dot)(row, 'd', NULL, offset, count);
-        }
+            weighted[i] *= units[i];
+        for (Py_ssize_t r = 0; r < stack->basis_rows; r++)
+            out[r] += VARIANT(dot)(row_of(stack, r, first), NULL, weighted, count);
     }
 }
+
+TARGET static void VARIANT(decode)(const Stack *stack, Py_ssize_t first, Py_ssize_t count, double *restrict out) {
+    const float *units = (const float *)stack->units->buf + first;
+    for (Py_ssize_t r = 0; r < stack->basis_rows + stack->field_rows; r++, out += count) {
+        Row row = row_of(stack, r, first);
+        int in_units = r < stack->basis_rows;
+        WITH_ENTRIES(row, for (Py_ssize_t i = 0; i < count; i++) out[i] = entries[i] * (in_units ? units[i] : 1.0))
+        fetch(row.entries + count * row.itemsize, count * row.itemsize);
+    }
+}
+
+TARGET static void VARIANT(encode)(const Stack *stack, Py_ssize_t first, Py_ssize_t count, const double *rows,
+                                   double fill, const double *weights, float *restrict sums, float *restrict errors) {
+    _Alignas(CACHE_LINE_BYTES) double inverses[TILE_FEATURES] = {0}, scales[TILE_FEATURES];
+    float *units = (float *)stack->units->buf + first;
+    for (Py_ssize_t r = 0; r < stack->basis_rows; r++)
+        for (Py_ssize_t i = 0; i < count; i++)
+            inverses[i] = Py_MAX(inverses[i], fabs(rows[r * count + i]));
+    for (Py_ssize_t i = 0; i < count; i++) {
+        double unit = units[i] = Py_MAX(inverses[i] / fill, FLT_MIN);
+        double scale = unit * unit * (weights ? weights[first + i] : 1);
+        inverses[i] = 1 / unit;
+        scales[i] = scale < 1e-24 ? 0 : scale; /* Subnormal products would be slow, and add nothing. */
+    }
+    for (Py_ssize_t r = 0; r < stack->basis_rows; r++, rows += count, sums += count, errors += count) {
+        Row row = row_of(stack, r, first);
+        double range = row.format == 'h' ? INT16_MAX : row.format == 'i' ? INT32_MAX : 1, step = 1 / range;
+        WITH_ENTRIES(row, for (Py_ssize_t i = 0; i < count; i++) {
+            double exact = rows[i] * inverses[i], scaled = exact * range;
+            double whole = sizeof *entries == sizeof(double) ? scaled : (int32_t)(scaled + copysign(0.5, scaled));
+            entries[i] = sizeof *entries == sizeof(double) ? whole : (int32_t)whole;
+            sums[i] = (whole * step + exact) * scales[i];
+            errors[i] = (whole - scaled) * step;
+        })
+        fetch(row.entries + count * row.itemsize, count * row.itemsize);
+    }
+}
+
+#undef RUN

@@ -5,7 +5,9 @@
 #include <Python.h>
 
 #include <fenv.h>
+#include <float.h>
 #include <math.h>
+#include <stdarg.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
@@ -23,7 +25,9 @@ typedef struct {
     Survey (*survey64)(const void *, Py_ssize_t, double, double);
     int (*moments32)(const Samples *, double *);
     int (*moments64)(const Samples *, double *);
-    void (*project)(const Projection *, double *);
+    void (*project)(const Stack *, const double *, const double *, double *);
+    void (*decode)(const Stack *, Py_ssize_t, Py_ssize_t, double *);
+    void (*encode)(const Stack *, Py_ssize_t, Py_ssize_t, const double *, double, const double *, float *, float *);
 } Loops;
 
 /* Each loop is compiled once for each instruction set, and the processor picks at import. */
@@ -174,52 +178,86 @@ static PyObject *moments(PyObject *module, PyObject *args) {
     return result;
 }
 
-static int is_row(const Py_buffer *view, const char *formats, Py_ssize_t features) {
-    return strlen(view->format) == 1 && strchr(formats, *view->format) && view->len == features * view->itemsize;
+static int has_rows(const Py_buffer *view, const char *formats, Py_ssize_t features) {
+    return strlen(view->format) == 1 && strchr(formats, *view->format) && view->shape[view->ndim - 1] == features;
 }
 
-/* Whether the arrays have the types and the length that `_native.pyi` asks for. */
-static int is_projectable(const Projection *work, Py_ssize_t arrays) {
-    Py_ssize_t rows = work->basis_rows + work->fields;
-    int valid = is_row(work->sample, "fd", work->features) && is_row(work->units, "f", work->features);
-    for (Py_ssize_t r = 0; r < arrays - 2; r++)
-        valid &= is_row(work->rows + r, r < work->basis_rows ? "hid" : r < rows ? "fd" : "d", work->features);
+/* Holds the buffers of a tuple of arrays, until `release`. Returns whether they make a stack. */
+static int hold(PyObject *arrays, int flags, Stack *stack) {
+    Py_ssize_t count = PyTuple_Size(arrays);
+    Py_buffer *views = PyMem_Calloc(count + 4, sizeof(Py_buffer));
+    *stack = (Stack){views, views + 1, views + 2, views + 3, .field_rows = count - 3};
+    int valid = views && count >= 3;
+    for (Py_ssize_t n = 0; valid && n < count; n++) {
+        int is_basis = n == 1 || n == 2;
+        valid = !PyObject_GetBuffer(PyTuple_GetItem(arrays, n), views + n, flags | PyBUF_C_CONTIGUOUS | PyBUF_FORMAT) &&
+                views[n].ndim == 1 + is_basis && has_rows(views + n, is_basis ? "hid" : n ? "fd" : "f", *views->shape);
+    }
+    if (valid)
+        stack->features = *views->shape, stack->basis_rows = *views[1].shape + *views[2].shape;
     return valid;
 }
 
+/* Releases the stack's buffers and those that follow it, up to NULL. Returns None if the work was `done`. */
+static PyObject *release(int done, Stack *stack, ...) {
+    for (Py_buffer *view = stack->units; view && view->obj; view++)
+        PyBuffer_Release(view);
+    PyMem_Free(stack->units);
+    va_list others;
+    va_start(others, stack);
+    for (Py_buffer *view; (view = va_arg(others, Py_buffer *));)
+        PyBuffer_Release(view);
+    va_end(others);
+    if (done || PyErr_Occurred())
+        return done ? Py_NewRef(Py_None) : NULL;
+    return PyErr_Format(PyExc_ValueError, "a stack takes aligned rows of one length, and other arrays that fit it");
+}
+
+static Py_ssize_t doubles(const Py_buffer *view) { return view->len / sizeof(double); }
+
 static PyObject *project(PyObject *module, PyObject *args) {
-    Projection work = {0};
     PyObject *arrays;
-    Py_buffer shares, out;
-    if (!PyArg_ParseTuple(args, "O!ny*w*", &PyTuple_Type, &arrays, &work.basis_rows, &shares, &out))
+    Py_buffer shares, weights, out;
+    Stack stack;
+    if (!PyArg_ParseTuple(args, "O!y*y*w*", &PyTuple_Type, &arrays, &shares, &weights, &out))
         return NULL;
-    work.shares = shares.buf;
-    work.fields = shares.len / sizeof(double);
-    Py_ssize_t count = PyTuple_Size(arrays), held = 0, rows = work.basis_rows + work.fields;
-    Py_buffer *views = PyMem_Calloc(count + 1, sizeof(Py_buffer));
-    while (views && held < count &&
-           !PyObject_GetBuffer(PyTuple_GetItem(arrays, held), views + held, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT))
-        held++;
-    int fits = work.basis_rows >= 0 && (count == rows + 2 || count == rows + 3) && held == count &&
-               out.len == (rows + 1) * (Py_ssize_t)sizeof(double);
-    if (fits) {
-        work.sample = views, work.units = views + 1, work.rows = views + 2;
-        work.weights = count == rows + 3 ? views[count - 1].buf : NULL;
-        work.features = views->len / views->itemsize;
-        fits = is_projectable(&work, count);
-    }
+    int fits = hold(arrays, 0, &stack) && doubles(&shares) == stack.field_rows - 1 &&
+               doubles(&out) == stack.basis_rows + stack.field_rows &&
+               (!weights.len || doubles(&weights) == stack.features);
     if (fits)
-        loops->project(&work, out.buf);
-    else if (!views)
-        PyErr_NoMemory();
-    else if (!PyErr_Occurred())
-        PyErr_Format(PyExc_ValueError, "project takes aligned rows of one length, and an output for each");
-    while (held)
-        PyBuffer_Release(views + --held);
-    PyMem_Free(views);
-    PyBuffer_Release(&shares);
-    PyBuffer_Release(&out);
-    return fits ? Py_NewRef(Py_None) : NULL;
+        loops->project(&stack, shares.buf, weights.len ? weights.buf : NULL, out.buf);
+    return release(fits, &stack, &shares, &weights, &out, NULL);
+}
+
+static PyObject *decode(PyObject *module, PyObject *args) {
+    PyObject *arrays;
+    Py_ssize_t first, count;
+    Py_buffer out;
+    Stack stack;
+    if (!PyArg_ParseTuple(args, "O!nnw*", &PyTuple_Type, &arrays, &first, &count, &out))
+        return NULL;
+    int fits = hold(arrays, 0, &stack) && first >= 0 && count >= 0 && count <= stack.features - first &&
+               doubles(&out) == (stack.basis_rows + stack.field_rows) * count;
+    if (fits)
+        loops->decode(&stack, first, count, out.buf);
+    return release(fits, &stack, &out, NULL);
+}
+
+static PyObject *encode(PyObject *module, PyObject *args) {
+    PyObject *arrays;
+    Py_ssize_t first, count;
+    Py_buffer rows, weights, out;
+    double fill;
+    Stack stack;
+    if (!PyArg_ParseTuple(args, "O!nny*dy*w*", &PyTuple_Type, &arrays, &first, &count, &rows, &fill, &weights, &out))
+        return NULL;
+    int fits = hold(arrays, PyBUF_WRITABLE, &stack) && first >= 0 && count >= 0 &&
+               count <= Py_MIN(TILE_FEATURES, stack.features - first) && doubles(&rows) == stack.basis_rows * count &&
+               out.len == rows.len && (!weights.len || doubles(&weights) == stack.features);
+    if (fits)
+        loops->encode(&stack, first, count, rows.buf, fill, weights.len ? weights.buf : NULL, out.buf,
+                      (float *)out.buf + doubles(&rows));
+    return release(fits, &stack, &rows, &weights, &out, NULL);
 }
 
 static PyObject *limit_lanes(PyObject *module, PyObject *args) {
@@ -235,6 +273,8 @@ static PyMethodDef methods[] = {
     {"survey", survey, METH_VARARGS, NULL},
     {"moments", moments, METH_VARARGS, NULL},
     {"project", project, METH_VARARGS, NULL},
+    {"decode", decode, METH_VARARGS, NULL},
+    {"encode", encode, METH_VARARGS, NULL},
     {"limit_lanes", limit_lanes, METH_VARARGS, NULL},
     {NULL},
 };

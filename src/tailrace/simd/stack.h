@@ -1,23 +1,41 @@
-/* One chunk of a truncated PCA's state, and a sample to project on it. `_native.pyi` describes the arrays. */
+/* One chunk of a truncated PCA's state. `_native.pyi` describes the arrays, and `basis.py` their meaning. */
 
-/* Two float64 rows of this length fit the L1 cache, and the fields' tiles fit the L2 cache. */
-#define TILE_FEATURES 2048
+/* Three float64 rows of this length fit the L1 cache. */
+#define TILE_FEATURES 1024
 
 typedef struct {
-    const Py_buffer *sample, *units;
-    const Py_buffer *rows; /* Those of the basis, and then the fields. */
-    const double *shares, *weights;
-    Py_ssize_t basis_rows, fields, features;
-} Projection;
+    Py_buffer *units, *leading, *spare, *fields;
+    Py_ssize_t basis_rows, field_rows, features;
+} Stack;
 
-/* One entry of a row. The format is a constant wherever this is inlined, so the choice costs nothing. */
-INLINE double entry(const void *row, char format, Py_ssize_t i) {
-    return format == 'h'   ? ((const int16_t *)row)[i]
-           : format == 'i' ? ((const int32_t *)row)[i]
-           : format == 'f' ? ((const float *)row)[i]
-                           : ((const double *)row)[i];
+typedef struct {
+    char *entries;
+    char format;
+    Py_ssize_t itemsize;
+} Row;
+
+/* A row from its feature `first` on. The rows of the basis count before the fields. */
+INLINE Row row_of(const Stack *stack, Py_ssize_t number, Py_ssize_t first) {
+    const Py_buffer *array = stack->leading;
+    if (number >= stack->basis_rows)
+        array = stack->fields + number - stack->basis_rows, number = 0;
+    else if (number >= array->shape[0])
+        number -= array->shape[0], array = stack->spare;
+    char *entries = (char *)array->buf + (number * stack->features + first) * array->itemsize;
+    return (Row){entries, *array->format, array->itemsize};
 }
 
-INLINE const void *tile_of(const Py_buffer *row, Py_ssize_t first) {
-    return (const char *)row->buf + first * row->itemsize;
+/* Runs the statements with `entries` pointing to the row's own type. */
+#define WITH_ENTRIES(row, ...)                                                                               \
+    switch ((row).format) {                                                                                  \
+    case 'h': { int16_t *restrict entries = (void *)(row).entries; __VA_ARGS__; } break;                     \
+    case 'i': { int32_t *restrict entries = (void *)(row).entries; __VA_ARGS__; } break;                     \
+    case 'f': { float *restrict entries = (void *)(row).entries; __VA_ARGS__; } break;                       \
+    default: { double *restrict entries = (void *)(row).entries; __VA_ARGS__; }                              \
+    }
+
+/* The processor does not follow dozens of rows at once, so each row's next tile is asked for. */
+INLINE void fetch(const void *entries, Py_ssize_t bytes) {
+    for (Py_ssize_t line = 0; line < bytes; line += CACHE_LINE_BYTES)
+        __builtin_prefetch((const char *)entries + line, 0, 2);
 }

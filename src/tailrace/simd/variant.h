@@ -28,7 +28,8 @@
 
 static const Loops VARIANT(loops) = {
     VARIANT(chain32),   VARIANT(chain64),   VARIANT(survey32), VARIANT(survey64),
-    VARIANT(moments32), VARIANT(moments64), VARIANT(project),
+    VARIANT(moments32), VARIANT(moments64), VARIANT(project),  VARIANT(decode),
+    VARIANT(encode),
 };
 
 #undef VARIANT
