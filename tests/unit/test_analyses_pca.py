@@ -209,7 +209,8 @@ def test_the_basis_stays_with_the_ranks_and_does_not_grow():
     assert sizes[0] == pytest.approx(sizes[1], abs=100)
     frozen_bytes, batch = 4 * 2 + 2 * (2 + TRIALS + PROBES) + 4 + 8, 5
     for rank, rows in enumerate([10, 10, 90, 90, 100, 100]):
-        assert sizes[0][rank] == pytest.approx(rows * 50 * (frozen_bytes + 4 * batch), abs=2000)
+        age = 1 + (14 + rank) % batch
+        assert sizes[0][rank] == pytest.approx(rows * 50 * (frozen_bytes + 4 * age), abs=2000)
 
 
 def weighted_batch(rows, weights, forget, samples_a_step, count):

@@ -54,7 +54,7 @@ class Stack(NamedTuple):
     age: Any
     """The steps since then. It varies within a chunk only for a while after the chunks have changed."""
     snapshots: tuple[Any, ...]
-    """The samples of each of the last steps, newest first."""
+    """The samples of each of those steps, newest first, and then zeros that take no memory."""
 
 
 def take_step(
@@ -185,7 +185,8 @@ def _freeze(stack: Stack, rows: _Rows, tally: Tally, weights: NDArray[Any]) -> t
         )
     for array in frozen:
         array.flags.writeable = False  # So that it is copied to a second worker once, and not on each step.
-    renewed = Stack._make([*frozen, uniform(np.uint8(0), stack.age.shape), stack.snapshots])
+    blanks = tuple(uniform(each.dtype.type(0), each.shape) for each in stack.snapshots)
+    renewed = Stack._make([*frozen, uniform(np.uint8(0), stack.age.shape), blanks])
     return renewed, rounding * np.outer(lengths, lengths)
 
 

@@ -101,7 +101,11 @@ def _advance(request: Request, state: State, step: da.Array, weights: Any) -> tu
         map_chunks(attrgetter(f"stack.{name}"), taken, chunks=old.chunks, dtype=old.dtype)
         for name, old in zip(Stack._fields, stack[:-1], strict=False)
     ]
-    following = Stack._make([*renewed, (snapshot, *stack.snapshots[:-1])])
+    snapshots = tuple(
+        map_chunks(without_copies(partial(_kept_snapshot, age)), taken, chunks=old.chunks, dtype=old.dtype)
+        for age, old in enumerate(stack.snapshots)
+    )
+    following = Stack._make([*renewed, snapshots])
     next_record = map_chunks(np.asarray, updated, chunks=record.chunks, dtype=record.dtype)
     return (following, next_record), _result(request, taken, updated, chunks, snapshot.dtype)
 
@@ -134,6 +138,10 @@ def _take_step(count: int, record: NDArray[np.void], snapshot: NDArray[Any], *ot
     stack, weights = Stack._make([*others[:single], others[single:count]]), others[count:-1]
     tally = Tally.from_record(record)
     return _Taken(*basis.take_step(stack, snapshot, weights[0] if weights else None, tally, others[-1]))
+
+
+def _kept_snapshot(age: int, taken: _Taken) -> Any:
+    return taken.stack.snapshots[age]
 
 
 def _next_record(forget: float, record: NDArray[np.void], overlaps: NDArray[Any]) -> NDArray[np.void]:
