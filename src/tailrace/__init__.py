@@ -14,13 +14,16 @@ if TYPE_CHECKING:
     from tailrace.analyses.derivatives import derivative as derivative
     from tailrace.analyses.pca import incremental_pca as incremental_pca
     from tailrace.bridge import Bridge as Bridge
+    from tailrace.client import Capture as Capture
     from tailrace.client import Client as Client
     from tailrace.client import Job as Job
     from tailrace.client import Result as Result
+    from tailrace.errors import CaptureLost as CaptureLost
     from tailrace.errors import ClusterError as ClusterError
     from tailrace.errors import JobRefused as JobRefused
     from tailrace.errors import ResultsMissed as ResultsMissed
     from tailrace.graph import VirtualArray as VirtualArray
+    from tailrace.graph import capture as capture
     from tailrace.graph import chunk_starts as chunk_starts
     from tailrace.graph import map_chunks as map_chunks
     from tailrace.graph import reduce_chunks as reduce_chunks
@@ -46,6 +49,9 @@ _MODULES = {
     "VirtualArray": "graph",
     "scan": "graph",
     "steer": "graph",
+    "capture": "graph",
+    "Capture": "client",
+    "CaptureLost": "errors",
     "chunk_starts": "graph",
     "map_chunks": "graph",
     "reduce_chunks": "graph",

@@ -9,6 +9,10 @@ class JobRefused(ClusterError):
     """The cluster will not run a job. The message has the cause and the way out."""
 
 
+class CaptureLost(ClusterError):
+    """The cluster no longer has a capture. The message says why."""
+
+
 class ResultsMissed(ClusterError):
     """A reader fell behind the retained results. Reading on continues after `steps`."""
 

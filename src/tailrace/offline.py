@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from tailrace.client import Result
+from tailrace.client.captures import HeldFrames
 from tailrace.executor.runner import Runner
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
 from tailrace.protocol import tasks
@@ -154,6 +155,7 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         runner.receive(arrived, payload)
     state: dict[int, bytes] = dict.fromkeys(spec.state_bytes, b"")
     earlier: list[int] = []
+    held = spec.frames and HeldFrames(spec.frames)
     for step in spec.steps.between(0, len(recording.times)):
         time = float(recording.times[step])
         runner.receive(tasks.Retain(step, earlier))
@@ -169,5 +171,9 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         outcome, value = next((each, load) for each, load in emitted if isinstance(each, tasks.Outcome))
         if outcome.status != "failed":
             state = {each.home: bytes(load) for each, load in emitted if isinstance(each, tasks.Carried)}
-        yield Result(step, time, outcome.status, pickle.loads(value) if value else None, outcome.reason)
+        published = pickle.loads(value) if value else None
+        if held and outcome.status == "ok":
+            framed = [(each, bytes(load)) for each, load in emitted if isinstance(each, tasks.Framed)]
+            published = held.add(step, bool(published), framed)
+        yield Result(step, time, outcome.status, published, outcome.reason)
         earlier = [step, *earlier][: spec.depth]

@@ -2,13 +2,17 @@
 
 import random
 
+import numpy as np
 import pytest
 
 import tailrace
+from tailrace.client.captures import place
 from tailrace.graph import compile_job, source
 from tailrace.protocol import arrays, steering
 from tailrace.protocol import messages as m
-from tailrace.protocol.machine import SCHEDULER
+from tailrace.protocol.machine import SCHEDULER, TICK_S
+from tailrace.protocol.placement import PEEK_PRIORITY
+from tailrace.scheduler.peeks import HOLD_TICKS
 from tests.simulated import users
 from tests.simulated.scenario import Cluster, Faults
 from tests.simulated.users import Simulation, Submitter
@@ -92,3 +96,65 @@ def test_rank_0_is_steered_by_published_values_alone_in_their_order(seed):
     assert order == sorted(order)
     assert {values["dt"] for values in seen} == {0.25}
     assert seen[-1]["salted"] == run.results[-1].value
+
+
+def whole_step(step):
+    return np.concatenate([np.full(users.length(rank), users.cell(rank, step)) for rank in range(SIZE)])
+
+
+def frames_held(run):
+    """By step and home: the copies of each frame."""
+    held = {}
+    for node in run.cluster.live_workers():
+        for key, item in node.machine._replicas.items.items():
+            if key.kind is m.Kind.FRAME:
+                held.setdefault((key.step, key.home), []).append(item)
+    return held
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_the_workers_end_up_with_two_copies_of_each_capture_and_nothing_else(seed):
+    period = [2, 5, 9][seed % 3]  # The captures overlap, touch, or lie apart.
+    run = Run(seed, {"event": tailrace.capture(X + 1, when=(2 * X.time) % period < 1, before=2, after=2)})
+    run.suffer()
+    run.flow(20)
+    if seed % 2:
+        run.ask("canceller", users.Canceller(run.world, JOB, None))
+    run.simulation.last_step = run.simulation.position + 2
+    assert run.world.run(200, lambda: run.reader.done and all(run.simulation.closed))
+    run.suffer(2)
+    run.world.run(2)
+
+    used = [got.step for got in run.results]
+    assert {got.status for got in run.reader.reading.results} <= {"ok", "skipped"}
+    rises = [n for n, step in enumerate(used) if step % period == 0 and (n == 0 or used[n - 1] % period)]
+    expected = [(used[n], tuple(used[max(0, n - 2) : n + 3])) for n in rises]
+    events = run.cluster.scheduler.machine.placement.lanes()[JOB].resume.shelf.events
+    assert [(event.step, event.steps) for event in events] == expected[-16:]
+    assert sum("dropped" in got.reason for got in run.results) == len(expected[:-16])
+
+    held, steps = frames_held(run), sorted({step for event in events for step in event.steps})
+    assert held.keys() == {(step, rank) for step in steps for rank in range(SIZE)}
+    assert {len(copies) for copies in held.values()} == {2}
+    for which in (0, 1):
+        values = np.zeros((len(steps), X.shape[1]), np.int64)
+        for (step, _), copies in held.items():
+            place(values, steps, step, step / 2, copies[which].copy.parts, copies[which].payload)
+        np.testing.assert_array_equal(values, [whole_step(step) + 1 for step in steps])
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_peek_that_nobody_holds_leaves_nothing_behind_whatever_fails_meanwhile(seed):
+    run = Run(seed, {"total": X.sum(axis=1)})
+    spec = compile_job("", {"peek": tailrace.capture(X, when=X.time >= 0)}, None)
+    run.ask("peeker", Submitter(run.world, 200, spec, PEEK_PRIORITY))
+    assert run.world.run(HOLD_TICKS * TICK_S - 0.5, lambda: frames_held(run))
+    run.world.run(run.rng.uniform(0, 3))
+    run.suffer(2)
+    run.world.run(2 * HOLD_TICKS * TICK_S)
+    assert [job.id for job in run.cluster.scheduler.machine.placement.jobs] == [JOB]
+    for store in (node.machine for node in run.cluster.live_workers()):
+        assert {key.lane for key in (*store._replicas.items, *store._replicas.results)} <= {0, JOB}
+        assert store.feeders.keys() <= {JOB}
+    run.flow(3)
+    assert all(got.value == users.total(SIZE, got.step) for got in run.results)

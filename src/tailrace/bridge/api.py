@@ -214,6 +214,7 @@ class Bridge:
         if starved:  # How late this alarm rings shows whether the next put needs a turn too.
             shell.hand_on(MIN_QUIET_S)
         stall_s = perf_counter() - began
+        self._steering.note_put(began + stall_s)
         self._worst_stall_s = max(self._worst_stall_s, stall_s)
         if copied:  # Under overload, the skipped steps would hide what the others cost.
             machine.stall_s = stall_s

@@ -13,17 +13,20 @@ TURN_S = 0.009
 class Steering:
     def __init__(self, shell: RankShell) -> None:
         self._shell = shell
-        self._asked_at, self._asked_tick = perf_counter(), 0
+        self._caught_up_at = 0.0
+
+    def note_put(self, now: float) -> None:
+        """A put gives the background thread a turn if it needs one."""
+        self._caught_up_at = now
 
     def latest(self) -> dict[str, SteeringValue]:
         shell, machine, now = self._shell, self._shell.machine, perf_counter()
         if machine.join.rank != 0:
             return {}
-        missed_ticks = (now - self._asked_at) / TICK_S - (machine.ticks - self._asked_tick)
-        if missed_ticks > 1 and not machine.closing:
-            # The solver has held the GIL, so the latest values may be lying unread in the socket.
+        if now - self._caught_up_at > TICK_S and not machine.closing:
+            # If the solver has held the GIL, the latest values are lying unread in the socket.
+            self._caught_up_at = now
             shell.take_turn(0, TURN_S)
-        self._asked_at, self._asked_tick = now, machine.ticks
         enrolment = machine.enrolment
         values = enrolment.notice.steering if enrolment else {}
         return {name: numbers.decode() for name, numbers in values.items()}

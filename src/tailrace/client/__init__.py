@@ -1,6 +1,7 @@
 """The analyst's side."""
 
+from tailrace.client.captures import Capture
 from tailrace.client.client import Client
 from tailrace.client.job import Job, Result, Results
 
-__all__ = ["Client", "Job", "Result", "Results"]
+__all__ = ["Capture", "Client", "Job", "Result", "Results"]

@@ -4,11 +4,12 @@ import secrets
 import time
 from collections.abc import Mapping
 from operator import index
-from typing import TYPE_CHECKING, Self
+from typing import TYPE_CHECKING, Any, Self
 
 from numpy.typing import ArrayLike
 
-from tailrace.client import submission
+from tailrace.client import peeks, submission
+from tailrace.client.captures import require_memory
 from tailrace.client.directory import Directory
 from tailrace.client.job import Job
 from tailrace.client.survey import Survey
@@ -18,8 +19,9 @@ from tailrace.net.waiting import Waiting
 from tailrace.protocol import documents, fragments, steering
 from tailrace.protocol import messages as m
 from tailrace.protocol.arrays import check_name
+from tailrace.protocol.jobs import JobSpec
 from tailrace.protocol.machine import TICK_S
-from tailrace.protocol.placement import Placement
+from tailrace.protocol.placement import PEEK_PRIORITY, Placement
 from tailrace.protocol.status import SchedulerStatistics, Status
 
 if TYPE_CHECKING:
@@ -80,18 +82,26 @@ class Client:
             raise ValueError(f"priority must lie between -2**31 and 2**31, not {priority}")
         if replace and name is None:
             raise ValueError("replace=True needs the name of the job to replace")
-        job_id = secrets.randbits(60) + 1
+        job_id = _new_id()
         name = f"job-{job_id % 16**6:06x}" if name is None else str(name)
         check_name(name, "a job's name")
         spec = compile_job(name, analyses, None if deadline is None else float(deadline))
         for analysis in spec.analyses:
             check_name(analysis.name, "an analysis' name")
-        directory, request = self._directory, m.Submit(job_id, index(priority), bool(replace))
-        spec, apart = fragments.split(spec)
-        answer = loops.call(submission.submit(directory, request, documents.pack(spec), apart))
-        if answer.refusal:
-            raise JobRefused(f"job {name!r} is refused: {answer.refusal}")
-        return Job(directory, next(job for job in self._placement().jobs if job.id == job_id))
+        return self._start(m.Submit(job_id, index(priority), bool(replace)), spec)
+
+    def peek(self, x: "VirtualArray", timeout: float | None = None) -> Any:
+        """The value of `x` at the next step that has room for it beside every job."""
+        from tailrace.graph import VirtualArray, compile_job, reactions
+
+        if not isinstance(x, VirtualArray):
+            raise TypeError(f"peek takes a virtual array, such as phi[..., 0], not a {type(x).__name__}")
+        if not x.opaque:
+            require_memory(x.expression.nbytes, "one step of this", "peek at a slice, such as x[:, ::4, ::4]")
+        request = m.Submit(job_id := _new_id(), PEEK_PRIORITY)
+        spec = compile_job(f"peek-{job_id % 16**8:08x}", {"peek": reactions.one_look(x)}, None)
+        with peeks.holding(self._directory, job_id):
+            return peeks.first_value(self._start(request, spec), timeout)
 
     def job(self, name: str) -> Job:
         """The latest job of that name, running or not."""
@@ -101,7 +111,7 @@ class Client:
         return jobs[name]
 
     def jobs(self) -> list[Job]:
-        return [Job(self._directory, job) for job in self._placement().jobs]
+        return [Job(self._directory, job) for job in self._placement().jobs if not job.is_peek]
 
     def steer(self, name: str, value: ArrayLike) -> None:
         """Sets `bridge.steering()[name]` for this run. Returns once it is on its way to rank 0."""
@@ -137,6 +147,13 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    def _start(self, request: m.Submit, spec: JobSpec) -> Job:
+        spec, apart = fragments.split(spec)
+        answer = loops.call(submission.submit(self._directory, request, documents.pack(spec), apart))
+        if answer.refusal:
+            raise JobRefused(f"job {spec.name!r} is refused: {answer.refusal}")
+        return Job(self._directory, next(job for job in self._placement().jobs if job.id == request.job))
+
     def _placement(self) -> Placement:
         """A scheduler that has just started knows of no job until its workers have reported."""
         deadline, waiting = time.monotonic() + self._directory.timeout_s, Waiting()
@@ -146,3 +163,7 @@ class Client:
             waiting.note(overview.waiting_for)
             time.sleep(TICK_S)
         return self._directory.placement
+
+
+def _new_id() -> int:
+    return secrets.randbits(60) + 1

@@ -9,12 +9,15 @@ from functools import cached_property
 from typing import TYPE_CHECKING, Any, Self
 
 from tailrace.client import tables
+from tailrace.client.captures import Capture
 from tailrace.client.directory import Directory
 from tailrace.client.poller import Poller
+from tailrace.client.shelves import RemoteShelf
 from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.net import loops
 from tailrace.net.waiting import logger
 from tailrace.protocol import messages as m
+from tailrace.protocol.captures import Frames
 from tailrace.protocol.jobs import FOREVER, JobSpec, ResultStatus
 from tailrace.protocol.labels import Labels
 from tailrace.protocol.machine import Payload
@@ -73,6 +76,19 @@ class Job:
         """
         lane = self._entry.lanes[self._place(analysis)]
         return Results(self, lane, start or 0, Poller(self._directory, lane, timeout, self._explain_end))
+
+    def captures(self) -> dict[str, list[Capture]]:
+        """For each analysis that captures: those that the cluster holds now, oldest first."""
+        shelves = {lane.name: self.shelf(lane) for lane in self._entry.lanes if lane.room}
+        return {name: [Capture(event, shelf) for event in shelf.events()] for name, shelf in shelves.items()}
+
+    def shelf(self, lane: Lane) -> RemoteShelf:
+        def find_frames() -> Frames:
+            frames = self.spec.analyses[self._entry.lanes.index(lane)].frames
+            assert frames
+            return frames
+
+        return RemoteShelf(self._directory, lane, find_frames)
 
     def cancel(self) -> int | None:
         """Ends the job. What it has published stays readable.
@@ -166,6 +182,9 @@ class Results:
         except Exception:  # A value that cannot be loaded here must not bar the way to later ones.
             self._step = steps[0] + 1
             raise
+        if record.head.shelf and record.status == "ok":
+            event = record.head.shelf.event_at(steps[0])
+            loaded = event and Capture(event, self._job.shelf(self._lane))
         result = Result(steps[0], record.time, record.status, loaded, record.reason, self._job.run)
         self._step = steps[0] + 1
         return result

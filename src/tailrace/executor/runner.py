@@ -14,8 +14,8 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from tailrace.executor import failures, nested, parcels, pieces, program
-from tailrace.executor.program import ABSENT, ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS
+from tailrace.executor import failures, frames, nested, parcels, pieces, program
+from tailrace.executor.program import ABSENT, ALWAYS, CALL, FRAME, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS
 from tailrace.protocol import steering
 from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES, Part
 from tailrace.protocol.machine import Payload
@@ -25,6 +25,7 @@ from tailrace.protocol.tasks import (
     Carried,
     Carry,
     Finished,
+    Framed,
     Input,
     Load,
     Loaded,
@@ -177,7 +178,7 @@ class Runner:
                 self._users[number].append(task)
                 if number in tasks and tasks[number].kind == PIECE:
                     task.nbytes += tasks[number].nbytes
-            external = task.kind not in (CALL, ALWAYS, STEPS, PUBLISH)
+            external = task.kind not in (CALL, ALWAYS, STEPS, PUBLISH, FRAME)
             self._missing[task.number] = len(task.inputs) + external
             if external:
                 self._external.append(task)
@@ -318,6 +319,8 @@ class Runner:
         """Runs a task that takes something from the store, or gives something to it."""
         if task.kind == PUBLISH:
             return self._publish(step, ABSENT if absent else inputs[0], *task.details)
+        if task.kind == FRAME:
+            return ABSENT if absent else self._frame(step, task, *inputs)
         if task.kind == STEPS:
             return step.number, *(step.window or ())
         arrival = self._needs(step, task)
@@ -347,6 +350,11 @@ class Runner:
         if step.number > self._last_state.get(task.home, (-1,))[0]:
             self._last_state[task.home] = step.number, carried
         return self._emit(Carried(self._load.epoch, step.number, task.home), carried)
+
+    def _frame(self, step: _Step, task: _Task, time: float, *chunks: Any) -> None:
+        dtype, places = task.details
+        parts, payload = frames.pack(dtype, places, chunks)
+        self._emit(Framed(self._load.epoch, step.number, task.home, float(time), parts), payload)
 
     def _publish(self, step: _Step, value: Any, as_numbers: bool) -> None:
         if value is ABSENT:

@@ -7,13 +7,14 @@ from tailrace.graph.compiler import compile_job
 from tailrace.graph.contract import Contract
 from tailrace.graph.foreign import without_copies
 from tailrace.graph.origins import Origin
-from tailrace.graph.reactions import Analysis, steer
+from tailrace.graph.reactions import Analysis, capture, steer
 
 __all__ = [
     "Analysis",
     "Contract",
     "Origin",
     "VirtualArray",
+    "capture",
     "chunk_starts",
     "compile_job",
     "functions",

@@ -15,6 +15,7 @@ from tailrace.graph import foreign, history
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, View
 from tailrace.graph.fields import JOIN_BYTES, MOST_STAGES
+from tailrace.graph.framing import Framing
 from tailrace.graph.lowering import gather
 from tailrace.graph.reactions import Analysis, Reaction
 from tailrace.graph.tasks import ANYWHERE, Graph, Task, without_collecting
@@ -59,16 +60,21 @@ def _compile(name: str, reaction: Reaction, dtypes: dict[str, str]) -> AnalysisS
     nbytes = sum(x.nbytes for x in expressions)
     if nbytes > MAX_RESULT_BYTES:
         raise ValueError(f"analysis {name!r}: {program.too_large(nbytes)}")
-    steps, warmup = array.timeline.steps, together(x.warmup for x in expressions)
-    graph = Graph(steps.stride, max((x.read_bytes for x in expressions), default=0))
-    graph.leased_lag = history.longest_leased_lag(graph, expressions)
+    computed = [*expressions, reaction.capturing.array.expression] if reaction.capturing else expressions
+    steps, warmup = array.timeline.steps, together(x.warmup for x in computed)
+    graph = Graph(steps.stride, max((x.read_bytes for x in computed), default=0))
+    graph.leased_lag = history.longest_leased_lag(graph, computed)
     with _room_to_recurse():
         values = [gather(graph, _published(x), tuple(map(range, x.shape)), 0, KEEPER) for x in expressions]
         result = graph.add(CALL, (nested.fill, skeleton), values, 0, KEEPER)
+        framing = reaction.capturing and Framing(graph, reaction.capturing)
         gates = history.gates(graph, warmup)
         saved = graph.narrow(kernels.nothing, _save_state(graph), 0)
     graph.end_trees_at_keeper()
-    tasks = graph.needed_by(graph.add(PUBLISH, (reaction.acts,), [result, *gates, *saved], 0, KEEPER))
+    frames, framed = framing.finish() if framing else (None, [])
+    tasks = graph.needed_by(
+        graph.add(PUBLISH, (reaction.acts,), [result, *gates, *saved, *framed], 0, KEEPER)
+    )
     dtypes.update(task.details[:2] for task in tasks if task.kind == PIECE)
     records = _records(tasks)
     pickled = foreign.sent(program.dump, records, f"analysis {name!r}")
@@ -86,6 +92,7 @@ def _compile(name: str, reaction: Reaction, dtypes: dict[str, str]) -> AnalysisS
         array.published_labels(),
         _origin(array),
         steers=reaction.steers,
+        frames=frames,
     )
 
 

@@ -1,10 +1,22 @@
 """Analyses that do more than publish a value."""
 
 from dataclasses import dataclass
-from typing import TypeAlias
+from numbers import Integral
+from typing import NamedTuple, TypeAlias
 
-from tailrace.graph.array import VirtualArray
+import numpy as np
+
+from tailrace.graph.array import VirtualArray, common_timeline
+from tailrace.graph.history import Ticks
+from tailrace.graph.tasks import SMALL_BYTES
 from tailrace.protocol import steering
+from tailrace.protocol.captures import MAX_STEPS
+
+
+class Capturing(NamedTuple):
+    array: VirtualArray
+    before: int
+    after: int
 
 
 @dataclass(frozen=True, eq=False)
@@ -15,10 +27,12 @@ class Reaction:
     """Its value at each step is published, and is also given to the store as plain numbers."""
     steers: str = ""
     """The name under which the simulation gets that value."""
+    capturing: Capturing | None = None
+    """What the workers keep whenever that value turns true."""
 
     @property
     def acts(self) -> bool:
-        return bool(self.steers)
+        return bool(self.steers or self.capturing)
 
 
 Analysis: TypeAlias = VirtualArray | Reaction
@@ -31,6 +45,43 @@ def steer(name: str, x: VirtualArray) -> Reaction:
     if not x.opaque:
         steering.check_size(x.expression.shape, x.dtype)
     return Reaction(x, steers=name)
+
+
+def capture(x: VirtualArray, when: VirtualArray, before: int = 0, after: int = 0) -> Reaction:
+    """An analysis whose value is None, or a `Capture` of `x` at each step where `when` turns true.
+
+    The capture has that step, and as many of the analysis' steps as given `before` and `after` it.
+    """
+    _require_numbers(x, "capture", "build it from client.array(name)")
+    _require_numbers(when, "capture's `when`", 'pass a condition such as tailrace.alert(x, above=1)["fired"]')
+    for name, steps in ("before", before), ("after", after):
+        if not isinstance(steps, Integral) or isinstance(steps, bool) or steps < 0:
+            raise ValueError(f"`{name}` must be a whole number of steps, 0 or more, not {steps!r}")
+    if before + 1 + after > MAX_STEPS:
+        raise ValueError(f"a capture has {MAX_STEPS:,} steps at most: thin both arrays, as in x[::2]")
+    if when.opaque:
+        when = when.apply(_as_flag, shape=(), dtype=bool)
+    if when.expression.shape or when.dtype != bool:
+        raise TypeError(
+            f"`when` must be one boolean for each step, but is {when.dtype} of the shape {when.shape}: "
+            "write a condition such as (x > 1).any(axis=(1, 2))"
+        )
+    x.expression  # noqa: B018 (It raises for a Python object, which has no chunks.)
+    when = when.altered(timeline=common_timeline([x, when]))
+    return Reaction(when.derive(when.step), capturing=Capturing(x, int(before), int(after)))
+
+
+def one_look(x: VirtualArray) -> Analysis:
+    """The analysis behind a peek. A large array is captured, so that it is never gathered on one worker."""
+    if x.opaque or x.expression.nbytes <= SMALL_BYTES:
+        return x
+    return capture(x, when=x.derive(Ticks([x.expression]).view()))
+
+
+def _as_flag(value: object) -> object:
+    if np.asarray(value).dtype != bool:
+        raise TypeError(f"`when` must be true or false, not {value!r:.80}: compare it with a level")
+    return value
 
 
 def _require_numbers(x: VirtualArray, taker: str, otherwise: str) -> None:

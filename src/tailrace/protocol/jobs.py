@@ -7,6 +7,7 @@ from typing import Literal, TypeAlias
 from msgspec import Struct, msgpack
 
 from tailrace.protocol.boxes import Box
+from tailrace.protocol.captures import Frames
 from tailrace.protocol.labels import Labels
 
 FOREVER = sys.maxsize
@@ -95,6 +96,8 @@ class AnalysisSpec(Struct, frozen=True):
     """For each axis of a published slice: the simulation array's axis, and the `range` of indices on it."""
     steers: str = ""
     """The name under which its latest value goes to the simulation, if it does."""
+    frames: Frames | None = None
+    """What it captures whenever its value turns true, if it does."""
     manifest: Manifest | None = None
     """If there is one, `program` is empty."""
 

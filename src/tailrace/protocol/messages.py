@@ -38,6 +38,8 @@ class Kind(IntEnum):
     """A rank is known to be dead, or was given up."""
     PROGRAM = 6
     """A fragment of a large program, whose number is `step`."""
+    FRAME = 7
+    """A home's part of a captured array, for one step."""
 
 
 class Key(Struct, frozen=True, order=True, array_like=True, gc=False):
@@ -256,11 +258,12 @@ class Routed(Message):
 
 
 class Saved(Message):
-    """To the keeper: a home's state after the step is on two workers."""
+    """To the keeper: a home's state after the step is on two workers, or its frame of the step."""
 
     lane: int
     step: int
     home: int
+    frame: bool = False
 
 
 class Ended(Message):
@@ -396,6 +399,13 @@ class Cancel(Message):
     job: int
 
 
+class Hold(Message):
+    """Keeps a peek's job for a few more seconds. Without `keep`, it is answered once the job is forgotten."""
+
+    job: int
+    keep: bool
+
+
 class Steer(Message):
     """A steering value by hand. It is answered once rank 0's primary has it."""
 
@@ -462,6 +472,23 @@ class Uploaded(Message):
     """None from a worker that is not the lane's keeper at the moment."""
 
 
+class Take(Message):
+    """Asks for an item's payload from `offset` on."""
+
+    key: Key
+    offset: Annotated[int, Meta(ge=0)] = 0
+
+
+class Slice(Message):
+    """Answers `Take` at once. Payload: the next part of the item's own."""
+
+    copy: Copy | None
+    """None if the worker does not have the item."""
+    size_bytes: int = 0
+    complete_in: int = 0
+    """The worker's epoch, if every copy that still exists is in its place."""
+
+
 class Probe(Message):
     pass
 
@@ -503,7 +530,7 @@ Wire: TypeAlias = (
     | Attach | Detach | Route | Assignment | Complaint | Standing | Notice | Secure | Secured
     | Hello | Sightings | Routed | Saved | Ended | Turn | Ledger | Tally
     | Enlist | Seal | Report | Install | Amend | Accuse | Unreachable | Unfit | Drained | Fetch | Fetched
-    | Describe | Overview | Count | Counted | Submit | Cancel | Steer | GiveUp | Answer
-    | Poll | Records | Upload | Uploaded | Probe | Vitals
+    | Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Answer
+    | Poll | Records | Take | Slice | Upload | Uploaded | Probe | Vitals
     | tasks.Input | tasks.Output
 )  # fmt: skip

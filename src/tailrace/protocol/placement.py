@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from tailrace.protocol import pythons
+from tailrace.protocol.captures import Room, Shelf
 from tailrace.protocol.jobs import KEEPER, Steps
 
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
@@ -34,6 +35,8 @@ class Member(Struct, frozen=True):
         return f"{self.machine}:{self.address.rpartition(':')[2]}"
 
 
+PEEK_PRIORITY = -(1 << 31)
+"""It lies below every priority that an analyst can give a job."""
 FORFEIT = -1
 """The base of an analysis whose state must not be built on. No worker holds it."""
 
@@ -43,6 +46,8 @@ class Head(Struct, frozen=True, array_like=True):
 
     step: int = 0
     base: int | None = None
+    shelf: Shelf | None = None
+    """Its captures, if it makes any."""
 
 
 class Lane(Struct, frozen=True):
@@ -67,6 +72,8 @@ class Lane(Struct, frozen=True):
     """How many of its steps in a row it needs for a value."""
     error: str = ""
     """Why no worker can load its program any more, so that its steps fail."""
+    room: Room | None = None
+    """For its captures, if it makes any."""
 
 
 class JobEntry(Struct, frozen=True):
@@ -88,6 +95,11 @@ class JobEntry(Struct, frozen=True):
     @property
     def is_over(self) -> bool:
         return self.state in ("finished", "cancelled")
+
+    @property
+    def is_peek(self) -> bool:
+        """Whether it serves one call of a client, and is forgotten after that."""
+        return self.priority == PEEK_PRIORITY
 
     @property
     def document(self) -> str:
@@ -150,6 +162,13 @@ class Placement(Struct, frozen=True):
             assert lane is not None
             return lane.keepers
         return self.pair(self.primaries[home])
+
+    def frame_holders(self, home: int, lane: Lane) -> list[int]:
+        """Captures outlive their run. If a later one has another size, they are dealt out to the workers."""
+        if home == KEEPER or (lane.room and lane.room.ranks == len(self.primaries)):
+            return self.holders(home, lane)
+        working = [worker for worker, weight in enumerate(self.weights) if weight > 0]
+        return self.pair(working[home % len(working)] if working else home % len(self.members))
 
     def pair(self, worker: int) -> list[int]:
         return list(dict.fromkeys((worker, self.standbys[worker])))

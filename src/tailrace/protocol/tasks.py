@@ -88,6 +88,16 @@ class Carried(Message):
     home: int
 
 
+class Framed(Message):
+    """Payload: a home's frame of a captured array. Each such home emits one before the step can be "ok"."""
+
+    epoch: int
+    step: int
+    home: int
+    time: float
+    parts: list[Part]
+
+
 class Outcome(Message):
     """How a step ended. Any executor may report a failure; the rest come from the KEEPER's.
 
@@ -110,4 +120,4 @@ class Finished(Message):
 
 
 Input: TypeAlias = Load | Begin | Arrived | Stamped | Carry | Retain | Value
-Output: TypeAlias = Loaded | Value | Carried | Outcome | Finished
+Output: TypeAlias = Loaded | Value | Carried | Framed | Outcome | Finished

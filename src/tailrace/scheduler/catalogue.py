@@ -1,6 +1,6 @@
 """The run and its jobs: taking jobs on, ending them, and the placement that they call for."""
 
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 from math import prod
 from typing import Literal
 
@@ -8,15 +8,16 @@ import numpy as np
 from msgspec.structs import replace
 
 from tailrace.protocol import documents, steering
+from tailrace.protocol.captures import Room
 from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import FOREVER, JobSpec
 from tailrace.protocol.ledger import Ledger, Notice
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.messages import Report, Submit
-from tailrace.protocol.placement import Head, JobEntry, Lane, Member, Placement
-from tailrace.scheduler import budget, placing, recovery, vetting
+from tailrace.protocol.placement import PEEK_PRIORITY, Head, JobEntry, Lane, Member, Placement
+from tailrace.scheduler import budget, placing, quotas, recovery, vetting
 from tailrace.scheduler.admission import Admission
-from tailrace.scheduler.demand import Claim, Demand
+from tailrace.scheduler.demand import Bytes, Claim
 
 RETAINED_JOBS = 32
 RETAINED_FENCES = 16
@@ -38,7 +39,8 @@ class Catalogue:
         self._specs: dict[int, JobSpec] = {}
         """Of the running jobs."""
         self._barred: Mapping[str, Set[int]] = {}
-        self._latest_demand: Demand | None = None
+        self._latest_demand: quotas.DemandWithCaptures | None = None
+        self._quotas = quotas.Quotas()
 
     @property
     def ended(self) -> bool:
@@ -92,8 +94,7 @@ class Catalogue:
         if refusal := self.why_not_steer([each.steers for each in spec.analyses]):
             return refusal
         claims = [Claim(lane, request.priority, each) for lane, each in zip(ids, spec.analyses, strict=True)]
-        demand = self._demand(claims)
-        plan = budget.plan(placing.arrange(placement, placement.members, demand, self._barred), demand)
+        rooms, plan = self._make_room(claims, placement)
         if plan.shortfall:
             return ("together with the running jobs, " if self._specs else "") + plan.shortfall
         first = self.admission.first_step_within(plan)
@@ -107,6 +108,7 @@ class Catalogue:
                 each.depth,
                 fences=[(placement.epoch, 0)],
                 stretch=each.stretch,
+                room=rooms.get(lane),
             )
             for lane, _, each in claims
         ]
@@ -143,8 +145,9 @@ class Catalogue:
             self.jobs[job_id] = replace(self.jobs[job_id], state="cancelling", revision=self.revision)
 
     def discard(self, job_id: int) -> None:
-        """Forgets a job that has not started."""
-        del self.jobs[job_id], self._specs[job_id]
+        """Forgets a job that has not started, or is over."""
+        del self.jobs[job_id]
+        self._specs.pop(job_id, None)
         self.revision += 1
 
     def end_jobs(self) -> None:
@@ -175,7 +178,8 @@ class Catalogue:
 
     def needs_new_epoch(self, placement: Placement) -> bool:
         """Whether a new job makes it worth moving ranks, which an amendment cannot do."""
-        if self._specs.keys() <= {job.id for job in placement.jobs}:
+        new = [self.jobs[job_id] for job_id in self._specs.keys() - {job.id for job in placement.jobs}]
+        if not new or (self.admission.ledger.tracks and all(job.is_peek for job in new)):
             return False
         demand = self._demand()
         better = placing.arrange(placement, placement.members, demand, self._barred)
@@ -240,11 +244,14 @@ class Catalogue:
 
     def _with_jobs(self, placement: Placement, moved: Sequence[int | None]) -> Placement:
         """Gives each lane its keepers. `moved` has the new place of each worker that the lanes name."""
-        for job_id in [job.id for job in self.jobs.values() if job.is_over][:-RETAINED_JOBS]:
+        for job_id in [job.id for job in self.jobs.values() if job.is_over and not job.is_peek][
+            :-RETAINED_JOBS
+        ]:
             del self.jobs[job_id]
         lanes = [lane for job in self.jobs.values() for lane in job.lanes]
         keepers = iter(placing.keepers([[moved[k] for k in lane.keepers] for lane in lanes], placement))
         at_once = budget.steps_at_once(placement, self._demand()) if self._specs else {}
+        at_once |= {n.id: min(n.room.at_once, at_once.get(n.id, 1)) for n in lanes if n.room}
         for job in list(self.jobs.values()):
             placed = [
                 replace(lane, keepers=placement.pair(next(keepers)), at_once=at_once.get(lane.id, 1))
@@ -258,7 +265,33 @@ class Catalogue:
         self.documents = {name: self.documents[name] for name in placement.documents()}
         return placement
 
-    def _demand(self, more: Sequence[Claim] = ()) -> Demand:
+    def _make_room(
+        self, claims: Sequence[Claim], placement: Placement
+    ) -> tuple[dict[int, Room], budget.Budget]:
+        """The budget with a new job's lanes, and their room for captures. Older captures may have to go."""
+        assert self.run
+        run, demand, is_peek = self.run, self._demand(claims), claims[0].priority == PEEK_PRIORITY
+        # A peek moves no rank while other jobs run.
+        if not (is_peek and self.admission.ledger.tracks):
+            placement = placing.arrange(placement, placement.members, demand, self._barred)
+
+        def grant(jobs: Iterable[JobEntry]) -> tuple[dict[int, Room], budget.Budget]:
+            reserved = self._quotas.reserved(run, jobs, self.documents)
+
+            def plan_with(more: Bytes) -> budget.Budget:
+                demand.captured = reserved + more
+                return budget.plan(placement, demand)
+
+            return quotas.grant(claims, run, plan_with)
+
+        granted = grant(self.jobs.values())
+        for job in [] if is_peek else list(quotas.emptied(self.jobs.values())):
+            if quotas.is_cramped(granted[1], ideal=grant(self.unfinished())[1]):
+                self.jobs[job.id], self.revision = job, self.revision + 1
+                granted = grant(self.jobs.values())
+        return granted
+
+    def _demand(self, more: Sequence[Claim] = ()) -> quotas.DemandWithCaptures:
         """Remembered, because a failover should not wait for thousands of sums."""
         assert self.run
         claims = [
@@ -268,5 +301,6 @@ class Catalogue:
         ]
         claims, latest = [*claims, *more], self._latest_demand
         if latest is None or latest.run is not self.run or not latest.is_of(claims):
-            latest = self._latest_demand = Demand(self.run, claims, latest)
+            latest = self._latest_demand = quotas.DemandWithCaptures(self.run, claims, latest)
+        latest.captured = self._quotas.reserved(self.run, self.jobs.values(), self.documents)
         return latest

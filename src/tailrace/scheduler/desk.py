@@ -8,15 +8,17 @@ from tailrace.protocol.placement import JobEntry, Placement
 from tailrace.protocol.tally import Tally
 from tailrace.scheduler import steering
 from tailrace.scheduler.catalogue import Catalogue
+from tailrace.scheduler.peeks import Peeks
 
 REMEMBERED_REFUSALS = 64
 
-Request: TypeAlias = m.Submit | m.Cancel | m.Steer
+Request: TypeAlias = m.Submit | m.Cancel | m.Hold | m.Steer
 
 
 class Desk:
     def __init__(self, machine: Machine, catalogue: Catalogue) -> None:
         self._machine, self._catalogue = machine, catalogue
+        self._peeks = Peeks(machine, catalogue)
         self._requests: dict[Link, tuple[Request, Payload]] = {}
         self._steered: dict[Link, tuple[int, int]] = {}
         """For each steering request: the epoch and the serial of the first ledger that has its value."""
@@ -26,6 +28,8 @@ class Desk:
     def enter(self, link: Link, request: Request, payload: Payload) -> None:
         self.leave(link)
         self._requests[link] = (request, payload)
+        if isinstance(request, m.Hold):
+            self._peeks.hold(request)
 
     def leave(self, link: Link) -> None:
         """A job whose analyst has gone before its program was uploaded would never start."""
@@ -44,12 +48,16 @@ class Desk:
         self._refusals = dict([*self._refusals.items(), (job.id, reason)][-REMEMBERED_REFUSALS:])
 
     def serve(self, placement: Placement) -> None:
+        self._peeks.sweep()
         for link, (request, packed) in list(self._requests.items()):
             match request:
                 case m.Submit():
                     answer = self._submit(request, packed, placement)
                 case m.Cancel():
                     answer = self._cancel(request)
+                case m.Hold(job, keep):
+                    entry = self._catalogue.jobs.get(job)
+                    answer = None if entry and entry.is_peek and not keep else m.Answer()
                 case m.Steer():
                     answer = self._steer(link, request)
             if answer:

@@ -194,7 +194,7 @@ class Scheduler(Machine):
                 )
             case m.Fetch():
                 self.send(link, m.Fetched(message.name), self.catalogue.documents.get(message.name, b""))
-            case m.Submit() | m.Cancel() | m.Steer():
+            case m.Submit() | m.Cancel() | m.Hold() | m.Steer():
                 self._desk.enter(link, message, payload)
             case m.GiveUp():
                 self.send(link, m.Answer(self._give_up(message.worker)))

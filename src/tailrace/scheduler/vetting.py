@@ -6,6 +6,7 @@ import msgspec
 
 from tailrace.protocol import documents
 from tailrace.protocol.arrays import Layout
+from tailrace.protocol.captures import MAX_STEPS
 from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import FOREVER, KEEPER, AnalysisSpec, JobSpec, Read
 from tailrace.protocol.machine import Payload
@@ -34,10 +35,18 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
     steps, program = analysis.steps, analysis.program
     figures = [steps.start, steps.stride - 1, analysis.depth, analysis.stretch - 1]
     figures += [*analysis.state_bytes.values(), *analysis.scratch_bytes.values()]
+    if frames := analysis.frames:
+        figures += [frames.before, frames.after, MAX_STEPS - frames.length, len(frames.size_bytes) - 1]
+        figures += [size_bytes - 1 for size_bytes in frames.size_bytes.values()]
     if manifest := analysis.manifest:
         figures += [manifest.nbytes, MAX_FRAGMENTS - manifest.count, manifest.count]
         figures += [min(n, manifest.count - 1 - n) for numbers in manifest.needs.values() for n in numbers]
-    homes = {*analysis.homes, *analysis.state_bytes, *analysis.scratch_bytes}
+    homes = {
+        *analysis.homes,
+        *analysis.state_bytes,
+        *analysis.scratch_bytes,
+        *(frames.size_bytes if frames else ()),
+    }
     return (
         all(0 <= figure < MAX_FIGURE for figure in figures)
         and 0 <= steps.stop <= FOREVER

@@ -142,6 +142,9 @@ class Feeder:
                 if message.step == self._carried and not self._replicas.get(key):
                     self._unchanged.add(message.home)
                 self._replicas.add(m.Copy(key), payload, shared=True, fresh=True)
+            case tasks.Framed():
+                key = m.Key(m.Kind.FRAME, message.step, message.home, self._lane.id)
+                self._replicas.add(m.Copy(key, message.parts, message.time), payload, shared=True, fresh=True)
             case tasks.Outcome():
                 self._end(message.step, message.status, message.reason, payload, message.numbers)
             case tasks.Finished():

@@ -4,7 +4,10 @@ A step's record is written once its carried state is on two workers. It is commi
 the record is on two workers as well.
 """
 
+from msgspec.structs import replace
+
 from tailrace.protocol import messages as m
+from tailrace.protocol.captures import Shelf, explain_drops
 from tailrace.protocol.jobs import KEEPER, ResultStatus
 from tailrace.protocol.ledger import Track
 from tailrace.protocol.machine import Payload
@@ -20,7 +23,7 @@ class Keeper:
         self.committed: Head | None = None
         self.setting: Setting | None = None
         """Its latest committed steering value, until the ledger has that."""
-        self._steers = analysis.spec.steers
+        self._steers, self._frames = analysis.spec.steers, analysis.spec.frames
         self.error = analysis.lane.error
         """Why every step fails, if the analysis can no longer run at all."""
         self._around, self._results, self._view = around, results, view
@@ -31,12 +34,14 @@ class Keeper:
         self._outcomes: dict[int, tuple[m.Ended, Payload]] = {}
         self._losses: dict[int, m.Ended] = {}
         self._saved: dict[int, set[int]] = {}
+        self._framed: dict[int, set[int]] = {}
+        """By step: the homes whose state, and those whose frame, is on two workers."""
 
     def receive(self, message: m.Ended | m.Saved, payload: Payload) -> None:
         if message.step < self._written.step:
             return
         if isinstance(message, m.Saved):
-            self._saved.setdefault(message.step, set()).add(message.home)
+            (self._framed if message.frame else self._saved).setdefault(message.step, set()).add(message.home)
         elif message.status != "lost":
             self._outcomes.setdefault(message.step, (message, payload))
         elif message.restart or message.step not in self._losses:
@@ -73,16 +78,16 @@ class Keeper:
             return False
         asked = self._lane.steps.between(head.step, end)
         if not asked:
-            self._write(Head(end, head.base), "skipped")
+            self._write(replace(head, step=end), "skipped")
         elif asked[0] in track.leased:
             return self._settle(asked[0])
         elif asked[0] < (known := min(notice.reached, notice.decided)):
             stop = min(known, end, *track.uncommitted(head))
             if asked[0] < notice.unknown_before:
-                self._write(Head(min(stop, notice.unknown_before), head.base), None)
+                self._write(replace(head, step=min(stop, notice.unknown_before)), None)
             else:
                 reason, until = ledger.why_skipped(asked[0], self._lane.id)
-                self._write(Head(min(stop, until), head.base), "skipped", reason)
+                self._write(replace(head, step=min(stop, until)), "skipped", reason)
         else:
             return False
         return True
@@ -93,7 +98,7 @@ class Keeper:
         unsure = False
         if ended and time is not None and ended.status == "failed":
             pass
-        elif ended and time is not None and self._saved.get(step, set()) >= self._state_homes:
+        elif ended and time is not None and self._is_secure(ended):
             base = step if self._state_homes else None
         elif self.error and step < self._view.ledger.notice.reached:
             ended, payload = m.Ended(self._lane.id, step, "failed", self.error), b""
@@ -105,12 +110,31 @@ class Keeper:
             base = None if ended.restart and not unsure else base
         else:
             return False
-        for waiting in (self._outcomes, self._losses, self._saved):
+        for waiting in (self._outcomes, self._losses, self._saved, self._framed):
             waiting.pop(step, None)
-        self._write(Head(step + 1, base), ended.status, ended.reason, time, payload, ended.numbers)
+        shelf, reason = self._shelve(ended)
+        head = replace(self._written, step=step + 1, base=base, shelf=shelf)
+        self._write(head, ended.status, reason, time, payload, ended.numbers if self._steers else None)
         for worker in self._state_workers:
             self._around.tell(worker, m.Turn(self._lane.id, self._written), b"")
         return True
+
+    def _is_secure(self, ended: m.Ended) -> bool:
+        """Whether all that the step has made is on two workers. A step in warm-up has no frames."""
+        framing = self._frames.size_bytes.keys() if self._frames and ended.status == "ok" else set[int]()
+        saved, framed = self._saved.get(ended.step, set()), self._framed.get(ended.step, set())
+        return saved >= self._state_homes and framed >= framing
+
+    def _shelve(self, ended: m.Ended) -> tuple[Shelf | None, str]:
+        """The shelf after the step, and the reason for the step's record."""
+        shelf, room = self._written.shelf, self._lane.room
+        if not (self._frames and room and ended.numbers):
+            return shelf, ended.reason
+        shelf = (shelf or Shelf()).advanced(ended.step, any(ended.numbers.data), self._frames)
+        if not shelf.event_at(ended.step):
+            return shelf, ""
+        shelf = shelf.within(room.quota)
+        return shelf, explain_drops(shelf.events[-1], room.quota)
 
     def _write(
         self,

@@ -24,6 +24,7 @@ from tailrace.worker.lifelines import Lifelines
 from tailrace.worker.peers import Peers
 from tailrace.worker.programs import LOST, Programs
 from tailrace.worker.ranks import Ranks
+from tailrace.worker.readers import slice_of
 from tailrace.worker.relay import Relay
 from tailrace.worker.replicas import Item, Replicas
 from tailrace.worker.results import Results
@@ -87,7 +88,7 @@ class Store(Machine):
         self._uplink.tell(m.Enlist(self.member, self._sealed, self.leaving))
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
-        self._stirred = self._stirred or type(message) not in (m.Copy, m.Standing, m.Beat)
+        self._stirred = self._stirred or type(message) not in (m.Copy, m.Standing, m.Beat, m.Take)
         if self._ranks.owns(link):
             self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._adrift)
         elif link in self._executors:
@@ -228,6 +229,9 @@ class Store(Machine):
                 self._results.poll(link, message)
             case m.Upload():
                 self.send(link, self._programs.upload(message, payload, self.running))
+            case m.Take():
+                complete_in = self.view.epoch if self.running and self.view.ledger.complete else 0
+                self.send(link, *slice_of(self._replicas.get(message.key), message.offset, complete_in))
             case m.Probe():
                 self.send(link, self._vitals())
 
@@ -359,8 +363,9 @@ class Store(Machine):
 
     def _secured(self, key: m.Key) -> None:
         self._stirred = True
-        if key.kind is m.Kind.STATE:
-            self._tell(self.view.lanes[key.lane].keepers[0], m.Saved(key.lane, key.step, key.home), b"")
+        if key.kind in (m.Kind.STATE, m.Kind.FRAME):
+            saved = m.Saved(key.lane, key.step, key.home, frame=key.kind is m.Kind.FRAME)
+            self._tell(self.view.lanes[key.lane].keepers[0], saved, b"")
         elif key.kind is not m.Kind.RESULT:
             self._ranks.secured(key)
 

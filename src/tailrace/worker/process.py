@@ -146,8 +146,8 @@ class _StoreShell(Shell[Store]):
             self._intake.begin(self.connections[link], size_bytes)
             return self._arena.take(size_bytes)
         if size_bytes >= REUSED_STATE_BYTES and (
-            isinstance(message, tasks.Carried)
-            or (isinstance(message, Copy) and message.key.kind is Kind.STATE)
+            isinstance(message, tasks.Carried | tasks.Framed)
+            or (isinstance(message, Copy) and message.key.kind in (Kind.STATE, Kind.FRAME))
         ):
             return self._arena.take(size_bytes)
         return super().allocate(link, message, size_bytes)

@@ -13,6 +13,7 @@ from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import MAX_RESULT_BYTES
 from tailrace.protocol.machine import Link, Machine, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.worker.replicas import Item
 
 BATCH_RECORDS = 256
 SLICE_BYTES = 512 << 10
@@ -23,6 +24,13 @@ LARGE_ANSWERS = 2
 """How many leave after one batch of events. The polls that follow them start the next batch."""
 
 Found = Iterator[tuple[m.Record, Payload]]
+
+
+def slice_of(item: Item | None, offset: int, complete_in: int) -> tuple[m.Slice, Payload]:
+    """The answer to a `Take`."""
+    if item is None:
+        return m.Slice(None, complete_in=complete_in), b""
+    return m.Slice(item.copy, len(item.payload)), memoryview(item.payload)[offset : offset + SLICE_BYTES]
 
 
 @dataclass(slots=True)

@@ -7,6 +7,8 @@ keeper has confirmed it. The second keeper shows it once the ledger says that th
 from collections.abc import Iterator
 from itertools import takewhile
 
+from msgspec.structs import replace
+
 from tailrace.protocol import memory
 from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import FOREVER, KEEPER
@@ -80,7 +82,7 @@ class Results:
             return takewhile(lambda found: found[0].head.step <= committed, log.read(step))
         if self._view.ledger.complete and (gap := log.gap_at(step, lane.resume.step)):
             # No copy of these results is left, so a record without a status stands in for them.
-            blank = m.Record(gap.start, Head(gap.stop, lane.resume.base), None)
+            blank = m.Record(gap.start, replace(lane.resume, step=gap.stop), None)
             copy = m.Copy(m.Key(m.Kind.RESULT, gap.start, KEEPER, lane.id), record=blank)
             self._replicas.add(copy, b"", shared=True, fresh=True)
         return log.read(step)

@@ -46,6 +46,8 @@ class View:
         self._revisions = {lane.id: job.revision for job in placement.running() for lane in job.lanes}
 
     def holders(self, key: Key) -> list[int]:
+        if key.kind is Kind.FRAME:
+            return self.placement.frame_holders(key.home, self.lanes[key.lane])
         return self.placement.holders(key.home, self.lanes.get(key.lane))
 
     def primary(self, home: int, lane: Lane) -> int:
@@ -88,4 +90,16 @@ class View:
                 return key.lane not in self.analyses
             case Kind.RESULT:
                 return key.lane not in self.lanes
+            case Kind.FRAME:
+                return key.lane not in self.lanes or not self._is_on_shelf(key.step, self.lanes[key.lane])
         return False
+
+    def _is_on_shelf(self, step: int, lane: Lane) -> bool:
+        """Whether a step's frames are captured, or may yet be."""
+        if lane.span:
+            return lane.resume.shelf is not None and lane.resume.shelf.has_captured(step)
+        track = self.ledger.tracks.get(lane.id)
+        if track is None or step >= track.head.step:
+            return True
+        shelf = track.head.shelf
+        return shelf is not None and (step in shelf.recent or shelf.has_captured(step))

@@ -1,0 +1,68 @@
+"""A saved capture: a Zarr store with the variable `value`, and the coordinates `step` and `time`."""
+
+import shutil
+import tempfile
+import threading
+import warnings
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import dask.array as da
+import numpy as np
+import xarray as xr
+import zarr
+
+from tailrace.client.captures import Sink, place
+from tailrace.client.columns import Axes
+from tailrace.protocol.captures import Frames
+from tailrace.protocol.jobs import Part
+from tailrace.protocol.machine import Payload
+
+FORMAT = 1
+
+
+@contextmanager
+def writing(path: Path, frames: Frames, event_step: int, steps: Sequence[int]) -> Iterator[Sink]:
+    """The store gets its name only once it is whole, and never replaces anything."""
+    path = path.expanduser()
+    if path.exists() and not (path.is_dir() and not any(path.iterdir())):
+        raise FileExistsError(f"{path} exists: remove it, or save the capture under another name")
+    path.parent.mkdir(parents=True, exist_ok=True)
+    folder = Path(tempfile.mkdtemp(".partial", f"{path.name}.", path.parent))
+    try:
+        draft = folder / "store"
+        _lay_out(draft, frames, event_step, steps)
+        values, times = (zarr.open_array(draft / name, mode="r+") for name in ("value", "time"))
+        by_step: dict[int, float] = {}
+        lock = threading.Lock()  # Frames of uneven sizes share Zarr's chunks.
+
+        def sink(step: int, time: float, parts: list[Part], payload: Payload) -> None:
+            by_step[step] = time
+            with lock:
+                place(values, steps, step, time, parts, payload)
+
+        yield sink
+        times[:] = np.array([by_step[step] for step in steps])
+        draft.rename(path)
+    finally:
+        shutil.rmtree(folder)
+
+
+def _lay_out(path: Path, frames: Frames, event_step: int, steps: Sequence[int]) -> None:
+    """Writes everything but the values and the times. Turbulence hardly compresses, so nothing tries to."""
+    axes, shape = Axes(), (len(steps), *frames.shape)
+    dims = axes.name("value", frames.shape, frames.labels, reserved={"value", "step", "time"})
+    coords: dict[str, Any] = {"step": list(steps), "time": ("step", np.zeros(len(steps)))}
+    coords |= {dim: (dim, list(axis.coords), axis.attrs) for dim, axis in axes.known.items() if axis.coords}
+    units = {"units": frames.labels.units} if frames.labels.units else {}
+    dataset = xr.Dataset(
+        {"value": (("step", *dims), da.zeros(shape, dtype=frames.dtype, chunks=-1), units)},
+        coords,
+        {"tailrace_capture_format": FORMAT, "event_step": event_step},
+    )
+    encoding = {"value": {"chunks": (1, *frames.cell), "compressors": None}}
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "Consolidated metadata is currently not part")
+        dataset.to_zarr(path, zarr_format=3, encoding=encoding, compute=False, safe_chunks=False)

@@ -1,0 +1,44 @@
+"""Reads an item from whichever of its holders has it, one slice at a time."""
+
+from tailrace.client.directory import Directory
+from tailrace.errors import ClusterError
+from tailrace.net.frames import allocate
+from tailrace.protocol import messages as m
+
+
+class ItemLostError(Exception):
+    """Every copy that exists is in its place, and neither holder has the item."""
+
+
+class ItemReader:
+    def __init__(self, directory: Directory) -> None:
+        self._directory = directory
+        self._silent: set[str] = set()
+        """The addresses of workers that have failed to answer, which are asked last."""
+
+    async def read(self, key: m.Key, holders: list[int]) -> tuple[m.Copy, memoryview] | None:
+        """None if no holder has it at the moment. The holders are those of the directory's placement."""
+        placement, lacking = self._directory.placement, 0
+        addresses = [placement.members[holder].address for holder in holders]
+        for address in sorted(addresses, key=self._silent.__contains__):
+            try:
+                answer, payload = await self._read_from(address, key)
+            except ClusterError:
+                self._silent.add(address)
+                continue
+            if answer.copy:
+                return answer.copy, payload
+            lacking += answer.complete_in == placement.epoch
+        if lacking == len(addresses):
+            raise ItemLostError
+        return None
+
+    async def _read_from(self, address: str, key: m.Key) -> tuple[m.Slice, memoryview]:
+        answer, part = await self._directory.caller.ask(address, m.Take(key), m.Slice)
+        payload, filled = allocate(answer, answer.size_bytes), 0
+        while answer.copy:
+            payload[filled : filled + len(part)] = part
+            if (filled := filled + len(part)) == len(payload):
+                break
+            answer, part = await self._directory.caller.ask(address, m.Take(key, filled), m.Slice)
+        return answer, payload

@@ -1,0 +1,148 @@
+"""Captures and peeks on real processes."""
+
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import tailrace
+from tests.cluster.playing import published, run
+from tests.system import eventually
+
+SPLITS = {"phi": (3, 2)}
+
+
+def field(steps, spikes=(), shape=(7, 5)):
+    phi = np.random.default_rng(0).random((steps, *shape), np.float32)
+    phi[list(spikes), 1, 1] = 9
+    return phi
+
+
+def capturing(phi, x=None, **options):
+    fired = tailrace.alert(phi[:, :2, :2], above=5)["fired"]
+    return {"event": tailrace.capture(phi if x is None else x, when=fired, **options)}
+
+
+def handles(job):
+    return [result.value for result in published(job)["event"] if result.value is not None]
+
+
+def test_a_capture_has_the_steps_around_each_rise_also_at_the_ends_of_the_run(cluster, client, tmp_path):
+    phi = field(12, spikes=[1, 5, 6, 11])
+    with run(cluster, {"phi": phi}, SPLITS) as ranks:
+        x = client.array("phi")
+        job = client.submit(capturing(x, before=2, after=1))
+        derived = client.submit(capturing(x, (x - x.lag(1))[:, ::-2].transpose(0, 2, 1), after=2))
+        ranks.put(2, times=np.arange(12) / 4)
+        first = next(job.results("event", start=1, timeout=60)).value
+        assert first.steps == [0, 1, 2]
+        with pytest.raises(TimeoutError, match="lacks 1 later step"):
+            first.read(timeout=0.1)
+        ranks.put(10, times=np.arange(12) / 4)
+    captures = handles(job)
+    assert [(each.step, each.steps) for each in captures] == [
+        (1, [0, 1, 2]),
+        (5, [3, 4, 5, 6]),
+        (11, [9, 10, 11]),
+    ]
+    for each in (first, *captures, *job.captures()["event"]):
+        np.testing.assert_array_equal(each.read(), phi[each.steps])
+    np.testing.assert_array_equal(
+        handles(derived)[1].read(), (phi[5:8] - phi[4:7])[:, ::-2].transpose(0, 2, 1)
+    )
+
+    with run(cluster, {"phi": phi}, {"phi": (1, 1)}):  # The next run has another size.
+        client.array("phi")
+        captures[1].save(tmp_path / "event.zarr")
+    saved = xr.open_zarr(tmp_path / "event.zarr")
+    np.testing.assert_array_equal(saved["value"], phi[3:7])
+    np.testing.assert_array_equal(saved["time"], np.arange(3, 7) / 4)
+
+
+def test_a_capture_larger_than_a_worker_outlives_one_and_its_quota_says_what_it_drops():
+    base = field(1, shape=(1600, 2000))[0]
+
+    class Steps:
+        dtype = base.dtype
+
+        def __getitem__(self, step):
+            phi = base + np.float32(step / 100)
+            phi[1, 1] = 9 * (step in (1, 22))
+            return phi
+
+    limit_bytes = 270e6
+    with tailrace.LocalCluster(9, limit_bytes) as cluster, tailrace.Client(cluster.address) as client:
+        with run(cluster, {"phi": Steps()}, {"phi": (16, 4)}) as ranks:
+            x = client.array("phi")
+            with pytest.raises(tailrace.JobRefused, match="memory limit"):
+                client.submit(capturing(x, after=80))
+            job = client.submit(capturing(x, before=1, after=20))
+            ranks.put(43)
+        first, second = handles(job)
+        assert second.dropped == [first.step]
+        assert "quota" in published(job)["event"][22].reason
+        with pytest.raises(tailrace.CaptureLost, match="quota"):
+            first.read()
+        assert second.nbytes > limit_bytes
+        cluster.workers[0].kill()
+        values = second.read()
+        cluster.restart_scheduler()
+        assert all(
+            np.array_equal(got, Steps()[step]) for got, step in zip(values, range(21, 43), strict=True)
+        )
+        np.testing.assert_array_equal(job.captures()["event"][0].read(), values)
+
+
+@contextmanager
+def stepping(ranks):
+    """Puts steps in the background, whether they are admitted or not."""
+    stop = threading.Event()
+
+    def put():
+        while not stop.wait(0.05):
+            for bridge in ranks.bridges:
+                bridge.put(ranks._pieces(bridge.rank, ranks.step))
+            ranks.step += 1
+
+    with ThreadPoolExecutor(1) as thread:
+        putting = thread.submit(put)
+        try:
+            yield
+        finally:
+            stop.set()
+            putting.result()
+
+
+def test_a_peek_gives_one_step_of_any_size_and_leaves_no_job(cluster, client):
+    base = field(1, shape=(4200, 4100))[0]
+    phi = np.broadcast_to(base, (10_000, *base.shape))
+    with run(cluster, {"phi": phi}, SPLITS) as ranks, stepping(ranks):
+        x, jobs = client.array("phi"), len(client.status().jobs)
+        np.testing.assert_array_equal(client.peek(x[..., 0]), base[..., 0])
+        np.testing.assert_array_equal(client.peek(x), base)
+        assert client.peek((x - x.lag(2))[:, 0, 0]) == 0
+        assert client.peek(tailrace.alert(x[:, :9], above=2)).fired is False
+        with pytest.raises(tailrace.ClusterError, match="ZeroDivisionError"):
+            client.peek(x[:, 0, 0].apply(lambda _: 1 / 0, shape=(), dtype=float))
+        with pytest.raises(MemoryError, match="peek at a slice"):
+            client.peek(x[..., None, None] * np.ones((1000, 1)) * np.ones(1000))
+        assert len(client.status().jobs) == jobs
+
+
+def test_a_peek_whose_client_dies_or_gives_up_leaves_no_job(cluster, client):
+    with run(cluster, {"phi": field(1)}, SPLITS):
+        x, jobs = client.array("phi"), len(client.status().jobs)
+        with pytest.raises(TimeoutError, match="no step has come"):
+            client.peek(x, timeout=0.2)
+        assert len(client.status().jobs) == jobs
+        script = f"import tailrace; c = tailrace.Client({cluster.address!r}); c.peek(c.array('phi'))"
+        with subprocess.Popen([sys.executable, "-c", script]) as analyst:
+            eventually(lambda: len(client.status().jobs) > jobs)
+            assert not any(job.name.startswith("peek") for job in client.jobs())
+            analyst.kill()
+        eventually(lambda: len(client.status().jobs) == jobs)

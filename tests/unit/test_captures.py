@@ -1,0 +1,100 @@
+"""Captures without a cluster: their arguments, their quota and their saved format."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import tailrace
+from tailrace.client.capture_files import FORMAT
+from tailrace.protocol.captures import Frames, Shelf
+from tailrace.protocol.labels import Labels
+
+SAMPLE = Path(__file__).parent / "samples" / f"capture-{FORMAT}"
+PHI = xr.DataArray(
+    np.arange(48, dtype=np.float32).reshape(8, 3, 2),
+    {"time": np.arange(8) / 2, "r": ("r", [0.1, 0.2, 0.3], {"units": "m"})},
+    ("time", "r", "theta"),
+    attrs={"units": "V"},
+)
+
+
+def captures(make, phi=PHI):
+    results = tailrace.evaluate(lambda arrays: {"event": make(arrays["phi"])}, {"phi": phi})["event"]
+    assert {result.status for result in results} <= {"ok", "warmup"}
+    return [result.value for result in results if result.value is not None]
+
+
+def sample():
+    (capture,) = captures(lambda phi: tailrace.capture(phi, when=phi[:, 0, 0] > 20, before=2, after=1))
+    return capture
+
+
+def test_a_saved_capture_opens_in_plain_xarray_as_the_sample_does(tmp_path):
+    sample().save(tmp_path / "new" / "event")
+    saved = xr.open_zarr(tmp_path / "new" / "event")
+    xr.testing.assert_identical(saved, xr.open_zarr(SAMPLE))
+    np.testing.assert_array_equal(saved["value"], PHI[2:6])
+    assert saved.attrs == {"tailrace_capture_format": FORMAT, "event_step": 4}
+    assert (saved["value"].dims, saved["value"].units, saved["r"].units) == (("step", "r", "theta"), "V", "m")
+    assert (saved["step"].values.tolist(), saved["time"].values.tolist()) == ([2, 3, 4, 5], [1, 1.5, 2, 2.5])
+    assert [path.name for path in (tmp_path / "new").iterdir()] == ["event"]
+
+
+def test_saving_replaces_nothing(tmp_path):
+    (tmp_path / "notes").write_text("mine")
+    for path in (tmp_path, tmp_path / "notes"):
+        with pytest.raises(FileExistsError, match="another name"):
+            sample().save(path)
+    assert (tmp_path / "notes").read_text() == "mine"
+
+
+@pytest.mark.parametrize("dtype", [bool, np.int16, np.float16, np.complex64])
+@pytest.mark.parametrize("index", [(), (0,), (0, 1)])
+def test_any_type_and_number_of_axes_is_saved_as_it_is(tmp_path, dtype, index):
+    phi = (PHI.values % 5).astype(dtype)
+    (capture,) = captures(lambda phi: tailrace.capture(phi[:, *index], when=phi.time > 5, before=9), phi)
+    capture.save(tmp_path / "event")
+    for values in (capture.read(), xr.open_zarr(tmp_path / "event")["value"].values):
+        np.testing.assert_array_equal(values, phi[:7, *index], strict=True)
+
+
+def test_a_capture_counts_only_the_steps_at_which_its_array_has_a_value():
+    (capture,) = captures(
+        lambda phi: tailrace.capture(phi.window(2, hop=2), when=phi.time > 2, before=1, after=1)
+    )
+    assert capture.steps == [3, 5, 7]
+    np.testing.assert_array_equal(capture.read(), PHI.values[2:].reshape(3, 2, 3, 2))
+
+
+def test_evaluate_keeps_every_capture():
+    phi = np.arange(100.0)
+    found = captures(lambda phi: tailrace.capture(phi, when=phi % 2 == 1, before=1, after=2), phi)
+    assert [each.read().tolist() for each in found] == [phi[n - 1 : n + 3].tolist() for n in range(1, 100, 2)]
+
+
+def test_captures_that_overlap_share_their_part_of_the_quota():
+    frames, shelf = Frames(1, 1, (), "int8", Labels(()), (), {0: 1}), Shelf()
+    for step in range(10):
+        shelf = shelf.advanced(step, step in (1, 3, 8), frames)
+        shelf = shelf.within(6) if shelf.event_at(step) else shelf
+        assert step != 7 or [event.steps for event in shelf.events] == [(0, 1, 2), (2, 3, 4)]
+    assert [(event.steps, event.dropped) for event in shelf.events] == [((2, 3, 4), ()), ((7, 8, 9), (1,))]
+
+
+@pytest.mark.parametrize(
+    ("make", "error", "words"),
+    [
+        (lambda phi: tailrace.capture(phi, when=phi > 1), TypeError, "one boolean for each step"),
+        (lambda phi: tailrace.capture(phi, when=phi[:, 0, 0]), TypeError, "one boolean for each step"),
+        (lambda phi: tailrace.capture(phi, when=True), TypeError, "takes a virtual array"),
+        (lambda phi: tailrace.capture(phi, when=tailrace.alert(phi)), TypeError, "fired"),
+        (lambda phi: tailrace.capture(phi, when=phi.time > 1, before=-1), ValueError, "0 or more"),
+        (lambda phi: tailrace.capture(phi, when=phi.time > 1, after=2000), ValueError, "1,024 steps"),
+        (lambda phi: tailrace.capture(phi[::2], when=phi.time > 1), ValueError, "time axes alike"),
+    ],
+)
+def test_a_wrong_argument_is_named(make, error, words):
+    with pytest.raises(error, match=words):
+        captures(make)
