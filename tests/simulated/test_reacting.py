@@ -98,6 +98,18 @@ def test_rank_0_is_steered_by_published_values_alone_in_their_order(seed):
     assert seen[-1]["salted"] == run.results[-1].value
 
 
+def test_a_job_with_a_finished_analysis_can_be_cancelled_after_losing_a_worker_with_the_scheduler():
+    run = Run(1, {"always": X.sum(axis=1), "early": X[:3, 0]})
+    run.cluster.add_worker()
+    run.flow(4)
+    run.world.kill(run.cluster.workers[0])
+    run.world.kill(run.cluster.scheduler)
+    run.cluster.restart_scheduler()
+    run.flow(1)
+    assert run.cluster.scheduler.machine.placement.lanes()[JOB + 1].forfeited
+    run.ask("canceller", users.Canceller(run.world, JOB, None))
+
+
 def whole_step(step):
     return np.concatenate([np.full(users.length(rank), users.cell(rank, step)) for rank in range(SIZE)])
 

@@ -24,7 +24,7 @@ from tailrace.bridge.machine import Rank
 from tailrace.bridge.promptness import Promptness
 from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.shell import RankShell
-from tailrace.bridge.steering import Steering
+from tailrace.bridge.steering import latest_values
 from tailrace.net import contact, loops
 from tailrace.protocol.arrays import Block, check_name
 from tailrace.protocol.documents import COPY_BYTES_PER_S
@@ -120,7 +120,6 @@ class Bridge:
         self._shell = RankShell(self._machine, contact.check(address), self._lock)
         self._prompt_by_default, self._prompt_on_request = Promptness(4), Promptness(2)
         self._shell.after_flush = self._review
-        self._steering = Steering(self._shell)
         self._summary: Summary | None = None
         self._worst_stall_s = 0.0
         self._loop = loops.background()
@@ -214,7 +213,6 @@ class Bridge:
         if starved:  # How late this alarm rings shows whether the next put needs a turn too.
             shell.hand_on(MIN_QUIET_S)
         stall_s = perf_counter() - began
-        self._steering.note_put(began + stall_s)
         self._worst_stall_s = max(self._worst_stall_s, stall_s)
         if copied:  # Under overload, the skipped steps would hide what the others cost.
             machine.stall_s = stall_s
@@ -223,7 +221,7 @@ class Bridge:
     def steering(self) -> dict[str, SteeringValue]:
         """On rank 0, this run's latest steering values. It is empty on the others, and never waits."""
         self._check_process()
-        return self._steering.latest()
+        return latest_values(self._shell)
 
     def statistics(self) -> Statistics:
         self._check_process()

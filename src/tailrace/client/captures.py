@@ -92,7 +92,7 @@ class HeldFrames:
         for gone in leaving.difference(shelf.recent):
             if not shelf.has_captured(gone):
                 del self._framed[gone]
-        return (event := shelf.event_at(step)) and Capture(event, self)
+        return Capture(event, self) if (event := shelf.event_at(step)) else None
 
     def expected_steps(self, event: Event) -> list[int]:
         return list(self._events[event.step].steps)

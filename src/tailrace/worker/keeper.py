@@ -50,7 +50,8 @@ class Keeper:
     @property
     def has_stopped(self) -> bool:
         """Whether its job is cancelled, and every record that it has written is committed."""
-        return self._lane.id not in self._view.analyses and self.committed in (None, self._written)
+        is_committed = self.committed is None or self.committed.step >= self._written.step
+        return self._lane.id not in self._view.analyses and is_committed
 
     def advance(self) -> None:
         track = self._view.ledger.tracks.get(self._lane.id)
