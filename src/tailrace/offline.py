@@ -42,7 +42,7 @@ def evaluate(
     layouts = assemble([{name: recording.block(name) for name in recording.arrays}])
     sources = {name: source("", layout).labelled(recording.labels(name)) for name, layout in layouts.items()}
     analyses = recipe(_VirtualArrays(sources))
-    job = compile_job("evaluate", analyses, deadline_s=None)
+    job = compile_job("evaluate", analyses, deadline_s=None, share=False)
     return {spec.name: list(_results(spec, recording)) for spec in job.analyses}
 
 

@@ -18,7 +18,7 @@ from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job, source
 from tailrace.protocol import boxes, tasks
 from tailrace.protocol.arrays import Layout
-from tailrace.protocol.jobs import Part
+from tailrace.protocol.jobs import AnalysisSpec, Part
 
 STATIC_STEP = -1
 
@@ -109,7 +109,7 @@ class Simulation:
 
     def run(self, analysis, *, workers=2, skipped=(), seed=None, fragment=False, primaries=None):
         """With a seed, homes go to random workers, and inputs come shuffled and sometimes twice."""
-        spec = self.compile(analysis)
+        spec = analysis if isinstance(analysis, AnalysisSpec) else self.compile(analysis)
         rng = None if seed is None else random.Random(seed)
         if primaries is None:
             primaries = [rank * workers // self.ranks for rank in range(self.ranks)] + [workers - 1]

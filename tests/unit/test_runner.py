@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 from tailrace import incremental_pca, scan
-from tailrace.executor import parcels, pieces, runner
+from tailrace.executor import outcomes, parcels, pieces
 from tailrace.executor.runner import Runner
 from tailrace.protocol.jobs import KEEPER, Read
 from tailrace.protocol.tasks import (
@@ -199,7 +199,7 @@ def overwrite(block):
     ],
 )
 def test_a_step_that_fails_says_why(f, reason, monkeypatch):
-    monkeypatch.setattr(runner, "MAX_RESULT_BYTES", 4000)
+    monkeypatch.setattr(outcomes, "MAX_RESULT_BYTES", 4000)
     result = SIM.run(X.map(dask.delayed(f)))[1]
     assert result.status == "failed"
     assert re.search(reason, result.reason)

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.analyses.arguments import require_numbers, whole_number
-from tailrace.graph import VirtualArray
+from tailrace.graph import VirtualArray, without_copies
 
 _HALF_WORD = 1 << 32
 
@@ -30,9 +30,9 @@ def derivative(x: VirtualArray, *, order: int = 1) -> VirtualArray:
 
 
 def _rate(x: VirtualArray, before: VirtualArray, interval: VirtualArray) -> VirtualArray:
-    interval = interval.map(_forward, elementwise=True)
+    interval = interval.map(without_copies(_forward), elementwise=True)
     if x.dtype.kind not in "fc":
-        change = x.map(_exact_difference, before, elementwise=True)
+        change = x.map(without_copies(_exact_difference), before, elementwise=True)
     else:
         x, before = (each.astype(np.float32) if each.dtype == np.float16 else each for each in (x, before))
         change = x - before

@@ -86,8 +86,8 @@ class Client:
         name = f"job-{job_id % 16**6:06x}" if name is None else str(name)
         check_name(name, "a job's name")
         spec = compile_job(name, analyses, None if deadline is None else float(deadline))
-        for analysis in spec.analyses:
-            check_name(analysis.name, "an analysis' name")
+        for analysis in spec.by_name():
+            check_name(analysis, "an analysis' name")
         return self._start(m.Submit(job_id, index(priority), bool(replace)), spec)
 
     def peek(self, x: "VirtualArray", timeout: float | None = None) -> Any:

@@ -48,7 +48,7 @@ class Job:
         self.name = entry.name
         self.id = entry.id
         self.run = entry.run
-        self.analyses = [lane.name for lane in entry.lanes]
+        self.analyses = list(entry.by_name())
         self.aborted = ""
         """Why the job's run was cut short. It is known once one of the job's analyses is read to its end."""
         self._directory, self._entry = directory, entry
@@ -67,14 +67,14 @@ class Job:
 
     def labels(self, analysis: str) -> dict[str, Labels]:
         """The labels of the arrays in the analysis' values, by key or field. The value's own are under ""."""
-        return self.spec.analyses[self._place(analysis)].labels
+        return self.spec.by_name()[self._known(analysis)].labels
 
     def results(self, analysis: str, start: int | None = None, timeout: float | None = None) -> "Results":
         """Each step that the analysis asked for, in order, until the run or the job ends.
 
         A negative `start` counts back from the latest result. `timeout` bounds the wait for each one.
         """
-        lane = self._entry.lanes[self._place(analysis)]
+        lane = self._entry.by_name()[self._known(analysis)]
         return Results(self, lane, start or 0, Poller(self._directory, lane, timeout, self._explain_end))
 
     def captures(self) -> dict[str, list[Capture]]:
@@ -102,10 +102,10 @@ class Job:
     def __repr__(self) -> str:
         return f"Job({self.name!r}, analyses={self.analyses})"
 
-    def _place(self, analysis: str) -> int:
+    def _known(self, analysis: str) -> str:
         if analysis not in self.analyses:
             raise KeyError(f"job {self.name!r} has no analysis {analysis!r}; it has {self.analyses}")
-        return self.analyses.index(analysis)
+        return analysis
 
     async def _explain_end(self, keeper: str, end: int) -> None:
         """The results of a simulation that crashed would otherwise pass for those of a whole run."""
@@ -177,15 +177,18 @@ class Results:
         if record.status is None:
             self._step = record.head.step
             raise ResultsMissed(self._lane.name, steps)
+        status, reason = record.status, record.reason
         try:
-            loaded = pickle.loads(value) if record.status == "ok" else None
+            if status == "ok" and self._lane.sharers:
+                status, reason, value = pickle.loads(value)[self._lane.sharers.index(self._lane.name)]
+            loaded = pickle.loads(value) if status == "ok" else None
         except Exception:  # A value that cannot be loaded here must not bar the way to later ones.
             self._step = steps[0] + 1
             raise
         if record.head.shelf and record.status == "ok":
             event = record.head.shelf.event_at(steps[0])
             loaded = event and Capture(event, self._job.shelf(self._lane))
-        result = Result(steps[0], record.time, record.status, loaded, record.reason, self._job.run)
+        result = Result(steps[0], record.time, status, loaded, reason, self._job.run)
         self._step = steps[0] + 1
         return result
 

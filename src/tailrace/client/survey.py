@@ -123,7 +123,7 @@ def _run(run: Run, ledger: Ledger, stall_s: float) -> RunStatus:
 
 def _job(job: JobEntry, ledger: Ledger) -> JobStatus:
     analyses, first = [], None
-    for lane in job.lanes:
+    for lane in job.by_name().values():
         track = ledger.tracks.get(lane.id)
         first = lane.span[0] if lane.span else track.first if track else None
         head = track.head if track and not lane.span else lane.resume

@@ -92,7 +92,7 @@ class Monitor:
         while self._wanted(panels[0]):
             try:
                 job = {job.id: job for job in self._client.jobs()}[job_id]
-                for panel, spec in zip(panels, job.spec.analyses, strict=True):
+                for panel, spec in zip(panels, job.spec.by_name().values(), strict=True):
                     panel.legend = _legend(spec, arrays)
             except TROUBLE as error:
                 log.debug("Cannot open job %r: %s", panels[0].job, error)

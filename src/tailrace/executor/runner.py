@@ -14,10 +14,10 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from tailrace.executor import failures, frames, nested, parcels, pieces, program
+from tailrace.executor import failures, frames, nested, outcomes, parcels, pieces, program
 from tailrace.executor.program import ABSENT, ALWAYS, CALL, FRAME, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS
 from tailrace.protocol import steering
-from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES, Part
+from tailrace.protocol.jobs import KEEPER, Part
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.tasks import (
     Arrived,
@@ -360,9 +360,7 @@ class Runner:
         if value is ABSENT:
             self._emit(Outcome(self._load.epoch, step.number, "warmup"))
             return
-        payload = parcels.pickled(nested.apply(_plain, value), "the result")
-        if len(payload) > MAX_RESULT_BYTES:
-            raise ValueError(program.too_large(len(payload)))
+        payload = outcomes.pickled(value)
         numbers = steering.encode(value) if as_numbers else None
         self._emit(Outcome(self._load.epoch, step.number, "ok", numbers=numbers), payload)
 
@@ -376,9 +374,3 @@ def _count_down(step: _Step, task: _Task) -> None:
 def _as_if_sent(value: Any) -> Any:
     """Sums round differently in different memory layouts, so two homes on one worker get no shortcut."""
     return value.copy() if isinstance(value, np.ndarray) and not value.flags.forc else value
-
-
-def _plain(value: Any) -> Any:
-    if not isinstance(value, np.ndarray):
-        return value
-    return value[()] if value.ndim == 0 else np.require(value, requirements="W")

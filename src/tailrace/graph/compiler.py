@@ -9,9 +9,9 @@ from threading import Lock
 
 import numpy as np
 
-from tailrace.executor import kernels, nested, program
-from tailrace.executor.program import CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS, Record
-from tailrace.graph import foreign, history
+from tailrace.executor import kernels, nested, outcomes, program
+from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS, Record
+from tailrace.graph import foreign, history, sharing
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, View
 from tailrace.graph.fields import JOIN_BYTES, MOST_STAGES
@@ -23,13 +23,16 @@ from tailrace.graph.timeline import one_run
 from tailrace.graph.warmup import together
 from tailrace.protocol import boxes, documents
 from tailrace.protocol.boxes import Box
-from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read
+from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read, Sharer
 
 FRAMES_A_STAGE = 12
 _RECURSION_LOCK = Lock()
 
 
-def compile_job(name: str, analyses: Mapping[str, Analysis], deadline_s: float | None) -> JobSpec:
+def compile_job(
+    name: str, analyses: Mapping[str, Analysis], deadline_s: float | None, share: bool = True
+) -> JobSpec:
+    """Without `share`, each analysis has a lane of its own."""
     if not isinstance(analyses, Mapping) or not analyses:
         raise TypeError('a job needs a dict of named analyses, such as {"peak": x.max(axis=(1, 2))}')
     for label, array in analyses.items():
@@ -43,32 +46,34 @@ def compile_job(name: str, analyses: Mapping[str, Analysis], deadline_s: float |
     reactions = {label: x if isinstance(x, Reaction) else Reaction(x) for label, x in analyses.items()}
     run = one_run([reaction.array.timeline for reaction in reactions.values()])
     dtypes: dict[str, str] = {}
-    specs = [_compile(label, reaction, dtypes) for label, reaction in reactions.items()]
+    lanes = sharing.lanes(reactions) if share else [[label] for label in reactions]
+    specs = [_compile({label: reactions[label] for label in labels}, dtypes) for labels in lanes]
     read_bytes = sum(
         boxes.size(read.box) * np.dtype(dtypes[read.array]).itemsize
         for rank in {rank for spec in specs for rank in spec.reads}
         for read in documents.union(read for spec in specs for read in spec.reads.get(rank, ()))
     )
-    return JobSpec(name, run, deadline_s, specs, read_bytes)
+    return JobSpec(
+        name, run, deadline_s, specs, read_bytes, list(analyses) if len(specs) < len(analyses) else []
+    )
 
 
 @without_collecting()
-def _compile(name: str, reaction: Reaction, dtypes: dict[str, str]) -> AnalysisSpec:
-    """Notes in `dtypes` those of the arrays that it reads."""
-    array = reaction.array
-    skeleton, expressions = nested.split(array.step, Expression)
-    nbytes = sum(x.nbytes for x in expressions)
-    if nbytes > MAX_RESULT_BYTES:
-        raise ValueError(f"analysis {name!r}: {program.too_large(nbytes)}")
-    computed = [*expressions, reaction.capturing.array.expression] if reaction.capturing else expressions
-    steps, warmup = array.timeline.steps, together(x.warmup for x in computed)
-    graph = Graph(steps.stride, max((x.read_bytes for x in computed), default=0))
-    graph.leased_lag = history.longest_leased_lag(graph, computed)
+def _compile(analyses: Mapping[str, Reaction], dtypes: dict[str, str]) -> AnalysisSpec:
+    """Compiles one lane. Notes in `dtypes` those of the arrays that it reads."""
+    (name, reaction), is_shared = next(iter(analyses.items())), len(analyses) > 1
+    array, arrays = reaction.array, {label: each.array for label, each in analyses.items()}
+    _, expressions = nested.split([each.step for each in arrays.values()], Expression)
+    if reaction.capturing:
+        expressions.append(reaction.capturing.array.expression)
+    steps, warmup = array.timeline.steps, together(x.warmup for x in expressions)
+    graph = Graph(steps.stride, max((x.read_bytes for x in expressions), default=0))
+    graph.leased_lag = history.longest_leased_lag(graph, expressions)
     with _room_to_recurse():
-        values = [gather(graph, _published(x), tuple(map(range, x.shape)), 0, KEEPER) for x in expressions]
-        result = graph.add(CALL, (nested.fill, skeleton), values, 0, KEEPER)
+        graph.substitutes = sharing.substitutes(expressions)
+        result = _bundle(graph, arrays) if is_shared else _result(graph, name, array)
         framing = reaction.capturing and Framing(graph, reaction.capturing)
-        gates = history.gates(graph, warmup)
+        gates = [] if is_shared else history.gates(graph, warmup)
         saved = graph.narrow(kernels.nothing, _save_state(graph), 0)
     graph.end_trees_at_keeper()
     frames, framed = framing.finish() if framing else (None, [])
@@ -76,7 +81,7 @@ def _compile(name: str, reaction: Reaction, dtypes: dict[str, str]) -> AnalysisS
         graph.add(PUBLISH, (reaction.acts,), [result, *gates, *saved, *framed], 0, KEEPER)
     )
     dtypes.update(task.details[:2] for task in tasks if task.kind == PIECE)
-    records = _records(tasks)
+    records = _records(tasks, is_shared)
     pickled = foreign.sent(program.dump, records, f"analysis {name!r}")
     depth = max((task.details[-1] or 0 for task in tasks if task.kind in (PIECE, STAMP, STEPS)), default=0)
     return AnalysisSpec(
@@ -91,9 +96,29 @@ def _compile(name: str, reaction: Reaction, dtypes: dict[str, str]) -> AnalysisS
         warmup.stretch,
         array.published_labels(),
         _origin(array),
+        [Sharer(label, x.published_labels(), _origin(x)) for label, x in arrays.items() if is_shared],
         steers=reaction.steers,
         frames=frames,
     )
+
+
+def _result(graph: Graph, name: str, array: VirtualArray) -> Task:
+    skeleton, expressions = nested.split(array.step, Expression)
+    nbytes = sum(x.nbytes for x in expressions)
+    if nbytes > MAX_RESULT_BYTES:
+        raise ValueError(f"analysis {name!r}: {program.too_large(nbytes)}")
+    values = [gather(graph, _published(x), tuple(map(range, x.shape)), 0, KEEPER) for x in expressions]
+    return graph.add(CALL, (nested.fill, skeleton), values, 0, KEEPER)
+
+
+def _bundle(graph: Graph, arrays: Mapping[str, VirtualArray]) -> Task:
+    """The task that gives the outcomes of several analyses, each of which waits for its own gates."""
+    pickled = []
+    for name, array in arrays.items():
+        warmup = together(x.warmup for x in nested.split(array.step, Expression)[1])
+        inputs = [_result(graph, name, array), *history.gates(graph, warmup)]
+        pickled.append(graph.add(CALL, (outcomes.pickled_after,), inputs, 0, KEEPER))
+    return graph.add(ALWAYS, (outcomes.bundle,), pickled, 0, KEEPER)
 
 
 def _origin(array: VirtualArray) -> tuple[tuple[int, int, int, int] | None, ...]:
@@ -145,7 +170,7 @@ def _save_state(graph: Graph) -> list[Task]:
     return saves
 
 
-def _records(tasks: list[Task]) -> dict[int, list[Record]]:
+def _records(tasks: list[Task], is_shared: bool) -> dict[int, list[Record]]:
     targets: dict[Task, set[int]] = defaultdict(set)
     for task in tasks:
         for source in task.inputs:
@@ -156,7 +181,8 @@ def _records(tasks: list[Task]) -> dict[int, list[Record]]:
         others = tuple(targets.get(task, ()))
         homes, others = (others, ()) if task.home == ANYWHERE else ((_home(task),), others)
         inputs = tuple([source.number for source in task.inputs])
-        record = (task.number, task.kind, task.details, inputs, others, task.nbytes or 0)
+        details = (outcomes.attempt, *task.details) if is_shared and task.kind == CALL else task.details
+        record = (task.number, task.kind, details, inputs, others, task.nbytes or 0)
         for home in homes:
             records[home].append(record)
     return records

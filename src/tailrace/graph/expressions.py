@@ -94,6 +94,11 @@ class Field(ABC):
     places: Places | None = None
     """None if no axis has a place."""
 
+    @property
+    def form(self) -> tuple[Any, ...] | None:
+        """All that its values and its grid depend on, or None if it is like no other field."""
+        return None
+
     def chunk(self, graph: Graph, region: Region, lag: int) -> Task:
         """The task for an ascending region within one cell, as it was `lag` used steps ago."""
         key = (self, region, lag)
@@ -283,9 +288,10 @@ class View(Expression):
     def chunk(self, graph: Graph, part: Region, lag: int) -> Task:
         """`part` is a region of the field, within one of its cells."""
         lag = 0 if self.field.static else self.lag + lag
+        field: Field = graph.substitutes.get(self.field, self.field)
         if lag and self.is_carried(graph, lag):
-            return self.field.remembered(graph, part, lag)
-        return self.field.chunk(graph, part, lag)
+            return field.remembered(graph, part, lag)
+        return field.chunk(graph, part, lag)
 
     def is_carried(self, graph: Graph, lag: int) -> bool:
         """Whether its value `lag` steps ago is better kept as state than computed again."""

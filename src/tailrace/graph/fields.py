@@ -30,6 +30,7 @@ from tailrace.graph.expressions import (
 from tailrace.graph.fusing import kernel
 from tailrace.graph.lowering import KernelCall, compute, gather
 from tailrace.graph.origins import Origin
+from tailrace.graph.precision import widen_products
 from tailrace.graph.tasks import ANYWHERE, Graph, Task
 from tailrace.graph.warmup import together
 from tailrace.protocol import boxes
@@ -54,6 +55,10 @@ class Source(Field):
         self.places = self.origin.ranges
         self.read_bytes = 0 if self.static else prod(layout.shape) * self.dtype.itemsize
         self._finders = [cache(partial(_find, axis)) for axis in self.edges]
+
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return self.layout.name, self.edges
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         found = [*map(call, self._finders, region)]
@@ -88,6 +93,10 @@ class Constant(Field):
         self._values = values.copy()
         self._values.flags.writeable = False
         self.edges, self.dtype = tuple((0, length) for length in values.shape), values.dtype
+
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return (self._values,)
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         values = np.asarray(self._values[tuple(map(as_slice, region))])
@@ -135,6 +144,10 @@ class Stored(Derived):
         self.edges, self.dtype, self.origin = argument.edges, argument.dtype, argument.origin
         self.places = argument.places
 
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return (self._argument,)
+
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         return compute(graph, self._argument, region, lag)
 
@@ -150,6 +163,7 @@ class Reduction(Derived):
             argument, wide = argument.lagged(-self._lag), wide and wide.lagged(-self._lag)
         super().__init__([argument])
         self._argument, self._axes, self.dtype = argument, reducer.axes, dtype
+        self._reducer, self._widens = reducer, wide is not None
         self._merge, self._finish = reducer.merge, reducer.finish
         self.edges = tuple((0, 1) if n in reducer.axes else edges for n, edges in enumerate(argument.edges))
         self.places = _places_except(argument, reducer.axes)
@@ -163,11 +177,20 @@ class Reduction(Derived):
             start = partial(kernel(argument).reduce, reducer)
         self._start = KernelCall(start, views, reducer)
 
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return self._argument, self._reducer, self.dtype, self._widens
+
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         nbytes = count(region) * self.dtype.itemsize
         axes = [cells(self._argument.edges[n]) if n in self._axes else [x] for n, x in enumerate(region)]
         partials = [self._start.task(graph, cell, lag, nbytes) for cell in product(*axes)]
         return graph.add(CALL, (self._finish,), graph.narrow(self._merge, partials, nbytes), nbytes)
+
+    def over(self, argument: Expression) -> "Reduction":
+        """The same reduction of another expression."""
+        wide = widen_products(argument) if self._widens else None
+        return Reduction(argument, self._reducer, self.dtype, wide)
 
     def view(self) -> View:
         """A lag of the whole argument moves to the result, which is the smaller one to keep."""
@@ -218,6 +241,10 @@ class Joined(Shifting):
             for n in range(len(parts[0].shape))
         )
 
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return self._parts, self._axis
+
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         along = region[self._axis]
         start = self._starts[number := bisect_right(self._starts, along.start) - 1]
@@ -259,6 +286,10 @@ class Along(Derived):
             (0, sample.shape[n]) if n in axes else edges
             for n, edges in enumerate(_spread(argument, axes, later))
         )
+
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return self._argument, self._function, self._axes, self.edges
 
     def enclosing(self, region: Region, lag: int) -> Region:
         return tuple(range(self.edges[n][-1]) if n in self._axes else axis for n, axis in enumerate(region))

@@ -27,6 +27,10 @@ class Gradient(Shifting):
         self.edges, self.dtype = argument.edges, np.gradient(line, trial, edge_order=edge_order).dtype
         self.origin, self.places = argument.origin, argument.places
 
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return self._argument, self._spacing, self._axis, self._order
+
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         along, length = region[self._axis], self.edges[self._axis][-1]
         start = max(0, min(along[0] - 1, length - self._order - 1))

@@ -106,6 +106,8 @@ class Graph:
         self.tasks: list[Task] = []
         self.slots: list[Slot] = []
         self.known: dict[Hashable, Task] = {}
+        self.substitutes: dict[Any, Any] = {}
+        """For a field: another with the same values, which is computed in its place."""
         self.calls: dict[Hashable, Callable[..., Task]] = {}
         """What makes each expression's tasks."""
 

@@ -125,6 +125,11 @@ class Trace:
         }
 
     @cached_property
+    def is_foreign(self) -> bool:
+        """Whether it runs code of the analyst's on the workers."""
+        return any(isinstance(call, _Call) and call.foreign for call in self._calls.values())
+
+    @cached_property
     def _chunk_sizes(self) -> dict[str, dask_adapter.ChunkSize]:
         return dask_adapter.chunk_sizes(self.collections)
 
@@ -267,7 +272,7 @@ class Traced(Shaped, Derived):
 
     def __init__(self, arguments: Sequence[Expression], trace: Trace, number: int) -> None:
         super().__init__(arguments)
-        self._trace, self._number = trace, number
+        self.trace, self._number = trace, number
         self.shape_like(trace.collections[number])
 
     def published(self) -> Field:
@@ -276,7 +281,7 @@ class Traced(Shaped, Derived):
         return twin
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        task = self._trace.task(graph, self._number, self.locate(region), lag)
+        task = self.trace.task(graph, self._number, self.locate(region), lag)
         if self.opaque:
             return task
         details = (guards.as_promised, tuple(map(len, region)), self.dtype if self._typed else None)

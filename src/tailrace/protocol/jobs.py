@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from typing import Literal, TypeAlias
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from tailrace.protocol.boxes import Box
 from tailrace.protocol.captures import Frames
@@ -16,6 +17,8 @@ KEEPER = -1
 MAX_RESULT_BYTES = 64 << 20
 
 ResultStatus: TypeAlias = Literal["ok", "skipped", "warmup", "failed", "lost"]
+SharedOutcome: TypeAlias = tuple[ResultStatus, str, bytes]
+"""An analysis' status, reason and pickled value. A shared lane's value is a list of these."""
 
 
 class Steps(Struct, frozen=True, array_like=True):
@@ -74,7 +77,17 @@ class Manifest(Struct, frozen=True):
     """By home: the numbers of the fragments that hold its tasks and what those use."""
 
 
+class Sharer(Struct, frozen=True):
+    """One of several analyses that share a lane. `AnalysisSpec` explains the fields."""
+
+    name: str
+    labels: dict[str, Labels]
+    origin: tuple[tuple[int, int, int, int] | None, ...]
+
+
 class AnalysisSpec(Struct, frozen=True):
+    """What one lane runs. If that is several analyses, it has the name and the labels of the first."""
+
     name: str
     steps: Steps
     depth: int
@@ -94,6 +107,8 @@ class AnalysisSpec(Struct, frozen=True):
     """For each labelled array in the value, by its key: "" for the value itself, and "a.b" if nested."""
     origin: tuple[tuple[int, int, int, int] | None, ...] = ()
     """For each axis of a published slice: the simulation array's axis, and the `range` of indices on it."""
+    sharers: list[Sharer] = []
+    """All of its analyses, if there are several."""
     steers: str = ""
     """The name under which its latest value goes to the simulation, if it does."""
     frames: Frames | None = None
@@ -109,6 +124,17 @@ class JobSpec(Struct, frozen=True):
     analyses: list[AnalysisSpec]
     read_bytes: int
     """By all of them together, each element counted once."""
+    order: list[str] = []
+    """The analyses' names as they were submitted, if some share a lane."""
+
+    def by_name(self) -> dict[str, AnalysisSpec]:
+        """Each analysis' lane, with the analysis' own name and labels."""
+        found = {lane.name: lane for lane in self.analyses} | {
+            each.name: replace(lane, name=each.name, labels=each.labels, origin=each.origin)
+            for lane in self.analyses
+            for each in lane.sharers
+        }
+        return {name: found[name] for name in self.order or found}
 
 
 class Part(Struct, frozen=True, array_like=True, gc=False):

@@ -3,6 +3,7 @@
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tailrace.protocol import pythons
 from tailrace.protocol.captures import Room, Shelf
@@ -51,12 +52,14 @@ class Head(Struct, frozen=True, array_like=True):
 
 
 class Lane(Struct, frozen=True):
-    """One analysis of one job."""
+    """One analysis of one job, or several that share their work."""
 
     id: int
     name: str
     steps: Steps
     depth: int
+    sharers: list[str] = []
+    """The names of all its analyses, if there are several."""
     keepers: list[int] = []
     """The worker that decides and publishes its results, and then the one with the second copy."""
     resume: Head = Head()
@@ -91,6 +94,13 @@ class JobEntry(Struct, frozen=True):
     """The job that ends where this one starts."""
     aborted: str = ""
     """Why its run was aborted, once the job is over."""
+    order: list[str] = []
+    """As in `JobSpec`."""
+
+    def by_name(self) -> dict[str, Lane]:
+        """Each analysis' lane, under the analysis' own name."""
+        found = {name: lane for lane in self.lanes for name in lane.sharers or [lane.name]}
+        return {name: replace(found[name], name=name) for name in self.order or found}
 
     @property
     def is_over(self) -> bool:

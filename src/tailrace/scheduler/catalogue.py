@@ -106,6 +106,7 @@ class Catalogue:
                 each.name,
                 replace(each.steps, start=each.steps.between(first).start),
                 each.depth,
+                [sharer.name for sharer in each.sharers],
                 fences=[(placement.epoch, 0)],
                 stretch=each.stretch,
                 room=rooms.get(lane),
@@ -125,6 +126,7 @@ class Catalogue:
             request.priority,
             self.revision,
             namesake[0].id if namesake else None,
+            order=spec.order,
         )
         self.documents[job.document], self._specs[job.id] = packed, spec
         for old in namesake:

@@ -24,8 +24,11 @@ def open_job(packed: Payload, run: Run | None) -> JobSpec | str:
         return f"its document cannot be read: {error}"
     if run is None or spec.run != run.id:
         return "its arrays belong to a run that has ended. Get them again with client.array()."
-    if not 0 < len(spec.analyses) <= MAX_ANALYSES:
-        return f"it has {len(spec.analyses):,} analyses, and a job takes from 1 to {MAX_ANALYSES:,}."
+    names = [name for lane in spec.analyses for name in [x.name for x in lane.sharers] or [lane.name]]
+    if spec.order and sorted(spec.order) != sorted(names):
+        return "its document lists other analyses than it has."
+    if not 0 < len(names) <= MAX_ANALYSES:
+        return f"it has {len(names):,} analyses, and a job takes from 1 to {MAX_ANALYSES:,}."
     if not 0 <= spec.read_bytes < MAX_FIGURE or not all(_fits(each, run) for each in spec.analyses):
         return "its document does not fit the run's arrays."
     return spec
