@@ -7,6 +7,7 @@ so an executor runs its tasks in a thread that it can replace: a new one starts 
 import mmap
 import os
 import threading
+import time
 import weakref
 from collections import deque
 from contextlib import suppress
@@ -22,9 +23,10 @@ NICEST = 19
 MOST_DEMOTION = 24
 """Beyond the highest niceness lies SCHED_IDLE, which weighs about as much as a niceness of 26 would."""
 
-# The executor writes the first six words, and the store the last two.
-_STEP_CHANGES, _STEP, _BATCHES, _COST_NS, _THREAD, _BASE_NICENESS, _DEMOTION, _PROMOTIONS = range(8)
-_SIZE_BYTES = 8 * 8
+# The executor writes the first eight words, and the store the last two.
+_STEP_CHANGES, _STEP, _BATCHES, _COST_NS, _THREAD, _BASE_NICENESS, _BUSY_NS, _FINISHED = range(8)
+_DEMOTION, _PROMOTIONS = range(8, 10)
+_SIZE_BYTES = 10 * 8
 
 
 class Progress:
@@ -35,7 +37,7 @@ class Progress:
         os.ftruncate(self.fd, _SIZE_BYTES)
         self._words = memoryview(mmap.mmap(self.fd, _SIZE_BYTES)).cast("q")
         self._recent: deque[int] = deque(maxlen=COSTED_STEPS)
-        self._promotions = 0
+        self._promotions = self._busy_ns = self._marked_ns = 0
         if fd is None:
             self.mark(LOADING)
 
@@ -43,6 +45,7 @@ class Progress:
 
     def mark(self, step: int) -> None:
         """Call it before each batch of tasks, and before a load or a rest."""
+        self._count_busy_time()
         self._words[_BATCHES] += 1
         if step != self._words[_STEP]:
             self._words[_STEP_CHANGES] += 1
@@ -50,6 +53,9 @@ class Progress:
 
     def charge(self, cpu_ns: int) -> None:
         """Takes note of a finished step's CPU time."""
+        self._count_busy_time()
+        self._words[_BUSY_NS] = self._busy_ns
+        self._words[_FINISHED] += 1
         self._recent.append(cpu_ns)
         if len(self._recent) >= SETTLED_STEPS:
             self._words[_COST_NS] = sum(self._recent) // len(self._recent)
@@ -69,6 +75,11 @@ class Progress:
         """The thread is about to end, and its number may soon be another's."""
         self._words[_THREAD] = 0
 
+    def _count_busy_time(self) -> None:
+        before_ns, self._marked_ns = self._marked_ns, time.monotonic_ns()
+        if self._words[_STEP] >= 0:
+            self._busy_ns += self._marked_ns - before_ns
+
     # The store's side.
 
     def read(self) -> tuple[int, int]:
@@ -81,6 +92,10 @@ class Progress:
 
     def cost_s(self) -> float:
         return self._words[_COST_NS] / 1e9
+
+    def worked(self) -> tuple[float, int]:
+        """The seconds that its finished steps have taken, waits for a core included, and their number."""
+        return self._words[_BUSY_NS] / 1e9, self._words[_FINISHED]
 
     def thread(self) -> int:
         """The kernel's number for the thread that runs the tasks, or 0."""

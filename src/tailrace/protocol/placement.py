@@ -142,6 +142,8 @@ class Placement(Struct, frozen=True):
     """Counts the changes of `jobs`, which need no new epoch."""
     weights: list[float] = []
     """By worker: its share of the ranks' bytes, where an ordinary worker's is 1."""
+    speeds: list[float] = []
+    """By worker: how much of an ordinary share its link and its cores have been measured to manage."""
     absent: list[Member] = []
     """Former workers that are silent, and not known to be dead."""
     custodians: list[tuple[str, str]] = []

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from tailrace.protocol.efforts import Efforts
 from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.machine import Message
 from tailrace.protocol.placement import Head
@@ -71,6 +72,8 @@ class Tally(Message):
     settled: bool = True
     """All that had to move in this epoch has moved."""
     stall_s: float = 0.0
+    efforts: Efforts = Efforts()
+    """The root leaves them out while they are unchanged."""
     settings: dict[int, Setting] = {}
     """By lane: the latest committed steering value, until the ledger has it."""
 
@@ -102,6 +105,7 @@ class Tally(Message):
             stopped=self.stopped | other.stopped,
             settled=self.settled and other.settled,
             stall_s=max(self.stall_s, other.stall_s),
+            efforts=self.efforts.merge(other.efforts),
             settings=self.settings | other.settings,
         )
 

@@ -38,6 +38,8 @@ class Admission:
         """The latest of this epoch."""
         self.awaited = ""
         """The workers without which the cluster may be unable to go on, in words."""
+        self.bottleneck = ""
+        """The link or the cores that have been measured to have no headroom, in words."""
         self._sent, self._sent_at = ledger, 0.0
         self._jobs: Sequence[JobEntry] = []
         self._budget = Budget()
@@ -243,7 +245,10 @@ class Admission:
         if self.tally is None or not (self.tally.present and tally.present):
             return RECOVERY
         refused = steps.start < self._refusal.stop and steps.stop <= self._refusal.stop + self._budget.ahead
-        return self._refusal.reason if refused else LATE_OFFER
+        if not refused:
+            return f"overload: {self.bottleneck}" if self.bottleneck else LATE_OFFER
+        behind = self.bottleneck and self._refusal.reason.endswith("is behind")
+        return f"{self._refusal.reason}, because {self.bottleneck}" if behind else self._refusal.reason
 
     def _why_aborted(self, ranks: Attendance) -> str:
         """One rank's death often makes the others fail or be killed, so the first sign of trouble counts."""

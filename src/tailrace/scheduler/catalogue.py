@@ -193,6 +193,11 @@ class Catalogue:
         most, least = (np.bincount(each.primaries, demand.piece).max() for each in (placement, better))
         return bool(most - least >= max(WORTHWHILE_BYTES, WORTHWHILE_SHARE * most))
 
+    def preview(self, placement: Placement) -> tuple[Placement, budget.Budget]:
+        """Where a new epoch with the same workers would put the ranks, and the room that would leave."""
+        better = placing.arrange(placement, placement.members, self._demand(), self._barred)
+        return better, budget.plan(better, self._demand())
+
     def amend(self, before: Placement) -> Placement:
         """The same placement with the present jobs."""
         placement = self._with_jobs(before, list(range(len(before.members))))

@@ -26,8 +26,11 @@ class Detours:
             for worker in sorted(workers - barred):
                 self._terms.impose((machine, worker), ticks)
 
-    def have_changed(self, ticks: int) -> bool:
-        return self._terms.in_force(ticks) != self._applied
+    def have_begun(self, ticks: int) -> bool:
+        return bool(self._terms.in_force(ticks) - self._applied)
+
+    def have_ended(self, ticks: int) -> bool:
+        return bool(self._applied - self._terms.in_force(ticks))
 
     def apply(self, members: Sequence[Member], ticks: int) -> dict[str, set[int]]:
         """By the ranks' machine: the places of the workers that they must avoid in the next epoch."""

@@ -20,6 +20,8 @@ from tailrace.protocol.status import SchedulerStatistics
 from tailrace.protocol.tally import Tally
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.scheduler import recovery
+from tailrace.scheduler.balance import Balance
+from tailrace.scheduler.borders import Borders
 from tailrace.scheduler.catalogue import Catalogue
 from tailrace.scheduler.custody import Custody
 from tailrace.scheduler.desk import Desk
@@ -64,7 +66,7 @@ class Scheduler(Machine):
         """The latest that went out under the placement."""
         self._lobby, self._desk = Lobby(self), Desk(self, self.catalogue)
         self._takeover = Takeover(self, self.roster, self.catalogue)
-        self._detours = Detours()
+        self._detours, self._balance, self._borders = Detours(), Balance(self.catalogue), Borders()
         self._applicants: dict[Link, tuple[Link, m.Enlist]] = {}
         """New workers, by the link on which the scheduler is checking that it can reach them."""
         self._forsaking_until = 0
@@ -258,12 +260,17 @@ class Scheduler(Machine):
             self.seal()
 
     def _should_regroup(self, phase: Running) -> bool:
-        return (
-            self.phase is not phase
+        if self.phase is not phase or self._detours.have_begun(self.ticks):
+            return True
+        moving = self._balance.wants_move(self.placement, self.ticks)
+        planned = (
+            moving
             or (phase.regroup_at is not None and self.ticks >= phase.regroup_at)
             or self.roster.would_change(self.placement, self.ticks, bool(self.custody.absent))
-            or self._detours.have_changed(self.ticks)
+            or self._detours.have_ended(self.ticks)
         )
+        is_due = self._borders.is_due(planned, self.catalogue.admission.ledger.notice, self.ticks)
+        return is_due or (moving and self._balance.is_behind) or (planned and bool(self._awaited()))
 
     def _run(self, phase: Running, now: float) -> None:
         catalogue, admission = self.catalogue, self.catalogue.admission
@@ -272,6 +279,7 @@ class Scheduler(Machine):
         for tally in phase.tallies if catalogue.run else ():
             if admission.tally and tally.serial > admission.tally.serial:
                 phase.deaf_ticks = 0
+            admission.bottleneck = self._balance.hear(tally.efforts, self.placement)
             admission.absorb(tally, now)
         phase.tallies.clear()
         if any(track.head != tracks.get(lane, track).head for lane, track in admission.ledger.tracks.items()):
@@ -331,7 +339,7 @@ class Scheduler(Machine):
         return [member for member in self.custody.absent if member.id in missing]
 
     def _install(self, reports: dict[str, m.Report]) -> None:
-        before, catalogue = self.placement, self.catalogue
+        before, catalogue = self._balance.apply(self.placement, self.ticks), self.catalogue
         self._takeover.conclude(before, reports.keys())
         self.custody.regroup(before, reports.keys())
         lanes = {lane.id for job in catalogue.jobs.values() if job.state == "running" for lane in job.lanes}

@@ -63,7 +63,11 @@ def arrange(
     }
     old_standbys = dict(zip(moved, (moved[standby] for standby in before.standbys), strict=True))
     chosen = standbys([old_standbys.get(w) for w in range(len(members))], [m.machine for m in members], able)
-    placement = Placement(before.epoch, list(members), standbys=chosen, weights=weights)
+    known = dict(zip(moved, before.speeds, strict=False))
+    speeds = [known.get(worker, 1.0) for worker in range(len(members))]
+    speeds = [speed / max(speeds) for speed in speeds]
+    weights = list(map(min, weights, speeds))
+    placement = Placement(before.epoch, list(members), standbys=chosen, weights=weights, speeds=speeds)
     if demand is None:
         return placement
     run = demand.run

@@ -106,6 +106,9 @@ class Executor:
         """Its CPU time for a step, or 0 until it has finished a few."""
         return self._progress.cost_s()
 
+    def worked(self) -> tuple[float, int]:
+        return self._progress.worked()
+
     def cpu_s(self) -> float:
         with suppress(psutil.Error):
             return sum(self._gauge.cpu_times()[:2]) if self._gauge else 0.0

@@ -1,59 +1,126 @@
 """Taking large pieces in a few at a time, so that tasks start on the first while the rest still come.
 
-Read all at once, they would all be complete at the last moment, with the executors idle until then.
+Read all at once, they would all be complete at the last moment, with the executors idle until then. More are
+let in whenever those few do not fill the link. The earliest step goes first.
 """
 
 from collections import deque
+from collections.abc import Callable, Mapping
+from math import inf
 from time import monotonic
+from typing import NamedTuple
 
 from tailrace.net.connection import Connection
+from tailrace.protocol.machine import Link
+from tailrace.protocol.messages import Key
 
 LARGE_BYTES = 4 << 20
 AT_ONCE = 3
+FILLED_SHARE = 0.75
+"""The link counts as filled while it carries this share of its capacity."""
 BEST_BYTES_PER_S = 4e9
 """About the most that a store takes in while its executors work."""
 
 
+class _Arrival(NamedTuple):
+    key: Key
+    size_bytes: int
+    connection: Connection
+    began_at: float
+    read_before_bytes: int
+
+    @property
+    def read_bytes(self) -> int:
+        return min(self.size_bytes, self.connection.traffic.bytes_in - self.read_before_bytes)
+
+
 class Intake:
-    def __init__(self) -> None:
-        self._queue: list[Connection] = []
-        self._began: dict[Connection, float] = {}
+    def __init__(
+        self, connections: Mapping[Link, Connection], clock: Callable[[], float] = monotonic
+    ) -> None:
+        self._slowest = (0.0, 0)
+        """The longest that a piece has taken lately, and its rank."""
+        self._connections, self._clock = connections, clock
+        self._arrivals: dict[Link, _Arrival] = {}
+        self._held: set[Link] = set()
+        self._at_once = AT_ONCE
         self._took_s: deque[float] = deque(maxlen=1)
         self._least_s = 0.0
-        self._flowing = False
+        self._ended_bytes = 0
+        self._ended_s = self._busy_since = 0.0
+        self._completed = False
+        """Whether a large piece has been completed since the last tick."""
+        self._at_last_tick = self.totals()
 
     @property
     def slowest_s(self) -> float:
         return max(self._took_s, default=self._least_s)
 
+    def totals(self) -> tuple[int, float]:
+        """The bytes of pieces that have been read so far, and for how long any has been on its way."""
+        size_bytes = self._ended_bytes + sum(arrival.read_bytes for arrival in self._arrivals.values())
+        return size_bytes, self._ended_s + (self._clock() - self._busy_since if self._arrivals else 0.0)
+
+    def take_slowest_rank(self) -> int:
+        """The rank whose piece has taken the longest, since the last call if any has come since."""
+        self._slowest = (0.0, self._slowest[1])
+        return self._slowest[1]
+
     def expect(self, sizes: list[int]) -> None:
         """A new placement brings other pieces. Times are kept for two steps' worth of them."""
         self._took_s = deque(maxlen=2 * len(sizes))
         self._least_s = sum(size for size in sizes if size >= LARGE_BYTES) / BEST_BYTES_PER_S
-        self._began.clear()
 
-    def begin(self, connection: Connection, size_bytes: int) -> None:
+    def begin(self, link: Link, key: Key, size_bytes: int) -> None:
+        connection, now = self._connections[link], self._clock()
+        if not self._arrivals:
+            self._busy_since, self._completed = now, True
+        self._arrivals[link] = _Arrival(key, size_bytes, connection, now, connection.traffic.bytes_in)
         if size_bytes >= LARGE_BYTES:
-            self._flowing = self._flowing or not self._queue
-            self._queue.append(connection)
-            self._began[connection] = monotonic()
-            connection.hold(len(self._queue) > AT_ONCE)
+            self._take_turns()
 
-    def end(self, connection: Connection) -> None:
-        if connection in self._began:
-            self._took_s.append(monotonic() - self._began.pop(connection))
-        if connection in self._queue:
-            self._queue.remove(connection)
-            self._flowing = True
-            for waiting in self._queue[:AT_ONCE]:
-                waiting.hold(False)
+    def end(self, link: Link) -> None:
+        if (arrival := self._arrivals.get(link)) is None:
+            return
+        self._forget(link, arrival.size_bytes)
+        took_s = self._clock() - arrival.began_at
+        self._slowest = max(self._slowest, (took_s, arrival.key.home))
+        if arrival.size_bytes >= LARGE_BYTES:
+            self._took_s.append(took_s)
+            self._completed = True
+            self._take_turns()
 
-    def tick(self) -> None:
-        """If nothing was completed, the senders are the limit, or gone, and all may send at once."""
-        for connection in self._queue:
-            connection.heard = connection.heard or self._flowing  # Its silence is this worker's doing.
-            if not self._flowing:
-                connection.hold(False)
-        if not self._flowing:
-            self._queue.clear()
-        self._flowing = False
+    def tick(self, link_bytes_per_s: float) -> None:
+        """Where the link's capacity is unknown, it counts as filled while pieces are being completed."""
+        for link in self._arrivals.keys() - self._connections.keys():
+            self._forget(link, self._arrivals[link].read_bytes)
+        before, self._at_last_tick = self._at_last_tick, self.totals()
+        size_bytes, busy_s = self._at_last_tick[0] - before[0], self._at_last_tick[1] - before[1]
+        if link_bytes_per_s == inf:
+            filled = self._completed
+        else:
+            filled = size_bytes >= FILLED_SHARE * link_bytes_per_s * busy_s
+        if filled and busy_s:
+            self._at_once = max(AT_ONCE, self._at_once - 1)
+        elif self._held:
+            self._at_once *= 2
+        for link in self._held:  # Their silence is this worker's doing.
+            self._connections[link].heard = True
+        self._completed = False
+        self._take_turns()
+
+    def _forget(self, link: Link, read_bytes: int) -> None:
+        arrival = self._arrivals.pop(link)
+        self._ended_bytes += read_bytes
+        if link in self._held:
+            self._held.remove(link)
+            arrival.connection.hold(False)
+        if not self._arrivals:
+            self._ended_s += self._clock() - self._busy_since
+
+    def _take_turns(self) -> None:
+        large = [link for link, arrival in self._arrivals.items() if arrival.size_bytes >= LARGE_BYTES]
+        held = set(sorted(large, key=lambda link: self._arrivals[link].key.step)[self._at_once :])
+        for link in held ^ self._held:
+            self._arrivals[link].connection.hold(link in held)
+        self._held = held

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from tailrace.protocol import documents, tasks
 from tailrace.protocol import messages as m
 from tailrace.protocol.documents import Run
+from tailrace.protocol.efforts import Effort, Efforts
 from tailrace.protocol.jobs import JobSpec
 from tailrace.protocol.ledger import Ledger
 from tailrace.protocol.machine import Ending, Link, Machine, Message, Payload
@@ -39,6 +40,8 @@ class Store(Machine):
         self.view = View(Placement(), Ledger(), member.id, None, {})
         self.feeders: dict[int, Feeder] = {}
         self.leaving = False
+        self.effort: Effort | None = None
+        """Set by the shell, which measures it."""
         self.refusal = ""
         """Why the scheduler will not have this worker."""
         self._sealed = 0
@@ -277,9 +280,11 @@ class Store(Machine):
         if placement.run != before.placement.run:
             run = documents.unpack(self._documents[placement.run], Run) if placement.run else None
         view = self.view = View(placement, install.ledger, self.member.id, run, self._specs)
+        self.effort = None
         self._stamps.clear()
         self._peers.install(view, before)
         self._relay = Relay(self, self._peers, view) if view.serving else None
+        self._drop_moved_pieces(before, view)
         self._replicas.install(view, _voider(before, view))
         self._results.install(view)
         self._ranks.install(view)
@@ -289,6 +294,13 @@ class Store(Machine):
                 self._added(item)
         for link, message, payload in self._peers.early():
             self.receive(link, message, payload)
+
+    def _drop_moved_pieces(self, before: View, view: View) -> None:
+        """A rank that answers sends these to its new primary itself. This worker's link may be the slow one."""
+        moved = set(before.ranks).difference(view.ranks, self._ranks.silent())
+        for key, item in list(self._replicas.items.items()):
+            if key.kind is m.Kind.PIECE and key.home in moved and not item.shared:
+                self._replicas.drop(key)
 
     def _amend(self, placement: Placement) -> None:
         forgotten = self.view.lanes.keys() - placement.lanes().keys()
@@ -384,6 +396,7 @@ class Store(Machine):
             stuck=frozenset(lane for lane, feeder in feeders if feeder.stuck),
             stopped=frozenset(lane for lane, keeper in keepers if keeper.has_stopped),
             settled=self._replicas.settled,
+            efforts=Efforts.of(self.effort),
             settings={lane: keeper.setting for lane, keeper in keepers if keeper.setting},
         )
         return own.merge(self._ranks.tally())

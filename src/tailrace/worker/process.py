@@ -27,6 +27,7 @@ from tailrace.protocol.messages import (
     Attach,
     Beat,
     Copy,
+    Fill,
     Install,
     Kind,
     Stuck,
@@ -39,6 +40,8 @@ from tailrace.worker import executors, limits, precedence
 from tailrace.worker.arena import Arena
 from tailrace.worker.batches import Batches
 from tailrace.worker.executors import Executor
+from tailrace.worker.filling import FILLER, LinkTest
+from tailrace.worker.gauge import Gauge
 from tailrace.worker.intake import Intake
 from tailrace.worker.machine import Store
 
@@ -118,7 +121,8 @@ class _StoreShell(Shell[Store]):
         self._arena = Arena(limits.arena_span_bytes(member.memory_limit_bytes or member.most_bytes))
         own = psutil.Process().memory_info()
         self._started_bytes: int = own.rss - own.shared
-        self._intake = Intake()
+        self._intake = Intake(self.connections)
+        self._gauge = Gauge(self._intake, self._test_link, machine.view)
         self._fillers = Fillers()
         self._batches = Batches()
         self._cpu_s: dict[Link, float] = {}
@@ -143,7 +147,7 @@ class _StoreShell(Shell[Store]):
     def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
         if isinstance(message, Copy) and message.key.kind is Kind.PIECE:
             self.connections[link].fillers = self._fillers
-            self._intake.begin(self.connections[link], size_bytes)
+            self._intake.begin(link, message.key, size_bytes)
             return self._arena.take(size_bytes)
         if size_bytes >= REUSED_STATE_BYTES and (
             isinstance(message, tasks.Carried | tasks.Framed)
@@ -158,7 +162,10 @@ class _StoreShell(Shell[Store]):
         if isinstance(message, Attach) and not message.bulk:
             self.connections[link].make_lifeline()
         if payload and isinstance(message, Copy):
-            self._intake.end(self.connections[link])
+            self._intake.end(link)
+        if isinstance(message, Fill):
+            self.connections[link].send(message, FILLER)
+            self.connections[link].drain()
         serving = self.machine.view.serving
         super().received(link, message, payload)
         if isinstance(message, Install | Amend):
@@ -166,6 +173,7 @@ class _StoreShell(Shell[Store]):
             if serving != view.serving:
                 logger.info("benched" if serving else "serving")
             self._intake.expect(sizes := view.piece_sizes())
+            self._gauge.install(view, sum(sizes))
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._shares.data_bytes))
 
     def dial(self, link: Link, address: str, use: Use) -> None:
@@ -214,7 +222,8 @@ class _StoreShell(Shell[Store]):
             super().lost(link, reason, ending)
 
     def tick(self) -> None:
-        self._intake.tick()
+        self._intake.tick(self._gauge.link_bytes_per_s)
+        self._measure()
         super().tick()
         self._arena.tick(self._shares.data_bytes)
         for link, executor in list(self._executors.items()):
@@ -240,6 +249,20 @@ class _StoreShell(Shell[Store]):
         self.connections[link].close()
         self.received(link, death, b"")
         super().lost(link, death.cause, Ending.CLOSED)
+
+    def _measure(self) -> None:
+        feeders = self.machine.feeders.values()
+        top = max((analysis.priority for analysis in self.machine.view.analyses.values()), default=0)
+        links = {
+            feeder.link for feeder in feeders if feeder.analysis.priority == top
+        } & self._executors.keys()
+        self._gauge.tick(time.monotonic(), {link: self._executors[link].worked() for link in links})
+        self.machine.effort = self._gauge.effort
+
+    def _test_link(self, address: str) -> LinkTest:
+        test = LinkTest(self._intake, self.token)
+        self.spawn(test.connection.open(address))
+        return test
 
     def _report_stuck(self) -> None:
         for feeder in self.machine.feeders.values():

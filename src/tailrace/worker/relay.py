@@ -1,5 +1,8 @@
 """The relay tree: ledgers and time labels go down it, and tallies are merged on their way up."""
 
+from msgspec.structs import replace
+
+from tailrace.protocol.efforts import Efforts
 from tailrace.protocol.machine import Link, Machine, Message
 from tailrace.protocol.messages import Beat
 from tailrace.protocol.tally import Tally
@@ -42,8 +45,9 @@ class Relay:
         news = self.merged and (self._sent is None or self._is_news(self.merged, self._sent))
         quiet_ticks = self._machine.ticks - self._sent_at
         if self.merged and self.merged != self._sent and (news or quiet_ticks >= TIMEOUTS.beat):
+            known = self._parent is None and self._sent and self._sent.efforts == self.merged.efforts
             self._sent, self._sent_at = self.merged, self._machine.ticks
-            self._machine.send(link, self.merged)
+            self._machine.send(link, replace(self.merged, efforts=Efforts()) if known else self.merged)
         elif self._parent is None and quiet_ticks >= TIMEOUTS.uneasy:
             # Other workers watch the root too, so the scheduler can do with fewer heartbeats than they.
             self._sent_at = self._machine.ticks

@@ -1,0 +1,105 @@
+"""How long the workers take over a step, as they measure it, and the summary that goes up the relay tree."""
+
+from math import exp, inf, log
+
+from msgspec import Struct
+
+NAMED_WORKERS = 8
+"""A summary lists no more workers of each kind than this, so that its size is bounded."""
+FULL_SHARE = 0.8
+"""A worker that is busy for this share of the time between steps has no headroom left."""
+NOTICEABLE_S = 0.25
+"""While a worker has headroom, its ranks move only to bring the results forward by this much."""
+
+
+class Effort(Struct, frozen=True, array_like=True):
+    """One worker's recent steps."""
+
+    worker: int
+    speed: float
+    """The one that the placement gives it."""
+    step_bytes: int
+    """What its ranks send for a step."""
+    period_s: float
+    """The time between steps."""
+    transfer_s: float
+    """For how long a step's pieces are on their way."""
+    link_bytes_per_s: float
+    """What its link can carry, however slowly the ranks send. It is infinite until that matters."""
+    tasks_s: float
+    """For how long the busiest executor of the highest priority runs a step's tasks, or waits for a core."""
+    slowest_rank: int
+
+    @property
+    def took_s(self) -> float:
+        """Tasks run while pieces arrive, so the longer of the two sets the pace."""
+        return max(self.transfer_s, self.tasks_s)
+
+    @property
+    def link_s(self) -> float:
+        return self.step_bytes / self.link_bytes_per_s
+
+    @property
+    def needed_s(self) -> float:
+        """The part of `took_s` that is the worker's own doing."""
+        return max(self.link_s, self.tasks_s)
+
+    @property
+    def capacity_bytes_per_s(self) -> float:
+        return self.step_bytes / self.needed_s if self.needed_s else self.link_bytes_per_s
+
+    @property
+    def is_full(self) -> bool:
+        return self.took_s >= FULL_SHARE * self.period_s
+
+    @property
+    def log_rate(self) -> float | None:
+        """The logarithm of the bytes a second that it gets through. None unless it has an ordinary share."""
+        ordinary = self.speed == 1 and self.step_bytes and self.took_s
+        return log(self.step_bytes / self.took_s) if ordinary else None
+
+
+class Efforts(Struct, frozen=True, array_like=True):
+    """A summary for some workers. The default stands for none."""
+
+    slowest: list[Effort] = []
+    """Those that need the longest."""
+    relieved: list[Effort] = []
+    """Of those that have been given a smaller share, the ones with the most capacity to spare."""
+    latest: Effort | None = None
+    """The one that takes the longest, whether or not that is its own doing."""
+    full: int = 0
+    """How many have no headroom."""
+    ordinary: int = 0
+    """How many have an ordinary share."""
+    log_rates: float = 0.0
+    """The sum of their `log_rate`."""
+
+    @staticmethod
+    def of(effort: Effort | None) -> "Efforts":
+        if effort is None:
+            return Efforts()
+        relieved, rate = [effort] if effort.speed < 1 else [], effort.log_rate
+        return Efforts([effort], relieved, effort, int(effort.is_full), int(rate is not None), rate or 0.0)
+
+    def merge(self, other: "Efforts") -> "Efforts":
+        if self.latest is None or other.latest is None:
+            return other if self.latest is None else self
+        slowest = sorted(self.slowest + other.slowest, key=lambda each: -each.needed_s)
+        relieved = sorted(
+            self.relieved + other.relieved, key=lambda each: -each.capacity_bytes_per_s / each.speed
+        )
+        return Efforts(
+            slowest[:NAMED_WORKERS],
+            relieved[:NAMED_WORKERS],
+            max(self.latest, other.latest, key=lambda each: each.took_s),
+            self.full + other.full,
+            self.ordinary + other.ordinary,
+            self.log_rates + other.log_rates,
+        )
+
+    def speed_of(self, effort: Effort) -> float:
+        """A worker's capacity over the geometric mean of what the other ordinary workers get through."""
+        own = effort.log_rate
+        others = self.ordinary - (own is not None)
+        return effort.capacity_bytes_per_s / exp((self.log_rates - (own or 0.0)) / others) if others else inf

@@ -1,0 +1,127 @@
+"""Giving a slow worker fewer ranks, and giving them back once it has recovered.
+
+A worker's speed is its capacity over what an ordinary worker gets through, and at most 1. Capacity does not
+depend on how many ranks the worker has, so a move does not change the figure that led to it. Ranks that
+send slowly lower nobody's capacity, and so are not moved.
+"""
+
+from msgspec.structs import replace
+
+from tailrace.protocol.efforts import FULL_SHARE, NOTICEABLE_S, Effort, Efforts
+from tailrace.protocol.placement import Placement
+from tailrace.scheduler.catalogue import Catalogue
+
+SLOWER = 0.75
+"""A speed is lowered only to this share of what it is, or less."""
+SLOWER_IF_BEHIND = 0.85
+"""The same for a worker that cannot keep up."""
+FASTER = 1.4
+"""A speed is raised only by this factor, or back to 1."""
+LEAST_SPEED = 0.01
+FIRST_REST_TICKS, REST_GROWTH, LONGEST_REST_TICKS = 200, 3, 18_000
+"""A relieved worker keeps its smaller share for this long, and for longer after each relapse."""
+LEAST_CREDITS = 2
+"""A move may leave the others memory for only this many steps, if the cluster is skipping steps anyway."""
+
+
+class Balance:
+    def __init__(self, catalogue: Catalogue) -> None:
+        self._efforts = Efforts()
+        """The latest of this epoch."""
+        self._catalogue = catalogue
+        self._weighed = self._efforts
+        self._speeds: dict[int, float] = {}
+        """By worker: the changes that are waiting for a new epoch."""
+        self._rests: dict[str, tuple[int, int]] = {}
+        """By the id of a worker that was relieved: the tick at which its rest ends, and its length."""
+        self._tried: set[str] = set()
+        """The workers whose speed has been raised since it was last lowered."""
+
+    def hear(self, efforts: Efforts, placement: Placement) -> str:
+        """Takes in a tally's efforts. Returns the bottleneck in words, or nothing while all have headroom."""
+        if efforts.latest:
+            self._efforts = efforts
+        return self._bottleneck(placement)
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether some worker takes longer over a step than the simulation does."""
+        return any(each.needed_s > each.period_s for each in self._efforts.slowest)
+
+    def wants_move(self, placement: Placement, ticks: int) -> bool:
+        tally = self._catalogue.admission.tally
+        if tally is None or tally.ranks.left or self._catalogue.ended or not placement.running():
+            self._speeds = {}
+        elif self._efforts is not self._weighed:
+            self._weighed = self._efforts
+            self._speeds = self._affordable(placement, self._measured(placement, ticks))
+        return bool(self._speeds)
+
+    def apply(self, before: Placement, ticks: int) -> Placement:
+        """Ends an epoch. Returns its placement with the speeds that the next one is to follow."""
+        self._rests = {
+            name: rest for name, rest in self._rests.items() if ticks - rest[0] < LONGEST_REST_TICKS
+        }
+        self._tried &= self._rests.keys()
+        for worker, speed in self._speeds.items():
+            name = before.members[worker].id
+            if speed > before.speeds[worker]:
+                self._tried.add(name)
+                continue
+            length = self._rests.get(name, (0, FIRST_REST_TICKS))[1]
+            length = min(LONGEST_REST_TICKS, length * (REST_GROWTH if name in self._tried else 1))
+            self._rests[name] = (ticks + length, length)
+            self._tried.discard(name)
+        speeds, self._speeds, self._efforts = self._speeds, {}, Efforts()
+        return _with_speeds(before, speeds)
+
+    def _bottleneck(self, placement: Placement) -> str:
+        effort, run = self._efforts.latest, self._catalogue.run
+        if effort is None or run is None or not effort.is_full:
+            return ""
+        name, most = placement.members[effort.worker].name, 2 * self._efforts.full > len(placement.members)
+        if effort.tasks_s >= effort.transfer_s:
+            return "the workers' cores are too slow" if most else f"the cores of worker {name} are too slow"
+        if effort.link_s >= SLOWER * effort.transfer_s:
+            return "the workers' links are too slow" if most else f"the link of worker {name} is too slow"
+        machine = run.machines[effort.slowest_rank]
+        return "the ranks' links are too slow" if most else f"the ranks on {machine} send too slowly"
+
+    def _measured(self, placement: Placement, ticks: int) -> dict[int, float]:
+        """By worker: the speeds that differ enough from the placement's."""
+        speeds = {}
+        for effort in self._efforts.relieved:
+            speed = min(1.0, self._efforts.speed_of(effort))
+            rested = ticks >= self._rests.get(placement.members[effort.worker].id, (0, 0))[0]
+            if rested and speed >= min(1.0, FASTER * effort.speed):
+                speeds[effort.worker] = speed
+        for effort in self._efforts.slowest:
+            if _needs_relief(effort, speed := max(LEAST_SPEED, self._efforts.speed_of(effort))):
+                speeds[effort.worker] = speed
+        return speeds
+
+    def _affordable(self, placement: Placement, speeds: dict[int, float]) -> dict[int, float]:
+        """The largest part of the changes that the other workers have memory for. None unless ranks move."""
+        if not speeds:
+            return {}
+        credits = self._catalogue.preview(placement)[1].credits
+        for share in (1, 0.5, 0.25):
+            milder = {w: max(to, share * to + (1 - share) * placement.speeds[w]) for w, to in speeds.items()}
+            moved, budget = self._catalogue.preview(_with_speeds(placement, milder))
+            if not budget.shortfall and budget.credits >= min(
+                credits, LEAST_CREDITS if self.is_behind else budget.slots
+            ):
+                return milder if moved.primaries != placement.primaries else {}
+        return {}
+
+
+def _needs_relief(effort: Effort, speed: float) -> bool:
+    share = speed / effort.speed
+    if effort.needed_s > effort.period_s:
+        return share <= SLOWER_IF_BEHIND
+    is_full = effort.needed_s >= FULL_SHARE * effort.period_s
+    return share <= SLOWER and (is_full or (1 - share) * effort.needed_s >= NOTICEABLE_S)
+
+
+def _with_speeds(placement: Placement, speeds: dict[int, float]) -> Placement:
+    return replace(placement, speeds=[speeds.get(w, speed) for w, speed in enumerate(placement.speeds)])
