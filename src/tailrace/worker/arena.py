@@ -18,7 +18,13 @@ IDLE_TICKS = 300
 RESERVE_STEPS = 6
 RESERVE_BYTES = 96 << 20
 """Short steps outlast their analysis by several more, until the ledger says that they are spent. A store
-that had to find fresh pages for those would fall behind, and so need still more."""
+that had to find fresh pages for those would fall behind, and so need still more. However large
+the pieces, one step is kept in reserve for a result that comes late."""
+
+
+async def fault_in(buffer: memoryview) -> None:
+    """Reading a page of shared memory makes it resident, and keeps what has been received into it."""
+    await asyncio.to_thread(np.frombuffer(buffer, np.uint8)[:: mmap.PAGESIZE].max)
 
 
 class Arena:
@@ -50,6 +56,10 @@ class Arena:
     def resident_bytes(self) -> int:
         return os.fstat(self.fd).st_blocks * 512
 
+    def has_idle(self, size_bytes: int) -> bool:
+        """Whether `take` would return a buffer that has been used before."""
+        return bool(self._pool(size_bytes).idle)
+
     def take(self, size_bytes: int) -> memoryview:
         pool = self._pool(size_bytes)
         taken = pool.take(size_bytes)
@@ -58,7 +68,7 @@ class Arena:
 
     async def prepare(self, sizes: list[int], steps: int, budget_bytes: int) -> None:
         """Faults in buffers for these steps and a reserve: a fresh page takes four times as long to fill."""
-        steps += min(RESERVE_STEPS, RESERVE_BYTES // max(1, sum(sizes)))
+        steps += max(1, min(RESERVE_STEPS, RESERVE_BYTES // max(1, sum(sizes))))
         self._wanted = Counter([*map(self._pool, sizes)] * steps)
         for pool in list(self._wanted):
             while len(pool) < self._wanted[pool] and self._has_room(pool.size_bytes, budget_bytes):

@@ -4,6 +4,7 @@ Read all at once, they would all be complete at the last moment, with the execut
 let in whenever those few do not fill the link. The earliest step goes first.
 """
 
+from asyncio import Future
 from collections import deque
 from collections.abc import Callable, Mapping
 from math import inf
@@ -43,6 +44,7 @@ class Intake:
         self._connections, self._clock = connections, clock
         self._arrivals: dict[Link, _Arrival] = {}
         self._held: set[Link] = set()
+        self._unready: dict[Link, Future[None]] = {}
         self._at_once = AT_ONCE
         self._took_s: deque[float] = deque(maxlen=1)
         self._least_s = 0.0
@@ -79,6 +81,12 @@ class Intake:
         if size_bytes >= LARGE_BYTES:
             self._take_turns()
 
+    def hold_until(self, link: Link, ready: Future[None]) -> None:
+        """Reads nothing from the link, whatever it is bringing, until its buffer is ready."""
+        self._unready[link] = ready
+        ready.add_done_callback(lambda _: self._take_turns())
+        self._take_turns()
+
     def end(self, link: Link) -> None:
         if (arrival := self._arrivals.get(link)) is None:
             return
@@ -102,25 +110,24 @@ class Intake:
             filled = size_bytes >= FILLED_SHARE * link_bytes_per_s * busy_s
         if filled and busy_s:
             self._at_once = max(AT_ONCE, self._at_once - 1)
-        elif self._held:
+        elif self._held and not self._unready:
             self._at_once *= 2
-        for link in self._held:  # Their silence is this worker's doing.
+        for link in self._held & self._connections.keys():  # Their silence is this worker's doing.
             self._connections[link].heard = True
         self._completed = False
         self._take_turns()
 
     def _forget(self, link: Link, read_bytes: int) -> None:
-        arrival = self._arrivals.pop(link)
+        del self._arrivals[link]
         self._ended_bytes += read_bytes
-        if link in self._held:
-            self._held.remove(link)
-            arrival.connection.hold(False)
         if not self._arrivals:
             self._ended_s += self._clock() - self._busy_since
 
     def _take_turns(self) -> None:
         large = [link for link, arrival in self._arrivals.items() if arrival.size_bytes >= LARGE_BYTES]
         held = set(sorted(large, key=lambda link: self._arrivals[link].key.step)[self._at_once :])
-        for link in held ^ self._held:
-            self._arrivals[link].connection.hold(link in held)
+        self._unready = {link: ready for link, ready in self._unready.items() if not ready.done()}
+        held.update(self._unready)
+        for link in (held ^ self._held) & self._connections.keys():
+            self._connections[link].hold(link in held)
         self._held = held

@@ -296,7 +296,7 @@ class Store(Machine):
             self.receive(link, message, payload)
 
     def _drop_moved_pieces(self, before: View, view: View) -> None:
-        """A rank that answers sends these to its new primary itself. This worker's link may be the slow one."""
+        """A rank that answers sends them to its new primary itself, which spares this worker's link."""
         moved = set(before.ranks).difference(view.ranks, self._ranks.silent())
         for key, item in list(self._replicas.items.items()):
             if key.kind is m.Kind.PIECE and key.home in moved and not item.shared:

@@ -37,12 +37,12 @@ from tailrace.protocol.messages import (
 from tailrace.protocol.placement import ONE_THREAD, Member
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.worker import executors, limits, precedence
-from tailrace.worker.arena import Arena
+from tailrace.worker.arena import Arena, fault_in
 from tailrace.worker.batches import Batches
 from tailrace.worker.executors import Executor
 from tailrace.worker.filling import FILLER, LinkTest
 from tailrace.worker.gauge import Gauge
-from tailrace.worker.intake import Intake
+from tailrace.worker.intake import LARGE_BYTES, Intake
 from tailrace.worker.machine import Store
 
 logger = logging.getLogger("tailrace")
@@ -148,12 +148,12 @@ class _StoreShell(Shell[Store]):
         if isinstance(message, Copy) and message.key.kind is Kind.PIECE:
             self.connections[link].fillers = self._fillers
             self._intake.begin(link, message.key, size_bytes)
-            return self._arena.take(size_bytes)
+            return self._take_buffer(link, size_bytes)
         if size_bytes >= REUSED_STATE_BYTES and (
             isinstance(message, tasks.Carried | tasks.Framed)
             or (isinstance(message, Copy) and message.key.kind in (Kind.STATE, Kind.FRAME))
         ):
-            return self._arena.take(size_bytes)
+            return self._take_buffer(link, size_bytes)
         return super().allocate(link, message, size_bytes)
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
@@ -249,6 +249,13 @@ class _StoreShell(Shell[Store]):
         self.connections[link].close()
         self.received(link, death, b"")
         super().lost(link, death.cause, Ending.CLOSED)
+
+    def _take_buffer(self, link: Link, size_bytes: int) -> memoryview:
+        """A gigabyte of fresh pages can take seconds to fault in, so the event loop never reads into many."""
+        is_fresh, buffer = not self._arena.has_idle(size_bytes), self._arena.take(size_bytes)
+        if is_fresh and size_bytes >= LARGE_BYTES:
+            self._intake.hold_until(link, asyncio.ensure_future(fault_in(buffer)))
+        return buffer
 
     def _measure(self) -> None:
         feeders = self.machine.feeders.values()
