@@ -4,7 +4,7 @@ import os
 import pytest
 
 from tailrace.net.frames import INLINE
-from tailrace.worker.arena import IDLE_TICKS, RESERVE_BYTES, RESERVE_STEPS, Arena
+from tailrace.worker.arena import IDLE_TICKS, RESERVE_BYTES, RESERVE_STEPS, Arena, fault_in
 
 PIECE_BYTES = 64 << 10
 PLENTY_BYTES = 1 << 30
@@ -49,9 +49,17 @@ def test_the_reserve_gives_way_to_the_budget(arena):
     assert arena.resident_bytes == 0
 
 
-def test_large_steps_have_no_reserve(arena):
-    asyncio.run(arena.prepare([RESERVE_BYTES + 1], 0, PLENTY_BYTES))
-    assert arena.resident_bytes == 0
+def test_large_steps_have_one_in_reserve(arena):
+    asyncio.run(arena.prepare([RESERVE_BYTES], 0, PLENTY_BYTES))
+    assert arena.resident_bytes == RESERVE_BYTES
+
+
+def test_a_fresh_buffer_is_faulted_in_and_keeps_what_has_been_received(arena):
+    assert not arena.has_idle(PIECE_BYTES)
+    piece = arena.take(PIECE_BYTES)
+    piece[:3] = b"abc"
+    asyncio.run(fault_in(piece))
+    assert (arena.resident_bytes, piece[:3]) == (PIECE_BYTES, b"abc")
 
 
 def test_a_full_span_overflows_to_the_heap_and_is_used_again_by_other_sizes():

@@ -55,6 +55,11 @@ def test_a_worker_with_ample_memory_gets_an_equal_share_beside_larger_ones():
     assert placement.primaries.count(0) == RANKS // 4
 
 
+def test_workers_whose_memory_differs_a_little_all_hold_second_copies():
+    placement, _ = placed(limits=[300 * MB - 4096 * worker for worker in range(4)])
+    assert (sorted(placement.standbys), placement.weights) == ([0, 1, 2, 3], [1.0] * 4)
+
+
 def test_lagged_steps_are_reserved_once_for_analyses_of_the_same_steps():
     assert plan([reading(depth=3), reading(depth=5)]).credits == plan().credits - 5
 

@@ -17,7 +17,13 @@ SLOWER_IF_BEHIND = 0.85
 """The same for a worker that cannot keep up."""
 FASTER = 1.4
 """A speed is raised only by this factor, or back to 1."""
+RECOVERED = 0.9
+"""A speed that has risen to this counts as 1."""
 LEAST_SPEED = 0.01
+SETTLING_TICKS = 10
+"""The workers' figures for one step arrive over this long. A move on half of them could be a mistake."""
+BOTTLENECK_SHARE = 0.95
+"""Skips are put down to a worker that is busy for this share of the time between steps."""
 FIRST_REST_TICKS, REST_GROWTH, LONGEST_REST_TICKS = 200, 3, 18_000
 """A relieved worker keeps its smaller share for this long, and for longer after each relapse."""
 LEAST_CREDITS = 2
@@ -29,7 +35,10 @@ class Balance:
         self._efforts = Efforts()
         """The latest of this epoch."""
         self._catalogue = catalogue
-        self._weighed = self._efforts
+        self._balanced_at = 0
+        """The latest tick at which no speed called for a change."""
+        self._weighed: dict[int, float] = {}
+        """The measured speeds that `_speeds` was worked out from."""
         self._speeds: dict[int, float] = {}
         """By worker: the changes that are waiting for a new epoch."""
         self._rests: dict[str, tuple[int, int]] = {}
@@ -50,11 +59,12 @@ class Balance:
 
     def wants_move(self, placement: Placement, ticks: int) -> bool:
         tally = self._catalogue.admission.tally
-        if tally is None or tally.ranks.left or self._catalogue.ended or not placement.running():
-            self._speeds = {}
-        elif self._efforts is not self._weighed:
-            self._weighed = self._efforts
-            self._speeds = self._affordable(placement, self._measured(placement, ticks))
+        live = tally and not tally.ranks.left and not self._catalogue.ended and placement.running()
+        measured = self._measured(placement, ticks) if live else {}
+        if not measured:
+            self._balanced_at, self._weighed, self._speeds = ticks, {}, {}
+        elif ticks - self._balanced_at > SETTLING_TICKS and measured != self._weighed:
+            self._weighed, self._speeds = measured, self._affordable(placement, measured)
         return bool(self._speeds)
 
     def apply(self, before: Placement, ticks: int) -> Placement:
@@ -73,11 +83,12 @@ class Balance:
             self._rests[name] = (ticks + length, length)
             self._tried.discard(name)
         speeds, self._speeds, self._efforts = self._speeds, {}, Efforts()
+        self._balanced_at, self._weighed = ticks, {}
         return _with_speeds(before, speeds)
 
     def _bottleneck(self, placement: Placement) -> str:
         effort, run = self._efforts.latest, self._catalogue.run
-        if effort is None or run is None or not effort.is_full:
+        if effort is None or run is None or effort.took_s < BOTTLENECK_SHARE * effort.period_s:
             return ""
         name, most = placement.members[effort.worker].name, 2 * self._efforts.full > len(placement.members)
         if effort.tasks_s >= effort.transfer_s:
@@ -91,7 +102,8 @@ class Balance:
         """By worker: the speeds that differ enough from the placement's."""
         speeds = {}
         for effort in self._efforts.relieved:
-            speed = min(1.0, self._efforts.speed_of(effort))
+            speed = self._efforts.speed_of(effort)
+            speed = 1.0 if speed >= RECOVERED else speed
             rested = ticks >= self._rests.get(placement.members[effort.worker].id, (0, 0))[0]
             if rested and speed >= min(1.0, FASTER * effort.speed):
                 speeds[effort.worker] = speed
@@ -102,8 +114,6 @@ class Balance:
 
     def _affordable(self, placement: Placement, speeds: dict[int, float]) -> dict[int, float]:
         """The largest part of the changes that the other workers have memory for. None unless ranks move."""
-        if not speeds:
-            return {}
         credits = self._catalogue.preview(placement)[1].credits
         for share in (1, 0.5, 0.25):
             milder = {w: max(to, share * to + (1 - share) * placement.speeds[w]) for w, to in speeds.items()}

@@ -19,6 +19,8 @@ from tailrace.scheduler.demand import Bytes, Demand
 MAX_CREDITS = 64
 AMPLE_CREDITS = 8
 """A worker with room for this many steps of an equal share gets an equal share, whatever the others have."""
+ALIKE = 0.95
+"""Machines of one kind differ a little in their memory. A worker with this share of the usual is ordinary."""
 RUN_AHEAD_SHARE = 1 / 32
 """Of the room for data. Each step under way makes a version of the state, so only small ones run ahead."""
 MAX_LAG = 512
@@ -163,7 +165,7 @@ def memory_weights(members: Sequence[Member], demand: Demand) -> list[float]:
     one_rank = held.max() * others / max(1, held.sum())
 
     def weight(own: memory.Shares) -> float:
-        if own.data_bytes >= data_bytes and own.task_bytes >= task_bytes:
+        if own.data_bytes >= ALIKE * data_bytes and own.task_bytes >= ALIKE * task_bytes:
             return 1.0
         by_tasks = (own.task_bytes - base_bytes) / max(1, task_bytes - base_bytes)
         return float(max(0, min(own.data_bytes / max(1, data_bytes), by_tasks, 1) - one_rank / 2))

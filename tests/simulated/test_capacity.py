@@ -1,0 +1,128 @@
+"""Ranks follow the workers' capacity. A model of each worker's link and cores stands in for its gauge."""
+
+from collections import Counter
+from math import inf
+from unittest import mock
+
+import pytest
+
+from tailrace.protocol.efforts import NAMED_WORKERS, Effort, Efforts
+from tailrace.scheduler import balance
+from tests.checker.judge import USED
+from tests.simulated import scenario, story, users
+
+WORKERS, RANKS = 4, 16
+PIECE_BYTES, PERIOD_S, WINDOW_S = 100, 5.0, 2.0
+ORDINARY = 200.0
+"""Bytes a second, so that an ordinary worker takes 2 s over its four ranks."""
+
+
+def keep_measuring(world, nodes, measure):
+    for node in nodes():
+        store = node.machine
+        if store.running and store.view.serving:
+            store.effort = measure(node.name, store.view)
+    world.after(WINDOW_S, keep_measuring, world, nodes, measure)
+
+
+class Measured(story.Story):
+    def __init__(self):
+        super().__init__(WORKERS)
+        self.links, self.cores, self.senders = {}, {}, {}
+        """Bytes a second, where they are not ordinary. Senders are by rank."""
+        self.first_epoch = self.scheduler.epochs
+        keep_measuring(self.world, self.cluster.live_workers, self._measure)
+
+    def _measure(self, name, view):
+        size_bytes, link = PIECE_BYTES * len(view.ranks), self.links.get(name, ORDINARY)
+        slowest = min(view.ranks, key=lambda rank: self.senders.get(rank, inf), default=0)
+        transfer_s = max(size_bytes / link, PIECE_BYTES / self.senders.get(slowest, inf))
+        tasks_s = size_bytes / self.cores.get(name, 2 * ORDINARY)
+        speed = view.placement.speeds[view.me]
+        return Effort(view.me, speed, size_bytes, PERIOD_S, transfer_s, link, tasks_s, slowest)
+
+    @property
+    def moves(self):
+        return self.scheduler.epochs - self.first_epoch
+
+    def ranks_of(self, name):
+        return Counter(self.primary(rank).name for rank in range(RANKS))[name]
+
+
+@pytest.fixture
+def run():
+    """Its ranks all have pieces of one size."""
+    with mock.patch.object(story, "SIZE", RANKS), mock.patch.object(users, "length", lambda rank: 1):
+        yield Measured()
+    users.declarations.cache_clear()
+    users.job_spec.cache_clear()
+
+
+@pytest.mark.parametrize(("part", "rate", "left"), [("links", 60, 1), ("cores", 100, 2), ("links", 5, 0)])
+def test_a_slow_worker_is_relieved_once_and_gets_its_ranks_back(run, part, rate, left):
+    getattr(run, part)["worker1"] = rate
+    run.world.run(18)
+    assert (run.ranks_of("worker1"), run.moves) == (left, 1)
+    getattr(run, part).clear()
+    run.world.run(10)
+    assert (run.ranks_of("worker1"), run.moves) == (4, 2)
+    assert run.scheduler.roster.evictions == 0
+    assert {got.status for got in run.results} <= set(USED)
+    assert not run.finish()
+
+
+def test_nothing_moves_for_small_differences_or_for_ranks_that_send_slowly(run):
+    run.links |= {"worker0": 0.85 * ORDINARY, "worker2": 1.2 * ORDINARY}
+    run.senders[5] = PIECE_BYTES / (2 * PERIOD_S)
+    run.world.run(20)
+    assert run.moves == 0
+    machine = run.scheduler.catalogue.run.machines[5]
+    assert run.scheduler.catalogue.admission.bottleneck == f"the ranks on {machine} send too slowly"
+
+
+def test_a_worker_that_is_slow_only_under_load_is_tried_ever_more_rarely(run, monkeypatch):
+    monkeypatch.setattr(balance, "FIRST_REST_TICKS", 50)
+    for _ in range(40):
+        run.links["worker1"] = ORDINARY / 4 if run.ranks_of("worker1") > 2 else ORDINARY
+        run.world.run(1)
+    assert run.moves == 5  # It rests for 5 s, then for 15 s, and then for longer than the test.
+
+
+def test_a_skip_names_the_links_if_all_are_too_slow(run):
+    run.links = dict.fromkeys((node.name for node in run.cluster.workers), ORDINARY / 4)
+    run.world.run(3)
+    run.world.task_s = 1.0
+    assert run.world.run(120, lambda: run.scheduler.catalogue.admission.ledger.latest_skip)
+    reason = run.scheduler.catalogue.admission.ledger.latest_skip.reason
+    assert reason.endswith("is behind, because the workers' links are too slow")
+    assert run.moves == 0
+
+
+def test_a_summary_names_only_the_slowest_few():
+    summary = Efforts()
+    for worker in range(256):
+        summary = summary.merge(Efforts.of(Effort(worker, 0.5, 100, 5.0, 1.0, 100.0, 1.0 + worker, 0)))
+    assert [each.worker for each in summary.slowest] == list(range(255, 255 - NAMED_WORKERS, -1))
+    assert [each.worker for each in summary.relieved] == list(range(NAMED_WORKERS))
+
+
+def _restless(cluster, world, *arguments, begin=scenario.Cluster.__init__):
+    def measure(_, view):
+        link = world.rng.choice([10.0, 100.0, 100.0])
+        return Effort(view.me, view.placement.speeds[view.me], 100, 5.0, 100 / link, link, 0.1, 0)
+
+    begin(cluster, world, *arguments)
+    keep_measuring(world, cluster.live_workers, measure)
+
+
+def violations(seeds):
+    """The seeded faults again, while ranks move every few seconds."""
+    with (
+        mock.patch.object(scenario.Cluster, "__init__", _restless),
+        mock.patch.multiple(balance, FIRST_REST_TICKS=20, LONGEST_REST_TICKS=100),
+    ):
+        return {seed: found for seed in seeds if (found := scenario.run(seed))}
+
+
+def test_the_promises_hold_while_ranks_move():
+    assert violations(range(15)) == {}
