@@ -24,6 +24,8 @@ JOIN_BYTES = 16 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
 WRITE_BYTES = 256 << 20
 """The most in one write, and about the most that waits in the transport. At 2 GiB uvloop closes the link."""
+FILL_BYTES = 8 << 20
+"""The most that a thread receives at a time, so that the count of bytes stays fresh enough to give a rate."""
 BEHIND_BYTES = 64 << 10
 """With more than this waiting in the transport, a message that a later one may replace is held back."""
 
@@ -198,7 +200,7 @@ class Connection(asyncio.BufferedProtocol):
         except ClusterError as error:
             self.fail(str(error))
         if self.fillers and not (self._held or self._is_closing()):
-            self._filling = self.fillers.fill(self._fds[0], self._reader.room(), self._filled)
+            self._filling = self.fillers.fill(self._fds[0], self._reader.room()[:FILL_BYTES], self._filled)
             if self._filling:
                 self._pause_or_resume()
 

@@ -250,8 +250,8 @@ class Sightings(Message):
     closed: frozenset[int]
 
 
-class Fill(Message):
-    """Asks for filler to test a link with. The answer has that as its payload."""
+class Padding(Message):
+    """Asks for padding to test a link with. The answer has that as its payload."""
 
 
 class Routed(Message):
@@ -532,7 +532,7 @@ Wire: TypeAlias = (
     Copy | Have | Want | Lack | Got | Beat
     | Join | Directions | Wait
     | Attach | Detach | Route | Assignment | Complaint | Standing | Notice | Secure | Secured
-    | Hello | Sightings | Fill | Routed | Saved | Ended | Turn | Ledger | Tally
+    | Hello | Sightings | Padding | Routed | Saved | Ended | Turn | Ledger | Tally
     | Enlist | Seal | Report | Install | Amend | Accuse | Unreachable | Unfit | Drained | Fetch | Fetched
     | Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Answer
     | Poll | Records | Take | Slice | Upload | Uploaded | Probe | Vitals

@@ -12,8 +12,8 @@ from typing import NamedTuple, TypeAlias
 
 from tailrace.protocol.efforts import NOTICEABLE_S, Effort
 from tailrace.protocol.machine import Link
-from tailrace.worker.filling import LinkTest
 from tailrace.worker.intake import Intake
+from tailrace.worker.linktest import LinkTest
 from tailrace.worker.view import View
 
 WINDOW_S = 4.0

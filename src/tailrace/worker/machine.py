@@ -284,7 +284,6 @@ class Store(Machine):
         self._stamps.clear()
         self._peers.install(view, before)
         self._relay = Relay(self, self._peers, view) if view.serving else None
-        self._drop_moved_pieces(before, view)
         self._replicas.install(view, _voider(before, view))
         self._results.install(view)
         self._ranks.install(view)
@@ -294,13 +293,6 @@ class Store(Machine):
                 self._added(item)
         for link, message, payload in self._peers.early():
             self.receive(link, message, payload)
-
-    def _drop_moved_pieces(self, before: View, view: View) -> None:
-        """A rank that answers sends them to its new primary itself, which spares this worker's link."""
-        moved = set(before.ranks).difference(view.ranks, self._ranks.silent())
-        for key, item in list(self._replicas.items.items()):
-            if key.kind is m.Kind.PIECE and key.home in moved and not item.shared:
-                self._replicas.drop(key)
 
     def _amend(self, placement: Placement) -> None:
         forgotten = self.view.lanes.keys() - placement.lanes().keys()

@@ -27,9 +27,9 @@ from tailrace.protocol.messages import (
     Attach,
     Beat,
     Copy,
-    Fill,
     Install,
     Kind,
+    Padding,
     Stuck,
     Vitals,
     Wait,
@@ -40,9 +40,9 @@ from tailrace.worker import executors, limits, precedence
 from tailrace.worker.arena import Arena, fault_in
 from tailrace.worker.batches import Batches
 from tailrace.worker.executors import Executor
-from tailrace.worker.filling import FILLER, LinkTest
 from tailrace.worker.gauge import Gauge
 from tailrace.worker.intake import LARGE_BYTES, Intake
+from tailrace.worker.linktest import PADDING, LinkTest
 from tailrace.worker.machine import Store
 
 logger = logging.getLogger("tailrace")
@@ -163,8 +163,8 @@ class _StoreShell(Shell[Store]):
             self.connections[link].make_lifeline()
         if payload and isinstance(message, Copy):
             self._intake.end(link)
-        if isinstance(message, Fill):
-            self.connections[link].send(message, FILLER)
+        if isinstance(message, Padding):
+            self.connections[link].send(message, PADDING)
             self.connections[link].drain()
         serving = self.machine.view.serving
         super().received(link, message, payload)

@@ -9,18 +9,18 @@ import numpy as np
 
 from tailrace.net.connection import Connection
 from tailrace.protocol.machine import Ending, Message, Payload
-from tailrace.protocol.messages import Fill
+from tailrace.protocol.messages import Padding
 from tailrace.worker.intake import Intake
 
-FILLER = np.zeros(1 << 20, np.uint8).data
-"""What a worker sends for each `Fill`."""
-FILLS = 64
+PADDING = np.zeros(1 << 20, np.uint8).data
+"""What a worker sends for each `Padding`."""
+REQUESTS = 64
 LONGEST_S = 0.3
-_scratch = np.empty(len(FILLER), np.uint8).data
+_scratch = np.empty(len(PADDING), np.uint8).data
 
 
 class LinkTest:
-    """It has a connection of its own, so that no heartbeat or state waits behind the filler."""
+    """It has a connection of its own, so that no heartbeat or state waits behind the padding."""
 
     def __init__(self, intake: Intake, token: str) -> None:
         self.bytes_per_s: float | None = None
@@ -28,9 +28,9 @@ class LinkTest:
         self.connection = Connection(self, token, dialled=True, allocate=self._allocate)
         self._intake = intake
         self._start: tuple[float, int] | None = None
-        """When the first filler began to arrive, and the bytes that had been read by then."""
-        for _ in range(FILLS):
-            self.connection.send(Fill())
+        """When the first padding began to arrive, and the bytes that had been read by then."""
+        for _ in range(REQUESTS):
+            self.connection.send(Padding())
 
     def tick(self) -> None:
         if self._start and monotonic() - self._start[0] >= LONGEST_S:
@@ -46,7 +46,7 @@ class LinkTest:
         self.connection.close()
 
     def received(self, message: Message, payload: Payload) -> None:
-        if self.connection.traffic.messages_in == FILLS:
+        if self.connection.traffic.messages_in == REQUESTS:
             self.end()
 
     def opened(self) -> None:
