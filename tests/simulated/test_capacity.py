@@ -98,6 +98,24 @@ def test_a_skip_names_the_links_if_all_are_too_slow(run):
     assert run.moves == 0
 
 
+def test_a_worker_joins_between_two_steps():
+    run = story.Story()
+    run.simulation.period_s, run.world.task_s = 3.0, 0.3
+    run.world.run(10)
+
+    def in_progress():
+        notice = run.scheduler.catalogue.admission.ledger.notice
+        return any(step < notice.reached for step in notice.uncommitted)
+
+    assert run.world.run(10, lambda: not in_progress()) and run.world.run(10, in_progress)
+    run.world.hung.add(100)
+    run.cluster.add_worker()
+    run.world.run(1.5)
+    assert len(run.scheduler.placement.members) == 2
+    run.world.hung.clear()
+    assert run.world.run(10, lambda: len(run.scheduler.placement.members) == 3)
+
+
 def test_a_summary_names_only_the_slowest_few():
     summary = Efforts()
     for worker in range(256):

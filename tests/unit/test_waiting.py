@@ -4,6 +4,7 @@ from unittest import mock
 
 from tailrace.bridge.promptness import Promptness
 from tailrace.bridge.receipt import Receipt
+from tailrace.protocol.messages import Key, Kind
 from tailrace.worker.intake import Intake
 
 
@@ -17,12 +18,13 @@ def test_after_a_late_step_it_takes_several_prompt_ones_to_wait_again():
 
 
 def test_a_worker_judges_by_the_sizes_until_it_has_timed_a_piece():
-    intake, connection = Intake(), mock.Mock()
+    clock = mock.Mock(return_value=5.0)
+    intake = Intake({1: mock.Mock()}, clock)
     intake.expect([48_000_000] * 2)
     assert intake.slowest_s < 0.05
     intake.expect([48_000_000] * 16)
     assert intake.slowest_s > 0.15
-    with mock.patch("tailrace.worker.intake.monotonic", side_effect=[5.0, 5.0625]):
-        intake.begin(connection, 48_000_000)
-        intake.end(connection)
+    intake.begin(1, Key(Kind.PIECE, 0, 0), 48_000_000)
+    clock.return_value = 5.0625
+    intake.end(1)
     assert intake.slowest_s == 0.0625

@@ -269,8 +269,8 @@ class Scheduler(Machine):
             or self.roster.would_change(self.placement, self.ticks, bool(self.custody.absent))
             or self._detours.have_ended(self.ticks)
         )
-        is_due = self._borders.is_due(planned, self.catalogue.admission.ledger.notice, self.ticks)
-        return is_due or (moving and self._balance.is_behind) or (planned and bool(self._awaited()))
+        at_border = self._borders.is_good_time(self.catalogue.admission.ledger.notice, self.ticks)
+        return planned and (at_border or bool(self._awaited()) or (moving and self._balance.is_behind))
 
     def _run(self, phase: Running, now: float) -> None:
         catalogue, admission = self.catalogue, self.catalogue.admission
