@@ -4,7 +4,7 @@ import os
 import pytest
 
 from tailrace.net.frames import INLINE
-from tailrace.worker.arena import IDLE_TICKS, RESERVE_BYTES, RESERVE_STEPS, Arena, fault_in
+from tailrace.worker.arena import IDLE_TICKS, RELEASE_BYTES, RESERVE_BYTES, RESERVE_STEPS, Arena, fault_in
 
 PIECE_BYTES = 64 << 10
 PLENTY_BYTES = 1 << 30
@@ -52,6 +52,13 @@ def test_the_reserve_gives_way_to_the_budget(arena):
 def test_large_steps_have_one_in_reserve(arena):
     asyncio.run(arena.prepare([RESERVE_BYTES], 0, PLENTY_BYTES))
     assert arena.resident_bytes == RESERVE_BYTES
+
+
+def test_much_memory_is_given_back_over_several_ticks(arena):
+    asyncio.run(arena.prepare([RELEASE_BYTES] * 2, 0, PLENTY_BYTES))
+    for left in (1, 0):
+        arena.tick(0)
+        assert arena.resident_bytes == left * RELEASE_BYTES
 
 
 def test_a_fresh_buffer_is_faulted_in_and_keeps_what_has_been_received(arena):

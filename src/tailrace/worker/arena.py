@@ -15,6 +15,8 @@ from tailrace.net.memfd import memfd
 from tailrace.net.pool import Buffer, Pool
 
 IDLE_TICKS = 300
+RELEASE_BYTES = 64 << 20
+"""About the most that one tick gives back. A gigabyte would hold the event loop up for half a second."""
 RESERVE_STEPS = 6
 RESERVE_BYTES = 96 << 20
 """Short steps outlast their analysis by several more, until the ledger says that they are spent. A store
@@ -50,6 +52,8 @@ class Arena:
         self._spare: dict[int, int] = {}
         """By size: the fewest idle buffers that there have been lately, which nobody needs."""
         self._wanted: Counter[Pool] = Counter()
+        self._needless: Counter[Pool] = Counter()
+        """How many idle buffers are still to be given back."""
         self._ticks = 0
 
     @property
@@ -85,16 +89,20 @@ class Arena:
     def tick(self, budget_bytes: int) -> None:
         """Gives idle buffers back to the system: those not needed or wanted, and all if over budget."""
         self._ticks += 1
-        over = self.resident_bytes > budget_bytes
-        if over or self._ticks % IDLE_TICKS == 0:
+        if self._ticks % IDLE_TICKS == 0:
             for size_bytes, pool in self._pools.items():
-                needless = min(self._spare.get(size_bytes, 0), len(pool) - self._wanted[pool])
-                for _ in range(len(pool.idle) if over else needless):
-                    buffer = pool.idle.popleft()
-                    if (offset := self.offset(buffer.data)) != INLINE:
-                        self._map.madvise(mmap.MADV_REMOVE, offset, size_bytes)
-                        self._free(offset, size_bytes)
+                self._needless[pool] = min(self._spare.get(size_bytes, 0), len(pool) - self._wanted[pool])
                 self._spare[size_bytes] = len(pool.idle)
+        over, released_bytes = self.resident_bytes > budget_bytes, 0
+        for size_bytes, pool in self._pools.items():
+            while pool.idle and (over or self._needless[pool] > 0) and released_bytes < RELEASE_BYTES:
+                self._needless[pool] -= 1
+                released_bytes += size_bytes
+                if (offset := self.offset(pool.idle.popleft().data)) != INLINE:
+                    self._map.madvise(mmap.MADV_REMOVE, offset, size_bytes)
+                    self._free(offset, size_bytes)
+                self._spare[size_bytes] = min(self._spare.get(size_bytes, 0), len(pool.idle))
+            self._needless[pool] = min(self._needless[pool], len(pool.idle))
 
     def _pool(self, size_bytes: int) -> Pool:
         """Sizes are rounded up by a sixteenth at most, so that uneven pieces share buffers."""
