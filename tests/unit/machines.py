@@ -1,0 +1,248 @@
+"""Drives the core's state machines by hand: a test gives one its events, and looks at its actions."""
+
+from collections import defaultdict
+from itertools import count
+
+from msgspec.structs import replace
+
+from tailrace.protocol import documents
+from tailrace.protocol import messages as m
+from tailrace.protocol.arrays import Block, assemble
+from tailrace.protocol.documents import Run
+from tailrace.protocol.jobs import KEEPER, AnalysisSpec, JobSpec, Program, Read, Steps
+from tailrace.protocol.ledger import Ledger, Notice, Track
+from tailrace.protocol.machine import EXECUTOR, SCHEDULER, Dial, Hangup, Machine, Send
+from tailrace.protocol.placement import Head, JobEntry, Lane, Member, Placement
+from tailrace.protocol.tally import Attendance, Tally
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.scheduler.machine import Scheduler
+from tailrace.worker.machine import Store
+
+RANK_TIMEOUT_TICKS = 5
+BLOCKS = [{"x": Block((8,), (4 * rank,), (4,), "float32")} for rank in range(2)]
+RUN = Run("run", assemble(BLOCKS), ["first", "second"], [None, None], 0.2, ["sim", "sim"])
+PUTTING = Attendance(putting=True, active=True)
+
+
+def member(name, machine=None):
+    return Member(name, name, machine or name, 1 << 40, 1 << 33)
+
+
+def job(number, priority=0, *, state="running", revision=1, replaces=None, **lane_fields):
+    """A job of one lane, which has the job's number too."""
+    lane = Lane(number, f"analysis{number}", Steps(), 0, keepers=[0, 1], fences=[(1, 0)])
+    lanes = [replace(lane, **lane_fields)]
+    return JobEntry(number, f"job{number}", RUN.id, state, 32, 1.0, lanes, priority, revision, replaces)
+
+
+def job_document(name, run=RUN.id, *, stateful=False, depth=0):
+    """Its one analysis reads all of both ranks. A stateful one carries state at rank 0's home."""
+    reads = {rank: [Read("x", blocks["x"].box)] for rank, blocks in enumerate(BLOCKS)}
+    state_bytes = {0: 8} if stateful else {}
+    analysis = AnalysisSpec(name, Steps(), depth, reads, [0, 1, KEEPER], state_bytes, {}, Program({}, {}, {}))
+    return documents.pack(JobSpec(name, run, None, [analysis], 32))
+
+
+class Idle(Machine):
+    """Carries the actions and the ticks of a part that is tested by itself."""
+
+    def receive(self, link, message, payload):
+        raise AssertionError(message)
+
+    def closed(self, link, ending):
+        raise AssertionError(link)
+
+    def watch(self, heard):
+        pass
+
+    def advance(self, now):
+        pass
+
+
+class Driver:
+    """Stands for the shell. Links have names: a dialled one that of its address, and any other the test's."""
+
+    def __init__(self, machine):
+        self.machine, self.actions, self.silent = machine, [], set()
+        self.links = defaultdict(count(1).__next__)
+
+    def hear(self, name, *messages, payload=b""):
+        for message in messages:
+            self.machine.deliver(self.links[name], message, payload)
+        self.flush()
+
+    def lose(self, name, ending):
+        self.machine.lose(self.links.pop(name), ending)
+        self.flush()
+
+    def tick(self, ticks=1):
+        """Every link brings a heartbeat, unless its name is in `silent`."""
+        for _ in range(ticks):
+            self.machine.tick({link for name, link in self.links.items() if name not in self.silent})
+            self.flush()
+
+    def flush(self):
+        actions = self.machine.flush(self.machine.ticks / 10)
+        self.links |= {action.address: action.link for action in actions if isinstance(action, Dial)}
+        self.actions += actions
+
+    def take(self, name, kind):
+        """The messages of that kind which have gone to the link since the last such call."""
+        taken = [
+            action
+            for action in self.actions
+            if isinstance(action, Send) and action.link == self.links[name]
+            if isinstance(action.message, kind)
+        ]
+        self.actions = [action for action in self.actions if not any(action is each for each in taken)]
+        return [action.message for action in taken]
+
+    def hung_up(self, name):
+        return any(isinstance(action, Hangup) and action.link == self.links[name] for action in self.actions)
+
+
+class DrivenStore(Driver):
+    """Worker "a" in epoch 1. It is the root, both ranks' primary and job 1's keeper. Its standby is "b"."""
+
+    def __init__(self, *, stateful=False, depth=0, at_once=4):
+        super().__init__(Store(member("a")))
+        self.serial = 0
+        self.placement = Placement(
+            1,
+            [member("a"), member("b")],
+            run=RUN.id,
+            primaries=[0, 0],
+            standbys=[1, 0],
+            jobs=[job(1, depth=depth, at_once=at_once)],
+            rank_timeout_ticks=RANK_TIMEOUT_TICKS,
+            revision=1,
+        )
+        self.flush()
+        self.hear(SCHEDULER, m.Fetched(RUN.id), payload=documents.pack(RUN))
+        self.hear(SCHEDULER, m.Fetched("1"), payload=job_document("job1", stateful=stateful, depth=depth))
+        self.install(self.placement, Ledger())
+        for rank in range(2):
+            self.hear(f"rank{rank}", m.Attach(RUN.id, 1, rank))
+            self.hear(f"bulk{rank}", m.Attach(RUN.id, 1, rank, bulk=True))
+
+    def install(self, placement, ledger):
+        self.placement = placement
+        ledger = replace(ledger, notice=replace(ledger.notice, epoch=placement.epoch))
+        self.hear(SCHEDULER, m.Seal(placement.epoch), m.Install(placement, ledger))
+        self.hear("b", Tally(placement.epoch))
+
+    def next_epoch(self, resume=Head(), **changes):  # noqa: B008  # A head is frozen.
+        """Job 1 resumes from `resume`, and the ledger stays as it is."""
+        epoch, (entry,) = self.placement.epoch + 1, self.placement.jobs
+        (lane,) = entry.lanes
+        lane = replace(lane, resume=resume, fences=[*lane.fences, (epoch, resume.step)])
+        placement = replace(self.placement, epoch=epoch, jobs=[replace(entry, lanes=[lane])], **changes)
+        self.install(placement, self.machine.view.ledger)
+
+    def amend(self, *jobs):
+        self.placement = replace(self.placement, jobs=list(jobs), revision=self.placement.revision + 1)
+        self.hear(SCHEDULER, m.Amend(self.placement.epoch, self.placement.revision, list(jobs)))
+
+    def follow(self, leased, reached, head=Head(), offers=(), **changes):  # noqa: B008
+        """Brings a ledger in which job 1 has started at step 0, and leases these steps."""
+        self.serial += 1
+        leased = list(leased)
+        notice = Notice(self.placement.epoch, self.serial, reached, list(offers), leased, leased=leased)
+        self.hear(SCHEDULER, Ledger(notice, self.placement.revision, {1: Track(0, head, leased)}, **changes))
+
+    def put(self, step):
+        """Both ranks send their pieces, and rank 0 the time too."""
+        self.hear("bulk0", m.Copy(m.Key(m.Kind.STAMP, step, 0), time=step / 2))
+        for rank in range(2):
+            self.hear(f"bulk{rank}", m.Copy(piece(step, rank), counts=[1]), payload=bytes(16))
+
+    def confirm(self):
+        """The standby confirms all that it has been sent or offered. Returns those keys."""
+        sent = self.take("b", m.Copy | m.Have)
+        keys = [key for each in sent for key in (each.keys if isinstance(each, m.Have) else [each.key])]
+        self.hear("b", m.Got(keys))
+        return keys
+
+    def holds(self, key):
+        """Asks as its standby would."""
+        self.take("b", m.Copy | m.Lack)
+        self.hear("b", m.Want([key]))
+        (answer,) = self.take("b", m.Copy | m.Lack)
+        return isinstance(answer, m.Copy)
+
+    def tally(self):
+        """The latest that has gone to the scheduler, after a heartbeat's time."""
+        self.tick(TIMEOUTS.beat)
+        sent = (action.message for action in reversed(self.actions) if isinstance(action, Send))
+        return next(message for message in sent if isinstance(message, Tally))
+
+    def records(self):
+        """What a reader is shown: the first step, the end and the status of each record."""
+        self.hear("reader", m.Poll(1, 0, wait=False))
+        (answer,) = self.take("reader", m.Records)
+        return [(record.start, record.head.step, record.status) for record in answer.records]
+
+    def fed(self, kind):
+        return self.take(EXECUTOR, kind)
+
+
+def piece(step, rank):
+    return m.Key(m.Kind.PIECE, step, rank, readers=(1,))
+
+
+class DrivenScheduler(Driver):
+    """A scheduler whose workers run an epoch. The test speaks for each, on the link "worker NAME"."""
+
+    def __init__(self, names="abc"):
+        super().__init__(Scheduler(100, None, RANK_TIMEOUT_TICKS))
+        self.names = names
+        for name in names:
+            self.hear(f"worker {name}", m.Enlist(member(name), 0, False))
+            self.hear(name, m.Beat())  # It answers the scheduler's call at its address.
+        self.report(*names)
+        self.tick(TIMEOUTS.report)
+
+    @property
+    def placement(self):
+        return self.machine.placement
+
+    @property
+    def root(self):
+        return f"worker {self.placement.members[self.placement.root].id}"
+
+    @property
+    def serving(self):
+        return "".join(sorted(each.id for each in self.placement.members))
+
+    def report(self, *names, suspects=()):
+        """These workers answer their latest seal."""
+        placement, ledger = self.placement, self.machine.catalogue.admission.ledger
+        for name in names:
+            seal = self.take(f"worker {name}", m.Seal)[-1]
+            self.hear(f"worker {name}", m.Report(seal.epoch, placement, ledger, {}, [], list(suspects)))
+
+    def start_run(self):
+        for rank, blocks in enumerate(BLOCKS):
+            self.hear(f"rank{rank}", m.Join(RUN.instances[rank], "", rank, 2, blocks, None, 0.2, "sim"))
+        self.tick()
+        self.report(*self.names)
+        self.tally()
+
+    def submit(self, number, name=None, **options):
+        document = job_document(name or f"job{number}", self.placement.run)
+        self.hear(f"analyst{number}", m.Submit(number, **options), payload=document)
+
+    def start_job(self, number, name=None, **options):
+        """Submits it, and has every worker and rank take it up."""
+        self.submit(number, name, **options)
+        if self.machine.waiting_for == "the next placement":  # A first job may move the ranks.
+            self.report(*self.names)
+        self.tally()
+        self.tally(heads={number: Head()})
+
+    def tally(self, **changes):
+        """The root says that every worker and rank knows the present jobs, unless `changes` say otherwise."""
+        epoch, revision = self.placement.version
+        serial = self.machine.catalogue.admission.serial
+        tally = Tally(epoch, serial, revision=revision, answered=revision, adopted=revision, ranks=PUTTING)
+        self.hear(self.root, replace(tally, **changes))

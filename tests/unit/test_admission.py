@@ -1,0 +1,230 @@
+"""Credit windows, offers, verdicts and leases: tallies in and ledgers out."""
+
+import pytest
+from msgspec.structs import replace
+
+from tailrace.protocol.jobs import Steps
+from tailrace.protocol.ledger import LATE_OFFER, Ledger, Notice, Skip, Track
+from tailrace.protocol.placement import Head, Placement
+from tailrace.protocol.tally import Attendance, Tally
+from tailrace.scheduler import leases
+from tailrace.scheduler.admission import Admission
+from tailrace.scheduler.budget import Budget
+from tailrace.scheduler.credit import SUSPENDED, Credit
+from tests.unit.machines import PUTTING, job
+
+
+def budget(jobs, *, slots=4, room=64):
+    """Every lane reads the whole step."""
+    return Budget(room, slots, ahead=2, room=float(room), costs={each.id: 1.0 for each in jobs})
+
+
+def credit(jobs, backlogs, *, suspended=(), most_steps=8, **limits):
+    """The ranks have reached step 100. By lane, `backlogs` has how many steps it has yet to commit."""
+    tracks = {
+        lane: Track(0, Head(100 - count), list(range(100 - count, 100)), suspended=lane in suspended)
+        for lane, count in backlogs.items()
+    }
+    return Credit(Ledger(Notice(reached=100), tracks=tracks), jobs, budget(jobs, **limits), most_steps)
+
+
+def grants(window, count):
+    return [window.grant(step, 100).lanes for step in range(100, 100 + count)]
+
+
+def test_the_top_levels_window_is_the_ranks_buffers_less_the_lags_that_they_keep():
+    assert grants(credit([job(1)], {1: 1}), 4) == [[1], [1], [1], []]
+    assert grants(credit([job(1, depth=1)], {1: 1}), 4) == [[1], [1], [], []]
+
+
+def test_memory_limits_a_window_too():
+    granted = grants(credit([job(1)], {1: 0}, slots=8, room=3), 8)
+    assert 1 <= granted.count([1]) <= 3
+
+
+def test_lanes_of_one_priority_share_a_refusal_that_names_the_one_behind():
+    grant = credit([job(1), job(2)], {1: 0, 2: 4}).grant(100, 100)
+    assert grant.lanes == []
+    assert grant.withheld == dict.fromkeys([1, 2], "overload: analysis 'analysis2' of job 'job2' is behind")
+
+
+def test_a_refusal_names_a_rank_that_has_yet_to_put_the_oldest_step():
+    assert credit([job(1)], {1: 4}).grant(100, 96).withheld == {
+        1: "overload: the slowest rank is only at step 96"
+    }
+
+
+@pytest.mark.parametrize(("backlogs", "lanes"), [({1: 0, 2: 8, 3: 0}, [1]), ({1: 4, 2: 0, 3: 0}, [])])
+def test_a_step_goes_down_the_levels_as_far_as_the_first_that_is_full(backlogs, lanes):
+    grant = credit([job(3, -5), job(1, 5), job(2)], backlogs).grant(100, 100)
+    assert (grant.lanes, grant.withheld.keys()) == (lanes, {1, 2, 3} - set(lanes))
+
+
+def test_a_lower_level_leaves_the_higher_one_the_memory_for_its_offers_and_its_current_step():
+    window = credit([job(1, 1), job(2)], {1: 0, 2: 3}, room=8)
+    assert grants(window, 3) == [[1], [1], [1]]
+
+
+def test_a_suspended_lane_gets_no_step_and_fills_no_window():
+    grant = credit([job(1), job(2)], {1: 0, 2: 4}, suspended=[2]).grant(100, 100)
+    assert (grant.lanes, grant.withheld) == ([1], {2: SUSPENDED})
+
+
+def test_the_last_credit_is_kept_for_a_lane_that_asks_for_fewer_steps():
+    window = credit([job(1), job(2, steps=Steps(2, stride=10))], {1: 3, 2: 0})
+    assert grants(window, 3) == [[], [], [1, 2]]
+
+
+class Driven:
+    """Jobs that have started at step 0, with four buffers in each rank and two offers at a time."""
+
+    def __init__(self, *jobs):
+        self.admission, self.now, self.state = Admission(Ledger()), 0.0, Tally(1, ranks=PUTTING)
+        self.admission.install(Placement(1, jobs=list(jobs), revision=1), budget(jobs))
+        self.hear(revision=1, adopted=1, low=0)
+
+    @property
+    def ledger(self):
+        return self.admission.ledger
+
+    @property
+    def notice(self):
+        return self.ledger.notice
+
+    def amend(self, *jobs):
+        self.admission.amend(Placement(1, jobs=list(jobs), revision=2), budget(jobs))
+
+    def hear(self, yes=(), no=(), **changes):
+        """A tally, a second after the last. Returns the ledger that goes out, if one does."""
+        self.now += 1
+        self.state = replace(self.state, yes=frozenset(yes), no=frozenset(no), **changes)
+        self.admission.absorb(self.state, self.now)
+        return self.admission.publish(self.now)
+
+    def step(self, count=1, committing=()):
+        """The ranks vote for every offer and put a step, and these lanes commit it."""
+        for _ in range(count):
+            reached = self.notice.reached + 1
+            heads = dict.fromkeys(committing, Head(reached))
+            self.hear(self.notice.offers, reached=reached, low=reached, heads=heads)
+
+
+def test_nothing_is_offered_without_a_job_and_those_steps_are_skipped():
+    driven = Driven()
+    driven.step(3)
+    assert (driven.notice.offers, driven.ledger.skipped, driven.ledger.accepted) == ([], 3, 0)
+
+
+def test_an_offer_is_admitted_and_leased_once_every_rank_has_voted_for_it():
+    driven = Driven(job(1))
+    assert (driven.notice.offers, driven.notice.decided) == ([0, 1], 0)
+    notice = driven.hear(yes=[0]).notice
+    assert (notice.offers, notice.admitted, notice.leased, notice.decided) == ([1], [0], [0], 1)
+
+
+def test_a_tally_without_news_sends_no_ledger():
+    assert Driven(job(1)).hear() is None
+
+
+def test_a_step_that_a_rank_reached_without_voting_is_skipped_for_good():
+    driven = Driven(job(1))
+    driven.hear(no=[0], reached=1)
+    driven.hear(yes=[0])
+    assert (driven.notice.is_spent(0), driven.notice.admitted, driven.ledger.skipped) == (True, [], 1)
+    assert driven.ledger.why_skipped(0, 1)[0] == LATE_OFFER
+
+
+def test_a_committed_step_stays_listed_until_every_rank_has_heard_its_verdict():
+    driven = Driven(job(1))
+    driven.hear(yes=[0], reached=1)
+    driven.hear(heads={1: Head(1)})
+    assert (driven.notice.admitted, driven.notice.leased) == ([0], [])
+    driven.hear(low=1)
+    assert driven.notice.admitted == []
+
+
+def test_a_lag_leases_the_latest_committed_steps_and_ranks_keep_only_the_last_of_those():
+    driven = Driven(job(1, depth=3))
+    driven.step(10, committing=[1])
+    past = [[step for step in steps if step < 10] for steps in (driven.notice.leased, driven.notice.kept)]
+    assert past == [[7, 8, 9], [9]]
+    assert min(driven.notice.uncommitted) == 10
+
+
+def test_a_head_never_goes_back():
+    driven = Driven(job(1))
+    driven.step(3, committing=[1])
+    driven.hear(heads={1: Head(1)})
+    assert driven.ledger.tracks[1].head == Head(3)
+
+
+def test_the_ledger_does_not_grow_beside_a_lower_job_that_never_commits():
+    driven = Driven(job(1, 1), job(2))
+    driven.step(100, committing=[1])
+    sizes = [len(driven.notice.admitted), len(driven.notice.withheld), len(driven.ledger.tracks[2].skips)]
+    driven.step(300, committing=[1])
+    assert [
+        len(driven.notice.admitted),
+        len(driven.notice.withheld),
+        len(driven.ledger.tracks[2].skips),
+    ] == sizes
+    assert (driven.ledger.accepted, "'job2' is behind" in driven.ledger.why_skipped(300, 2)[0]) == (400, True)
+
+
+def test_a_job_starts_once_executors_have_loaded_it_and_where_every_rank_cuts_for_it():
+    driven = Driven(job(1))
+    driven.step(3, committing=[1])
+    driven.amend(job(1), job(2, revision=2))
+    driven.hear(driven.notice.offers, revision=2)
+    driven.hear(adopted=2, since=4, loading=frozenset([2]))
+    assert 2 not in driven.ledger.tracks
+    driven.hear(loading=frozenset())
+    track = driven.ledger.tracks[2]
+    assert (track.first, track.leased, driven.ledger.tracks[1].leased) == (4, [4], [3, 4])
+
+
+def test_a_replacement_starts_after_every_step_that_the_old_job_was_offered():
+    driven = Driven(job(1))
+    driven.amend(job(1), job(2, revision=2, replaces=1))
+    driven.hear(revision=2, adopted=2)
+    driven.step(2)
+    old, new = driven.ledger.tracks[1], driven.ledger.tracks[2]
+    assert (old.leased, old.end, new.first, new.leased[0]) == ([0, 1], 2, 2, 2)
+
+
+def test_a_stuck_lane_is_suspended_only_once_the_window_is_full_and_only_until_it_moves():
+    driven = Driven(job(1), job(2))
+    driven.hear(stuck=frozenset([2]))
+    driven.step(committing=[1])
+    assert not driven.ledger.tracks[2].suspended
+    driven.step(10, committing=[1])
+    track = driven.ledger.tracks[2]
+    assert (track.suspended, track.leased, driven.ledger.skipped) == (True, [0, 1, 2, 3], 0)
+    driven.hear(stuck=frozenset())
+    assert not driven.ledger.tracks[2].suspended
+
+
+def test_a_rank_that_leaves_ends_the_offers_but_no_admitted_step():
+    driven = Driven(job(1))
+    driven.hear(yes=[0])
+    driven.hear(reached=1, ranks=Attendance(putting=True, active=True, left=True))
+    assert (driven.notice.offers, driven.notice.leased) == ([], [0])
+    driven.hear(reached=2, ranks=Attendance(left=True))
+    assert (driven.ledger.end, driven.ledger.vacated) == (2, True)
+    assert driven.ledger.why_skipped(1, 1)[0] == "the run is ending: a rank has closed"
+
+
+def test_a_new_epoch_keeps_the_verdicts_and_waits_for_a_tally_before_it_offers_more():
+    driven = Driven(job(1))
+    driven.hear(yes=[0], reached=1)
+    offers = driven.notice.offers
+    notice = driven.admission.install(Placement(2, jobs=[job(1)], revision=1), budget([job(1)])).notice
+    assert (notice.version, notice.admitted, notice.offers) == ((2, 0), [0], offers)
+    assert driven.admission.publish(10.0) is None
+
+
+def test_the_list_of_reasons_is_bounded_and_still_covers_every_skipped_step():
+    skips = []
+    for step in range(20):
+        skips = leases.with_skip(skips, Skip(step, step + 1, f"reason {step // 2}"), most=3)
+    assert skips == [Skip(0, 16, "reason 7"), Skip(16, 18, "reason 8"), Skip(18, 20, "reason 9")]

@@ -1,0 +1,169 @@
+"""Which workers serve, which one is blamed for a broken link, and which absent ones are waited for."""
+
+import pytest
+
+from tailrace.protocol import messages as m
+from tailrace.protocol.ledger import Ledger
+from tailrace.protocol.machine import Ending
+from tailrace.protocol.placement import Placement
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.scheduler.blame import Blame
+from tailrace.scheduler.custody import Custody
+from tailrace.scheduler.roster import Roster, Worker
+from tests.unit.machines import Driver, Idle, job, member
+
+
+def placed(names):
+    """Each worker's standby is the next one."""
+    standbys = [(place + 1) % len(names) for place in range(len(names))]
+    return Placement(members=[member(name) for name in names], standbys=standbys, jobs=[job(1)])
+
+
+def blame(disputes, history=(), machines="abcd", newcomers=""):
+    """The workers are a to d. A dispute such as "ab" says that a accuses b."""
+    disputes, history = [tuple(each) for each in disputes], [tuple(each) for each in history]
+    machines = {name: f"machine {machine}" for name, machine in zip("abcd", machines, strict=True)}
+    return Blame(disputes, disputes + history, machines, set("abcd"), set(newcomers))
+
+
+@pytest.mark.parametrize(
+    ("verdict", "culprit"),
+    [
+        pytest.param(lambda: blame(["ba"]), "a", id="the accused, if nothing else is known"),
+        pytest.param(lambda: blame(["ab", "ac", "ad"]), "a", id="one that accuses everybody"),
+        pytest.param(lambda: blame(["ba"], history=["bc"]), "b", id="one that was in an earlier dispute"),
+        pytest.param(lambda: blame(["ba"], newcomers="b"), "b", id="a newcomer"),
+    ],
+)
+def test_the_culprit_is(verdict, culprit):
+    assert verdict().culprit == culprit
+
+
+def test_workers_that_share_a_machines_bad_link_are_blamed_together():
+    verdict = blame(["ca", "da", "cb", "db"], machines="xxyz")
+    assert {verdict.culprit, *verdict.accomplices()} == {"a", "b"}
+
+
+def test_a_worker_is_cleared_only_if_the_culprit_explains_its_disputes():
+    verdict = blame(["ab", "ad"], history=["cb", "cd", "ax"])
+    assert (verdict.culprit, verdict.clears("b"), verdict.clears("c")) == ("a", True, False)
+
+
+@pytest.fixture
+def roster():
+    """Workers a, b and c serve, and have answered a seal."""
+    roster = Roster()
+    for link, name in enumerate("abc"):
+        roster.workers[link] = Worker(
+            link, member(name), False, m.Report(1, Placement(), Ledger(), {}, [], [])
+        )
+    assert serving(roster) == "abc"
+    return roster
+
+
+def serving(roster, ticks=0, lanes=(1,)):
+    return "".join(worker.member.id for worker in roster.select(ticks, set(lanes))[0])
+
+
+def test_a_culprit_is_benched_for_a_term_that_is_longer_the_next_time(roster):
+    roster.accuse("a", ["b"])
+    assert (serving(roster), roster.evictions) == ("ac", 1)
+    term = TIMEOUTS.failover
+    assert (serving(roster, term - 1), serving(roster, term)) == ("ac", "abc")
+    roster.accuse("a", ["b"])
+    assert (serving(roster, term), serving(roster, 2 * term)) == ("ac", "ac")
+    assert serving(roster, term + TIMEOUTS.longest_term) == "abc"
+
+
+def test_a_benched_workers_accusation_counts_for_nothing(roster):
+    roster.accuse("a", ["b"])
+    serving(roster)
+    roster.accuse("b", ["a", "c"])
+    assert (serving(roster), roster.evictions) == ("ac", 1)
+
+
+def test_a_silent_worker_is_evicted_but_one_whose_link_closed_has_only_left(roster):
+    roster.find("a").report = None
+    del roster.workers[roster.find("b").link]
+    roster.departed.add("b")
+    assert (serving(roster), roster.evictions) == ("c", 1)
+
+
+def test_a_seal_does_not_wait_long_for_a_worker_whose_accuser_has_answered(roster):
+    members = placed("abc").members
+    roster.find("b").report = None
+    assert roster.expects_reports(members, even_suspects=False)
+    roster.accuse("a", ["b"])
+    assert roster.expects_reports(members, even_suspects=True)
+    assert not roster.expects_reports(members, even_suspects=False)
+
+
+def test_workers_that_want_to_leave_serve_only_if_all_do(roster):
+    roster.find("a").leaving = True
+    assert serving(roster) == "bc"
+    roster.find("b").leaving = roster.find("c").leaving = True
+    assert serving(roster) == "abc"
+
+
+def test_a_worker_that_cannot_load_a_lane_is_benched_while_that_lane_runs(roster):
+    roster.disqualify(roster.find("c"), 1, "no module")
+    assert (serving(roster), serving(roster, lanes=[2])) == ("ab", "abc")
+
+
+class Missing(Driver):
+    """Of the workers a to d, only the `present` ones have made it into the next placement."""
+
+    def __init__(self, present, lost_timeout_ticks=None):
+        super().__init__(Idle())
+        self.custody, self.placement = Custody(self.machine, lost_timeout_ticks), placed(present)
+        self.custody.regroup(placed("abcd"), set(present))
+        self.flush()
+
+    @property
+    def awaited(self):
+        return "".join(each.id for each in self.custody.awaited(self.placement))
+
+    def wait(self, ticks):
+        for _ in range(ticks):
+            self.machine.tick(set())
+            self.custody.watch()
+        self.flush()
+
+
+@pytest.mark.parametrize(("present", "awaited"), [("abc", ""), ("ac", ""), ("cd", "ab"), ("d", "abc")])
+def test_an_absent_worker_is_awaited_only_together_with_the_other_holder_of_its_data(present, awaited):
+    assert Missing(present).awaited == awaited
+
+
+def test_neither_time_nor_a_failed_call_ends_the_wait_and_the_calls_go_on():
+    missing = Missing("cd")
+    first_call = missing.links["a"]
+    missing.custody.closed(first_call, Ending.UNKNOWN)
+    missing.wait(TIMEOUTS.drain)
+    missing.custody.settle(missing.placement)
+    assert (missing.awaited, missing.links["a"] != first_call) == ("ab", True)
+    assert [round(each.seconds) for each in missing.custody.silences()] == [600, 600]
+
+
+@pytest.mark.parametrize(("answerer", "awaited"), [("b", "b"), ("another process", "")])
+def test_a_refusal_proves_a_death_and_so_does_another_process_at_the_address(answerer, awaited):
+    missing = Missing("cd")
+    missing.custody.closed(missing.links["a"], Ending.REFUSED)
+    missing.custody.answered(missing.links["b"], m.Vitals(True, Ledger(), 0, 0, 0, 0, member=answerer))
+    assert missing.awaited == awaited
+
+
+def test_an_operators_timeout_ends_the_wait():
+    missing = Missing("cd", lost_timeout_ticks=50)
+    missing.wait(49)
+    assert missing.awaited == "ab"
+    missing.wait(1)
+    assert missing.awaited == ""
+
+
+def test_a_pair_is_forgotten_once_one_of_it_is_back_and_has_put_its_copies_in_place():
+    missing = Missing("cd")
+    missing.custody.regroup(missing.placement, set("acd"))
+    missing.custody.settle(placed("acd"))
+    missing.custody.regroup(placed("acd"), set("cd"))
+    assert missing.awaited == ""

@@ -1,0 +1,183 @@
+"""The scheduler's phases, and its answers to analysts: events in and actions out."""
+
+import pytest
+
+from tailrace.protocol import messages as m
+from tailrace.protocol.ledger import Ledger
+from tailrace.protocol.machine import Ending
+from tailrace.protocol.placement import Head
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.scheduler.machine import Running, Scheduler, Sealing
+from tests.unit.machines import RANK_TIMEOUT_TICKS, DrivenScheduler, Driver, job_document, member
+
+
+@pytest.fixture
+def cluster():
+    """Three workers, a run, and job 1."""
+    cluster = DrivenScheduler()
+    cluster.start_run()
+    cluster.start_job(1)
+    cluster.actions.clear()
+    return cluster
+
+
+def phase(driver):
+    return type(driver.machine.phase)
+
+
+def test_workers_that_start_together_get_one_epoch_and_a_whole_simulation_the_next():
+    cluster = DrivenScheduler()
+    assert (phase(cluster), cluster.serving, cluster.machine.epochs) == (Running, "abc", 1)
+    assert cluster.machine.waiting_for == "a simulation"
+    cluster.start_run()
+    (directions,) = cluster.take("rank1", m.Directions)
+    assert directions.holders == [cluster.placement.members[w].address for w in cluster.placement.holders(1)]
+    assert cluster.machine.waiting_for == "a job"
+
+
+def test_a_worker_that_the_scheduler_cannot_call_back_is_refused(cluster):
+    cluster.hear("worker d", m.Enlist(member("d"), 0, False))
+    cluster.lose("d", Ending.REFUSED)
+    (refusal,) = cluster.take("worker d", m.Wait)
+    assert (refusal.fatal, "--host" in refusal.reason, phase(cluster)) == (True, True, Running)
+
+
+def test_a_closed_link_seals_the_epoch_and_the_survivors_reports_install_the_next_at_once(cluster):
+    cluster.lose("worker c", Ending.CLOSED)
+    cluster.report("a")
+    assert phase(cluster) is Sealing
+    cluster.report("b")
+    assert (phase(cluster), cluster.serving) == (Running, "ab")
+    assert [each.placement for each in cluster.take("worker a", m.Install)] == [cluster.placement]
+
+
+def test_a_worker_that_does_not_answer_a_seal_is_left_out_and_named(cluster):
+    cluster.hear("worker a", m.Accuse(cluster.placement.epoch, ["c"]))
+    cluster.report("a", "b")
+    assert phase(cluster) is Sealing
+    cluster.tick(TIMEOUTS.report)
+    assert (cluster.serving, cluster.hung_up("worker c")) == ("ab", True)
+    assert cluster.placement.absent == [member("c")]
+
+
+def test_an_accusation_from_an_earlier_epoch_is_ignored(cluster):
+    cluster.hear("worker a", m.Accuse(cluster.placement.epoch - 1, ["c"]))
+    assert phase(cluster) is Running
+
+
+def test_a_silent_root_ends_the_epoch(cluster):
+    cluster.silent = {cluster.root}
+    cluster.tick(TIMEOUTS.suspect - 1)
+    assert phase(cluster) is Running
+    cluster.tick(TIMEOUTS.uneasy + 2)  # The root's heartbeats are that far apart.
+    assert phase(cluster) is Sealing
+
+
+@pytest.mark.parametrize("word", ["refusal", "operator"])
+def test_no_epoch_begins_without_both_keepers_until_they_are_known_to_be_dead(cluster, word):
+    keepers = [cluster.placement.members[worker] for worker in cluster.placement.lanes()[1].keepers]
+    for keeper in keepers:
+        cluster.lose(f"worker {keeper.id}", Ending.UNKNOWN)
+    (survivor,) = set("abc") - {keeper.id for keeper in keepers}
+    cluster.report(survivor)
+    cluster.tick(TIMEOUTS.calm)
+    for keeper in keepers:
+        assert (phase(cluster), keeper.name in cluster.machine.waiting_for) == (Sealing, True)
+        if word == "refusal":
+            cluster.lose(keeper.address, Ending.REFUSED)
+        else:
+            cluster.hear("operator", m.GiveUp(keeper.name))
+    assert (phase(cluster), cluster.serving) == (Running, survivor)
+
+
+def test_a_new_scheduler_fetches_the_documents_and_goes_on_with_the_workers_jobs(cluster):
+    placement, catalogue = cluster.placement, cluster.machine.catalogue
+    successor = Driver(Scheduler(1, None, RANK_TIMEOUT_TICKS))
+    for name in "abc":
+        successor.hear(name, m.Enlist(member(name), placement.epoch, False))
+    for name in "abc":
+        epoch = successor.take(name, m.Seal)[-1].epoch
+        successor.hear(name, m.Report(epoch, placement, catalogue.admission.ledger, {}, [], []))
+    assert phase(successor) is Sealing
+    for name in "abc":
+        for fetch in successor.take(name, m.Fetch):
+            successor.hear(name, m.Fetched(fetch.name), payload=catalogue.documents[fetch.name])
+    (install,) = successor.take("a", m.Install)
+    assert install.placement.epoch > placement.epoch
+    assert (install.placement.run, install.ledger.tracks.keys()) == (placement.run, {1})
+
+
+def test_a_step_costs_messages_to_the_root_alone(cluster):
+    cluster.tally(yes=frozenset([0]), reached=1)
+    assert cluster.take(cluster.root, Ledger)[-1].notice.admitted == [0]
+    assert cluster.actions == []
+
+
+def test_a_second_job_is_an_amendment_and_is_answered_once_its_keeper_has_started(cluster):
+    epoch = cluster.placement.epoch
+    cluster.submit(2)
+    for name in "abc":
+        document, amend = cluster.take(f"worker {name}", m.Fetched | m.Amend | m.Seal)
+        assert (document.name, amend.epoch, [job.id for job in amend.jobs]) == ("2", epoch, [1, 2])
+    cluster.tally(loading=frozenset([2]))
+    cluster.tally()
+    assert cluster.take("analyst2", m.Answer) == []
+    cluster.tally(heads={2: Head()})
+    assert cluster.take("analyst2", m.Answer) == [m.Answer()]
+
+
+def test_a_silent_rank_delays_a_jobs_start_but_not_the_answer(cluster):
+    cluster.submit(2)
+    cluster.tally(adopted=cluster.placement.revision - 1)
+    assert cluster.take("analyst2", m.Answer) == [m.Answer()]
+    assert 2 not in cluster.machine.catalogue.admission.ledger.tracks
+
+
+def test_a_submit_that_is_sent_again_changes_nothing(cluster):
+    version = cluster.placement.version
+    cluster.submit(1)
+    assert (cluster.take("analyst1", m.Answer), cluster.placement.version) == ([m.Answer()], version)
+
+
+def test_a_request_during_a_seal_is_served_in_the_next_epoch(cluster):
+    cluster.lose("worker c", Ending.CLOSED)
+    cluster.submit(2)
+    cluster.report("a", "b")
+    cluster.tally()
+    assert [job.id for job in cluster.placement.running()] == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("document", "words"),
+    [
+        (lambda run: job_document("job1", run), "replace=True"),
+        (lambda run: job_document("job2", "earlier run"), "has ended"),
+        (lambda run: b"nonsense", "cannot be read"),
+    ],
+)
+def test_a_refusal_comes_at_once_and_no_worker_hears_of_the_job(cluster, document, words):
+    cluster.hear("analyst", m.Submit(2), payload=document(cluster.placement.run))
+    (answer,) = cluster.take("analyst", m.Answer)
+    assert (words in answer.refusal, cluster.actions) == (True, [])
+
+
+def test_a_job_that_a_worker_cannot_load_is_refused_with_the_error_and_forgotten(cluster):
+    cluster.submit(2)
+    cluster.hear("worker b", m.Unfit(2, "no module"))
+    assert cluster.take("analyst2", m.Answer) == [m.Answer("no module")]
+    assert (cluster.placement.lanes().keys(), phase(cluster)) == ({1}, Running)
+
+
+def test_cancel_is_answered_once_the_keeper_has_stopped_and_the_ranks_have_the_new_contract(cluster):
+    cluster.hear("analyst", m.Cancel(1))
+    cluster.tally(reached=3)
+    assert [job.state for job in cluster.placement.jobs] == ["cancelling"]
+    cluster.tally(reached=3, stopped=frozenset([1]), heads={1: Head(2)})
+    assert (cluster.placement.lanes()[1].span, cluster.take("analyst", m.Answer)) == ((0, 2), [])
+    cluster.tally(reached=4, since=5)
+    assert cluster.take("analyst", m.Answer) == [m.Answer(last_step=4)]
+
+
+def test_cancelling_an_unknown_job_does_no_harm(cluster):
+    cluster.hear("analyst", m.Cancel(77))
+    assert (cluster.take("analyst", m.Answer), cluster.actions) == ([m.Answer()], [])

@@ -1,0 +1,221 @@
+"""A store's epochs and amendments, and its side of the ranks: events in and actions out."""
+
+import pytest
+from msgspec.structs import replace
+
+from tailrace.protocol import messages as m
+from tailrace.protocol import tasks
+from tailrace.protocol.ledger import Ledger, Notice
+from tailrace.protocol.machine import EXECUTOR, SCHEDULER, Ending
+from tailrace.protocol.placement import Head
+from tailrace.protocol.tally import NO_REVISION
+from tailrace.protocol.timeouts import TIMEOUTS
+from tests.unit.machines import RANK_TIMEOUT_TICKS, RUN, DrivenStore, job, job_document, member, piece
+
+NOBODY = frozenset()
+
+
+@pytest.fixture
+def store():
+    return DrivenStore()
+
+
+def standing(position=0, yes=(), no=(), epoch=1):
+    return m.Standing(
+        epoch, position, position, frozenset(yes), frozenset(no), NOBODY, 1, 0, m.RankPhase.PUTTING
+    )
+
+
+def secure_step_0(store):
+    """Rank 1 may drop its own copy afterwards."""
+    store.follow([0], reached=1)
+    store.put(0)
+    store.hear("bulk1", m.Secure([piece(0, 1)]))
+    store.confirm()
+
+
+def test_a_seal_is_answered_with_what_the_store_knows_and_stops_its_work(store):
+    store.follow([0], reached=1)
+    store.take(SCHEDULER, m.Report)
+    store.hear(SCHEDULER, m.Seal(2))
+    (report,) = store.take(SCHEDULER, m.Report)
+    assert (report.epoch, report.placement, report.ledger.notice.admitted) == (2, store.placement, [0])
+    assert sorted(report.documents) == ["1", RUN.id]
+    assert store.hung_up("b")
+    store.put(0)
+    assert store.fed(tasks.Arrived) == []
+
+
+def test_a_piece_that_came_while_sealed_is_used_in_the_next_epoch(store):
+    store.follow([0], reached=1)
+    store.hear(SCHEDULER, m.Seal(2))
+    store.put(0)
+    store.next_epoch()
+    assert [(each.step, each.rank) for each in store.fed(tasks.Arrived)] == [(0, 0), (0, 1)]
+
+
+def test_the_messages_of_an_earlier_epoch_change_nothing(store):
+    earlier = store.placement
+    store.next_epoch()
+    store.take(SCHEDULER, m.Report)
+    store.hear(SCHEDULER, m.Seal(1), m.Install(earlier, Ledger()), m.Amend(1, 9, []), Ledger(Notice(1, 9, 7)))
+    assert store.take(SCHEDULER, m.Report) == []
+    store.hear("prober", m.Probe())
+    (vitals,) = store.take("prober", m.Vitals)
+    assert (vitals.running, vitals.version, vitals.ledger.notice.reached) == (True, (2, 1), 0)
+
+
+def test_a_new_epoch_voids_the_state_past_its_fence_and_keeps_the_pieces():
+    store = DrivenStore(stateful=True)
+    store.follow([0, 1], reached=2)
+    store.put(1)
+    store.hear(EXECUTOR, tasks.Carried(1, 0, 0), tasks.Carried(1, 1, 0), payload=b"state")
+    store.next_epoch(resume=Head(1, 0))
+    states = [m.Key(m.Kind.STATE, step, 0, 1) for step in (0, 1)]
+    assert [store.holds(key) for key in (*states, piece(1, 0))] == [True, False, True]
+
+
+def test_a_rank_that_moves_is_redirected_and_its_secured_piece_stays_until_both_new_holders_have_it(store):
+    secure_step_0(store)
+    store.next_epoch(members=[member(name) for name in "abc"], primaries=[0, 1], standbys=[1, 2, 0])
+    assert store.take("rank1", m.Route)[-1] == m.Route(2, ["b", "c"])
+    store.hear("b", m.Got([piece(0, 1)]))
+    assert store.holds(piece(0, 1))
+    store.hear("c", m.Got([piece(0, 1)]))
+    assert not store.holds(piece(0, 1))
+
+
+def test_an_amendment_changes_the_contract_and_leaves_the_other_job_alone(store):
+    running = store.links[EXECUTOR]
+    store.fed(tasks.Load)
+    store.hear(SCHEDULER, m.Fetched("2"), payload=job_document("job2"))
+    store.amend(*store.placement.jobs, job(2, priority=3, revision=2))
+    assignment = store.take("rank0", m.Assignment)[-1]
+    assert assignment.revision == 2
+    assert [(term.lane, term.priority) for term in assignment.terms] == [(1, 0), (2, 3)]
+    assert len(store.fed(tasks.Load)) == 1
+    store.amend(store.placement.jobs[0], job(2, state="cancelling", revision=3))
+    assert store.hung_up(EXECUTOR)
+    store.links[EXECUTOR] = running
+    assert (store.fed(tasks.Load), store.hung_up(EXECUTOR), store.hung_up("b")) == ([], False, False)
+
+
+def test_a_piece_is_dropped_when_its_lease_ends(store):
+    store.follow([0], reached=1)
+    store.put(0)
+    assert store.holds(piece(0, 1))
+    store.follow([], reached=1, head=Head(1))
+    assert not store.holds(piece(0, 1))
+
+
+def test_a_piece_goes_to_the_standby_only_when_asked_for_and_is_secured_once_that_has_it(store):
+    store.follow([0], reached=1)
+    store.put(0)
+    assert store.confirm() == []
+    store.hear("bulk1", m.Secure([piece(0, 1)]))
+    assert store.take("rank1", m.Secured) == []
+    assert store.confirm() == [piece(0, 1)]
+    assert store.take("rank1", m.Secured) == [m.Secured([piece(0, 1)])]
+
+
+def test_a_rank_cannot_supply_another_ranks_piece(store):
+    store.follow([0], reached=1)
+    store.hear("bulk0", m.Copy(piece(0, 1), counts=[1]), payload=bytes(16))
+    assert not store.holds(piece(0, 1))
+
+
+def test_an_offer_needs_every_ranks_yes_and_only_one_ranks_no(store):
+    store.follow([], reached=0, offers=[0, 1, 2])
+    store.hear("rank0", standing(yes=[0, 1, 2]))
+    assert (store.tally().yes, store.tally().adopted) == (NOBODY, NO_REVISION)
+    store.hear("rank1", standing(position=1, yes=[1], no=[0]))
+    tally = store.tally()
+    assert (tally.yes, tally.no, tally.reached, tally.adopted) == ({1}, {0}, 1, 1)
+
+
+def test_votes_do_not_outlive_their_epoch(store):
+    store.follow([], reached=0, offers=[0])
+    for rank in ("rank0", "rank1"):
+        store.hear(rank, standing(yes=[0]))
+    store.next_epoch()
+    for rank in ("rank0", "rank1"):
+        store.hear(rank, standing(yes=[0]))
+    assert (store.tally().epoch, store.tally().yes) == (2, NOBODY)
+
+
+@pytest.mark.parametrize(
+    ("ending", "sightings", "dead"),
+    [
+        (Ending.CLOSED, m.Sightings(NOBODY, frozenset([1])), True),
+        (Ending.CLOSED, m.Sightings(frozenset([1]), NOBODY), False),
+        (Ending.CLOSED, None, False),
+        (Ending.UNKNOWN, m.Sightings(NOBODY, NOBODY), False),
+    ],
+    ids=["both saw a close", "the standby has a lifeline", "the standby has not said", "a local timeout"],
+)
+def test_a_rank_is_dead_only_on_a_close_from_its_machine_that_the_standby_confirms(
+    store, ending, sightings, dead
+):
+    store.lose("rank1", ending)
+    if sightings:
+        store.hear("b", sightings)
+    store.tick(2 * RANK_TIMEOUT_TICKS)
+    assert store.tally().ranks.gone == ({1} if dead else NOBODY)
+
+
+def test_a_rank_that_has_said_farewell_is_not_dead_when_its_lifelines_close(store):
+    store.hear("bulk1", m.Copy(m.Key(m.Kind.FAREWELL, 3, 1)))
+    store.lose("rank1", Ending.CLOSED)
+    store.hear("b", m.Sightings(NOBODY, frozenset([1])))
+    store.tick(2 * RANK_TIMEOUT_TICKS)
+    tally = store.tally()
+    assert (tally.ranks.gone, tally.ranks.left, tally.reached) == (NOBODY, True, 3)
+
+
+def test_a_silent_rank_is_named_but_ends_only_once_the_ledger_gives_it_up(store):
+    store.silent = {"rank1", "bulk1"}
+    store.tick(TIMEOUTS.abandon)
+    store.hear("prober", m.Probe())
+    assert store.take("prober", m.Vitals)[0].silent_ranks.keys() == {1}
+    assert store.tally().ranks.gone == NOBODY
+    store.follow([], reached=0, forsaken=True)
+    assert store.tally().ranks.gone == {1}
+    store.hear("rank1", standing())
+    assert store.take("rank1", m.Route)[-1].holders is None
+
+
+def test_a_newer_lifeline_replaces_the_older_and_a_rank_of_another_run_is_sent_away(store):
+    store.hear("again", m.Attach(RUN.id, 1, 0))
+    assert (store.hung_up("rank0"), len(store.take("again", m.Assignment))) == (True, 1)
+    store.hear("stranger", m.Attach("earlier run", 1, 0))
+    assert store.take("stranger", m.Route | m.Assignment) == [m.Route(1, None)]
+
+
+@pytest.mark.parametrize(
+    ("ranks", "firm", "upheld"), [([0], False, False), ([0, 1], False, True), ([0], True, True)]
+)
+def test_a_standby_passes_on_a_complaint_that_is_firm_or_that_most_ranks_share(store, ranks, firm, upheld):
+    store.next_epoch(primaries=[1, 1])
+    for rank in ranks:
+        store.hear(f"rank{rank}", m.Complaint("b", firm))
+    store.tick(TIMEOUTS.beat)
+    assert store.take(SCHEDULER, m.Unreachable) == [m.Unreachable(2, 1, ["sim"])] * upheld
+
+
+def test_a_silent_peer_is_accused_once(store):
+    store.silent = {"b"}
+    store.tick(TIMEOUTS.suspect - 1)
+    assert store.take(SCHEDULER, m.Accuse) == []
+    store.tick(TIMEOUTS.suspect)
+    assert store.take(SCHEDULER, m.Accuse) == [m.Accuse(1, ["b"])]
+
+
+def test_a_benched_store_may_leave_only_once_it_has_handed_everything_over(store):
+    secure_step_0(store)
+    store.machine.leave()
+    lane = replace(store.placement.jobs[0].lanes[0], keepers=[0])
+    store.placement = replace(store.placement, jobs=[replace(store.placement.jobs[0], lanes=[lane])])
+    store.next_epoch(members=[member("b")], benched=[member("a")], standbys=[0])
+    assert not store.machine.may_leave
+    assert piece(0, 1) in store.confirm()
+    assert (store.machine.may_leave, store.take(SCHEDULER, m.Drained)) == (True, [m.Drained(2)])

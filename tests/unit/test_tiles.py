@@ -1,0 +1,84 @@
+"""The division of a piece into tiles, compared element by element with what the lanes read."""
+
+from itertools import product
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from tailrace.protocol import documents, tiles
+from tailrace.protocol.arrays import Block
+from tailrace.protocol.jobs import Read, Steps
+from tailrace.protocol.tiles import Term
+
+SIDE = 12
+BLOCKS = {name: Block((SIDE, SIDE), (0, 0), (SIDE, SIDE), "uint8") for name in "xy"}
+WHOLE = Read("x", ((0, SIDE, 1), (0, SIDE, 1)))
+
+
+@st.composite
+def axes(draw):
+    start, stride = draw(st.integers(0, SIDE - 1)), draw(st.integers(1, 3))
+    indices = range(start, draw(st.integers(start + 1, SIDE)), stride)
+    return start, indices[-1] + 1, stride if len(indices) > 1 else 1
+
+
+@st.composite
+def contracts(draw):
+    reads = st.lists(
+        st.builds(Read, st.sampled_from("xy"), st.tuples(axes(), axes())) | st.just(WHOLE), max_size=3
+    )
+    return [
+        term(lane, documents.union(draw(reads)), draw(st.integers(-1, 1)), draw(st.sampled_from([0, 1, 5])))
+        for lane in range(1, 1 + draw(st.integers(0, 5)))
+    ]
+
+
+def term(lane, reads, priority=0, depth=0):
+    return Term(lane, -lane, Steps(), reads, priority, depth)
+
+
+def elements(reads):
+    """With repeats, if the reads overlap."""
+    return [(read.array, *index) for read in reads for index in product(*(range(*axis) for axis in read.box))]
+
+
+@given(contracts())
+def test_each_lane_gets_all_that_it_reads_once_and_no_tile_that_it_does_not_need(terms):
+    divided = tiles.divide(terms, BLOCKS)
+    for each in terms:
+        wanted = set(elements(each.reads))
+        given = [elements(tile.reads) for tile in divided if each.lane in tile.readers]
+        together = [element for tile in given for element in tile]
+        assert len(together) == len(set(together))
+        assert wanted <= set(together)
+        assert not any(wanted.isdisjoint(tile) for tile in given)
+
+
+@given(contracts())
+def test_tiles_hold_only_what_their_readers_read_and_the_most_urgent_go_first(terms):
+    divided, by_lane = tiles.divide(terms, BLOCKS), {each.lane: each for each in terms}
+    for tile in divided:
+        wanted = elements([read for lane in tile.readers for read in by_lane[lane].reads])
+        assert set(elements(tile.reads)) <= set(wanted)
+    urgencies = [max(by_lane[lane].priority for lane in tile.readers) for tile in divided]
+    assert urgencies == sorted(urgencies, reverse=True)
+    assert len({tile.readers for tile in divided}) == len(divided)
+
+
+@given(contracts())
+def test_only_a_lane_that_reads_a_small_share_costs_second_copies(terms):
+    sizes = [len(elements(each.reads)) for each in terms]
+    second_copies = sum(
+        size
+        for each, size in zip(terms, sizes, strict=True)
+        if size <= tiles.own_copy_share(each.depth) * max(sizes)
+    )
+    distinct = {element for each in terms for element in elements(each.reads)}
+    sent = sum(len(elements(tile.reads)) for tile in tiles.divide(terms, BLOCKS))
+    assert len(distinct) <= sent <= len(distinct) + second_copies
+
+
+def test_a_long_lag_of_a_corner_does_not_keep_the_whole_block_alive():
+    corner = Read("x", ((0, 3, 1), (0, 3, 1)))
+    divided = tiles.divide([term(1, [WHOLE]), term(2, [corner], depth=40)], BLOCKS)
+    assert {tile.readers: tile.reads for tile in divided} == {(1,): [WHOLE], (2,): [corner]}
