@@ -115,7 +115,8 @@ class Keeper:
             waiting.pop(step, None)
         shelf, reason = self._shelve(ended)
         head = replace(self._written, step=step + 1, base=base, shelf=shelf)
-        self._write(head, ended.status, reason, time, payload, ended.numbers if self._steers else None)
+        status = None if unsure else ended.status
+        self._write(head, status, reason, time, payload, ended.numbers if self._steers else None)
         for worker in self._state_workers:
             self._around.tell(worker, m.Turn(self._lane.id, self._written), b"")
         return True
