@@ -14,12 +14,13 @@ from tests.checker import logs, report
 from tests.checker.field import Field
 from tests.checker.judge import judge
 from tests.checker.models import models_of
-from tests.checker.records import Excuses, Record
+from tests.checker.records import Excuses, Got, Reading, Record
 from tests.promises.processes import Python, send
 from tests.system import eventually
 
 FIELD = Field(size=12, chunk_bytes=32 << 10)
 PERIOD_S = 0.05
+STATEFUL = ("total", "carried", "modes")
 TOLERANT = Excuses(lateness_s=0.25)
 """A test shares its two cores with a whole cluster. A put that waits for a fault to pass takes far longer."""
 
@@ -27,6 +28,23 @@ TOLERANT = Excuses(lateness_s=0.25)
 def assert_kept(record: Record, models, **excuses) -> None:
     violations = judge(record, models, replace(TOLERANT, **excuses))
     assert not violations, "\n".join([*report.verdicts(violations), *report.figures(record)])
+
+
+def _with_missed_as_lost(reading: Reading, record: Record) -> Reading:
+    """A live reader may miss what lost keepers could have published. Its later values must still be right.
+
+    The steps that it missed must lead up to one that is `lost`, which says that the state starts again.
+    """
+    skipped = {put.step for put in record.ranks[0].puts if put.final == "skipped"}
+    results = [*reading.results, *(Got(step, None, "missed") for step in reading.missed)]
+    results.sort(key=lambda got: got.step)
+    statuses = [got.status for got in results if got.step not in skipped]
+    if reading.analysis in STATEFUL:
+        assert ("missed", "ok") not in pairwise(statuses), f"{reading.analysis} started again unannounced"
+    for got in results:
+        if got.status == "missed":
+            got.status = "skipped" if got.step in skipped else "lost"
+    return replace(reading, results=results, missed=[])
 
 
 class Run(ExitStack):
@@ -131,6 +149,10 @@ class Run(ExitStack):
         assert_kept(record, models_of(field, record.visits), **excuses)
         endings = [] if excuses.get("undelivered") else [log.closed for log in record.ranks if log.closed]
         assert all(closed.took_s < closed.timeout_s for closed in endings), f"close timed out: {endings}"
-        for reading in report.live(record).values() if excuses.get("lost") else record.readings:
-            assert not reading.missed, f"results of {reading.analysis} are gone: {reading.missed}"
+        if excuses.get("lost"):
+            live = [_with_missed_as_lost(reading, record) for reading in report.live(record).values()]
+            assert_kept(Record(record.ranks, live), models_of(field), **excuses)
+        else:
+            for reading in record.readings:
+                assert not reading.missed, f"results of {reading.analysis} are gone: {reading.missed}"
         return record
