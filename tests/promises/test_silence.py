@@ -91,8 +91,8 @@ def test_silent_ranks_end_their_run_only_when_they_are_given_up(cluster, stack, 
     run.start_ranks("--close-timeout", 2)
     run.repaired(2)
     with run.asleep(1), tailrace.Client(cluster.address) as client:
-        status = run.shows(lambda status: len(silent(status, "rank")) == 6, "the sleeping ranks")
-        assert (status.run.state, status.state) == ("running", "overloaded")
+        run.shows(lambda status: len(silent(status, "rank")) == 6, "the sleeping ranks")
+        assert run.shows(lambda status: status.state == "overloaded", "the skips").run.state == "running"
         client.give_up()
         assert run.analyst.wait() == 0
         assert client.status().run.state == "aborted"
