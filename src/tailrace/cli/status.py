@@ -14,7 +14,7 @@ from tailrace.protocol.status import Status
 
 _COLOURS = {"healthy": "green", "running": "green", "serving": "green"}
 _COLOURS |= {"overloaded": "yellow", "degraded": "yellow", "recovering": "yellow", "benched": "yellow"}
-_COLOURS |= {"aborted": "red", "unreachable": "red"}
+_COLOURS |= {"aborted": "red", "unreachable": "red", "refused": "red"}
 _UNITS: dict[str, Callable[..., str]] = {"bytes": decimal, "seconds": duration, "ratio": "{:.1%}".format}
 _UNWRAPPED = 10_000
 NAMED_SILENT = 20
@@ -35,6 +35,12 @@ def show(status: Status, as_json: bool) -> None:
     if status.bottleneck:
         console.print(Text(f"Steps are being skipped: {plain(status.bottleneck)}", "yellow"))
     for job in status.jobs:
+        if job.reason:
+            console.print(Text(f"Job {plain(job.name)} is refused: {plain(job.reason)}", "red"))
+        for analysis in (
+            each for each in job.analyses if each.resumed and job.state in ("starting", "running")
+        ):
+            console.print(Text(f"{plain(analysis.name)} of job {plain(job.name)} {plain(analysis.resumed)}"))
         for analysis in (each for each in job.analyses if each.suspended):
             console.print(Text(f"Suspended: {plain(analysis.name)} of job {plain(job.name)}", "yellow"))
     for silence in status.silent[:NAMED_SILENT]:

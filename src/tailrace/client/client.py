@@ -1,14 +1,16 @@
 """The analyst's connection to a cluster."""
 
+import os
 import secrets
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from operator import index
 from typing import TYPE_CHECKING, Any, Self
 
 from numpy.typing import ArrayLike
 
 from tailrace.client import peeks, submission
+from tailrace.client.campaign import RecipeJob, propose
 from tailrace.client.captures import require_memory
 from tailrace.client.directory import Directory
 from tailrace.client.job import Job
@@ -19,9 +21,10 @@ from tailrace.net.waiting import Waiting
 from tailrace.protocol import documents, fragments, steering
 from tailrace.protocol import messages as m
 from tailrace.protocol.arrays import check_name
+from tailrace.protocol.errands import Propose
 from tailrace.protocol.jobs import JobSpec
 from tailrace.protocol.machine import TICK_S
-from tailrace.protocol.placement import PEEK_PRIORITY, Placement
+from tailrace.protocol.placement import PEEK_PRIORITY, Campaign, Placement
 from tailrace.protocol.status import SchedulerStatistics, Status
 
 if TYPE_CHECKING:
@@ -62,14 +65,19 @@ class Client:
 
     def submit(
         self,
-        analyses: Mapping[str, "Analysis"],
+        analyses: Mapping[str, "Analysis"]
+        | Callable[[Mapping[str, "VirtualArray"]], Mapping[str, "Analysis"]],
         name: str | None = None,
         deadline: float | None = None,
         *,
         priority: int = 0,
         replace: bool = False,
+        resume: str | os.PathLike[str] | None = None,
     ) -> Job:
         """Starts a job over all future steps.
+
+        A dict of analyses ends with its run. A recipe, which is a function from the simulation's arrays to
+        such a dict, serves every later run too, and can `resume` from the states that `Job.save` wrote.
 
         No job of a lower `priority` can hold it back. With `replace`, it takes over from the running job of
         its name at a step's border. A step that keeps an executor for `deadline` seconds fails.
@@ -85,7 +93,13 @@ class Client:
         job_id = _new_id()
         name = f"job-{job_id % 16**6:06x}" if name is None else str(name)
         check_name(name, "a job's name")
-        spec = compile_job(name, analyses, None if deadline is None else float(deadline))
+        deadline_s = None if deadline is None else float(deadline)
+        if callable(analyses):
+            proposal = Propose(job_id, name, index(priority), bool(replace), deadline_s)
+            return propose(self._directory, proposal, analyses, resume)
+        if resume is not None:
+            raise TypeError("only a recipe can resume: submit a function that returns the dict of analyses")
+        spec = compile_job(name, analyses, deadline_s)
         for analysis in spec.by_name():
             check_name(analysis, "an analysis' name")
         return self._start(m.Submit(job_id, index(priority), bool(replace)), spec)
@@ -111,7 +125,12 @@ class Client:
         return jobs[name]
 
     def jobs(self) -> list[Job]:
-        return [Job(self._directory, job) for job in self._placement().jobs if not job.is_peek]
+        listed = self._placement().listed()
+        return [
+            RecipeJob(self._directory, each) if isinstance(each, Campaign) else Job(self._directory, each)
+            for each in listed
+            if isinstance(each, Campaign) or not each.is_peek
+        ]
 
     def steer(self, name: str, value: ArrayLike) -> None:
         """Sets `bridge.steering()[name]` for this run. Returns once it is on its way to rank 0."""

@@ -1,5 +1,6 @@
 """A submitted job, and the stream of each analysis' results."""
 
+import os
 import pickle
 from collections import deque
 from collections.abc import Iterator
@@ -99,6 +100,13 @@ class Job:
         answer, _ = loops.call(directory.ask(m.Cancel(self.id), m.Answer, patience_s=directory.timeout_s))
         return answer.last_step
 
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Writes a recipe's states at the last two checkpoints, and its latest, into the directory `path`."""
+        raise TypeError(
+            f"job {self.name!r} ends with its run, so it has no state to save: "
+            "submit a function that returns the dict of analyses"
+        )
+
     def __repr__(self) -> str:
         return f"Job({self.name!r}, analyses={self.analyses})"
 
@@ -153,7 +161,11 @@ class Results:
 
     def to_xarray(self, wait: bool = True) -> "xr.Dataset":
         """Reads as `to_pandas` does."""
-        return tables.to_xarray(self._rows(wait), self._job.labels(self._lane.name))
+        rows = list(self._rows(wait))
+        return tables.to_xarray(rows, self._labels())
+
+    def _labels(self) -> dict[str, Labels]:
+        return self._job.labels(self._lane.name)
 
     def _rows(self, wait: bool) -> Iterator[Result]:
         self._tabulated.extend(self if wait else self.so_far())

@@ -5,13 +5,15 @@ from collections import Counter
 from contextlib import suppress
 from typing import Literal
 
+from msgspec.structs import replace
+
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.protocol import messages as m
 from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.ledger import Ledger
-from tailrace.protocol.placement import JobEntry, Member, Placement
+from tailrace.protocol.placement import Campaign, JobEntry, Member, Placement
 from tailrace.protocol.status import (
     AnalysisStatus,
     ArrayStatus,
@@ -56,7 +58,11 @@ class Survey:
             state = "degraded"
         elif bottleneck:
             state = "overloaded"
-        jobs, workers = [_job(job, ledger) for job in placement.jobs], _workers(placement, vitals)
+        jobs = [
+            _campaign(each, placement, ledger) if isinstance(each, Campaign) else _job(each, ledger)
+            for each in placement.listed()
+        ]
+        workers = _workers(placement, vitals)
         silent = _silent(absent, workers, current)
         return Status(state, placement.epoch, waiting_for, run, jobs, workers, bottleneck, silent)
 
@@ -127,12 +133,28 @@ def _job(job: JobEntry, ledger: Ledger) -> JobStatus:
         track = ledger.tracks.get(lane.id)
         first = lane.span[0] if lane.span else track.first if track else None
         head = track.head if track and not lane.span else lane.resume
-        analyses.append(AnalysisStatus(lane.name, lane.steps, head.step, bool(track and track.suspended)))
+        suspended, resumed = bool(track and track.suspended), lane.past.note if lane.past else ""
+        analyses.append(AnalysisStatus(lane.name, lane.steps, head.step, suspended, resumed))
     state: Literal["starting", "running", "finished", "cancelled"] = (
         "cancelled" if job.state == "cancelling" else "starting" if first is None else job.state
     )
     figures = (job.contract_bytes, job.contract_share)
     return JobStatus(job.name, job.run, state, first, *figures, analyses, job.priority, job.id)
+
+
+def _campaign(campaign: Campaign, placement: Placement, ledger: Ledger) -> JobStatus:
+    """That of its latest job, under the campaign's own id."""
+    status = JobStatus(campaign.name, "", "waiting", None, 0, 0.0, [], campaign.priority, campaign.id)
+    for attempt in campaign.attempts[-1:]:
+        if attempt.error:
+            status = replace(status, run=attempt.run, state="refused", reason=attempt.error)
+        for job in (each for each in placement.jobs if each.id == attempt.job):
+            status = replace(_job(job, ledger), id=campaign.id)
+    if campaign.state != "standing":
+        return status if status.state in ("running", "finished") else replace(status, state="cancelled")
+    if campaign.awaits(placement.run) and placement.run and ledger.end == FOREVER:
+        return replace(status, state="starting", reason="")
+    return replace(status, state="waiting") if status.state in ("finished", "cancelled") else status
 
 
 def _workers(placement: Placement, vitals: list[m.Vitals | None]) -> list[WorkerStatus]:

@@ -148,7 +148,10 @@ class VirtualArray(ArrayMethods, Labelled):
             result: VirtualArray = dispatch.apply_elementwise(safe, self, *others)
             return result.altered(step=trials.checked(result.expression))
         steps, timeline = _unwrap([self, *others])
-        return VirtualArray(trace_map(with_numpy_meanings(f), steps), timeline)
+        traced = trace_map(with_numpy_meanings(f), steps)
+        for number, output in enumerate(nested.split(traced, Expression)[1]):
+            output.views[0].field.definition = (f, steps, number)
+        return VirtualArray(traced, timeline)
 
     def map_blocks(self, f: Callable[..., Any], *others: Any, **options: Any) -> "VirtualArray":
         """Runs a NumPy function on each piece of one step, with the options of `dask.array.map_blocks`."""

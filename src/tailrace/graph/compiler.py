@@ -11,7 +11,7 @@ import numpy as np
 
 from tailrace.executor import kernels, nested, outcomes, program
 from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS, Record
-from tailrace.graph import foreign, history, sharing
+from tailrace.graph import foreign, history, scans, sharing
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, View
 from tailrace.graph.fields import JOIN_BYTES, MOST_STAGES
@@ -99,6 +99,7 @@ def _compile(analyses: Mapping[str, Reaction], dtypes: dict[str, str]) -> Analys
         [Sharer(label, x.published_labels(), _origin(x)) for label, x in arrays.items() if is_shared],
         steers=reaction.steers,
         frames=frames,
+        states=scans.map_state(graph, expressions),
     )
 
 

@@ -93,6 +93,8 @@ class Field(ABC):
     origin: Origin | None = None
     places: Places | None = None
     """None if no axis has a place."""
+    definition: tuple[Any, ...] = ()
+    """For the output of traced code: what was traced. A campaign recognises the field by it."""
 
     @property
     def form(self) -> tuple[Any, ...] | None:

@@ -1,8 +1,8 @@
 """State that is carried from step to step, one slot for each chunk."""
 
-from collections.abc import Callable
-from dataclasses import replace
-from itertools import product
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field, replace
+from itertools import count, product
 from typing import Any
 
 import dask.array as da
@@ -12,11 +12,13 @@ from dask.delayed import Delayed, delayed
 from tailrace.executor import nested
 from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula
 from tailrace.graph.chunks import map_chunks
-from tailrace.graph.expressions import Expression, Region
+from tailrace.graph.expressions import Expression, Field, Region, cells
+from tailrace.graph.fields import Derived
 from tailrace.graph.history import Ticks, earlier_output, gates
 from tailrace.graph.tasks import Graph, Task
 from tailrace.graph.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
 from tailrace.graph.warmup import Gate, Warmup
+from tailrace.protocol.jobs import StateMap, StateSlot
 
 MOST_TRACES = 4
 
@@ -54,14 +56,27 @@ def _deferred(task: Task, done: dict[Task, Formula | None]) -> Formula | None:
     return done[task]
 
 
+@dataclass(eq=False)
+class Scan:
+    """One call of `scan`."""
+
+    definition: tuple[Any, Any]
+    """Its function and its initial state."""
+    arguments: Sequence[Expression]
+    states: Sequence[State]
+    order: int = field(default_factory=count().__next__)
+    """Later calls have higher numbers."""
+
+
 class Scanned(Traced):
     """An output of a scan. Its past cannot be computed again, so a lag carries it along.
 
     After a window there is not an output for each step, so there a lag counts steps, as that of time does.
     """
 
-    def __init__(self, ticks: Ticks, trace: Trace, number: int) -> None:
+    def __init__(self, scan: Scan, ticks: Ticks, trace: Trace, number: int) -> None:
         super().__init__(ticks.arguments, trace, number)
+        self.scan, self.definition = scan, (scan.definition, scan.arguments, number)
         self.static, self.stateful, self._ticks = False, True, ticks
         if self.warmup.windowed:
             self.replayable = False
@@ -80,7 +95,7 @@ class Scanned(Traced):
 def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     """Traces again while the state widens, as it does from `0` to an array of floats."""
     _, arguments = nested.split(value, Expression)
-    ticks = Ticks(arguments)
+    ticks, definition = Ticks(arguments), (f, initial)
     with tracing(arguments):
         if callable(initial) and not isinstance(initial, Delayed):
             initial = initial(stand_in(value))
@@ -104,7 +119,46 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     for state in states:
         state.updates = trace
     numbers = range(len(updates), len(trace.collections))
-    return nested.fill(skeleton, *(Scanned(ticks, trace, number).view() for number in numbers))
+    scan = Scan(definition, arguments, states)
+    return nested.fill(skeleton, *(Scanned(scan, ticks, trace, number).view() for number in numbers))
+
+
+def fields_behind(expressions: Sequence[Expression]) -> set[Field]:
+    found: set[Field] = set()
+    stack = list(expressions)
+    while stack:
+        fresh = {view.field for view in stack.pop().views} - found
+        found |= fresh
+        stack += [x for each in fresh if isinstance(each, Derived) for x in each.arguments]
+    return found
+
+
+def scans_behind(expressions: Sequence[Expression]) -> list[Scan]:
+    """In the order in which they were written."""
+    found = {each.scan for each in fields_behind(expressions) if isinstance(each, Scanned)}
+    return sorted(found, key=lambda scan: scan.order)
+
+
+def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
+    """Names each array of state by the number of its scan and its own, and finds its chunks' slots."""
+    arrays, slots, is_complete = {}, [], True
+    for scan_number, scan in enumerate(scans_behind(expressions)):
+        for number, state in enumerate(scan.states):
+            name = f"{scan_number}.{number}"
+            shape = tuple(edges[-1] for edges in state.edges)
+            arrays[name] = "an object" if state.opaque else describe(shape, state.dtype)
+            for region in product(*map(cells, state.edges)):
+                recall = graph.known.get((state, region, 0))
+                if recall is None or recall.home is None:
+                    is_complete = False
+                    continue
+                start, lengths = tuple(axis.start for axis in region), tuple(map(len, region))
+                slots.append(StateSlot(recall.details[0], recall.home, name, start, lengths))
+    return StateMap(arrays, slots, is_complete)
+
+
+def describe(shape: tuple[int, ...], dtype: Any) -> str:
+    return f"{np.dtype(dtype)}{list(shape)}"
 
 
 def _lazy(value: Any) -> Any:

@@ -7,6 +7,7 @@ from typing import Literal, TypeAlias
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+from tailrace.protocol import pythons
 from tailrace.protocol.boxes import Box
 from tailrace.protocol.captures import Frames
 from tailrace.protocol.labels import Labels
@@ -85,6 +86,44 @@ class Sharer(Struct, frozen=True):
     origin: tuple[tuple[int, int, int, int] | None, ...]
 
 
+class StateSlot(Struct, frozen=True, array_like=True, gc=False):
+    """One chunk of a scan's state. An object that is no array is one chunk with no axes."""
+
+    number: int
+    home: int
+    array: str
+    start: tuple[int, ...]
+    shape: tuple[int, ...]
+
+
+class Signature(Struct, frozen=True):
+    """What a state was made by, whatever the decomposition."""
+
+    scans: str
+    """A digest of the analysis' scans and of their inputs."""
+    whole: str
+    """A digest of the whole analysis."""
+    is_complete: bool
+    """As in `StateMap`. If it is not, the state serves only the very same analysis."""
+    grid: str
+    """The simulation's arrays behind the scans, in words."""
+    shapes: str
+    """The state's arrays, in words."""
+    python: str = pythons.VERSION
+
+
+class StateMap(Struct, frozen=True):
+    """The state of an analysis' scans, as named arrays in global indices. Lags and windows are not in it."""
+
+    arrays: dict[str, str] = {}
+    """The type and shape of each, in words."""
+    slots: list[StateSlot] = []
+    is_complete: bool = True
+    """False if the result needs only some of the chunks, so that the others are not carried."""
+    signature: Signature | None = None
+    """Only a recipe's analyses have one."""
+
+
 class AnalysisSpec(Struct, frozen=True):
     """What one lane runs. If that is several analyses, it has the name and the labels of the first."""
 
@@ -115,6 +154,9 @@ class AnalysisSpec(Struct, frozen=True):
     """What it captures whenever its value turns true, if it does."""
     manifest: Manifest | None = None
     """If there is one, `program` is empty."""
+    states: StateMap = StateMap()
+    snapshots: int = 0
+    """How many more versions of its state are retained, for later runs."""
 
 
 class JobSpec(Struct, frozen=True):

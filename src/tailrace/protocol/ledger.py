@@ -39,6 +39,8 @@ class Track(Struct, frozen=True, array_like=True):
     skips: list[Skip] = []
     """Why steps that were offered to other lanes were withheld from this one."""
     suspended: bool = False
+    held: list[int] = []
+    """The bases of states that stay for a moment longer, because a save has begun."""
 
     def uncommitted(self, head: Head | None = None) -> list[int]:
         """The leased steps from its head on, or from a newer head that the ledger has yet to show."""

@@ -5,12 +5,12 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
 
-from tailrace.protocol import tasks
+from tailrace.protocol import errands, tasks
 from tailrace.protocol.arrays import Block
 from tailrace.protocol.jobs import FOREVER, Part, ResultStatus
 from tailrace.protocol.ledger import Ledger, Notice
 from tailrace.protocol.machine import Message
-from tailrace.protocol.placement import Head, JobEntry, Member, Placement
+from tailrace.protocol.placement import Campaign, Head, JobEntry, Member, Placement
 from tailrace.protocol.status import SchedulerStatistics, Silence
 from tailrace.protocol.steering import Numbers
 from tailrace.protocol.tally import Tally
@@ -325,6 +325,7 @@ class Amend(Message):
     epoch: int
     revision: int
     jobs: list[JobEntry]
+    campaigns: list[Campaign] = []
 
 
 class Accuse(Message):
@@ -511,6 +512,8 @@ class Vitals(Message):
     """It has no link to the scheduler."""
     silent_ranks: dict[int, float] = {}
     """For each of its ranks that it has not heard lately: for how many seconds."""
+    checkpoint: int | None = None
+    """The latest step of this run that is known to be a checkpoint."""
 
 
 class Stuck(Message):
@@ -536,5 +539,5 @@ Wire: TypeAlias = (
     | Enlist | Seal | Report | Install | Amend | Accuse | Unreachable | Unfit | Drained | Fetch | Fetched
     | Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Answer
     | Poll | Records | Take | Slice | Upload | Uploaded | Probe | Vitals
-    | tasks.Input | tasks.Output
+    | errands.Wire | tasks.Input | tasks.Output
 )  # fmt: skip

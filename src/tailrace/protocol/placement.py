@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tailrace.protocol import pythons
 from tailrace.protocol.captures import Room, Shelf
 from tailrace.protocol.jobs import KEEPER, Steps
+from tailrace.protocol.snapshots import History, Past, Snapshot
 
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 """A worker's environment. Workers are the unit of parallelism, so BLAS must not add its own."""
@@ -40,6 +41,8 @@ PEEK_PRIORITY = -(1 << 31)
 """It lies below every priority that an analyst can give a job."""
 FORFEIT = -1
 """The base of an analysis whose state must not be built on. No worker holds it."""
+RESUMED = -2
+"""The base of an analysis that goes on from `Past.origin`, until its first step has changed that state."""
 
 
 class Head(Struct, frozen=True, array_like=True):
@@ -49,6 +52,13 @@ class Head(Struct, frozen=True, array_like=True):
     base: int | None = None
     shelf: Shelf | None = None
     """Its captures, if it makes any."""
+    checkpoints: tuple[tuple[int, int], ...] = ()
+    """For its last checkpoints, oldest first: the step that a restart would begin with, and the base."""
+
+    @property
+    def bases(self) -> set[int]:
+        """Of the states that it needs."""
+        return {base for base in (self.base, *(base for _, base in self.checkpoints)) if base is not None}
 
 
 class Lane(Struct, frozen=True):
@@ -77,6 +87,7 @@ class Lane(Struct, frozen=True):
     """Why no worker can load its program any more, so that its steps fail."""
     room: Room | None = None
     """For its captures, if it makes any."""
+    past: Past | None = None
 
 
 class JobEntry(Struct, frozen=True):
@@ -96,6 +107,10 @@ class JobEntry(Struct, frozen=True):
     """Why its run was aborted, once the job is over."""
     order: list[str] = []
     """As in `JobSpec`."""
+    campaign: int = 0
+    """The recipe that it was compiled from, if any."""
+    holds_states: bool = False
+    """Its lanes' states outlive it, and have yet to pass into the campaign's history."""
 
     def by_name(self) -> dict[str, Lane]:
         """Each analysis' lane, under the analysis' own name."""
@@ -119,6 +134,39 @@ class JobEntry(Struct, frozen=True):
     def static_step(self) -> int:
         """The job's static arrays travel once, as the piece of a step that no simulation has."""
         return -self.id
+
+
+class Attempt(Struct, frozen=True):
+    """What came of a recipe in one run."""
+
+    run: str
+    job: int
+    error: str = ""
+    """Why there is no such job."""
+
+
+class Campaign(Struct, frozen=True):
+    """A submitted recipe, which gives a job for each run."""
+
+    id: int
+    name: str
+    priority: int
+    deadline_s: float | None
+    saved: str
+    """The directory that its states were last saved in, or resumed from."""
+    state: Literal["standing", "replaced", "cancelled"] = "standing"
+    revision: int = 0
+    attempts: list[Attempt] = []
+    history: History = History()
+    """Without the states of the running jobs."""
+
+    @property
+    def document(self) -> str:
+        return str(self.id)
+
+    def awaits(self, run: str) -> bool:
+        """Whether it has yet to be compiled for the run."""
+        return self.state == "standing" and all(attempt.run != run for attempt in self.attempts)
 
 
 class Placement(Struct, frozen=True):
@@ -148,6 +196,7 @@ class Placement(Struct, frozen=True):
     """Former workers that are silent, and not known to be dead."""
     custodians: list[tuple[str, str]] = []
     """Pairs of workers, by id, that may hold the only two copies of something from an earlier epoch."""
+    campaigns: list[Campaign] = []
 
     @property
     def version(self) -> tuple[int, int]:
@@ -161,12 +210,32 @@ class Placement(Struct, frozen=True):
     def running(self) -> list[JobEntry]:
         return [job for job in self.jobs if job.state == "running"]
 
+    def listed(self) -> list[JobEntry | Campaign]:
+        """What analysts have submitted. Those that have stopped come first, so the last of a name counts."""
+        jobs = [job for job in self.jobs if not job.campaign]
+        stopped: list[JobEntry | Campaign] = [job for job in jobs if job.is_over]
+        stopped += [each for each in self.campaigns if each.state != "standing"]
+        standing = [each for each in self.campaigns if each.state == "standing"]
+        return [
+            *sorted(stopped, key=lambda each: each.revision),
+            *(job for job in jobs if not job.is_over),
+            *standing,
+        ]
+
     def lanes(self) -> dict[int, Lane]:
         return {lane.id: lane for job in self.jobs for lane in job.lanes}
 
     def documents(self) -> set[str]:
         named = {self.run, *(name for job in self.jobs for name in (job.run, job.document))}
-        return named - {""}
+        return (named - {""}) | {each.document for each in self.campaigns if each.state == "standing"}
+
+    def snapshots(self) -> list[Snapshot]:
+        """The states of earlier jobs that stay in memory, for a later run or for a job that resumes them."""
+        lanes = [lane for job in self.jobs if not job.is_over for lane in job.lanes]
+        origins = [lane.past.origin for lane in lanes if lane.past and lane.past.origin]
+        return [each for each in origins if each.held] + [
+            s for c in self.campaigns for s in c.history.snapshots
+        ]
 
     def holders(self, home: int, lane: Lane | None = None) -> list[int]:
         """The one or two workers that hold a home's data, the primary first."""

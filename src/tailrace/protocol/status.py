@@ -29,12 +29,15 @@ class AnalysisStatus(Struct, frozen=True):
     """Every step before this one is published."""
     suspended: bool = False
     """It hangs, and is given no new steps so that the others can go on."""
+    resumed: str = ""
+    """For a recipe's analysis with state: where that came from in this run, in words."""
 
 
 class JobStatus(Struct, frozen=True):
     name: str
     run: str
-    state: Literal["starting", "running", "finished", "cancelled"]
+    state: Literal["waiting", "refused", "starting", "running", "finished", "cancelled"]
+    """A recipe is waiting while it has no run, and refused while it has one that it cannot serve."""
     first_step: int | None
     contract_bytes: int
     """Read on a step that every analysis of the job asks for."""
@@ -43,6 +46,8 @@ class JobStatus(Struct, frozen=True):
     analyses: list[AnalysisStatus]
     priority: int = 0
     id: int = 0
+    reason: str = ""
+    """Why it was refused."""
 
 
 class ArrayStatus(Struct, frozen=True):

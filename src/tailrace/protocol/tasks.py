@@ -47,6 +47,8 @@ class Stamped(Message):
 
     step: int
     time: float
+    checkpoints: tuple[int, ...] = ()
+    """As in `Copy`."""
 
 
 class Carry(Message):

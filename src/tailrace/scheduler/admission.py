@@ -40,6 +40,8 @@ class Admission:
         """The workers without which the cluster may be unable to go on, in words."""
         self.bottleneck = ""
         """The link or the cores that have been measured to have no headroom, in words."""
+        self.paused = False
+        """No step is offered, because the run has yet to begin and a recipe is being made ready for it."""
         self._sent, self._sent_at = ledger, 0.0
         self._jobs: Sequence[JobEntry] = []
         self._budget = Budget()
@@ -183,7 +185,7 @@ class Admission:
     def _offer(self, now: float) -> None:
         notice, tally, running = self.ledger.notice, self.tally, self._running
         started = any(job.lanes[0].id in self.ledger.tracks for job in running)
-        if tally is None or tally.ranks.left or notice.aborted or not started:
+        if tally is None or tally.ranks.left or notice.aborted or not started or self.paused:
             return
         listed, rate = {*notice.offers, *notice.admitted}, self._pace.steps_per_s(now) or 0
         ahead = min(self._budget.ahead, max(MIN_AHEAD, int(rate * AHEAD_S)))

@@ -17,6 +17,7 @@ from tailrace.protocol.messages import Report, Submit
 from tailrace.protocol.placement import PEEK_PRIORITY, Head, JobEntry, Lane, Member, Placement
 from tailrace.scheduler import budget, placing, quotas, recovery, vetting
 from tailrace.scheduler.admission import Admission
+from tailrace.scheduler.campaigns import Campaigns
 from tailrace.scheduler.demand import Bytes, Claim
 
 RETAINED_JOBS = 32
@@ -36,6 +37,7 @@ class Catalogue:
         """Counts the changes of `jobs`."""
         self.documents: dict[str, Payload] = {}
         self.admission = Admission(Ledger())
+        self.campaigns = Campaigns(self)
         self._specs: dict[int, JobSpec] = {}
         """Of the running jobs."""
         self._barred: Mapping[str, Set[int]] = {}
@@ -69,13 +71,14 @@ class Catalogue:
             job.id: documents.unpack(self.documents[job.document], JobSpec) for job in placement.running()
         }
         self.admission = Admission(ledger)
+        self.campaigns.entries = {campaign.id: campaign for campaign in placement.campaigns}
 
     def open(self, run: Run) -> None:
         self.run, self.admission = run, Admission(Ledger(Notice(reached=run.first_step)))
         self.documents[run.id] = documents.pack(run)
 
-    def submit(self, request: Submit, packed: Payload, placement: Placement) -> str:
-        """Takes a job on, or returns why not."""
+    def submit(self, request: Submit, packed: Payload, placement: Placement, campaign: int = 0) -> str:
+        """Takes a job on, or returns why not. `campaign` is the recipe that it was compiled from."""
         notice = self.admission.ledger.notice
         spec = vetting.open_job(packed, None if self.ended or notice.aborted else self.run)
         if isinstance(spec, str):
@@ -89,7 +92,7 @@ class Catalogue:
         namesake = [job for job in self.jobs.values() if job.state == "running" and job.name == spec.name][
             -1:
         ]
-        if namesake and not request.replace:
+        if (namesake or self.campaigns.standing(spec.name)) and not request.replace:
             return "a job of that name is running. Cancel it, choose another name, or pass replace=True."
         if refusal := self.why_not_steer([each.steers for each in spec.analyses]):
             return refusal
@@ -98,7 +101,8 @@ class Catalogue:
         if plan.shortfall:
             return ("together with the running jobs, " if self._specs else "") + plan.shortfall
         first = self.admission.first_step_within(plan)
-        if past := [each.name for each in spec.analyses if not each.steps.between(first)]:
+        past = [each.name for each in spec.analyses if not each.steps.between(first)]
+        if past and not campaign:
             return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
         lanes = [
             Lane(
@@ -127,7 +131,10 @@ class Catalogue:
             self.revision,
             namesake[0].id if namesake else None,
             order=spec.order,
+            campaign=campaign,
         )
+        if not campaign:
+            self.campaigns.retire(spec.name, "replaced")
         self.documents[job.document], self._specs[job.id] = packed, spec
         for old in namesake:
             if not self.has_started(old):  # The new job takes its place in line.
@@ -201,7 +208,8 @@ class Catalogue:
     def amend(self, before: Placement) -> Placement:
         """The same placement with the present jobs."""
         placement = self._with_jobs(before, list(range(len(before.members))))
-        self.admission.amend(placement, budget.plan(placement, self._demand()))
+        if self.run:
+            self.admission.amend(placement, budget.plan(placement, self._demand()))
         return placement
 
     def place(
@@ -251,9 +259,10 @@ class Catalogue:
 
     def _with_jobs(self, placement: Placement, moved: Sequence[int | None]) -> Placement:
         """Gives each lane its keepers. `moved` has the new place of each worker that the lanes name."""
-        for job_id in [job.id for job in self.jobs.values() if job.is_over and not job.is_peek][
-            :-RETAINED_JOBS
-        ]:
+        self.campaigns.review()
+        placement = replace(placement, jobs=self.unfinished(), campaigns=[*self.campaigns.entries.values()])
+        over = [job.id for job in self.jobs.values() if job.is_over and not job.is_peek][:-RETAINED_JOBS]
+        for job_id in set(over) - {snapshot.job for snapshot in placement.snapshots()}:
             del self.jobs[job_id]
         lanes = [lane for job in self.jobs.values() for lane in job.lanes]
         keepers = iter(placing.keepers([[moved[k] for k in lane.keepers] for lane in lanes], placement))

@@ -3,6 +3,7 @@
 from typing import TypeAlias
 
 from tailrace.protocol import messages as m
+from tailrace.protocol.errands import Pin, Pinned, Propose
 from tailrace.protocol.machine import Link, Machine, Payload
 from tailrace.protocol.placement import JobEntry, Placement
 from tailrace.protocol.tally import Tally
@@ -12,7 +13,7 @@ from tailrace.scheduler.peeks import Peeks
 
 REMEMBERED_REFUSALS = 64
 
-Request: TypeAlias = m.Submit | m.Cancel | m.Hold | m.Steer
+Request: TypeAlias = m.Submit | Propose | Pin | m.Cancel | m.Hold | m.Steer
 
 
 class Desk:
@@ -20,6 +21,8 @@ class Desk:
         self._machine, self._catalogue = machine, catalogue
         self._peeks = Peeks(machine, catalogue)
         self._requests: dict[Link, tuple[Request, Payload]] = {}
+        self.revision = 0
+        """Every serving worker knows this revision of the placement."""
         self._steered: dict[Link, tuple[int, int]] = {}
         """For each steering request: the epoch and the serial of the first ledger that has its value."""
         self._refusals: dict[int, str] = {}
@@ -45,14 +48,20 @@ class Desk:
 
     def refuse(self, job: JobEntry, reason: str) -> None:
         self._catalogue.discard(job.id)
+        self._catalogue.campaigns.fail(job, reason)
         self._refusals = dict([*self._refusals.items(), (job.id, reason)][-REMEMBERED_REFUSALS:])
 
     def serve(self, placement: Placement) -> None:
         self._peeks.sweep()
         for link, (request, packed) in list(self._requests.items()):
+            answer: m.Answer | Pinned | None
             match request:
                 case m.Submit():
                     answer = self._submit(request, packed, placement)
+                case Propose():
+                    answer = self._propose(request, packed)
+                case Pin():
+                    answer = self._catalogue.campaigns.pin(request, self._machine.ticks)
                 case m.Cancel():
                     answer = self._cancel(request)
                 case m.Hold(job, keep):
@@ -79,10 +88,20 @@ class Desk:
         # A silent rank delays the job's first step, but need not keep the analyst waiting.
         return m.Answer() if ids.isdisjoint(tally.loading) and not catalogue.has_started(job) else None
 
+    def _propose(self, request: Propose, recipe: Payload) -> m.Answer | None:
+        campaigns = self._catalogue.campaigns
+        if (campaign := campaigns.entries.get(request.campaign)) is None:
+            refusal = campaigns.propose(request, recipe)
+            return m.Answer(refusal) if refusal else None
+        return m.Answer() if self.revision >= campaign.revision else None
+
     def _cancel(self, request: m.Cancel) -> m.Answer | None:
         catalogue = self._catalogue
-        catalogue.cancel(request.job)
-        if (job := catalogue.jobs.get(request.job)) is None:
+        job_id = catalogue.campaigns.cancel(request.job)
+        catalogue.cancel(job_id)
+        if (campaign := catalogue.campaigns.entries.get(request.job)) and self.revision < campaign.revision:
+            return None
+        if (job := catalogue.jobs.get(job_id)) is None:
             return m.Answer()
         if not job.is_over or (tally := self._tally_since(job)) is None:
             return None

@@ -31,7 +31,7 @@ def start_jobs(ledger: Ledger, jobs: Sequence[JobEntry], tally: Tally) -> Ledger
             tracks |= {lane: replace(tracks[lane], end=min(first, tracks[lane].end)) for lane in replaced}
         ledger = _share_verdicts(ledger, job, jobs)
         for lane in job.lanes:
-            track = Track(first, Head(first), skips=_inherited_skips(ledger, lane))
+            track = Track(first, Head(first, lane.resume.base), skips=_inherited_skips(ledger, lane))
             tracks[lane.id] = _lease(track, lane, ledger, notice.admitted)
     return replace(ledger, tracks=tracks)
 

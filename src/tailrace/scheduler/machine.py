@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from tailrace.protocol import errands
 from tailrace.protocol import messages as m
 from tailrace.protocol.ledger import Ledger
 from tailrace.protocol.machine import Ending, Link, Machine, Message, Payload
@@ -165,6 +166,9 @@ class Scheduler(Machine):
                 self.roster.accuse(name, report.suspects)
             case Tally(epoch=self._epoch) as tally, Running() as running:
                 running.tallies.append(tally)
+                self._desk.revision = tally.revision
+            case errands.Compiled() as compiled, _:
+                self.catalogue.campaigns.note_compiled(compiled, payload)
             case m.Accuse(self._epoch, suspects), Running():
                 self.roster.accuse(name, suspects)
                 self.seal()
@@ -196,7 +200,7 @@ class Scheduler(Machine):
                 )
             case m.Fetch():
                 self.send(link, m.Fetched(message.name), self.catalogue.documents.get(message.name, b""))
-            case m.Submit() | m.Cancel() | m.Hold() | m.Steer():
+            case m.Submit() | errands.Propose() | errands.Pin() | m.Cancel() | m.Hold() | m.Steer():
                 self._desk.enter(link, message, payload)
             case m.GiveUp():
                 self.send(link, m.Answer(self._give_up(message.worker)))
@@ -293,6 +297,7 @@ class Scheduler(Machine):
             catalogue.cancel_hung_jobs()
         catalogue.end_jobs()
         self._desk.serve(self.placement)
+        catalogue.campaigns.serve(self.placement, self.ticks)
         if catalogue.revision != self.placement.revision:
             if catalogue.needs_new_epoch(self.placement):
                 self.seal()
@@ -309,7 +314,10 @@ class Scheduler(Machine):
         for worker in self.roster.workers.values():
             if worker.member.id in placed:
                 self._send_documents(worker, known)
-                self.send(worker.link, m.Amend(placement.epoch, placement.revision, placement.jobs))
+                self.send(
+                    worker.link,
+                    m.Amend(placement.epoch, placement.revision, placement.jobs, placement.campaigns),
+                )
 
     def _send_documents(self, worker: Worker, known: Set[str]) -> None:
         for name in sorted(self.catalogue.documents.keys() - known):

@@ -32,6 +32,7 @@ KEEP_FREED_MEMORY = {
 SIGNALS = {each.value: each.name for each in signal.Signals}
 MODULE = "tailrace.executor.process"
 """Named, and not imported, because the store itself never loads Dask."""
+ERRAND_MODULE = "tailrace.campaign.process"
 PRELOADED = ["tailrace.analyses.alerts", "tailrace.analyses.derivatives", "tailrace.analyses.pca"]
 
 _context = multiprocessing.get_context("forkserver")
@@ -40,7 +41,9 @@ _context = multiprocessing.get_context("forkserver")
 def prepare() -> None:
     """Returns once executors can be forked without delay."""
     os.environ.update(KEEP_FREED_MEMORY)
-    _context.set_forkserver_preload(["tailrace.worker.forkserver", MODULE, *PRELOADED, __name__])
+    _context.set_forkserver_preload(
+        ["tailrace.worker.forkserver", MODULE, ERRAND_MODULE, *PRELOADED, __name__]
+    )
     first = _context.Process(target=int)
     try:
         first.start()
@@ -58,18 +61,23 @@ def _wake_helpers() -> None:
             helper.resume()
 
 
-def _main(store: socket.socket, arena: Connection, progress: Connection, limit_bytes: int) -> None:
-    import_module(MODULE).main(store, arena.fileno(), progress.fileno(), limit_bytes)
+def _main(
+    module: str, store: socket.socket, arena: Connection, progress: Connection, limit_bytes: int
+) -> None:
+    import_module(module).main(store, arena.fileno(), progress.fileno(), limit_bytes)
 
 
 class Executor:
-    def __init__(self, arena_fd: int, limit_bytes: int, deadline_s: float | None) -> None:
+    def __init__(
+        self, arena_fd: int, limit_bytes: int, deadline_s: float | None, module: str = MODULE
+    ) -> None:
+        """`module` has the process' `main`."""
         self.socket, theirs = socket.socketpair()
         self._progress = Progress()
         self._deadline_s = deadline_s
         # Wrapped like this, plain descriptors are passed on to the child.
         self._passed = (theirs, Connection(os.dup(arena_fd)), Connection(os.dup(self._progress.fd)))
-        self._process = _context.Process(target=_main, args=(*self._passed, limit_bytes))
+        self._process = _context.Process(target=_main, args=(module, *self._passed, limit_bytes))
         self._gauge: psutil.Process | None = None
         self._seen, self._ticks = self._progress.read(), 0
         self._batch, self._batch_ticks = 0, 0

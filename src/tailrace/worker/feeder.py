@@ -13,6 +13,7 @@ from tailrace.protocol import tasks
 from tailrace.protocol.jobs import ResultStatus
 from tailrace.protocol.machine import EXECUTOR, Link, Machine, Message, Payload
 from tailrace.protocol.steering import Numbers
+from tailrace.worker.errands import Errands
 from tailrace.worker.programs import Programs
 from tailrace.worker.ranks import Ranks
 from tailrace.worker.replicas import Item, Replicas
@@ -26,7 +27,10 @@ class Surroundings(NamedTuple):
     replicas: Replicas
     ranks: Ranks
     programs: Programs
+    errands: Errands
     stamps: dict[int, float]
+    checkpoints: dict[int, tuple[int, ...]]
+    """By step, as its stamp has them."""
     tell: Callable[[int, Message, Payload], None]
     """Sends to a worker, which may be this one."""
 
@@ -43,7 +47,16 @@ class Feeder:
     """The homes whose state after that step the executor still has, just as it is stored."""
 
     def __init__(self, around: Surroundings, view: View, analysis: Analysis) -> None:
-        self._machine, self._replicas, self._ranks, self._programs, self._stamps, self._tell = around
+        (
+            self._machine,
+            self._replicas,
+            self._ranks,
+            self._programs,
+            self._errands,
+            self._stamps,
+            _,
+            self._tell,
+        ) = around
         self.link: Link = self._machine.dial(EXECUTOR)
         self.loaded = False
         self.error = ""
@@ -193,6 +206,7 @@ class Feeder:
         if (
             ledger.complete
             and due is not None
+            and not self._errands.is_resuming(self._lane.id)
             and due < ledger.notice.reached
             and not all(map(self._replicas.is_coming, self._states()))
         ):

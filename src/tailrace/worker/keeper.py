@@ -11,7 +11,7 @@ from tailrace.protocol.captures import Shelf, explain_drops
 from tailrace.protocol.jobs import KEEPER, ResultStatus
 from tailrace.protocol.ledger import Track
 from tailrace.protocol.machine import Payload
-from tailrace.protocol.placement import Head
+from tailrace.protocol.placement import FORFEIT, Head
 from tailrace.protocol.steering import Numbers, Setting
 from tailrace.worker.feeder import Surroundings
 from tailrace.worker.results import Results
@@ -114,7 +114,8 @@ class Keeper:
         for waiting in (self._outcomes, self._losses, self._saved, self._framed):
             waiting.pop(step, None)
         shelf, reason = self._shelve(ended)
-        head = replace(self._written, step=step + 1, base=base, shelf=shelf)
+        head = self._noting_checkpoints(replace(self._written, step=step), step)
+        head = self._noting_checkpoints(replace(head, step=step + 1, base=base, shelf=shelf), step)
         status = None if unsure else ended.status
         self._write(head, status, reason, time, payload, ended.numbers if self._steers else None)
         for worker in self._state_workers:
@@ -137,6 +138,17 @@ class Keeper:
             return shelf, ""
         shelf = shelf.within(room.quota)
         return shelf, explain_drops(shelf.events[-1], room.quota)
+
+    def _noting_checkpoints(self, head: Head, step: int) -> Head:
+        """Notes the head's state for each checkpoint that it is the state at. The step's stamp names them."""
+        past, base, noted = self._lane.past, head.base, head.checkpoints
+        if past is None or base is None or base == FORFEIT:
+            return head
+        since = max(base, self._view.ledger.tracks[self._lane.id].first, noted[-1][0] if noted else 0)
+        marked = [
+            (each + 1, base) for each in self._around.checkpoints.get(step, ()) if since <= each < head.step
+        ]
+        return replace(head, checkpoints=(*noted, *marked)[-past.checkpoints :]) if marked else head
 
     def _write(
         self,

@@ -9,7 +9,7 @@ from collections.abc import Callable, Set
 
 from msgspec.structs import replace
 
-from tailrace.protocol import documents, tasks
+from tailrace.protocol import documents, errands, tasks
 from tailrace.protocol import messages as m
 from tailrace.protocol.documents import Run
 from tailrace.protocol.efforts import Effort, Efforts
@@ -19,6 +19,7 @@ from tailrace.protocol.machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.placement import Member, Placement
 from tailrace.protocol.tally import Tally
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.worker.errands import Errands
 from tailrace.worker.feeder import Feeder, Surroundings
 from tailrace.worker.keeper import Keeper
 from tailrace.worker.lifelines import Lifelines
@@ -50,14 +51,24 @@ class Store(Machine):
         self._specs: dict[int, JobSpec] = {}
         self._uplink = Uplink(self)
         self._stamps: dict[int, float] = {}
+        self._checkpoints: dict[int, tuple[int, ...]] = {}
+        self._latest_checkpoint: int | None = None
         self._peers = Peers(self)
         self._replicas = Replicas(self, self._peers, self.view, added=self._added, secured=self._secured)
         self._lifelines = Lifelines(self, self._peers, self.view)
         self._ranks = Ranks(self, self._lifelines, self._replicas, self.view)
         self._results = Results(self, self._replicas, self.view)
         self._programs = Programs(self._replicas, self.view, self._tell)
+        self._errands = Errands(self, self._replicas, self.view, self._tell)
         self._around = Surroundings(
-            self, self._replicas, self._ranks, self._programs, self._stamps, self._tell
+            self,
+            self._replicas,
+            self._ranks,
+            self._programs,
+            self._errands,
+            self._stamps,
+            self._checkpoints,
+            self._tell,
         )
         self._relay: Relay | None = None
         self._keepers: dict[int, Keeper] = {}
@@ -96,6 +107,8 @@ class Store(Machine):
             self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._adrift)
         elif link in self._executors:
             self._from_executor(self._executors[link], message, payload)
+        elif self._errands.owns(link):
+            self._errands.receive(link, message, payload, self.running)
         elif link in self._peers.workers:
             self._from_peer(link, message, payload)
         elif link == self._uplink.link:
@@ -118,6 +131,7 @@ class Store(Machine):
         self._peers.closed(link)
         self._replicas.closed(link)
         self._results.closed(link)
+        self._errands.closed(link)
 
     def watch(self, heard: Set[Link]) -> None:
         self._stirred = True
@@ -126,6 +140,7 @@ class Store(Machine):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
         self._ranks.watch(heard, self._adrift)
+        self._errands.watch()
         if self.running:
             for feeder in self.feeders.values():
                 feeder.load_if_fetched()
@@ -144,6 +159,8 @@ class Store(Machine):
         if not (self._stirred or (self._relay and self._ranks.has_news)):
             return
         self._replicas.announce_more()
+        if self.running:
+            self._errands.advance(self._uplink.link)
         for keeper in self._keepers.values():
             keeper.advance()
         self._stirred = False
@@ -177,7 +194,8 @@ class Store(Machine):
             case m.Install() if message.placement.epoch == self._sealed:
                 self._install(message)
             case m.Amend() if self.running and message.epoch == self.view.epoch:
-                self._amend(replace(self.view.placement, revision=message.revision, jobs=message.jobs))
+                placement = replace(self.view.placement, revision=message.revision, jobs=message.jobs)
+                self._amend(replace(placement, campaigns=message.campaigns))
             case m.Wait():
                 self.refusal = message.reason
             case m.Fetch():
@@ -235,6 +253,8 @@ class Store(Machine):
             case m.Take():
                 complete_in = self.view.epoch if self.running and self.view.ledger.complete else 0
                 self.send(link, *slice_of(self._replicas.get(message.key), message.offset, complete_in))
+            case errands.Write():
+                self._errands.write(link, message)
             case m.Probe():
                 self.send(link, self._vitals())
 
@@ -252,6 +272,7 @@ class Store(Machine):
             version=self.view.placement.version,
             adrift=self._uplink.adrift_ticks > TIMEOUTS.retry,
             silent_ranks=self._ranks.silent(),
+            checkpoint=self._latest_checkpoint,
         )
 
     def _tell(self, worker: int, message: Message, payload: Payload) -> None:
@@ -265,6 +286,8 @@ class Store(Machine):
                 self.feeders[message.lane].turn(message)
             case m.Ended() | m.Saved() if message.lane in self._keepers:
                 self._keepers[message.lane].receive(message, payload)
+            case errands.AskState() | errands.GiveState():
+                self._errands.lend(message, payload)
 
     def _seal(self, epoch: int) -> None:
         self._sealed, self._relay, self._keepers = epoch, None, {}
@@ -279,9 +302,11 @@ class Store(Machine):
         run = before.run
         if placement.run != before.placement.run:
             run = documents.unpack(self._documents[placement.run], Run) if placement.run else None
+            self._latest_checkpoint = None
         view = self.view = View(placement, install.ledger, self.member.id, run, self._specs)
         self.effort = None
         self._stamps.clear()
+        self._checkpoints.clear()
         self._peers.install(view, before)
         self._relay = Relay(self, self._peers, view) if view.serving else None
         self._replicas.install(view, _voider(before, view))
@@ -316,6 +341,7 @@ class Store(Machine):
         """Gives each running lane its keeper and its feeder. A new epoch starts them `afresh`."""
         view, before, self.feeders = self.view, self.feeders, {}
         self._programs.install(view)
+        self._errands.install(view, self._documents)
         open_lanes = {lane.id for job in view.placement.jobs if not job.is_over for lane in job.lanes}
         self._keepers = {lane: keeper for lane, keeper in self._keepers.items() if lane in open_lanes}
         for lane, analysis in view.analyses.items():
@@ -343,11 +369,13 @@ class Store(Machine):
             feeder.follow_ledger()
         self._replicas.collect()
         for step in [step for step in self._stamps if ledger.notice.is_spent(step)]:
-            del self._stamps[step]
+            del self._stamps[step], self._checkpoints[step]
 
     def _stamp(self, stamped: tasks.Stamped) -> None:
         assert self._relay
-        self._stamps[stamped.step] = stamped.time
+        self._stamps[stamped.step], self._checkpoints[stamped.step] = stamped.time, stamped.checkpoints
+        if stamped.checkpoints:
+            self._latest_checkpoint = max(stamped.checkpoints[-1], self._latest_checkpoint or 0)
         self._relay.pass_down(stamped)
         for feeder in self.feeders.values():
             feeder.stamped(stamped.step, stamped.time)
@@ -360,7 +388,7 @@ class Store(Machine):
             self._results.added(item)
         elif key.kind is m.Kind.STAMP:
             if self._relay and self.view.me == self.view.placement.root:
-                self._stamp(tasks.Stamped(key.step, item.copy.time))
+                self._stamp(tasks.Stamped(key.step, item.copy.time, item.copy.checkpoints))
         elif self.running:
             for feeder in self.feeders.values():
                 feeder.added(item)
@@ -384,7 +412,10 @@ class Store(Machine):
             answered=view.placement.revision,
             adopted=view.placement.revision,
             heads={lane: keeper.committed for lane, keeper in keepers if keeper.committed},
-            loading=frozenset(lane for lane, feeder in feeders if not feeder.loaded) | uploading,
+            loading=frozenset(
+                lane for lane, feeder in feeders if not feeder.loaded or self._errands.delays_start(lane)
+            )
+            | uploading,
             stuck=frozenset(lane for lane, feeder in feeders if feeder.stuck),
             stopped=frozenset(lane for lane, keeper in keepers if keeper.has_stopped),
             settled=self._replicas.settled,

@@ -19,6 +19,7 @@ from tailrace.net.filling import Fillers
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
 from tailrace.protocol import memory, tasks
+from tailrace.protocol.errands import ERRAND
 from tailrace.protocol.ledger import Notice
 from tailrace.protocol.machine import EXECUTOR, TICK_S, Ending, Link, Message, Payload, Use
 from tailrace.protocol.messages import (
@@ -177,14 +178,17 @@ class _StoreShell(Shell[Store]):
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._shares.data_bytes))
 
     def dial(self, link: Link, address: str, use: Use) -> None:
-        if address != EXECUTOR:
+        if address == ERRAND:
+            self._fork(link, Executor(self._arena.fd, self._shares.task_bytes, None, executors.ERRAND_MODULE))
+        elif address != EXECUTOR:
             super().dial(link, address, use)
         elif feeder := next((each for each in self.machine.feeders.values() if each.link == link), None):
-            executor = self._executors[link] = Executor(
-                self._arena.fd, self._shares.task_bytes, feeder.analysis.deadline_s
-            )
-            self.spawn(self.connect(link, None, dialled=True).adopt(executor.socket))
-            self.spawn(executor.start())
+            self._fork(link, Executor(self._arena.fd, self._shares.task_bytes, feeder.analysis.deadline_s))
+
+    def _fork(self, link: Link, executor: Executor) -> None:
+        self._executors[link] = executor
+        self.spawn(self.connect(link, None, dialled=True).adopt(executor.socket))
+        self.spawn(executor.start())
 
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         if isinstance(message, tasks.Arrived) and isinstance(payload, memoryview):

@@ -17,7 +17,7 @@ from tailrace.protocol.machine import Payload
 from tailrace.protocol.placement import Head, Lane
 from tailrace.worker.replicas import Item, Replicas
 
-ITEM_BYTES = 1300
+ITEM_BYTES = 1400
 """The memory that an item takes beyond its payload and its reason."""
 PAGE_RECORDS = 128
 PAGE_BYTES = 1 << 20

@@ -7,7 +7,7 @@ from tailrace.protocol.documents import Run, bytes_by_rank
 from tailrace.protocol.jobs import AnalysisSpec, JobSpec
 from tailrace.protocol.ledger import Ledger
 from tailrace.protocol.messages import Key, Kind
-from tailrace.protocol.placement import Lane, Placement
+from tailrace.protocol.placement import RESUMED, Lane, Placement
 
 
 class Analysis(NamedTuple):
@@ -44,11 +44,16 @@ class View:
         }
         self._static_revisions = {job.static_step: job.revision for job in placement.running()}
         self._revisions = {lane.id: job.revision for job in placement.running() for lane in job.lanes}
+        self._snapshots = {snapshot.id for snapshot in placement.snapshots()}
+        self._holding_lanes = {lane.id for job in placement.jobs if job.holds_states for lane in job.lanes}
 
     def holders(self, key: Key) -> list[int]:
+        """The state of an earlier run's rank lies with this run's rank of that number, counting round."""
         if key.kind is Kind.FRAME:
             return self.placement.frame_holders(key.home, self.lanes[key.lane])
-        return self.placement.holders(key.home, self.lanes.get(key.lane))
+        is_state = key.kind is Kind.STATE and key.home >= 0
+        home = key.home % len(self.placement.primaries) if is_state else key.home
+        return self.placement.holders(home, self.lanes.get(key.lane))
 
     def primary(self, home: int, lane: Lane) -> int:
         return self.placement.holders(home, lane)[0]
@@ -81,9 +86,13 @@ class View:
                 return key.step not in self._static_revisions
             case Kind.STAMP:
                 return self.ledger.notice.is_spent(key.step)
-            case Kind.STATE if key.lane in self.analyses:
+            case Kind.STATE if (key.lane, key.step) in self._snapshots:
+                return False
+            case Kind.STATE if key.lane in self.analyses or key.lane in self._holding_lanes:
                 track = self.ledger.tracks.get(key.lane)
-                return track is not None and key.step < track.head.step and key.step != track.head.base
+                if track is None or key.step >= track.head.step or key.step == track.head.base:
+                    return False
+                return key.step == RESUMED or key.step not in (*track.head.bases, *track.held)
             case Kind.STATE:
                 return True
             case Kind.PROGRAM:

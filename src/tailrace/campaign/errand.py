@@ -1,0 +1,112 @@
+"""What an errand does. It is a generator, which yields messages for its store and is sent the answers."""
+
+import pickle
+from collections.abc import Generator
+from pathlib import Path
+from typing import Any, TypeAlias
+
+from tailrace.campaign import files, parcels
+from tailrace.campaign.rechunk import Rechunk
+from tailrace.campaign.recipes import compile_recipe
+from tailrace.executor import failures
+from tailrace.protocol import documents
+from tailrace.protocol import errands as e
+from tailrace.protocol.documents import Run
+from tailrace.protocol.jobs import JobSpec, StateMap
+from tailrace.protocol.machine import Message, Payload
+from tailrace.protocol.messages import Fetch
+from tailrace.protocol.snapshots import History, Snapshot
+
+Output: TypeAlias = tuple[Message, Payload]
+_Work: TypeAlias = Generator[Output, Payload, None]
+
+
+class Errand:
+    """Takes an order, and then the answers to its questions. It does no I/O but to files."""
+
+    def __init__(self) -> None:
+        self._work: _Work | None = None
+
+    def receive(self, message: Message, payload: Payload) -> Generator[Output, None, None]:
+        """Yields what it has to say, up to its next question."""
+        if isinstance(message, e.Order):
+            self._work = _carry_out(message)
+            output = next(self._work)
+        else:
+            assert self._work
+            output = self._work.send(payload)
+        while isinstance(output[0], e.Seed):
+            yield output
+            output = next(self._work)
+        yield output
+
+
+def _carry_out(order: e.Order) -> _Work:
+    try:
+        match order:
+            case e.Compile():
+                yield from _compile(order)
+            case e.Resume():
+                yield from _resume(order)
+            case e.Dump():
+                yield from _dump(order)
+    except (Exception, SystemExit) as error:
+        reason = failures.explain(error)
+        match order:
+            case e.Compile():
+                yield e.Compiled(order.campaign, order.run, error=reason), b""
+            case e.Resume(origin=origin):
+                place = origin.folder or "the workers' memory"
+                yield e.Done(f"the state of {origin.analysis!r} cannot be read from {place}: {reason}"), b""
+            case e.Dump():
+                yield e.Done(reason), b""
+
+
+def _compile(order: e.Compile) -> _Work:
+    recipe = pickle.loads((yield Fetch(str(order.campaign)), b""))
+    run = documents.unpack((yield Fetch(order.run), b""), Run)
+    job = compile_recipe(recipe, order.name, run, order.deadline_s, order.room_bytes)
+    saved = files.read_history(Path(order.saved)) if order.saved else History()
+    yield e.Compiled(order.campaign, order.run, saved), documents.pack(job)
+
+
+def _state_map(job: int, lane: int) -> Generator[Output, Payload, StateMap]:
+    return documents.unpack((yield Fetch(str(job)), b""), JobSpec).analyses[lane - job].states
+
+
+def _resume(order: e.Resume) -> _Work:
+    origin, folder = order.origin, Path(order.origin.folder)
+    parts = files.read_parts(folder) if origin.folder and not origin.held else None
+    old = parts.map if parts else (yield from _state_map(origin.job, origin.lane))
+    rechunk = Rechunk(old, (yield from _state_map(order.job, order.lane)), order.homes)
+    for home, numbers in rechunk.needs.items():
+        if slots := origin.held and (yield from _borrow(origin, home)):
+            rechunk.take(home, slots)
+        elif origin.folder:
+            parts = parts or files.read_parts(folder)
+            rechunk.take(home, files.read_slots(folder / parts.files[home], numbers))
+        elif slots is None:
+            raise LookupError("no copy is left")
+    while rechunk.states:
+        home, state = rechunk.states.popitem()
+        yield e.Seed(home), parcels.pack(state)
+    yield e.Done(), b""
+
+
+def _dump(order: e.Dump) -> _Work:
+    for snapshot, homes in zip(order.snapshots, order.homes, strict=True):
+        if not homes:
+            continue
+        # Lags and windows are left out, since they warm up again after a restart.
+        named = {slot.number for slot in (yield from _state_map(snapshot.job, snapshot.lane)).slots}
+        with files.writing(Path(snapshot.folder, order.file)) as archive:
+            for home in homes:
+                slots = (yield from _borrow(snapshot, home)) or {}
+                for number in sorted(slots.keys() & named):
+                    files.write_slot(archive, number, slots[number])
+    yield e.Done(), b""
+
+
+def _borrow(snapshot: Snapshot, home: int) -> Generator[Output, Payload, dict[int, Any] | None]:
+    payload = yield e.AskState(snapshot.lane, snapshot.base, home), b""
+    return parcels.slots_of(payload) if len(payload) else None

@@ -1,0 +1,128 @@
+"""Saved states: a directory with `states.json`, and a folder for each state.
+
+A folder has `parts.json` and one `.npz` file from each worker, and never changes once `states.json` names it.
+That file is replaced last, so a save that fails leaves the one before it whole.
+"""
+
+import os
+import pickle
+import zipfile
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import IO, Any
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tailrace.protocol.jobs import StateMap
+from tailrace.protocol.snapshots import History
+
+FORMAT = 1
+MANIFEST = "states.json"
+PARTS = "parts.json"
+
+
+class _Version(Struct):
+    format: int
+
+
+class _Manifest(_Version):
+    history: History
+
+
+class Parts(Struct):
+    """What a state's folder holds."""
+
+    map: StateMap
+    files: dict[int, str]
+    """By home."""
+
+
+def read_history(directory: Path) -> History:
+    """It is empty if nothing has been saved there."""
+    path = directory / MANIFEST
+    if not path.exists():
+        return History()
+    text = path.read_bytes()
+    try:
+        if (found := msgspec.json.decode(text, type=_Version).format) != FORMAT:
+            raise ValueError(
+                f"{path} has format {found}, and this Tailrace reads format {FORMAT}: upgrade Tailrace"
+            )
+        history = msgspec.json.decode(text, type=_Manifest).history
+    except msgspec.DecodeError as error:
+        raise ValueError(f"{path} is damaged ({error}): restore it, or use another directory") from None
+    states = [replace(each, folder=str(directory / Path(each.folder).name)) for each in history.snapshots]
+    return History(history.legs, states)
+
+
+def write_history(directory: Path, history: History) -> None:
+    """Folders are stored by their names alone, so that the directory can be moved."""
+    states = [replace(each, held=False, folder=Path(each.folder).name) for each in history.snapshots]
+    draft = directory / f"{MANIFEST}.partial"
+    with _durable(draft) as file:
+        file.write(
+            msgspec.json.format(msgspec.json.encode(_Manifest(FORMAT, History(history.legs, states)))) + b"\n"
+        )
+    draft.replace(directory / MANIFEST)
+    _sync(directory)
+
+
+def read_parts(folder: Path) -> Parts:
+    return msgspec.json.decode((folder / PARTS).read_bytes(), type=Parts)
+
+
+def write_parts(folder: Path, parts: Parts) -> None:
+    with _durable(folder / PARTS) as file:
+        file.write(msgspec.json.encode(parts))
+    _sync(folder)
+
+
+@contextmanager
+def writing(path: Path) -> Iterator[zipfile.ZipFile]:
+    with _durable(path) as file, zipfile.ZipFile(file, "w") as archive:
+        yield archive
+
+
+def write_slot(archive: zipfile.ZipFile, number: int, value: Any) -> None:
+    """Arrays are written as NumPy does it, and only other objects are pickled."""
+    from tailrace.executor import bytecode
+
+    is_array = (type(value) is np.ndarray or isinstance(value, np.generic)) and not value.dtype.hasobject
+    with archive.open(f"{number}.npy" if is_array else f"{number}.pickle", "w", force_zip64=True) as member:
+        if is_array:
+            np.save(member, value, allow_pickle=False)
+        else:
+            member.write(bytecode.dumps(value))
+
+
+def read_slots(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
+    """Those of the slots that have a value. The archive's checksums reveal a damaged file."""
+    slots = {}
+    with zipfile.ZipFile(path) as archive:
+        members = {int(Path(name).stem): name for name in archive.namelist()}
+        for number in members.keys() & set(numbers):
+            with archive.open(name := members[number]) as member:
+                slots[number] = (
+                    np.lib.format.read_array(member) if name.endswith(".npy") else pickle.load(member)
+                )
+    return slots
+
+
+@contextmanager
+def _durable(path: Path) -> Iterator[IO[bytes]]:
+    with path.open("wb") as file:
+        yield file
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def _sync(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,137 @@
+"""Saving a campaign's states. Every worker writes its own share, and the client then commits the files."""
+
+import asyncio
+import fcntl
+import re
+import secrets
+import shutil
+import time
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tailrace.campaign import files
+from tailrace.client.directory import Directory
+from tailrace.errors import ClusterError
+from tailrace.protocol import snapshots
+from tailrace.protocol.errands import Pin, Pinned, Write, Written
+from tailrace.protocol.jobs import JobSpec
+from tailrace.protocol.machine import TICK_S
+from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, History, Snapshot
+
+LOCK = "states.lock"
+_FOLDER = re.compile(r"step-\d+-[0-9a-f]{12}")
+
+
+class _DisturbedError(ClusterError):
+    """The cluster changed during a save, so that another try may succeed."""
+
+
+async def save(directory: Directory, campaign: int, name: str, path: Path) -> None:
+    if path.is_file():
+        raise NotADirectoryError(
+            f"{path} is a file, and states are saved in a directory: choose another path"
+        )
+    path.mkdir(parents=True, exist_ok=True)
+    with (path / LOCK).open("a") as lock:
+        await asyncio.to_thread(fcntl.flock, lock, fcntl.LOCK_EX)
+        deadline = None
+        while True:
+            try:
+                await _try_to_save(directory, campaign, path)
+                return
+            except _DisturbedError as error:
+                deadline = deadline or time.monotonic() + directory.timeout_s
+                if time.monotonic() >= deadline:
+                    raise ClusterError(f"job {name!r} cannot be saved: {error}") from None
+            except ClusterError as error:
+                raise ClusterError(f"job {name!r} cannot be saved: {error}") from None
+            finally:
+                await asyncio.to_thread(_remove_unnamed_folders, path)
+            await asyncio.sleep(2 * TICK_S)
+
+
+async def _try_to_save(directory: Directory, campaign: int, path: Path) -> None:
+    before = files.read_history(path)
+    await directory.describe()
+    source = next((each.saved for each in directory.placement.campaigns if each.id == campaign), "")
+    elsewhere = files.read_history(Path(source)) if source and Path(source) != path else History()
+    held, _ = await directory.ask(Pin(campaign), Pinned, patience_s=directory.timeout_s)
+    if held.refusal:
+        raise ClusterError(held.refusal)
+    history = _to_keep(before, elsewhere, held.history)
+    folders = {each.id: each.folder for each in before.snapshots}
+    new = {each.id: each for each in history.snapshots if each.id not in folders}
+    folders |= {key: str(path / f"step-{each.base}-{secrets.token_hex(6)}") for key, each in new.items()}
+    if in_memory := [replace(each, folder=folders[key]) for key, each in new.items() if each.held]:
+        await _write(directory, in_memory)
+    for each in (each for each in new.values() if not each.held):
+        await asyncio.to_thread(shutil.copytree, each.folder, folders[each.id])
+    states = [replace(each, folder=folders[each.id]) for each in history.snapshots]
+    await asyncio.to_thread(files.write_history, path, History(history.legs, states))
+    if source != str(path):
+        await directory.ask(Pin(campaign, str(path)), Pinned, patience_s=directory.timeout_s)
+
+
+def _to_keep(before: History, elsewhere: History, now: History) -> History:
+    """A saved state gives way only to states that have grown from the same start.
+
+    So a run that resumed nothing never removes what was saved before it.
+    """
+    legs = snapshots.merged_legs(snapshots.merged_legs(before.legs, elsewhere.legs), now.legs)
+    everything = History(legs, [*before.snapshots, *elsewhere.snapshots, *now.snapshots])
+    lines = {each.analysis: each.line for each in sorted(now.snapshots, key=lambda each: _age(each, legs))}
+    kept = [each for each in before.snapshots if each.line != lines.get(each.analysis)]
+    for analysis in dict.fromkeys(each.analysis for each in [*elsewhere.snapshots, *now.snapshots]):
+        own = [each for each in everything.snapshots if each.line == lines.get(analysis, each.line)]
+        kept += snapshots.worth_keeping(History(legs, own), analysis, KEPT_CHECKPOINTS)
+    kept += [each for each in now.snapshots if each.line != lines[each.analysis]]
+    return History(legs, list({(each.id, each.step, each.is_checkpoint): each for each in kept}.values()))
+
+
+def _age(snapshot: Snapshot, legs: list[snapshots.Leg]) -> tuple[int, int]:
+    """Orders states by when they were made."""
+    return next((n for n, leg in enumerate(legs) if leg.run == snapshot.run), -1), snapshot.base
+
+
+async def _write(directory: Directory, states: list[Snapshot]) -> None:
+    for state in states:
+        Path(state.folder).mkdir()
+    order = Write(secrets.token_hex(8), states)
+    workers = directory.placement.members
+    answers = await asyncio.gather(
+        *(_ask(directory, w.address, order) for w in workers), return_exceptions=True
+    )
+    written = []
+    for worker, answer in zip(workers, answers, strict=True):
+        if isinstance(answer, BaseException):
+            raise _DisturbedError(f"worker {worker.name} does not answer: {answer}")
+        if answer.error:
+            raise ClusterError(
+                f"worker {worker.name} cannot write: {answer.error}. The directory must have room, and be on "
+                "a file system that all workers share. What was saved there before is still whole."
+            )
+        written.append(answer)
+    specs = {job: await directory.fetch(str(job), JobSpec) for job in {state.job for state in states}}
+    for place, state in enumerate(states):
+        state_map = specs[state.job].analyses[state.lane - state.job].states
+        found = {home: answer.file for answer in written for home in answer.homes[place]}
+        if not found.keys() >= {slot.home for slot in state_map.slots}:
+            raise _DisturbedError(
+                f"no worker has all of the state of {state.analysis!r} after step {state.base}"
+            )
+        await asyncio.to_thread(files.write_parts, Path(state.folder), files.Parts(state_map, found))
+
+
+async def _ask(directory: Directory, address: str, order: Write) -> Written:
+    while not (answer := (await directory.caller.ask(address, order, Written))[0]).is_done:
+        pass
+    return answer
+
+
+def _remove_unnamed_folders(path: Path) -> None:
+    """These are states that later ones have replaced, and what is left of saves that failed."""
+    named = {Path(each.folder).name for each in files.read_history(path).snapshots}
+    for folder in path.iterdir():
+        if _FOLDER.fullmatch(folder.name) and folder.name not in named:
+            shutil.rmtree(folder, ignore_errors=True)

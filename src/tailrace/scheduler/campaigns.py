@@ -1,0 +1,329 @@
+"""Recipes: each gives a job for every run, whose analyses go on from the states of earlier runs.
+
+A worker's errand compiles the recipe. All that is known here is in the placement, so a new scheduler has it.
+"""
+
+import hashlib
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Literal
+
+from msgspec.structs import replace
+
+from tailrace.protocol import documents, snapshots
+from tailrace.protocol.errands import Compiled, Pin, Pinned, Propose
+from tailrace.protocol.jobs import FOREVER, AnalysisSpec, JobSpec, Signature
+from tailrace.protocol.machine import Payload
+from tailrace.protocol.messages import Submit
+from tailrace.protocol.placement import RESUMED, Attempt, Campaign, Head, JobEntry, Lane, Placement
+from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, History, Past, Snapshot
+from tailrace.protocol.timeouts import TIMEOUTS
+
+if TYPE_CHECKING:
+    from tailrace.scheduler.catalogue import Catalogue
+
+RETAINED_CAMPAIGNS = 32
+RETAINED_ATTEMPTS = 32
+
+
+class Campaigns:
+    def __init__(self, catalogue: "Catalogue") -> None:
+        self.entries: dict[int, Campaign] = {}
+        self._catalogue = catalogue
+        self._compiled: dict[int, tuple[Compiled, Payload]] = {}
+        self._held_until: dict[int, int] = {}
+        """By lane: the tick at which the states that were held for a save are let go."""
+        self._preparing_since: dict[str, int] = {}
+        """For the present run alone: the tick at which its first step began to wait for a recipe."""
+
+    def standing(self, name: str) -> Campaign | None:
+        return next((c for c in self.entries.values() if c.name == name and c.state == "standing"), None)
+
+    def propose(self, request: Propose, recipe: Payload) -> str:
+        """Takes a recipe on, or returns why not."""
+        catalogue, old = self._catalogue, self.standing(request.name)
+        if str(request.campaign) in catalogue.documents:
+            return "its number is taken. Submit it again."
+        if (old or self._running(request.name)) and not request.replace:
+            return "a job of that name is running. Cancel it, choose another name, or pass replace=True."
+        new = Campaign(request.campaign, request.name, request.priority, request.deadline_s, request.resume)
+        if old:
+            new = replace(new, history=old.history, saved=new.saved or old.saved)
+            self.retire(old.name, "replaced")
+        self._update(new)
+        catalogue.documents[new.document] = recipe
+        return ""
+
+    def retire(self, name: str, state: Literal["replaced", "cancelled"]) -> None:
+        """The recipe of that name serves no more runs. Its running job is left as it is."""
+        if old := self.standing(name):
+            self._update(replace(old, state=state, history=History(old.history.legs)))
+
+    def cancel(self, campaign_id: int) -> int:
+        """Returns the job whose end the analyst should wait for."""
+        if (campaign := self.entries.get(campaign_id)) is None:
+            return campaign_id
+        ids = [attempt.job for attempt in campaign.attempts]
+        if campaign.state == "standing":
+            self.retire(campaign.name, "cancelled")
+            ids += [job.id for job in self._running(campaign.name)]
+        for job_id in ids:
+            self._catalogue.cancel(job_id)
+        return ids[-1] if ids else campaign_id
+
+    def note_compiled(self, compiled: Compiled, packed: Payload) -> None:
+        self._compiled[compiled.campaign] = (compiled, packed)
+
+    def fail(self, job: JobEntry, reason: str) -> None:
+        if campaign := self.entries.get(job.campaign):
+            attempts = [replace(a, error=reason) if a.job == job.id else a for a in campaign.attempts]
+            self._update(replace(campaign, attempts=attempts))
+
+    def pin(self, request: Pin, ticks: int) -> Pinned:
+        campaign = self.entries.get(request.campaign)
+        if campaign is None or campaign.state != "standing":
+            return Pinned(History(), "it was cancelled or replaced, which lets go of its states")
+        if request.saved:
+            self._update(replace(campaign, saved=request.saved))
+            return Pinned(History())
+        admission = self._catalogue.admission
+        tracks = dict(admission.ledger.tracks)
+        for lane in {lane.id for _, lane in self._live_lanes(campaign)} & tracks.keys():
+            tracks[lane] = replace(tracks[lane], held=sorted({*tracks[lane].held, *tracks[lane].head.bases}))
+            self._held_until[lane] = ticks + TIMEOUTS.install
+        admission.ledger = replace(admission.ledger, tracks=tracks)
+        return Pinned(self._with_live_states(campaign, admission.ledger.notice.reached))
+
+    def serve(self, placement: Placement, ticks: int) -> None:
+        """Turns compiled recipes into jobs, and lets go of what is no longer needed."""
+        catalogue, admission = self._catalogue, self._catalogue.admission
+        if not self.entries or catalogue.run is None or catalogue.run.id != placement.run:
+            return
+        compiled, self._compiled = self._compiled, {}
+        for message, packed in compiled.values():
+            campaign = self.entries.get(message.campaign)
+            if campaign and campaign.awaits(message.run) and message.run == self._open_run():
+                self._start(campaign, message, packed, placement)
+        self.review()
+        tracks = admission.ledger.tracks
+        self._held_until = {lane: until for lane, until in self._held_until.items() if ticks < until}
+        if free := {
+            n: replace(t, held=[]) for n, t in tracks.items() if t.held and n not in self._held_until
+        }:
+            admission.ledger = replace(admission.ledger, tracks=tracks | free)
+        admission.paused = self._delays_first_step(ticks)
+
+    def review(self) -> None:
+        """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
+        catalogue = self._catalogue
+        for job in [job for job in catalogue.jobs.values() if job.campaign and not job.is_over]:
+            for lane in job.lanes:
+                self._settle_origin(job.id, lane)
+        for job in [job for job in catalogue.jobs.values() if job.holds_states and job.is_over]:
+            campaign = self.standing(job.name) if self._is_inherited(job) else None
+            catalogue.jobs[job.id] = replace(job, holds_states=False)
+            catalogue.revision += 1
+            if campaign:
+                ended = [each for lane in job.lanes for each in _states(job, lane, lane.resume)]
+                history = History(campaign.history.legs, [*campaign.history.snapshots, *ended])
+                self._update(replace(campaign, history=history))
+        for campaign in [each for each in self.entries.values() if each.state == "standing"]:
+            if (history := self._pruned(campaign)) != campaign.history:
+                self._update(replace(campaign, history=history))
+        in_use = {job.campaign for job in catalogue.unfinished()}
+        retired = [c.id for c in self.entries.values() if c.state != "standing" and c.id not in in_use]
+        for campaign_id in retired[:-RETAINED_CAMPAIGNS]:
+            del self.entries[campaign_id]
+
+    def _update(self, campaign: Campaign) -> None:
+        self._catalogue.revision += 1
+        self.entries[campaign.id] = replace(campaign, revision=self._catalogue.revision)
+
+    def _open_run(self) -> str:
+        catalogue = self._catalogue
+        over = catalogue.ended or catalogue.admission.ledger.notice.aborted
+        return "" if over or catalogue.run is None else catalogue.run.id
+
+    def _running(self, name: str) -> list[JobEntry]:
+        return [job for job in self._catalogue.jobs.values() if job.state == "running" and job.name == name]
+
+    def _is_inherited(self, job: JobEntry) -> bool:
+        """Whether its states belong to the standing recipe of its name: its own, or one that replaced it."""
+        own = self.entries.get(job.campaign)
+        return own is not None and own.state != "cancelled"
+
+    def _live_lanes(self, campaign: Campaign) -> Iterator[tuple[JobEntry, Lane]]:
+        for job in self._catalogue.unfinished():
+            if job.name == campaign.name and self._is_inherited(job):
+                yield from ((job, lane) for lane in job.lanes if lane.past)
+
+    def _head(self, lane: Lane) -> Head:
+        track = self._catalogue.admission.ledger.tracks.get(lane.id)
+        return track.head if track and not lane.span else lane.resume
+
+    def _with_live_states(self, campaign: Campaign, reached: int) -> History:
+        """Its history up to now. The present run counts as having come to the step `reached`."""
+        run, history = self._catalogue.run, campaign.history
+        legs = [
+            replace(leg, end=max(leg.end, reached)) if run and leg.run == run.id else leg
+            for leg in history.legs
+        ]
+        live = [s for job, lane in self._live_lanes(campaign) for s in _states(job, lane, self._head(lane))]
+        return History(legs, [*history.snapshots, *live])
+
+    def _pruned(self, campaign: Campaign) -> History:
+        ledger = self._catalogue.admission.ledger
+        whole = self._with_live_states(campaign, 0 if ledger.end == FOREVER else ledger.end)
+        jobs = [self._catalogue.jobs.get(attempt.job) for attempt in campaign.attempts]
+        latest = [job for job in jobs if job and (job.is_over or self._catalogue.has_started(job))][-1:]
+        kept = campaign.history.snapshots
+        for job in latest:
+            pasts = {lane.name: lane.past for lane in job.lanes if lane.past}
+            worthy = [
+                s for n, past in pasts.items() for s in snapshots.worth_keeping(whole, n, past.checkpoints)
+            ]
+            kept = [each for each in dict.fromkeys(kept) if each in worthy and each.held]
+        return History(whole.legs, kept)
+
+    def _settle_origin(self, job_id: int, lane: Lane) -> None:
+        """Gives a replacement its origin, once the lane that it replaces has committed its last step.
+
+        It takes the origin away again once the lane has states of its own in place of that.
+        """
+        past = lane.past
+        if past is None or not (past.awaits or (past.origin and RESUMED not in self._head(lane).bases)):
+            return
+        catalogue, origin = self._catalogue, None
+        for job in catalogue.jobs.values():
+            for old in (each for each in job.lanes if each.id == past.awaits):
+                head = self._head(old)
+                if (old.past and old.past.awaits) or head.step < catalogue.admission.ledger.end_of(old):
+                    return
+                origin = next((each for each in _states(job, old, head) if not each.is_checkpoint), None)
+        job, past = catalogue.jobs[job_id], replace(past, origin=origin, awaits=0)
+        lanes = [replace(each, past=past) if each.id == lane.id else each for each in job.lanes]
+        catalogue.jobs[job_id] = replace(job, lanes=lanes)
+        catalogue.revision += 1
+
+    def _delays_first_step(self, ticks: int) -> bool:
+        """A simulation that waits for its analyses should wait for every recipe, though not for ever."""
+        catalogue, run = self._catalogue, self._open_run()
+        if (
+            not run
+            or not catalogue.run
+            or catalogue.admission.ledger.notice.reached > catalogue.run.first_step
+        ):
+            return False
+        starting = any(job.campaign and not catalogue.has_started(job) for job in catalogue.unfinished())
+        if not (starting or any(campaign.awaits(run) for campaign in self.entries.values())):
+            return False
+        self._preparing_since = {run: self._preparing_since.get(run, ticks)}
+        return ticks - self._preparing_since[run] < TIMEOUTS.abandon
+
+    def _start(self, campaign: Campaign, compiled: Compiled, packed: Payload, placement: Placement) -> None:
+        catalogue, run = self._catalogue, self._catalogue.run
+        assert run
+        known = _with_saved(self._with_live_states(campaign, 0), compiled.saved)
+        history = snapshots.with_run(known, run.id, run.first_step)
+        digest = hashlib.sha256(f"{campaign.id} {run.id}".encode()).digest()
+        job_id, error, pasts = (int.from_bytes(digest[:8]) >> 4) + 1, compiled.error, []
+        if not error:
+            started = (each for each in self._live_lanes(campaign) if catalogue.has_started(each[0]))
+            replaced = {lane.name: lane for job, lane in started if job.state == "running"}
+            try:
+                for lane, analysis in enumerate(documents.unpack(packed, JobSpec).analyses, job_id):
+                    pasts.append(_past(lane, analysis, history, replaced.get(analysis.name)))
+            except ValueError as refusal:
+                error = f"{refusal} Restore that, or give the analysis another name to start it afresh."
+        request = Submit(job_id, campaign.priority, replace=True)
+        error = error or catalogue.submit(request, packed, placement, campaign.id)
+        kept = campaign.history.snapshots
+        if not error:
+            job = catalogue.jobs[job_id]
+            lanes = [
+                replace(
+                    lane,
+                    past=past,
+                    resume=Head(0, RESUMED if past and (past.origin or past.awaits) else None),
+                )
+                for lane, past in zip(job.lanes, pasts, strict=True)
+            ]
+            catalogue.jobs[job_id] = replace(job, lanes=lanes, holds_states=True)
+            # The simulation has shown that it can restart here, and it may have to again.
+            origins = [past.origin for past in pasts if past and past.origin and past.origin.run != run.id]
+            kept = kept + [
+                replace(s, step=min(s.step, run.first_step), is_checkpoint=True) for s in origins if s.held
+            ]
+        attempts = [*campaign.attempts, Attempt(run.id, job_id, error)][-RETAINED_ATTEMPTS:]
+        self._update(replace(campaign, attempts=attempts, history=History(history.legs, kept)))
+
+
+def _states(job: JobEntry, lane: Lane, head: Head) -> Iterator[Snapshot]:
+    """A lane's states at its checkpoints, and its latest."""
+    if (past := lane.past) is None:
+        return
+    for step, base, is_checkpoint in [
+        *((*each, True) for each in head.checkpoints),
+        (head.step, head.base, False),
+    ]:
+        if base == RESUMED and past.origin:
+            yield replace(past.origin, step=max(step, past.origin.base + 1), is_checkpoint=is_checkpoint)
+        elif base is not None and base >= 0:
+            yield Snapshot(
+                lane.name, past.signature, past.line, job.run, job.id, lane.id, base, step, is_checkpoint
+            )
+
+
+def _with_saved(history: History, saved: History) -> History:
+    """A state that is both in memory and in a file is taken from memory, with the file as its second copy."""
+    folders = {each.id: each.folder for each in saved.snapshots}
+    own = [replace(each, folder=folders.get(each.id, each.folder)) for each in history.snapshots]
+    held = {each.id for each in own if each.held}
+    others = [replace(each, held=each.id in held) for each in saved.snapshots]
+    return History(snapshots.merged_legs(saved.legs, history.legs), others + own)
+
+
+def _past(lane: int, analysis: AnalysisSpec, history: History, replaced: Lane | None) -> Past | None:
+    """Raises ValueError if the saved state that the analysis should go on from is that of something else."""
+    if (signature := analysis.states.signature) is None:
+        return None
+    name, leg = analysis.name, history.legs[-1]
+    checkpoints = KEPT_CHECKPOINTS if analysis.snapshots > 1 else 1
+    afresh = Past(signature, lane, checkpoints, "starts afresh")
+    if replaced and replaced.past:
+        if change := _change(replaced.past.signature, signature):
+            return replace(afresh, note=f"starts afresh, since {change}", is_whole=False)
+        return replace(
+            afresh, line=replaced.past.line, note="goes on from the job that it replaces", awaits=replaced.id
+        )
+    usable = snapshots.usable(history, name)
+    if fitting := [each for each in usable if not _change(each.signature, signature)]:
+        origin = fitting[-1]
+        note = f"goes on from its state after step {origin.base}"
+        is_whole = origin.run == leg.run or not analysis.steps.between(origin.step, leg.first_step)
+        if not is_whole:
+            note += f", since it has none after step {leg.first_step - 1}: the steps between are left out"
+        return Past(signature, origin.line, checkpoints, note, is_whole, origin)
+    own = [each for each in history.snapshots if each.analysis == name]
+    if usable:
+        change = _change(usable[-1].signature, signature)
+        if not usable[-1].held and all(_change(each.signature, signature) for each in own):
+            raise ValueError(f"the saved state of analysis {name!r} cannot be used, since {change}.")
+        return replace(afresh, note=f"starts afresh, since {change}", is_whole=False)
+    if leg.first_step or own:
+        note = f"starts afresh, since it has no state from before step {leg.first_step}"
+        if own:
+            note += f"; its latest is from after step {max(each.base for each in own)}, and is kept"
+        return replace(afresh, note=note, is_whole=False)
+    return afresh
+
+
+def _change(old: Signature, new: Signature) -> str:
+    """Why a state that was made under one signature does not serve the other. Empty if it does."""
+    if old.grid != new.grid:
+        return f"it was made from {old.grid}, and the run has {new.grid}"
+    if old.scans != new.scans or not (old.is_complete or old.whole == new.whole):
+        pythons = f", or Python has, from {old.python} to {new.python}" if old.python != new.python else ""
+        return f"its definition has changed{pythons}"
+    if old.shapes != new.shapes:
+        return f"the shape of its state depends on the ranks: it was {old.shapes}, and is {new.shapes}"
+    return ""

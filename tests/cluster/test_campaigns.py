@@ -1,0 +1,184 @@
+"""Recipes on real processes: across runs, decompositions, faults and clusters."""
+
+import shutil
+
+import cloudpickle
+import numpy as np
+import pytest
+
+import tailrace
+from tests.cluster import campaigns
+from tests.cluster.campaigns import STATEFUL, Simulation, check, killed_at, recipe
+from tests.system import eventually
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with tailrace.LocalCluster(workers=2, rank_timeout=0.5) as cluster:
+        yield cluster
+
+
+@pytest.fixture(autouse=True)
+def no_job_is_left(cluster):
+    yield
+    with tailrace.Client(cluster.address) as client:
+        for job in client.jobs():
+            job.cancel()
+
+
+def check_tables(job, steps, names=STATEFUL):
+    for name in names:
+        results = job.results(name, timeout=20)
+        assert list(results.to_pandas().index) == list(steps)
+        latest = {result.step: result.value for result in job.results(name).so_far()}
+        check(name, steps, map(latest.get, steps))
+
+
+def status_of(client, name):
+    return next(job for job in reversed(client.status().jobs) if job.name == name)
+
+
+def notes(client, name):
+    return {each.name: each.resumed for each in status_of(client, name).analyses}
+
+
+def test_a_recipe_follows_a_simulation_through_kills_rollbacks_and_faults():
+    with tailrace.LocalCluster(workers=3, rank_timeout=0.5) as cluster:
+        with tailrace.Client(cluster.address) as first_client:
+            first_client.submit(recipe(), name="edge")
+            assert status_of(first_client, "edge").state == "waiting"
+        with killed_at(cluster.address, (2, 2), 0, 13):
+            pass
+        cluster.restart_scheduler()
+        with Simulation(cluster.address, (3, 1), first_step=5) as simulation:
+            simulation.put_until(14)
+            simulation.put_until(15, wait=False)
+            cluster.workers[0].kill()
+            simulation.put_until(18)
+        with tailrace.Client(cluster.address) as client:
+            job = client.job("edge")
+            job.results("pod", timeout=20).to_pandas()
+            cluster.workers[1].kill()
+            with Simulation(cluster.address, (1, 2), first_step=15) as simulation:
+                simulation.put_until(22)
+            check_tables(job, range(22))
+            assert notes(client, "edge")["pod"] == "goes on from its state after step 14"
+            change = job.results("change").to_pandas()
+            assert list(change.index[change.status == "warmup"]) == [0, 1, 5, 6, 15, 16]
+            runs = [each.run for each in job.runs()]
+            assert list(change.run) == [runs[0]] * 5 + [runs[1]] * 10 + [runs[2]] * 7
+            job.cancel()
+            assert [each.step for each in job.results("high")] == [*range(13), *range(5, 18), *range(15, 22)]
+
+
+@pytest.fixture(scope="module")
+def saved(tmp_path_factory):
+    """The states after steps 4, 9 and 11, from a cluster that is gone."""
+    path = tmp_path_factory.mktemp("saved") / "edge.state"
+    with tailrace.LocalCluster(workers=3) as cluster, tailrace.Client(cluster.address) as client:
+        job = client.submit(recipe(), name="edge")
+        with Simulation(cluster.address, (2, 2)) as simulation:
+            simulation.put_until(7)
+            job.save(path)
+            simulation.put_until(12)
+            assert eventually(lambda: {each.committed for each in status_of(client, "edge").analyses} == {12})
+            job.save(path)
+    return path
+
+
+@pytest.mark.parametrize(("first_step", "split"), [(5, (3, 1)), (12, (1, 1))])
+def test_another_cluster_resumes_saved_states_and_an_added_analysis_starts_afresh(
+    cluster, client, saved, first_step, split
+):
+    unchanged = recipe(level=1.0)
+    job = client.submit(
+        lambda arrays: {"added": tailrace.time_average(arrays["phi"]), **unchanged(arrays)},
+        "edge",
+        resume=saved,
+    )
+    with Simulation(cluster.address, split, first_step) as simulation:
+        simulation.put_until(first_step + 3)
+    check_tables(job, range(first_step, first_step + 3))
+    np.testing.assert_array_equal(next(job.results("added")).value, campaigns.history()[first_step])
+    assert notes(client, "edge")["added"].startswith("starts afresh")
+
+
+def test_a_restart_between_checkpoints_takes_the_state_before_and_says_so(cluster, client, saved, caplog):
+    job = client.submit(recipe(), "edge", resume=saved)
+    with Simulation(cluster.address, (2, 1), first_step=8) as simulation:
+        simulation.put_until(9)
+    assert next(job.results("pod")).value.n_samples == 5 + 1
+    assert (
+        "'pod' of job 'edge' goes on from its state after step 4, since it has none after step 7"
+        in caplog.text
+    )
+
+
+@pytest.mark.parametrize(
+    ("changed", "dtype", "cause"),
+    [
+        (recipe(components=3), "float64", "'exact' cannot be used, since its definition has changed"),
+        (
+            recipe(),
+            "float32",
+            r"'exact' .* made from phi of float64\[36, 20\], and the run has phi of float32",
+        ),
+        (lambda arrays: {"top": arrays["psi"].max()}, "float64", "no array 'psi'.*test_campaigns.py, line"),
+    ],
+)
+def test_a_recipe_that_cannot_serve_a_run_is_refused_by_name(cluster, client, saved, changed, dtype, cause):
+    cloudpickle.register_pickle_by_value(campaigns)
+    try:
+        job = client.submit(changed, "edge", resume=saved)
+    finally:
+        cloudpickle.unregister_pickle_by_value(campaigns)
+    with Simulation(cluster.address, (2, 1), 10, dtype):
+        with pytest.raises(tailrace.JobRefused, match=cause) as refusal:
+            next(job.results("exact", timeout=20))
+        status = status_of(client, "edge")
+    assert status.state == "refused"
+    assert status.reason in str(refusal.value)
+
+
+def test_a_damaged_file_refuses_the_job(cluster, client, saved, tmp_path):
+    damaged = shutil.copytree(saved, tmp_path / "moved")
+    for path in damaged.glob("step-9-*/*.npz"):
+        path.write_bytes(path.read_bytes()[:100])
+    job = client.submit(recipe(), "edge", resume=damaged)
+    with (
+        Simulation(cluster.address, (2, 1), 10),
+        pytest.raises(tailrace.JobRefused, match="cannot be read from"),
+    ):
+        next(job.results("exact", timeout=20))
+
+
+def test_a_forgotten_first_step_erases_nothing(cluster, client, saved, tmp_path):
+    path = shutil.copytree(saved, tmp_path / "edge.state")
+    job = client.submit(recipe(), "edge", resume=path)
+    with Simulation(cluster.address, (2, 1), first_step=10) as simulation:
+        simulation.put_until(16)
+    job.results("pod").to_pandas()
+    with Simulation(cluster.address, (2, 1)) as simulation:
+        simulation.put_until(11)
+        job.save(path)
+    assert list(job.results("pod").to_pandas().index) == list(range(11))
+    assert "starts afresh" in notes(client, "edge")["pod"]
+    assert {folder.name for folder in saved.iterdir()} <= {folder.name for folder in path.iterdir()}
+    with Simulation(cluster.address, (1, 2), first_step=15) as simulation:
+        simulation.put_until(17)
+    check_tables(job, range(10, 17))
+
+
+def test_a_replacement_changes_a_threshold_and_keeps_the_states_beside_it(cluster, client):
+    old = client.submit(recipe(level=100.0), "edge")
+    with Simulation(cluster.address, (2, 2)) as simulation:
+        simulation.put_until(3)
+        with pytest.raises(tailrace.JobRefused, match="replace=True"):
+            client.submit(recipe(), "edge")
+        new = client.submit(recipe(level=0.0), "edge", replace=True)
+        border = eventually(lambda: new.runs() and status_of(client, "edge").first_step)
+        simulation.put_until(border + 3)
+    check_tables(old, range(border))
+    check_tables(new, range(border, border + 3))
+    assert not any(result.value.fired for result in old.results("high"))
+    assert new.results("high").to_pandas().fired.all()
