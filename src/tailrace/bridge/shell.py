@@ -24,6 +24,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 
 REST_TICKS = TIMEOUTS.beat + 1
 """A rest ends if no heartbeat has come for this long."""
+NO_LINKS: frozenset[Link] = frozenset()
 
 
 class RankShell(Shell[Rank]):
@@ -37,7 +38,8 @@ class RankShell(Shell[Rank]):
         """What puts have left to the background thread. It runs without the lock, before the next flush."""
         self._punctuality = Punctuality()
         self._tick_due = 0.0
-        self._resting_since: float | None = None
+        self._is_resting = False
+        self._rest_alarm = _copy.timer()
         self._alarm = _copy.timer()
         self._alarm_set = False
         self._quiet_until = 0.0
@@ -55,6 +57,7 @@ class RankShell(Shell[Rank]):
     def start(self) -> None:
         super().start()
         self._loop.add_reader(self._alarm, self._ring)
+        self._loop.add_reader(self._rest_alarm, self._end_rest)
 
     def hand_on(self, delay_s: float) -> None:
         """Has the background thread send a step, once the delay or that of an earlier step is over."""
@@ -92,16 +95,13 @@ class RankShell(Shell[Rank]):
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if type(message) is Beat and self.machine.may_rest(link):
-            for _ in range(TIMEOUTS.beat - self.machine.ticks % TIMEOUTS.beat):  # Up to its own heartbeat.
-                self.tick()
-            self._resting_since = perf_counter()
-            self.set_timer(REST_TICKS, self._end_rest)
-        super().received(link, message, payload)
+            self._rest(link, message)
+        else:
+            super().received(link, message, payload)
 
-    def set_timer(self, ticks: int, ring: Callable[[], None]) -> None:
-        self._punctuality.woke(now := perf_counter(), self._due)
-        self._tick_due = now + ticks * TICK_S
-        super().set_timer(ticks, ring)
+    def schedule_tick(self) -> None:
+        self._expect_tick(TICK_S)
+        super().schedule_tick()
 
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         to.send(message, payload)
@@ -111,7 +111,7 @@ class RankShell(Shell[Rank]):
     def flush(self) -> None:
         if self._alarm_set and perf_counter() < self._quiet_until:
             return
-        if self._resting_since is not None and not self.machine.may_rest():
+        if self._is_resting and not self.machine.may_rest():
             self._end_rest()
         while self.postponed:
             self.postponed.popleft()()
@@ -122,29 +122,55 @@ class RankShell(Shell[Rank]):
 
     def tick(self) -> None:
         super().tick()
-        if self.machine.join.rank == 0:  # One line speaks for thousands of ranks.
-            self._waiting.note(self.waiting_for)
+        self._note_waiting()
 
     def stop(self) -> None:
         with self._lock:
             super().stop()
-            self._resting_since = None
+            self._is_resting = False
             self.machine.enrolment = None
-        self._loop.remove_reader(self._alarm)
-        os.close(self._alarm)
+        for alarm in (self._alarm, self._rest_alarm):
+            self._loop.remove_reader(alarm)
+            os.close(alarm)
 
     @property
     def _due(self) -> float:
         """When the background thread should next have run."""
         return min(self._tick_due, self._quiet_until) if self._alarm_set else self._tick_due
 
+    def _expect_tick(self, delay_s: float) -> None:
+        self._punctuality.woke(now := perf_counter(), self._due)
+        self._tick_due = now + delay_s
+
+    def _rest(self, link: Link, beat: Beat) -> None:
+        """Runs the ticks up to the rank's own heartbeat, and sends it. They change nothing else."""
+        machine = self.machine
+        with self._lock:
+            for _ in range(TIMEOUTS.beat - machine.ticks % TIMEOUTS.beat):
+                machine.tick(NO_LINKS)
+            machine.deliver(link, beat, b"")
+            actions = machine.take_actions()
+        self.carry_out(actions)
+        self._note_waiting()
+        if self._timer and not self._is_resting:
+            self._timer.cancel()
+        self._is_resting = True
+        self._expect_tick(REST_TICKS * TICK_S)
+        _copy.arm(self._rest_alarm, REST_TICKS * TICK_S)  # It costs far less than a timer of the loop.
+
     def _end_rest(self) -> None:
-        assert self._resting_since is not None
-        rested_s, self._resting_since = perf_counter() - self._resting_since, None
-        for _ in range(min(REST_TICKS, round(rested_s / TICK_S))):
-            self.tick()
-        self.set_timer(1, self._tick)
-        self.flush_soon()
+        with suppress(BlockingIOError):
+            os.read(self._rest_alarm, 8)
+        if self._is_resting:
+            self._is_resting = False
+            for _ in range(REST_TICKS - max(0, round((self._tick_due - perf_counter()) / TICK_S))):
+                self.tick()
+            self.schedule_tick()
+            self.flush_soon()
+
+    def _note_waiting(self) -> None:
+        if self.machine.join.rank == 0:  # One line speaks for thousands of ranks.
+            self._waiting.note(self.waiting_for)
 
     def _ring(self) -> None:
         with suppress(BlockingIOError):  # It has been set again meanwhile.

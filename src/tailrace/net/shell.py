@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Coroutine
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from itertools import count
@@ -16,6 +16,7 @@ from tailrace.net.locator import Locator
 from tailrace.protocol.machine import (
     SCHEDULER,
     TICK_S,
+    Action,
     Chore,
     Dial,
     Ending,
@@ -148,6 +149,9 @@ class Shell(Generic[M]):
             return
         with self._lock:
             actions = self.machine.flush(time.monotonic())
+        self.carry_out(actions)
+
+    def carry_out(self, actions: list[Action]) -> None:
         written: dict[Link, Connection] = {}
         for action in actions:
             if type(action) is Send:
@@ -172,13 +176,11 @@ class Shell(Generic[M]):
         with self._lock:
             self.machine.tick(heard)
 
-    def set_timer(self, ticks: int, ring: Callable[[], None]) -> None:
-        if self._timer:
-            self._timer.cancel()
-        self._timer = self._loop.call_later(ticks * TICK_S, ring)
+    def schedule_tick(self) -> None:
+        self._timer = self._loop.call_later(TICK_S, self._tick)
 
     def _tick(self) -> None:
-        self.set_timer(1, self._tick)
+        self.schedule_tick()
         self.tick()
         self.flush()
 

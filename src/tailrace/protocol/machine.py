@@ -113,6 +113,9 @@ class Machine(ABC):
 
     def flush(self, now: float) -> list[Action]:
         self.advance(now)
+        return self.take_actions()
+
+    def take_actions(self) -> list[Action]:
         actions, self._actions = self._actions, []
         self._hung_up.clear()
         return actions
