@@ -63,14 +63,22 @@ static void close_at_exit(int status, void *unused) {
         SHIELDED(calls.close_all(status & 0xff));
 }
 
-static void start(void) {
-    owner = getpid();
-    tailrace_start_interpreter(&calls, report);
-    if (!calls.close_all) return;
+#ifdef __GLIBC__
+static void register_exit(void) {
     /* If this code lies in a plugin, the plugin must stay loaded until the handler has run. */
     Dl_info object;
     if (dladdr(&calls, &object)) dlopen(object.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
     on_exit(close_at_exit, NULL);
+}
+#else /* Other C libraries do not tell a handler the exit status. */
+static void close_without_status(void) { close_at_exit(0, NULL); }
+static void register_exit(void) { atexit(close_without_status); }
+#endif
+
+static void start(void) {
+    owner = getpid();
+    tailrace_start_interpreter(&calls, report);
+    if (calls.close_all) register_exit();
 }
 
 tailrace_bridge *tailrace_open(const char *address, int rank, int size, const tailrace_block *blocks,
