@@ -106,7 +106,7 @@ def test_an_interrupt_inside_put_costs_that_step_alone(cluster, client):
     with bridge:
         job = summed(client)
         assert bridge.wait_for_analysis(30)
-        with mock.patch.object(Cut, "copy", side_effect=KeyboardInterrupt), pytest.raises(KeyboardInterrupt):
+        with mock.patch.object(Cut, "fill", side_effect=KeyboardInterrupt), pytest.raises(KeyboardInterrupt):
             bridge.put(arrays)
         assert bridge.wait_for_analysis(30)
         bridge.put(arrays)

@@ -8,7 +8,6 @@ import sys
 import threading
 from collections.abc import Mapping
 from dataclasses import dataclass
-from functools import partial
 from math import isfinite, prod
 from operator import index
 from time import perf_counter
@@ -17,8 +16,6 @@ from typing import Any, Literal, Protocol, Self
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from tailrace.bridge.buffers import Reservation
-from tailrace.bridge.cutting import Arrays, Tiles
 from tailrace.bridge.handover import Handover
 from tailrace.bridge.machine import Rank
 from tailrace.bridge.promptness import Promptness
@@ -184,22 +181,19 @@ class Bridge:
                 raise ValueError("the bridge is closed")
             receipt, reservation = machine.begin(checkpoint)
             try:
-                checked, postponed = self._handover.take_back(checked, reservation)
+                checked, lent = self._handover.take_back(checked, reservation)
                 if reservation:
-                    cut, piece, _ = reservation
-                    tiles = cut.copy(checked, piece, receipt.step, self.rank, postponed=postponed)
-                    if postponed:
-                        shell.postponed.append(
-                            partial(self._finish, receipt.step, label, reservation, postponed, tiles)
-                        )
-                    else:
-                        machine.finish(receipt.step, label, tiles)
+                    orders = reservation.cut.fill(checked, reservation.piece, True)
+                    if orders or lent:
+                        shell.postponed.append((receipt.step, label, reservation, orders, lent))
+                    else:  # With nothing to send, the step may be accepted at once.
+                        machine.finish(receipt.step, label, [])
                     wait_until = self._plan_wait(receipt, wait, began)
-                    del piece, tiles  # The buffer may be wanted for another step while this thread waits.
             except BaseException:
                 machine.interrupt(receipt.step)
                 raise
-        copied, reservation = reservation is not None, None
+        copied = reservation is not None
+        del reservation, lent  # Their buffers may be wanted for another step while this thread waits.
         now = perf_counter()
         quiet_s = (
             0 if machine.outbox.awaited == receipt.step else _clamp(now - began, MIN_QUIET_S, MAX_QUIET_S)
@@ -270,23 +264,15 @@ class Bridge:
         """Python keeps the exception that ended a script. An interactive prompt outlives its exceptions."""
         self.__exit__(None, None if hasattr(sys, "ps1") else getattr(sys, "last_value", None), None)
 
-    def _finish(self, step: int, time: float, reservation: Reservation, lent: Arrays, tiles: Tiles) -> None:
-        """The rest of a put of lent arrays, in the background thread."""
-        reservation.cut.complete_piece(lent, reservation.piece)
-        with self._lock:
-            self._machine.finish(step, time, tiles)
-
     def _plan_wait(self, receipt: Receipt, wait: bool | None, began: float) -> float | None:
         """Has the step secured if the caller may wait for it. Returns until when it should, if at all."""
-        machine, now = self._machine, perf_counter()
-        receipt.hurry = self._shell.hurry
-        deadline = began + WAIT_SHARE * self.put_timeout
-        if wait:
-            promptness = self._prompt_on_request
-        elif wait is None and machine.enrolment and machine.enrolment.assignment.small:
-            promptness, deadline = self._prompt_by_default, min(deadline, now + DEFAULT_WAIT_S)
-        else:
+        machine, receipt.hurry = self._machine, self._shell.hurry
+        if not (wait or (wait is None and machine.enrolment and machine.enrolment.assignment.small)):
             return None
+        now = perf_counter()
+        promptness, deadline = self._prompt_on_request, began + WAIT_SHARE * self.put_timeout
+        if wait is None:
+            promptness, deadline = self._prompt_by_default, min(deadline, now + DEFAULT_WAIT_S)
         machine.outbox.awaited = receipt.step
         promptness.time(receipt, deadline)
         # If the primary cannot take all of its ranks' pieces in time, the lucky ones only hold the step up.

@@ -10,6 +10,8 @@ from functools import partial
 from typing import NamedTuple
 
 from tailrace.bridge.cutting import Contract, Cut
+from tailrace.bridge.outbox import Parcel
+from tailrace.bridge.receipt import Receipt
 from tailrace.net import pages
 from tailrace.net.pool import Buffer, Pool
 from tailrace.protocol.arrays import Block
@@ -25,6 +27,8 @@ class Reservation(NamedTuple):
     piece: memoryview
     withheld: Collection[int]
     """The lanes that the cut leaves out."""
+    parcel: Parcel
+    """The step's entry in the outbox, made ahead because that would be a tenth of a small put."""
 
 
 @dataclass(slots=True)
@@ -87,7 +91,7 @@ class Buffers:
         else:
             self.chore = self.chore or self._grow
             return False
-        self.reserved[step] = Reservation(cut, piece, withheld)
+        self.reserved[step] = Reservation(cut, piece, withheld, Parcel(Receipt(step, "pending", cut.nbytes)))
         return True
 
     def renew(self, position: int, promise: Promise) -> int | None:

@@ -21,7 +21,8 @@ ALIGN_BYTES = 64
 """Of each array's first part in a tile. Its other parts follow without a gap."""
 
 Arrays: TypeAlias = Mapping[str, NDArray[Any]]
-Tiles: TypeAlias = list[tuple[Copy, memoryview]]
+Orders: TypeAlias = dict[int, bool]
+"""By a part's offset in the piece: whether it lies there in Fortran order."""
 
 
 class _Move(NamedTuple):
@@ -74,38 +75,35 @@ class Cut:
             moves = self._lay_out(tile.reads, start, blocks)
             own_counts = [counts[lane] for lane in tile.readers]
             self._extents.append(_Extent(tile.readers, own_counts, start, self.size_bytes, moves))
+        self._copies = [
+            (move.in_c.array, move.selection, move.gap, move.offset)
+            for extent in self._extents
+            for move in extent.moves
+        ]
 
     def copy(
-        self,
-        arrays: Arrays,
-        piece: memoryview,
-        step: int,
-        rank: int,
-        *,
-        postponed: Collection[str] = (),
-        hold_gil: bool = True,
-    ) -> Tiles:
-        """Fills the piece, and returns its tiles. It leaves the `postponed` arrays to `complete_piece`."""
+        self, arrays: Arrays, piece: memoryview, step: int, rank: int, *, hold_gil: bool = True
+    ) -> list[tuple[Copy, memoryview]]:
+        """Fills the piece, and returns its tiles."""
+        return self.tiles(self.fill(arrays, piece, hold_gil), piece, step, rank)
+
+    def fill(self, arrays: Arrays, piece: memoryview, hold_gil: bool) -> Orders:
+        """Copies the parts of these arrays, but for one that was computed in its place."""
+        orders = {}
+        for name, selection, gap, offset in self._copies:
+            if name in arrays:
+                source = arrays[name] if selection is None else arrays[name][selection]
+                orders[offset] = _copy.gather(source, piece, gap, offset, hold_gil)
+        return orders
+
+    def tiles(self, orders: Orders, piece: memoryview, step: int, rank: int) -> list[tuple[Copy, memoryview]]:
+        """The messages and payloads of a piece that has been filled."""
         filled = []
         for number, (readers, counts, start, stop, moves) in enumerate(self._extents):
-            parts = []
-            for in_c, in_f, selection, gap, offset in moves:
-                array = arrays[in_c.array]
-                if in_c.array in postponed:
-                    parts.append(in_c if array.flags.c_contiguous else in_f)
-                else:
-                    source = array if selection is None else array[selection]
-                    parts.append(in_f if _copy.gather(source, piece, gap, offset, hold_gil) else in_c)
+            parts = [move.in_f if orders[move.offset] else move.in_c for move in moves]
             key = Key(Kind.PIECE, step, rank, readers=readers)
             filled.append((Copy(key, parts, tile=number, counts=counts), piece[start:stop]))
         return filled
-
-    def complete_piece(self, postponed: Arrays, piece: memoryview) -> None:
-        """Copies the parts that `copy` left out, but for those that were computed in their place."""
-        for extent in self._extents:
-            for part, _, selection, gap, offset in extent.moves:
-                if (array := postponed.get(part.array)) is not None:
-                    _copy.gather(array if selection is None else array[selection], piece, gap, offset, False)
 
     def _lay_out(self, reads: list[Read], start: int, blocks: Mapping[str, Block]) -> list[_Move]:
         moves: list[_Move] = []

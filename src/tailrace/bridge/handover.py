@@ -27,15 +27,15 @@ class Handover:
         return self._blocks[name]
 
     def check(self, arrays: Mapping[str, ArrayLike], step: int, unwanted: Collection[str]) -> Arrays:
-        if not isinstance(arrays, Mapping):
+        if type(arrays) is not dict and not isinstance(arrays, Mapping):  # The second test is slow.
             raise TypeError(f"put takes a dict of arrays by name; this rank declared {list(self._blocks)}")
         checked: dict[str, Any] = {}
         for name, given in arrays.items():
-            block = self.require(name)
+            block = self._blocks.get(name) or self.require(name)
             array = given if type(given) is np.ndarray else _unmasked(name, given)
             if array.shape != block.shape:
                 raise ValueError(f"{name!r} has shape {array.shape}, but its block has shape {block.shape}")
-            if array.dtype != self._dtypes[name]:
+            if array.dtype is not self._dtypes[name] and array.dtype != self._dtypes[name]:
                 raise TypeError(f"{name!r} has dtype {array.dtype}, but its block has dtype {block.dtype}")
             checked[name] = array
         if len(checked) < len(self._blocks):
@@ -60,7 +60,7 @@ class Handover:
         return self._lent[name]
 
     def take_back(self, arrays: Arrays, reservation: Reservation | None) -> tuple[Arrays, Arrays]:
-        """Ends the loans. Returns arrays that are safe to cut, and those of them that need no cutting now.
+        """Ends the loans. Returns the arrays that `put` must cut now, and those that can wait.
 
         The second are the lent arrays that are wholly contracted. They are the bridge's own from now on.
         """
@@ -76,6 +76,7 @@ class Handover:
             if name in lent and name in reservation.cut.complete and _covers(array, lent[name]):
                 # A view that C made does not keep the memory alive, as this one does.
                 order: Literal["C", "F"] = "C" if array.flags.c_contiguous else "F"
+                del safe[name]
                 postponed[name] = lent[name].ravel("K").reshape(array.shape, order=order)
             elif np.may_share_memory(array, reservation.piece):  # Cutting would overwrite it as it reads it.
                 safe[name] = array.copy()

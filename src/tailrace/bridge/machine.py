@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from tailrace.bridge.buffers import Promise, Reservation
 from tailrace.bridge.enrolment import Enrolment, Situation
 from tailrace.bridge.inquiry import Inquiry
-from tailrace.bridge.outbox import Outbox, Parcel
+from tailrace.bridge.outbox import Outbox
 from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.statics import Statics
 from tailrace.protocol import messages as m
@@ -125,11 +125,12 @@ class Rank(Machine):
             self.promise = Promise()
         reservation = enrolment.buffers.reserved.pop(step, None) if enrolment else None
         if reservation and enrolment and not enrolment.said_farewell:
-            receipt = Receipt(step, "pending", reservation.cut.nbytes)
-            self.outbox.parcels[step] = Parcel(receipt, admitted=step in enrolment.notice.admitted)
+            parcel = self.outbox.parcels[step] = reservation.parcel
+            parcel.admitted = step in enrolment.notice.admitted
+            assert parcel.receipt
             if self.checkpoints and self.join.rank == 0:
                 self._marked[step] = self.checkpoints
-            return receipt, reservation
+            return parcel.receipt, reservation
         if reservation or step in self._owed:
             receipt = Receipt(step, "pending")
             receipt.settle("pending")

@@ -21,7 +21,7 @@ class Punctuality:
 
     def was_starved(self, now: float, due: float) -> bool:
         """Whether the thread was overdue for most of the step that ends now, or there was no such step."""
-        self.woke(now, due)
-        late_s, began = self._late_s, self._last_put_at
-        self._late_s, self._last_put_at = 0.0, now
-        return began is None or late_s > max(TICK_S, (now - began) / 2)
+        late_s, began = self._late_s if now < due else self.late_s(now, due), self._last_put_at
+        self._late_s = 0.0
+        self._last_put_at = self._woke_at = now
+        return began is None or (late_s > TICK_S and 2 * late_s > now - began)

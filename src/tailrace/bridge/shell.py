@@ -12,6 +12,8 @@ from contextlib import suppress
 from time import perf_counter
 
 from tailrace.bridge import _copy
+from tailrace.bridge.buffers import Reservation
+from tailrace.bridge.cutting import Arrays, Orders
 from tailrace.bridge.machine import Rank
 from tailrace.bridge.punctuality import Punctuality
 from tailrace.net import loops
@@ -34,8 +36,8 @@ class RankShell(Shell[Rank]):
         self.after_flush: Callable[[], None] = lambda: None
         """Runs in the background thread, with the lock held."""
         self._changed = threading.Condition(lock)
-        self.postponed: deque[Callable[[], None]] = deque()
-        """What puts have left to the background thread. It runs without the lock, before the next flush."""
+        self.postponed: deque[tuple[int, float, Reservation, Orders, Arrays]] = deque()
+        """The arguments of `_finish`. A put leaves it all that can wait, which is all but its copy."""
         self._punctuality = Punctuality()
         self._tick_due = 0.0
         self._is_resting = False
@@ -114,7 +116,7 @@ class RankShell(Shell[Rank]):
         if self._is_resting and not self.machine.may_rest():
             self._end_rest()
         while self.postponed:
-            self.postponed.popleft()()
+            self._finish(*self.postponed.popleft())
         super().flush()
         with self._changed:
             self.after_flush()
@@ -137,6 +139,13 @@ class RankShell(Shell[Rank]):
     def _due(self) -> float:
         """When the background thread should next have run."""
         return min(self._tick_due, self._quiet_until) if self._alarm_set else self._tick_due
+
+    def _finish(self, step: int, time: float, reservation: Reservation, orders: Orders, lent: Arrays) -> None:
+        """Cuts the lent arrays too, and gives the piece to the outbox."""
+        cut, piece = reservation.cut, reservation.piece
+        tiles = cut.tiles(orders | cut.fill(lent, piece, False), piece, step, self.machine.join.rank)
+        with self._lock:
+            self.machine.finish(step, time, tiles)
 
     def _expect_tick(self, delay_s: float) -> None:
         self._punctuality.woke(now := perf_counter(), self._due)
