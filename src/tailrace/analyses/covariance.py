@@ -10,13 +10,15 @@ import numpy as np
 from dask.delayed import delayed
 from numpy.typing import NDArray
 
-from tailrace.analyses.moments import Moments, merge_moments, piece_moments, precise
+from tailrace.analyses import lanczos
+from tailrace.analyses.moments import Moments, group_moments, merge_moments, precise
 from tailrace.analyses.regroup import regroup
 from tailrace.analyses.request import Counts, Request
-from tailrace.analyses.spectrum import decompose, orientation, pivots
+from tailrace.analyses.spectrum import orientation, pivots
 from tailrace.analyses.values import PCA
 from tailrace.analyses.weighting import Inputs, checked
-from tailrace.graph import VirtualArray, map_chunks, reduce_chunks, without_copies
+from tailrace.graph import VirtualArray, map_chunks, without_copies
+from tailrace.graph.chunks import reduce_groups
 
 State: TypeAlias = tuple[Any, Any]
 """The fields of `Counts` as an array, and the table of the moments."""
@@ -28,8 +30,8 @@ def covariance_pca(inputs: Inputs, request: Request) -> VirtualArray:
 
 
 def _advance(request: Request, state: State, step: da.Array, weights: Any) -> tuple[State, PCA]:
-    moments = reduce_chunks(
-        without_copies(partial(piece_moments, feature_axes=request.feature_axes, rank=request.n_components)),
+    moments = reduce_groups(
+        without_copies(partial(group_moments, request.feature_axes, request.n_components)),
         without_copies(merge_moments),
         regroup(step, request.feature_axes),
         nbytes=state[1].size * state[1].dtype.itemsize,
@@ -57,8 +59,8 @@ def _absorb(
 def _describe(request: Request, updated: tuple[Any, Any, NDArray[Any]], weights: NDArray[Any] | None) -> PCA:
     counts, table, offset = Counts(*updated[0].tolist()), updated[1], updated[2]
     if weights is None:
-        scatters, directions = decompose(table[1:], int(counts.samples))
-        leading, total = directions[: request.n_components], table[1:].trace().real
+        scatters, leading = lanczos.leading(table[1:], int(counts.samples), request.n_components)
+        total = table[1:].trace().real
     else:
         weights = np.broadcast_to(checked(weights), request.feature_shape).ravel().astype(np.float64)
         scatters, leading = _weighted_directions(table[1:], weights, counts, request.n_components)
@@ -76,7 +78,7 @@ def _weighted_directions(
 ) -> tuple[NDArray[np.float64], NDArray[Any]]:
     """A feature without weight shapes no direction. Its entries say how it varies with the others."""
     roots = np.sqrt(weights)
-    scatters, directions = decompose(roots[:, None] * scatter * roots, int(counts.samples))
-    leading, divisors = directions[:wanted], np.where(scatters, scatters, 1)[:wanted, None]
+    scatters, leading = lanczos.leading(roots[:, None] * scatter * roots, int(counts.samples), wanted)
+    divisors = np.where(scatters, scatters, 1)[:, None]
     following = leading * roots @ scatter / divisors
     return scatters, np.where(roots, leading / np.where(roots, roots, 1), following)

@@ -31,6 +31,16 @@ def no_moments(features: int, dtype: np.dtype[Any]) -> Moments:
     return Moments(0, np.zeros((features + 1, features), precise(dtype)))
 
 
+def group_moments(feature_axes: tuple[int, ...], rank: int, *pieces: NDArray[Any]) -> Moments:
+    """The moments of several small pieces, which are joined because a table costs more than copying them."""
+    if len(pieces) == 1:
+        return piece_moments(pieces[0], feature_axes, rank)
+    features = math.prod(pieces[0].shape[axis] for axis in feature_axes)
+    last = range(-len(feature_axes), 0)
+    rows = np.concatenate([np.moveaxis(piece, feature_axes, last).reshape(-1, features) for piece in pieces])
+    return piece_moments(rows, (1,), rank)
+
+
 def piece_moments(piece: NDArray[Any], feature_axes: tuple[int, ...], rank: int) -> Moments:
     """The moments of one piece, precise enough for its first `rank` directions.
 

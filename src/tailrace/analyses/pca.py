@@ -16,7 +16,7 @@ from tailrace.graph import VirtualArray
 from tailrace.protocol.labels import Labels
 
 MAX_COVARIANCE_FEATURES = 2048
-"""Each piece's scatter matrix then takes 32 MiB, and each step's eigenvectors about a second."""
+"""Each piece's scatter matrix then takes 32 MiB, and each step's eigenvectors up to a second."""
 CHEAP_COVARIANCE_FEATURES = 512
 """Up to here the exact method is worth its cost even for one sample a step."""
 MAX_TRUNCATED_SAMPLES = 256

@@ -1,16 +1,22 @@
 """From a scatter matrix to directions, with the signs that scikit-learn gives them."""
 
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
+Eigenpairs: TypeAlias = tuple[NDArray[np.float64], NDArray[Any]]
+"""Eigenvalues, largest first, and eigenvectors as rows."""
 
-def decompose(scatter: NDArray[Any], samples: int) -> tuple[NDArray[np.float64], NDArray[Any]]:
-    """Eigenvalues, largest first, and eigenvectors as rows. Those of mere rounding noise are zero."""
+
+def decompose(scatter: NDArray[Any], samples: int) -> Eigenpairs:
     values, columns = np.linalg.eigh(scatter)
-    values, rows = values[::-1], columns.T[::-1].conj()
-    noise = values[0] * len(values) * np.finfo(np.float64).eps
+    return without_noise(values[::-1], columns.T[::-1].conj(), samples)
+
+
+def without_noise(values: NDArray[np.float64], rows: NDArray[Any], samples: int) -> Eigenpairs:
+    """Sets to zero the directions that are mere rounding noise."""
+    noise = values[0] * rows.shape[1] * np.finfo(np.float64).eps
     real = (values > noise) & (np.arange(len(values)) < samples - 1)
     return values * real + 0.0, rows * real[:, None]
 

@@ -72,8 +72,32 @@ def reduce_chunks(
     """
     if not arrays:
         raise TypeError("reduce_chunks needs at least one Dask array after its two functions")
+    return _reduce(leaf, merge, _arguments(arrays, labels, prod(arrays[0].numblocks)), arrays, nbytes)
+
+
+def reduce_groups(
+    leaf: Callable[..., Any], merge: Callable[..., Any], array: da.Array, nbytes: int
+) -> Delayed:
+    """Like `reduce_chunks`, but `leaf` takes as many chunks in a row as fit the size of a partial result."""
+    groups: list[list[TaskRef]] = []
+    room_bytes = -1
+    for key, shape in zip(dask_adapter.keys_of(array), product(*array.chunks), strict=True):
+        if (size_bytes := prod(shape) * array.dtype.itemsize) > room_bytes:
+            groups.append([])
+            room_bytes = nbytes
+        groups[-1].append(TaskRef(key))
+        room_bytes -= size_bytes
+    return _reduce(leaf, merge, groups, [array], nbytes)
+
+
+def _reduce(
+    leaf: Callable[..., Any],
+    merge: Callable[..., Any],
+    rows: Sequence[Sequence[Any]],
+    arrays: Sequence[da.Array],
+    nbytes: int | None,
+) -> Delayed:
     name, hinted = f"reduce-{uuid4().hex}", Hinted(leaf, nbytes)
-    rows = _arguments(arrays, labels, prod(arrays[0].numblocks))
     tasks = [Task((name, number), hinted, *row) for number, row in enumerate(rows)]
     if len(tasks) > 1:
         tasks.append(Task(name, Hinted(merge, nbytes, merges=True), *(task.ref() for task in tasks)))
