@@ -134,6 +134,65 @@ def test_a_peek_gives_one_step_of_any_size_and_leaves_no_job(cluster, client):
         assert len(client.status().jobs) == jobs
 
 
+MEAN_ELSEWHERE = """
+import sys, numpy, tailrace
+client = tailrace.Client(sys.argv[1])
+numpy.save(sys.argv[2], client.peek(tailrace.time_average(client.array("phi"))))
+"""
+
+
+class Ramp:
+    """Two patterns whose weights vary with the step. The last element is the step's number."""
+
+    dtype = np.dtype(np.float64)
+    patterns = np.random.default_rng(1).normal(size=(2, 420, 400))
+
+    def __getitem__(self, step):
+        phi = self.patterns[0] * (step % 2) * 5 + self.patterns[1] * step / 100
+        phi[-1, -1] = step / 1000
+        return phi
+
+
+def test_a_peek_takes_a_mean_or_a_mode_from_the_state_of_a_running_job(tmp_path):
+    with (
+        tailrace.LocalCluster(workers=3) as cluster,
+        tailrace.Client(cluster.address) as client,
+        run(cluster, {"phi": Ramp()}, SPLITS) as ranks,
+    ):
+        phi = client.array("phi")
+        with pytest.raises(tailrace.JobRefused, match="no running job carries"):
+            client.peek(tailrace.time_average(phi))
+        mean = tailrace.time_average(phi)
+        job = client.submit(
+            {
+                "decoy": tailrace.time_average(2 * phi)[:, ::50, ::50],
+                "pod": tailrace.incremental_pca(phi, 2, thin=20),
+                "mean": mean[:, 19::20, 19::20],
+            }
+        )
+        ranks.put(6)
+        cluster.workers[0].kill()
+        with stepping(ranks):
+            means = [client.peek(mean)]
+            mode = client.peek(tailrace.incremental_pca(phi, 2)["components"][:, 0])
+            subprocess.run(
+                [sys.executable, "-c", MEAN_ELSEWHERE, cluster.address, tmp_path / "mean"], check=True
+            )
+            other = client.submit({"mean": mean.max(axis=(1, 2))})
+            with pytest.raises(tailrace.JobRefused, match="choose one with job="):
+                client.peek(mean)
+            means += [np.load(tmp_path / "mean.npy"), client.peek(mean, job=job)]
+            other.cancel()
+        ranks.close()
+        results = [result for result in published(job)["mean"] if result.status == "ok"]
+    for got in means:
+        (last,) = [n for n, result in enumerate(results) if np.array_equal(result.value, got[19::20, 19::20])]
+        steps = [result.step for result in results[: last + 1]]
+        integral = np.trapezoid([Ramp()[step] for step in steps], steps, axis=0)
+        np.testing.assert_allclose(got, integral / steps[-1], atol=1e-9)
+    assert abs(np.corrcoef(mode, Ramp.patterns[0].ravel())[0, 1]) > 0.99
+
+
 def test_a_peek_whose_client_dies_or_gives_up_leaves_no_job(cluster, client):
     with run(cluster, {"phi": field(1)}, SPLITS):
         x, jobs = client.array("phi"), len(client.status().jobs)

@@ -4,10 +4,12 @@ import random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import tailrace
 from tailrace.client.captures import place
 from tailrace.graph import compile_job, source
+from tailrace.graph.borrowing import borrow
 from tailrace.protocol import arrays, steering
 from tailrace.protocol import messages as m
 from tailrace.protocol.machine import SCHEDULER, TICK_S
@@ -170,3 +172,27 @@ def test_a_peek_that_nobody_holds_leaves_nothing_behind_whatever_fails_meanwhile
         assert store.feeders.keys() <= {JOB}
     run.flow(3)
     assert all(got.value == users.total(SIZE, got.step) for got in run.results)
+
+
+def running_sums():
+    """One carried in chunks, and one at the keeper."""
+    chunked = tailrace.scan(users._accumulate, lambda step: 0 * step, X)
+    return chunked, tailrace.scan(users._accumulate, np.int64(0), X.sum(axis=1))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_lane_that_borrows_state_gives_its_lenders_values_or_none(seed):
+    lent = {"sum": sum(reversed(running_sums()))}
+    run = Run(seed, lent)
+    run.flow(3)
+    spec = compile_job("", {"peek": running_sums()[seed % 2]}, None)
+    borrowing = borrow(spec.analyses[0], JOB, compile_job("", lent, None).analyses[0])
+    run.ask("peeker", Submitter(run.world, 200, replace(spec, analyses=[borrowing]), priority=-1))
+    (reader,) = run.cluster.read(200, ["peek"])
+    run.suffer()
+    calm_from, peeked = run.simulation.position, reader.reading.results
+    assert run.world.run(60, lambda: any(got.status == "ok" and got.step > calm_from for got in peeked))
+    values = {got.step: 2 * got.value for got in peeked if got.status == "ok"}
+    run.flow(3)
+    assert values.items() <= {got.step: got.value for got in run.results}.items()
+    assert {got.status for got in run.reader.reading.results} <= {"ok", "skipped"}

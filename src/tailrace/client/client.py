@@ -104,8 +104,12 @@ class Client:
             check_name(analysis, "an analysis' name")
         return self._start(m.Submit(job_id, index(priority), bool(replace)), spec)
 
-    def peek(self, x: "VirtualArray", timeout: float | None = None) -> Any:
-        """The value of `x` at the next step that has room for it beside every job."""
+    def peek(self, x: "VirtualArray", timeout: float | None = None, *, job: Job | None = None) -> Any:
+        """The value of `x` at the next step that has room for it beside every job.
+
+        If `x` has a scan, as a time average or a PCA does, the state is that of the running job which has the
+        same scan. `job` chooses among several such.
+        """
         from tailrace.graph import VirtualArray, compile_job, reactions
 
         if not isinstance(x, VirtualArray):
@@ -114,6 +118,10 @@ class Client:
             require_memory(x.expression.nbytes, "one step of this", "peek at a slice, such as x[:, ::4, ::4]")
         request = m.Submit(job_id := _new_id(), PEEK_PRIORITY)
         spec = compile_job(f"peek-{job_id % 16**8:08x}", {"peek": reactions.one_look(x)}, None)
+        if reactions.has_scan(x):
+            spec = peeks.with_state_of_job(
+                self._directory, self._placement(), spec, job.name if job else None
+            )
         with peeks.holding(self._directory, job_id):
             return peeks.first_value(self._start(request, spec), timeout)
 

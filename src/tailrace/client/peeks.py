@@ -6,15 +6,65 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
+from msgspec.structs import replace
+
 from tailrace.client.captures import Capture
 from tailrace.client.directory import Directory
+from tailrace.client.items import ItemLostError, ItemReader
 from tailrace.client.job import Job
-from tailrace.errors import ClusterError
+from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
+from tailrace.protocol import fragments
 from tailrace.protocol import messages as m
+from tailrace.protocol.jobs import KEEPER, AnalysisSpec, JobSpec
 from tailrace.protocol.machine import SCHEDULER
+from tailrace.protocol.placement import Lane, Placement
 
 RENEW_S = 1.0
+
+
+def with_state_of_job(directory: Directory, placement: Placement, spec: JobSpec, name: str | None) -> JobSpec:
+    """The peek as it runs on the state of the one running job that has its scans."""
+    from tailrace.graph.borrowing import borrow
+
+    (own,), found = spec.analyses, {}
+    for job in placement.running():
+        if job.is_peek or name not in (None, job.name):
+            continue
+        analyses = loops.call(directory.fetch(job.document, JobSpec)).analyses
+        for lane, other in zip(job.lanes, analyses, strict=True):
+            if (
+                job.name in found
+                or other.steps != own.steps
+                or not own.state_bytes.keys() <= other.state_bytes.keys()
+            ):
+                continue
+            if borrowing := borrow(own, lane.id, loops.call(_with_program(directory, lane, other))):
+                found[job.name] = replace(spec, analyses=[borrowing])
+    if len(found) > 1:
+        raise JobRefused(f"the jobs {list(found)} all carry the state of this peek: choose one with job=")
+    if not found:
+        called = "" if name is None else f" called {name!r}"
+        raise JobRefused(
+            f"this has a scan, such as a time average or a PCA, and no running job{called} carries all of "
+            "its state. Submit a job with the same scan of the same array. It may publish a thinned or "
+            "reduced value, as long as that takes something from every rank's block."
+        )
+    return found.popitem()[1]
+
+
+async def _with_program(directory: Directory, lane: Lane, spec: AnalysisSpec) -> AnalysisSpec:
+    """A large program is not in its job's document, but lies at its keepers."""
+    if spec.manifest is None:
+        return spec
+    reader, payloads = ItemReader(directory), []
+    for number in range(spec.manifest.count):
+        with suppress(ItemLostError):
+            if item := await reader.read(m.Key(m.Kind.PROGRAM, number, KEEPER, lane.id), lane.keepers):
+                payloads.append(item[1])
+        if len(payloads) <= number:
+            raise ClusterError(f"no keeper of {lane.name!r} gives its program at the moment: peek again")
+    return replace(spec, program=fragments.join(payloads))
 
 
 @contextmanager

@@ -90,9 +90,12 @@ def dump(homes: Mapping[int, list[Record]]) -> Program:
     return Program(pickled, uses, {number: bytecode.dumps(value) for number, value in shared.values()})
 
 
-def load(packed: bytes | memoryview, homes: Iterable[int]) -> Iterator[tuple[int, Record]]:
+def load(
+    packed: bytes | memoryview, homes: Iterable[int], open_shared: Callable[[bytes], Any] = pickle.loads
+) -> Iterator[tuple[int, Record]]:
+    """`open_shared` turns the pickle of a function or a constant into what the tasks are given."""
     program = msgpack.decode(packed, type=Program)
-    fetch: Callable[[int], Any] = cache(lambda number: pickle.loads(program.shared[number]))
+    fetch: Callable[[int], Any] = cache(lambda number: open_shared(program.shared[number]))
 
     class Unpickler(pickle.Unpickler):
         def find_class(self, module: str, name: str) -> Any:

@@ -6,7 +6,9 @@ from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
+from tailrace.executor import nested
 from tailrace.graph.array import VirtualArray, common_timeline
+from tailrace.graph.expressions import Expression
 from tailrace.graph.history import Ticks
 from tailrace.graph.tasks import SMALL_BYTES
 from tailrace.protocol import steering
@@ -76,6 +78,11 @@ def one_look(x: VirtualArray) -> Analysis:
     if x.opaque or x.expression.nbytes <= SMALL_BYTES:
         return x
     return capture(x, when=x.derive(Ticks([x.expression]).view()))
+
+
+def has_scan(x: VirtualArray) -> bool:
+    """Whether its value depends on all the steps since its job began."""
+    return any(view.field.stateful for each in nested.split(x.step, Expression)[1] for view in each.views)
 
 
 def _as_flag(value: object) -> object:

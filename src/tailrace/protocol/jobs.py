@@ -124,6 +124,13 @@ class StateMap(Struct, frozen=True):
     """Only a recipe's analyses have one."""
 
 
+class Loan(Struct, frozen=True, array_like=True):
+    """The state of a running analysis, which a peek starts each step from."""
+
+    lane: int
+    homes: list[int]
+
+
 class AnalysisSpec(Struct, frozen=True):
     """What one lane runs. If that is several analyses, it has the name and the labels of the first."""
 
@@ -152,6 +159,7 @@ class AnalysisSpec(Struct, frozen=True):
     """The name under which its latest value goes to the simulation, if it does."""
     frames: Frames | None = None
     """What it captures whenever its value turns true, if it does."""
+    loan: Loan | None = None
     manifest: Manifest | None = None
     """If there is one, `program` is empty."""
     states: StateMap = StateMap()

@@ -88,6 +88,8 @@ class Lane(Struct, frozen=True):
     room: Room | None = None
     """For its captures, if it makes any."""
     past: Past | None = None
+    lender: int | None = None
+    """The lane whose state it borrows. It has the same keepers, since some of that state lies there."""
 
 
 class JobEntry(Struct, frozen=True):

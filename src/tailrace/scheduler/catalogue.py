@@ -114,6 +114,7 @@ class Catalogue:
                 fences=[(placement.epoch, 0)],
                 stretch=each.stretch,
                 room=rooms.get(lane),
+                lender=each.loan.lane if each.loan else None,
             )
             for lane, _, each in claims
         ]
@@ -265,12 +266,14 @@ class Catalogue:
         for job_id in set(over) - {snapshot.job for snapshot in placement.snapshots()}:
             del self.jobs[job_id]
         lanes = [lane for job in self.jobs.values() for lane in job.lanes]
-        keepers = iter(placing.keepers([[moved[k] for k in lane.keepers] for lane in lanes], placement))
+        chosen = placing.keepers([[moved[k] for k in lane.keepers] for lane in lanes], placement)
+        keepers = {lane.id: keeper for lane, keeper in zip(lanes, chosen, strict=True)}
+        keepers |= {lane.id: keepers[lane.lender] for lane in lanes if lane.lender in keepers}
         at_once = budget.steps_at_once(placement, self._demand()) if self._specs else {}
         at_once |= {n.id: min(n.room.at_once, at_once.get(n.id, 1)) for n in lanes if n.room}
         for job in list(self.jobs.values()):
             placed = [
-                replace(lane, keepers=placement.pair(next(keepers)), at_once=at_once.get(lane.id, 1))
+                replace(lane, keepers=placement.pair(keepers[lane.id]), at_once=at_once.get(lane.id, 1))
                 for lane in job.lanes
             ]
             self.jobs[job.id] = replace(job, lanes=placed)

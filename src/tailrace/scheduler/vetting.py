@@ -50,6 +50,7 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
         *analysis.scratch_bytes,
         *(frames.size_bytes if frames else ()),
     }
+    homes.update(analysis.loan.homes if analysis.loan else ())
     return (
         all(0 <= figure < MAX_FIGURE for figure in figures)
         and 0 <= steps.stop <= FOREVER

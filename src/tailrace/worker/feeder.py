@@ -78,8 +78,12 @@ class Feeder:
         self._view, self.analysis, lane = view, analysis, analysis.lane
         self._lane = lane
         self._reads = {rank: analysis.spec.reads[rank] for rank in view.ranks if rank in analysis.spec.reads}
-        self._state_homes = [h for h in analysis.spec.state_bytes if view.primary(h, lane) == view.me]
-        self._turn = lane.resume
+        loan = analysis.spec.loan
+        self.state_lane = loan.lane if loan else lane.id
+        """The lane whose state its steps start from."""
+        homes = loan.homes if loan else analysis.spec.state_bytes
+        self._state_homes = [home for home in homes if view.primary(home, lane) == view.me]
+        self._turn = view.lanes.get(self.state_lane, lane).resume
         self._finished: set[int] = set()
         self._values: dict[int, list[Payload]] = {}
         self._load()
@@ -124,7 +128,7 @@ class Feeder:
                 tiles = copy.counts[key.readers.index(lane)]
                 arrived = tasks.Arrived(key.step, key.home, copy.parts, copy.tile, tiles)
                 self._machine.send(self.link, arrived, item.payload)
-        elif key.kind is m.Kind.STATE and key.lane == self._lane.id:
+        elif key.kind is m.Kind.STATE and key.lane == self.state_lane:
             self._carry()
 
     def stamped(self, step: int, time: float) -> None:
@@ -278,7 +282,7 @@ class Feeder:
     def _states(self) -> list[m.Key]:
         base = self._turn.base
         return (
-            [] if base is None else [m.Key(m.Kind.STATE, base, h, self._lane.id) for h in self._state_homes]
+            [] if base is None else [m.Key(m.Kind.STATE, base, h, self.state_lane) for h in self._state_homes]
         )
 
     def _carry(self) -> None:

@@ -19,6 +19,7 @@ from tailrace.protocol.machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.placement import Member, Placement
 from tailrace.protocol.tally import Tally
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.worker.borrower import Borrower
 from tailrace.worker.errands import Errands
 from tailrace.worker.feeder import Feeder, Surroundings
 from tailrace.worker.keeper import Keeper
@@ -282,8 +283,10 @@ class Store(Machine):
         match message:
             case m.Routed() if message.lane in self.feeders:
                 self.feeders[message.lane].value(message.step, payload)
-            case m.Turn() if message.lane in self.feeders:
-                self.feeders[message.lane].turn(message)
+            case m.Turn():
+                for feeder in self.feeders.values():
+                    if feeder.state_lane == message.lane:
+                        feeder.turn(message)
             case m.Ended() | m.Saved() if message.lane in self._keepers:
                 self._keepers[message.lane].receive(message, payload)
             case errands.AskState() | errands.GiveState():
@@ -353,7 +356,8 @@ class Store(Machine):
                 continue
             if (feeder := before.pop(lane, None)) and afresh:
                 feeder.install(view, analysis)
-            self.feeders[lane] = feeder or Feeder(self._around, view, analysis)
+            kind = Borrower if analysis.spec.loan else Feeder
+            self.feeders[lane] = feeder or kind(self._around, view, analysis)
         for feeder in before.values():
             self.hangup(feeder.link)
         self._executors = {feeder.link: feeder for feeder in self.feeders.values()}
