@@ -193,6 +193,30 @@ def test_a_peek_takes_a_mean_or_a_mode_from_the_state_of_a_running_job(tmp_path)
     assert abs(np.corrcoef(mode, Ramp.patterns[0].ravel())[0, 1]) > 0.99
 
 
+def test_a_recipe_captures_steers_and_lends_its_state_in_each_run(cluster, client):
+    phi = np.broadcast_to(field(1)[0], (10_000, 7, 5))
+
+    def total(x):
+        return tailrace.scan(lambda state, step: (state + step,) * 2, 0.0, x)
+
+    def recipe(arrays):
+        x = arrays["phi"]
+        event = tailrace.capture(x, when=x.time >= 1, before=1)
+        return {"total": total(x).max(axis=(1, 2)), "event": event, "time": tailrace.steer("time", x.time)}
+
+    job = client.submit(recipe, name="campaign")
+    for splits in (SPLITS, {"phi": (2, 1)}):
+        with run(cluster, {"phi": phi}, splits) as ranks:
+            ranks.put(3)
+            eventually(lambda: ranks.bridges[0].steering() == {"time": 2})
+            with stepping(ranks):
+                steps = client.peek(total(client.array("phi")), job=job) / phi[0]
+            assert steps.min() > 3
+            np.testing.assert_allclose(steps, steps[0, 0].round(), rtol=1e-5)
+    job.cancel()
+    np.testing.assert_array_equal([each.read() for each in job.captures()["event"]], [phi[:2]] * 2)
+
+
 def test_a_peek_whose_client_dies_or_gives_up_leaves_no_job(cluster, client):
     with run(cluster, {"phi": field(1)}, SPLITS):
         x, jobs = client.array("phi"), len(client.status().jobs)

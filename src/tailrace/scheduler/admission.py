@@ -171,7 +171,8 @@ class Admission:
         rate = self._pace.steps_per_s(now)
         runway_s = (self._sent.notice.decided - self.ledger.notice.reached) / rate if rate else 0.0
         same_lanes = self.ledger.tracks.keys() == self._sent.tracks.keys()
-        if same_lanes and now - self._sent_at < min(runway_s / 4, BATCH_S):
+        same_steering = self.ledger.notice.steering == self._sent.notice.steering
+        if same_lanes and same_steering and now - self._sent_at < min(runway_s / 4, BATCH_S):
             return None
         notice = replace(self.ledger.notice, serial=self.serial + 1)
         self._sent = self.ledger = replace(self.ledger, notice=notice)

@@ -210,7 +210,7 @@ class Feeder:
         if (
             ledger.complete
             and due is not None
-            and not self._errands.is_resuming(self._lane.id)
+            and not self._errands.is_resuming(self.state_lane)
             and due < ledger.notice.reached
             and not all(map(self._replicas.is_coming, self._states()))
         ):
