@@ -44,7 +44,7 @@ def recipe(level=3.0, components=2):
         phi = arrays["phi"]
         return {
             "exact": tailrace.incremental_pca(phi, components, feature_axes=2),
-            "pod": tailrace.incremental_pca(phi[:, ::2], components),
+            "pod": tailrace.incremental_pca(phi, components),
             "mean": tailrace.scan(
                 running_mean, lambda step: (0, da.zeros_like(step)), np.gradient(phi, axis=1)
             ),

@@ -3,12 +3,14 @@
 import json
 import shlex
 
+import numpy as np
 import pytest
 
 import tailrace
 from tailrace.cli.submit import load_recipe
+from tests.cluster.campaigns import Simulation, check, killed_at, unbroken
 from tests.cluster.commands import Command, one_rank, run
-from tests.system import eventually
+from tests.system import ROOT, eventually
 
 RECIPE = """import tailrace
 LEVEL = 5
@@ -54,6 +56,7 @@ def test_a_recording_is_readable_during_the_run_and_whole_after_its_recorder_was
     alerts = tailrace.open_results(kept)["$(high)"]
     assert list(alerts.step) == list(range(last + 1))
     assert (int(alerts.fired.sum()), set(alerts.run.values)) == (3, {client.job("edge").run})
+    client.job("edge").cancel()
 
 
 def test_a_command_runs_once_for_each_new_alert_until_the_job_is_cancelled(cluster, client, recipe):
@@ -80,8 +83,7 @@ def test_a_command_runs_once_for_each_new_alert_until_the_job_is_cancelled(clust
     ("text", "message"),
     [
         ("def analysis(arrays): ...", "must define a function `analyses"),
-        ("def analyses(arrays):\n    return arrays['psi']", "edge.py, line 2: KeyError: 'psi'"),
-        ("def analyses(arrays): ...", "must return a dict"),
+        ("import tailrace\nLEVEL = {}['high']", "edge.py, line 2: KeyError: 'high'"),
         ("def analyses(", "SyntaxError.*line 1"),
     ],
 )
@@ -89,4 +91,45 @@ def test_a_mistake_in_the_file_is_named(recipe, monkeypatch, text, message):
     monkeypatch.syspath_prepend(recipe.parent)  # This restores the path afterwards.
     recipe.write_text(text)
     with pytest.raises(ValueError, match=message):
-        load_recipe(recipe)({})
+        load_recipe(recipe)
+
+
+def test_a_recipe_may_use_its_neighbours_and_one_that_fails_on_the_run_says_where(cluster, client, recipe):
+    (recipe.parent / "choices.py").write_text("def field(arrays):\n    return arrays['psi']\n")
+    recipe.write_text("import choices\ndef analyses(arrays):\n    return {'all': choices.field(arrays)}\n")
+    with one_rank(cluster.address):
+        client.arrays()
+        code, _, err = run("submit", cluster.address, recipe, "--name", "wrong")
+        assert "Job wrong is refused: KeyError" in run("status", cluster.address)[1]
+        client.job("wrong").cancel()
+    assert code == 1
+    assert "no array 'psi'; it has ['phi']" in err
+    assert "choices.py, line 2" in err
+
+
+def test_keep_carries_a_campaign_from_a_killed_cluster_to_another(cluster, recipe):
+    recipe.write_text("from tests.cluster.campaigns import recipe\nanalyses = recipe()\n")
+    kept = recipe.parent / "kept"
+
+    def rows():
+        return {name: len(data.step) for name, data in tailrace.open_results(kept).items()}
+
+    with (
+        tailrace.LocalCluster(workers=3) as first,
+        Command("submit", first.address, recipe, "--keep", kept, cwd=ROOT) as command,
+        killed_at(first.address, (2, 2), 0, 13),
+    ):
+        assert command.line("Saved the states after step 9")
+        assert eventually(lambda: set(rows().values()) == {13})
+    with Command("submit", cluster.address, recipe, "--keep", kept, cwd=ROOT) as command:
+        assert command.line("Recording job")
+        with Simulation(cluster.address, (3, 1), first_step=10) as simulation:
+            simulation.put_until(16)
+        assert command.wait() == 0
+    results = tailrace.open_results(kept)
+    assert set(rows().values()) == {16}
+    check("mean", range(16), results["mean"].value.values)
+    for name in ("exact", "pod"):
+        expected = [result.value.explained_variance for result in unbroken()[name][:16]]
+        np.testing.assert_allclose(results[name].explained_variance, expected, rtol=1e-6, atol=1e-9)
+    assert len(tailrace.open_results(kept, superseded=True)["pod"].row) == 13 + 6

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 
@@ -16,6 +17,9 @@ from tailrace.cli import options
 from tailrace.cli.options import flag, listen_on, number, seconds
 from tailrace.cli.text import log_as, note, say
 from tailrace.errors import ClusterError
+
+if TYPE_CHECKING:
+    from tailrace.cli.submit import Until
 
 LOOPBACK = "127.0.0.1"
 ADDRESS = "ADDRESS is the scheduler's contact file, or tcp://host:port with the token in TAILRACE_TOKEN."
@@ -241,21 +245,37 @@ def watch(
     "--keep",
     type=click.Path(file_okay=False, path_type=Path),
     metavar="DIR",
-    help="Stay, and record the results in this directory.",
+    help="Stay, record the results and save the states in this directory, and resume from it.",
 )
+@click.option(
+    "--until",
+    type=click.Choice(["closed", "ended", "cancelled"]),
+    default="closed",
+    help="With --keep: stay until a run has closed (the default), until one has ended even if it was "
+    "aborted, or until the job is cancelled.",
+)
+@flag("--replace", help="Take over from the job of that name. Unchanged analyses keep their states.")
 @options.timeout(default=60)
-def submit(address: str, file: Path, name: str | None, keep: Path | None, timeout: float) -> None:
-    """Submit the analyses that FILE's function analyses(arrays) returns."""
+def submit(
+    address: str,
+    file: Path,
+    name: str | None,
+    keep: Path | None,
+    until: "Until",
+    replace: bool,
+    timeout: float,
+) -> None:
+    """Submit the analyses that FILE's function analyses(arrays) returns, for this and every later run."""
     _interrupt_once()
     log_as("submit")
-    from tailrace.cli.submit import load_recipe, submit, submit_and_record
+    from tailrace.cli.submit import load_recipe, submit, submit_and_keep
 
     recipe, name = load_recipe(file), name or file.stem
     with _connect(address, timeout) as client:
         if keep is None:
-            submit(client, recipe, name)
+            submit(client, recipe, name, replace)
         else:
-            submit_and_record(client, recipe, name, file, keep)
+            submit_and_keep(client, recipe, name, replace, file, keep, until)
 
 
 @app.command(epilog=f"{ADDRESS} JOB is the name that the job was submitted under.")

@@ -2,7 +2,7 @@
 
 import subprocess
 import sys
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
@@ -17,17 +17,19 @@ COMMANDS_AT_ONCE = 8
 class AlertCommand:
     """A shell command that runs in the background each time that an alert goes from quiet to fired."""
 
-    def __init__(self, command: str, live_from: Mapping[str, int]) -> None:
-        """`live_from` has each watched analysis' first step that counts. Earlier alerts are history."""
+    def __init__(
+        self, command: str, analyses: Iterable[str], live_from: Mapping[tuple[str, str], int]
+    ) -> None:
+        """`live_from` has the first step that counts, by run and analysis. Earlier alerts are history."""
         self._command, self._live_from = command, live_from
         self._firing: dict[str, set[tuple[Any, ...]]] = {}
-        self._may_alert = set(live_from)
+        self._may_alert = set(analyses)
         self._pool = ThreadPoolExecutor(COMMANDS_AT_ONCE)
         self._runs: list[Future[bool]] = []
 
     def see(self, analysis: str, result: Result, details: object) -> None:
         """A step without a value neither begins an alert nor ends one."""
-        if result.status != "ok" or result.step < self._live_from[analysis]:
+        if result.status != "ok" or result.step < self._live_from.get((result.run, analysis), 0):
             return
         alerts = _alerts(result.value)
         firing = {path for path, alert in alerts.items() if alert.fired}

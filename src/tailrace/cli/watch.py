@@ -7,10 +7,12 @@ from tailrace.cli.json_lines import print_json
 from tailrace.cli.on_alert import AlertCommand
 from tailrace.cli.text import note, say
 from tailrace.client import Client, Job, Result
+from tailrace.client.campaign import RecipeJob
 from tailrace.client.streams import merged, with_gaps
 from tailrace.dashboard.figures import latest_jobs
 from tailrace.dashboard.plots import summary
 from tailrace.errors import ClusterError, ResultsMissed
+from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.status import JobStatus
 
 POLL_S = 0.25
@@ -21,6 +23,8 @@ def print_results(
     client: Client, name: str, analyses: list[str], start: int | None, as_json: bool, on_alert: str | None
 ) -> None:
     (status, was_there), job = _await_job(client, name), client.job(name)
+    if isinstance(job, RecipeJob):
+        job.latest()  # A recipe has no analyses until it has had a run.
     if unknown := set(analyses) - set(job.analyses):
         raise ValueError(f"job {name!r} has no analysis {min(unknown)!r}; it has {_listed(job.analyses)}")
     reading = sorted(set(analyses or job.analyses))
@@ -28,8 +32,8 @@ def print_results(
         note(f"Job {name!r} is already {status.state}. These are its retained results.")
     else:
         note(f"Waiting for results of {_listed(reading)}")
-    history = {each.name: each.committed for each in status.analyses} if was_there and start is None else {}
-    command = AlertCommand(on_alert, {each: history.get(each, 0) for each in reading}) if on_alert else None
+    history = _published(job, status) if was_there and start is None else {}
+    command = AlertCommand(on_alert, reading, history) if on_alert else None
     for analysis, result in merged({each: with_gaps(job.results(each, start=start)) for each in reading}):
         if isinstance(result, ResultsMissed):
             note(f"{analysis}: steps {result.steps[0]} to {result.steps[-1]} are no longer retained")
@@ -49,6 +53,14 @@ def print_results(
 def fail_if_aborted(job: Job) -> None:
     if job.aborted:
         raise ClusterError(f"the results of job {job.name!r} stop short, because its run was aborted")
+
+
+def _published(job: Job, status: JobStatus) -> dict[tuple[str, str], int]:
+    """By run and analysis: the step before which the results were there when the status was taken."""
+    runs = [each.run for each in job.runs()] if isinstance(job, RecipeJob) else []
+    earlier = runs[: runs.index(status.run)] if status.run in runs else []
+    ends = {(run, analysis): FOREVER for run in earlier for analysis in job.analyses}
+    return ends | {(status.run, each.name): each.committed for each in status.analyses}
 
 
 def _line(analysis: str, result: Result) -> str:

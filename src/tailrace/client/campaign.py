@@ -3,7 +3,9 @@
 import os
 import time
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from pathlib import Path
+from threading import Event
 from typing import TYPE_CHECKING, Any
 
 from msgspec.structs import replace
@@ -145,6 +147,24 @@ class RecipeJob(Job):
             return JobRefused(f"job {self.name!r} is refused for run {attempt.run}: {attempt.error}")
         return ClusterError(f"the cluster no longer retains run {attempt.run} of job {self.name!r}")
 
+    def late_refusal(self, attempt: Attempt) -> ClusterError | None:
+        """A job that fails to load is dropped after it has been listed, and its attempt then says why."""
+        failed = (each for each in self.campaign().attempts if each.run == attempt.run and each.error)
+        return next(map(self.refusal, failed), None)
+
+    def checkpoints(self, of_run: Job, stopped: Event) -> Iterator[int | None]:
+        """Yields None at once, and then a checkpoint's step whenever the job's states have passed it."""
+        yield None
+        passed, due = -1, None
+        while not stopped.wait(POLL_S):
+            with suppress(ClusterError):
+                latest, settled = loops.call(saving.progress(self._directory, of_run.id))
+                if due is None and latest is not None and latest > passed:
+                    due = latest
+                if due is not None and due < settled:
+                    passed, due = latest if latest is not None and latest < settled else due, None
+                    yield passed
+
     def next_attempt(
         self, after: Attempt | None, timeout_s: float | None, wait: bool = True
     ) -> Attempt | None:
@@ -221,11 +241,10 @@ class RecipeResults(Results):
         assert self._current
         try:
             return next(self._current, None)
-        except ClusterError:  # A job that fails to load is dropped, and its campaign then has the reason.
-            for attempt in self._recipe.campaign().attempts:
-                if self._attempt and attempt.run == self._attempt.run and attempt.error:
-                    self._current = None
-                    raise self._recipe.refusal(attempt) from None
+        except ClusterError:
+            if refusal := self._attempt and self._recipe.late_refusal(self._attempt):
+                self._current = None
+                raise refusal from None
             raise
 
     def _open_next(self, wait: bool) -> bool:

@@ -17,6 +17,7 @@ from tailrace.protocol import snapshots
 from tailrace.protocol.errands import Pin, Pinned, Write, Written
 from tailrace.protocol.jobs import JobSpec
 from tailrace.protocol.machine import TICK_S
+from tailrace.protocol.messages import Probe, Vitals
 from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, History, Snapshot
 
 LOCK = "states.lock"
@@ -49,6 +50,23 @@ async def save(directory: Directory, campaign: int, name: str, path: Path) -> No
             finally:
                 await asyncio.to_thread(_remove_unnamed_folders, path)
             await asyncio.sleep(2 * TICK_S)
+
+
+async def progress(directory: Directory, job_id: int) -> tuple[int | None, int]:
+    """The run's latest checkpoint, and the step before which the job's states have taken in every step."""
+    placement = directory.placement
+    try:
+        vitals, _ = await directory.caller.ask(placement.members[placement.root].address, Probe(), Vitals)
+    except ClusterError:
+        await directory.describe_once()
+        raise
+    if vitals.version != placement.version:
+        await directory.describe_once()
+    ledger = vitals.ledger
+    lanes = [lane for job in placement.jobs if job.id == job_id for lane in job.lanes if lane.past]
+    tracks = [track for lane in lanes if (track := ledger.tracks.get(lane.id)) and not track.suspended]
+    open_steps = [step for track in tracks for step in track.uncommitted()]
+    return vitals.checkpoint, min([ledger.notice.reached, ledger.notice.decided, *open_steps])
 
 
 async def _try_to_save(directory: Directory, campaign: int, path: Path) -> None:

@@ -136,7 +136,7 @@ class Board:
         listed = {
             job.id: job
             for job in status.jobs
-            if job.state in ("starting", "running") or not status.run or job.run == status.run.id
+            if job.state not in ("finished", "cancelled") or not status.run or job.run == status.run.id
         }
         for gone in self._jobs.keys() - listed.keys():
             for panel in self._jobs.pop(gone).panels:

@@ -48,7 +48,7 @@ def tables(status: Status) -> dict[str, list[Row]]:
         Row(
             {"job_name": job.name},
             [
-                Figure("state", "state", "Starting, running, finished or cancelled.", job.state),
+                Figure("state", "state", "Such as waiting, running or finished.", job.state),
                 Figure("contract_bytes", "contract", "Read by the job on one step.", job.contract_bytes),
                 Figure("contract_ratio", "share", "The contract's share of all arrays.", job.contract_share),
                 Figure("priority", "priority", "A job is never held back by a lower one.", job.priority),

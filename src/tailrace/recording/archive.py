@@ -21,7 +21,6 @@ from numpy.typing import NDArray
 
 from tailrace.client import Result
 from tailrace.client.columns import ROW_LABELS, Axes, Axis, ValueField, fields_of, row_labels
-from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.labels import Labels
 from tailrace.recording import manifest
 from tailrace.recording.manifest import ROW, SUPERSEDED, RecordedRun
@@ -71,10 +70,8 @@ class Archive:
 
     def supersede(self, runs: Sequence[RecordedRun]) -> None:
         """Flags each row that a later run has gone back over."""
-        limits, limit = {}, FOREVER
-        for run in reversed(runs):
-            limits[run.id], limit = limit, min(limit, run.first_step)
-        flags = self._read("step") >= np.array([limits[run] for run in self._read("run")], np.int64)
+        limits = manifest.surviving(runs)
+        flags = self._read("step") >= np.array([limits.get(run, 0) for run in self._read("run")], np.int64)
         if (flags != self._read(SUPERSEDED)).any():
             self._arrays[SUPERSEDED][: self.rows] = flags
 

@@ -1,10 +1,14 @@
 """A recording's directory: `recording.json`, and a Zarr store for each analysis."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from urllib.parse import quote, unquote
 
 import msgspec
 from msgspec import Struct
+
+from tailrace.protocol import snapshots
+from tailrace.protocol.snapshots import Leg
 
 FORMAT = 1
 FILE_NAME = "recording.json"
@@ -18,6 +22,8 @@ class RecordedRun(Struct, frozen=True):
     id: str
     first_step: int
     """The run supersedes the results of all earlier runs from this step on."""
+    follows: str = ""
+    """The run that it restarted from, if that is known. Any runs in between are superseded whole."""
 
 
 class Manifest(Struct, frozen=True):
@@ -28,10 +34,22 @@ class Manifest(Struct, frozen=True):
     """The name of the job that was last submitted for this directory."""
     recipe: str = ""
     """A digest of that job's source file."""
+    job_id: int = 0
 
 
 class _Version(Struct):
     format: int
+
+
+def surviving(runs: Sequence[RecordedRun]) -> dict[str, int]:
+    """For each run in the history of the latest: the step from which a later run supersedes it."""
+    ids = ["", *(run.id for run in runs)]
+    return snapshots.surviving(
+        [
+            Leg(run.id, run.first_step, run.first_step, run.follows if run.follows in ids[1:] else before)
+            for before, run in zip(ids, runs, strict=False)
+        ]
+    )
 
 
 def read(directory: Path) -> Manifest:

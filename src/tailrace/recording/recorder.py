@@ -50,13 +50,14 @@ class Recorder:
         self.manifest = replace(self.manifest, **changes)
         manifest.write(self._directory, self.manifest)
 
-    def record(self, job: Job, first_step: int = 0) -> None:
+    def record(self, job: Job, first_step: int = 0, follows: str = "") -> None:
         """Appends what is not yet recorded of the job's run, and returns once the job's results end.
 
         `first_step` is the number of the run's first put. Earlier runs are superseded from that step on.
+        `follows` is the run that it restarted from, by default the latest that is recorded.
         """
         if all(run.id != job.run for run in self.manifest.runs):
-            self.note(runs=[*self.manifest.runs, RecordedRun(job.run, first_step)])
+            self.note(runs=[*self.manifest.runs, RecordedRun(job.run, first_step, follows)])
         if self.manifest.runs[-1].id != job.run:
             return
         paths = {name: manifest.store_path(self._directory, name) for name in job.analyses}
