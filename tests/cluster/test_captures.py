@@ -1,5 +1,7 @@
 """Captures and peeks on real processes."""
 
+import os
+import signal
 import subprocess
 import sys
 import threading
@@ -83,6 +85,7 @@ def test_a_capture_larger_than_a_worker_outlives_one_and_its_quota_says_what_it_
                 client.submit(capturing(x, after=80))
             job = client.submit(capturing(x, before=1, after=20))
             ranks.put(43)
+            assert all(worker.memory_bytes < limit_bytes for worker in client.status().workers)
         first, second = handles(job)
         assert second.dropped == [first.step]
         assert "quota" in published(job)["event"][22].reason
@@ -96,6 +99,20 @@ def test_a_capture_larger_than_a_worker_outlives_one_and_its_quota_says_what_it_
             np.array_equal(got, Steps()[step]) for got, step in zip(values, range(21, 43), strict=True)
         )
         np.testing.assert_array_equal(job.captures()["event"][0].read(), values)
+
+
+def test_the_steps_before_an_event_outlive_a_worker_and_are_read_past_a_paused_one():
+    phi = field(8, spikes=[5])
+    with tailrace.LocalCluster(3) as cluster, tailrace.Client(cluster.address) as client:
+        with run(cluster, {"phi": phi}, SPLITS) as ranks:
+            job = client.submit(capturing(client.array("phi"), before=4, after=1))
+            ranks.put(4)
+            next(job.results("event", start=3, timeout=60))
+            cluster.workers[1].kill()
+            ranks.put(4)
+        (capture,) = handles(job)
+        os.kill(cluster.workers[0].pids[0], signal.SIGSTOP)
+        np.testing.assert_array_equal(capture.read(), phi[1:7])
 
 
 @contextmanager

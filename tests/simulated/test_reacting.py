@@ -1,6 +1,7 @@
 """Steering, captures and peeks under seeded faults."""
 
 import random
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -10,13 +11,13 @@ import tailrace
 from tailrace.client.captures import place
 from tailrace.graph import compile_job, source
 from tailrace.graph.borrowing import borrow
-from tailrace.protocol import arrays, steering
+from tailrace.protocol import arrays, memory, steering
 from tailrace.protocol import messages as m
 from tailrace.protocol.machine import SCHEDULER, TICK_S
 from tailrace.protocol.placement import PEEK_PRIORITY
 from tailrace.scheduler.peeks import HOLD_TICKS
 from tests.simulated import users
-from tests.simulated.scenario import Cluster, Faults
+from tests.simulated.scenario import MACHINE_BYTES, Cluster, Faults
 from tests.simulated.users import Simulation, Submitter
 from tests.simulated.world import World
 
@@ -172,6 +173,25 @@ def test_a_peek_that_nobody_holds_leaves_nothing_behind_whatever_fails_meanwhile
         assert store.feeders.keys() <= {JOB}
     run.flow(3)
     assert all(got.value == users.total(SIZE, got.step) for got in run.results)
+
+
+def test_a_stopped_jobs_captures_give_way_only_to_a_job_that_needs_their_room():
+    def captured():
+        return {step for step, _ in frames_held(run)}
+
+    with mock.patch.object(memory, "DATA_SHARE", 4000 / MACHINE_BYTES):
+        run = Run(3, {"event": tailrace.capture(X, when=X.time > 1, after=19)})
+        run.flow(30)
+        run.ask("canceller", users.Canceller(run.world, JOB, None))
+        run.ask("small", Submitter(run.world, 200, compile_job("", {"sum": X.sum(axis=1)}, None)))
+        large = compile_job("", {"event": tailrace.capture(X, when=X.time < 0, after=19)}, None)
+        peeker = run.world.start("peeker", Submitter(run.world, 300, large, PEEK_PRIORITY)).machine
+        run.world.run(2)
+        assert "memory limit" in peeker.refusal
+        assert captured() == set(range(3, 23))
+        run.ask("large", Submitter(run.world, 400, large))
+        run.world.run(2)
+        assert captured().isdisjoint(range(3, 23))
 
 
 def running_sums():

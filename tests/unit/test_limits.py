@@ -10,11 +10,11 @@ import psutil
 import pytest
 
 from tailrace.net import hosts, loops
+from tailrace.net.limits import ceilings
 from tailrace.net.progress import IDLE, MOST_DEMOTION, Progress
 from tailrace.protocol.placement import Member
 from tailrace.scheduler.placing import with_limits
 from tailrace.worker.executors import Executor
-from tailrace.worker.limits import ceilings
 from tailrace.worker.precedence import HUNG_S, Claim, demotions
 from tests.system import eventually
 

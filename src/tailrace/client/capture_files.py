@@ -6,6 +6,7 @@ import threading
 import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from math import prod
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,7 @@ from tailrace.protocol.jobs import Part
 from tailrace.protocol.machine import Payload
 
 FORMAT = 1
+CHUNK_BYTES = 8 << 20
 
 
 @contextmanager
@@ -50,6 +52,15 @@ def writing(path: Path, frames: Frames, event_step: int, steps: Sequence[int]) -
         shutil.rmtree(folder)
 
 
+def _chunk_shape(frames: Frames) -> list[int]:
+    """A rank's block, halved until it is small. A chunk that several blocks share is rewritten for each."""
+    shape = list(frames.cell)
+    while prod(shape) * np.dtype(frames.dtype).itemsize > CHUNK_BYTES:
+        longest = shape.index(max(shape))
+        shape[longest] -= shape[longest] // 2
+    return shape
+
+
 def _lay_out(path: Path, frames: Frames, event_step: int, steps: Sequence[int]) -> None:
     """Writes everything but the values and the times. Turbulence hardly compresses, so nothing tries to."""
     axes, shape = Axes(), (len(steps), *frames.shape)
@@ -62,7 +73,7 @@ def _lay_out(path: Path, frames: Frames, event_step: int, steps: Sequence[int]) 
         coords,
         {"tailrace_capture_format": FORMAT, "event_step": event_step},
     )
-    encoding = {"value": {"chunks": (1, *frames.cell), "compressors": None}}
+    encoding = {"value": {"chunks": (1, *_chunk_shape(frames)), "compressors": None}}
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "Consolidated metadata is currently not part")
         dataset.to_zarr(path, zarr_format=3, encoding=encoding, compute=False, safe_chunks=False)

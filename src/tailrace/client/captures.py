@@ -8,9 +8,9 @@ from pathlib import Path
 from typing import Any, Protocol, TypeAlias
 
 import numpy as np
-import psutil
 from numpy.typing import NDArray
 
+from tailrace.net import limits
 from tailrace.protocol import boxes
 from tailrace.protocol.captures import Event, Frames, Shelf
 from tailrace.protocol.jobs import Part
@@ -117,9 +117,9 @@ def place(
 
 
 def require_memory(size_bytes: int, what: str, way_out: str) -> None:
-    if size_bytes > (free_bytes := psutil.virtual_memory().available):
+    if size_bytes > (free_bytes := limits.free_bytes()):
         raise MemoryError(
-            f"{what} takes {size_bytes / 1e6:,.0f} MB, and this machine has {free_bytes / 1e6:,.0f} MB of "
+            f"{what} takes {size_bytes / 1e6:,.0f} MB, and this process has {free_bytes / 1e6:,.0f} MB of "
             f"memory free: {way_out}"
         )
 

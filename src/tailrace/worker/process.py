@@ -13,7 +13,7 @@ import psutil
 from msgspec.structs import replace
 
 from tailrace.errors import ClusterError
-from tailrace.net import contact, hosts, loops
+from tailrace.net import contact, hosts, limits, loops
 from tailrace.net.connection import Connection
 from tailrace.net.filling import Fillers
 from tailrace.net.locator import Locator
@@ -37,7 +37,7 @@ from tailrace.protocol.messages import (
 )
 from tailrace.protocol.placement import ONE_THREAD, Member
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.worker import executors, limits, precedence
+from tailrace.worker import executors, precedence
 from tailrace.worker.arena import Arena, fault_in
 from tailrace.worker.batches import Batches
 from tailrace.worker.executors import Executor

@@ -146,6 +146,7 @@ class Results:
     def _step_to_keep(self, lane: Lane) -> int:
         """Running jobs, and the one that stopped last, keep their latest result whatever its size."""
         stopped = [job for job in self._view.placement.jobs if job.state != "running"]
-        if any(each.id == lane.id for job in stopped[:-1] for each in job.lanes):
+        last = [job for job in stopped if not job.is_peek][-1:]
+        if any(each.id == lane.id for job in stopped if job not in last for each in job.lanes):
             return FOREVER
         return self._committed(lane) - 1

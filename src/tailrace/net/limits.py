@@ -1,4 +1,4 @@
-"""The limits that the machine, the batch system and `ulimit` set on a worker's memory."""
+"""The limits that the machine, the batch system and `ulimit` set on a process's memory."""
 
 import resource
 import secrets
@@ -44,6 +44,14 @@ def ceilings(
         found[f"ulimit -v {secrets.token_hex(4)}"] = int(ADDRESS_SHARE * address_bytes)
     machine_bytes = psutil.virtual_memory().total
     return {name: size_bytes for name, size_bytes in found.items() if size_bytes < machine_bytes}
+
+
+def free_bytes() -> int:
+    """About how much more memory this process can use."""
+    own_bytes: int = psutil.Process().memory_info().rss
+    return max(
+        0, min([psutil.virtual_memory().available, *(each - own_bytes for each in ceilings().values())])
+    )
 
 
 def arena_span_bytes(memory_bytes: int) -> int:
