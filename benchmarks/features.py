@@ -37,7 +37,7 @@ from tailrace.protocol.labels import Labels
 
 SHAPES = {"tiny": (20, 24, 18), "small": (130, 170, 90), "large": (280, 360, 200)}
 CUTS = ((0.3, 0.68), (0.45,), (0.52,))
-RANKS, PIECE = (16, 16, 16), (28, 28, 28)
+RANKS = (16, 16, 16)
 WARMUP_STEPS = 5
 EDGES = np.linspace(-4, 4, 41)
 SPACE = (1, 2, 3)
@@ -137,6 +137,7 @@ FEATURES = {
         batch=True,
     ),
     "fft2": on_last_step(lambda x, y: (abs(np.fft.fft2(x, axes=(1, 2))) ** 2).mean(axis=3)),
+    "fft3": on_last_step(lambda x, y: (abs(np.fft.fftn(x, axes=SPACE)) ** 2).mean(axis=(2, 3))),
     "projection": on_last_step(lambda x, y: (x @ np.vander(grid(x.shape[-1]) / 2, 32)).max(axis=SPACE)),
     "skewness": on_last_step(lambda x, y: (x**3).mean(axis=(2, 3)) / x.std(axis=(2, 3)) ** 3),
     "spread": on_last_step(lambda x, y: x.std(axis=1)),
@@ -212,9 +213,9 @@ def measure(cluster, client, feature, xs, ys):
     return submit_s, statistics.median(delays_s[WARMUP_STEPS:]), cpu_s, *numpy_s
 
 
-def compile_seconds(feature):
-    shape, places = [side * ranks for side, ranks in zip(PIECE, RANKS, strict=True)], np.ndindex(RANKS)
-    boxes = {rank: dense(np.multiply(place, PIECE).tolist(), PIECE) for rank, place in enumerate(places)}
+def compile_seconds(feature, piece=(28, 28, 28)):
+    shape, places = [side * ranks for side, ranks in zip(piece, RANKS, strict=True)], np.ndindex(RANKS)
+    boxes = {rank: dense(np.multiply(place, piece).tolist(), piece) for rank, place in enumerate(places)}
     labels = Labels(DIMS, {dim: tuple(grid(n).tolist()) for dim, n in zip(DIMS, shape, strict=True)})
     arrays = [source("run", Layout(name, tuple(shape), "float32", boxes, labels=labels)) for name in "xy"]
     if feature.needs_r:
@@ -233,10 +234,11 @@ def main():
     parser.add_argument("--steps", type=int, default=12, help="after the warm-up")
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--compile", action="store_true")
+    parser.add_argument("--side", type=int, default=28, help="of a rank's cube, for --compile; 228 is 47 MB")
     options = parser.parse_args()
     if options.compile:
         for name in options.features or FEATURES:
-            print(f"{name:18}{compile_seconds(FEATURES[name]):8.2f} s", flush=True)
+            print(f"{name:18}{compile_seconds(FEATURES[name], (options.side,) * 3):8.2f} s", flush=True)
         return
     rng = np.random.default_rng(0)
     with tailrace.LocalCluster(options.workers) as cluster, tailrace.Client(cluster.address) as client:

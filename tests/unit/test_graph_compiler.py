@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace import scan
+from tailrace.executor import program
 from tailrace.graph import Contract, VirtualArray, compile_job, fields, source
 from tailrace.protocol.arrays import Layout
 from tailrace.protocol.labels import Labels
@@ -343,3 +344,14 @@ def test_a_spec_says_where_a_published_slice_lies():
     picture = abs(sim["x"][:, 4:, 3, None, ::-2]).transpose(0, 3, 2, 1)
     assert sim.compile(picture).origin == ((2, 6, -1, -2), None, (0, 4, 9, 1))
     assert sim.compile(picture.max(axis=1)).origin == ()
+
+
+@pytest.mark.parametrize("transform", [np.fft.fftn, np.fft.rfftn, np.fft.irfftn])
+def test_a_transform_of_three_axes_cuts_its_pencils_both_ways(transform, monkeypatch):
+    monkeypatch.setattr(fields, "JOIN_BYTES", 1)
+    steps = np.random.default_rng(0).standard_normal((1, 16, 17, 18))
+    sim = Simulation({"x": steps}, splits=(4, 4, 4))
+    analysis = transform(sim["x"], axes=(1, 2, 3))
+    np.testing.assert_allclose(sim.values(analysis, seed=0), transform(steps, axes=(1, 2, 3)), atol=1e-10)
+    spec = sim.compile(analysis)
+    assert len(list(program.load(spec.program.pack(), spec.homes))) < 64 * 28

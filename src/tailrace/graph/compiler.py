@@ -179,7 +179,7 @@ def _records(tasks: list[Task], is_shared: bool) -> dict[int, list[Record]]:
                 targets[source].add(_home(task))
     records: dict[int, list[Record]] = defaultdict(list)
     for task in tasks:
-        others = tuple(targets.get(task, ()))
+        others = tuple(targets[task]) if task in targets else ()
         homes, others = (others, ()) if task.home == ANYWHERE else ((_home(task),), others)
         inputs = tuple([source.number for source in task.inputs])
         details = (outcomes.attempt, *task.details) if is_shared and task.kind == CALL else task.details
@@ -227,6 +227,9 @@ def _scratch(tasks: list[Task]) -> dict[int, int]:
     exchanges: dict[Task, int] = {}
     waiting: set[tuple[int, Task]] = set()
     for task in tasks:
+        if task.kind == CALL and len(task.inputs) == 1 and task.inputs[0].home == task.home:
+            exchanges[task] = exchanges[task.inputs[0]]
+            continue
         sources = [source for source in task.inputs if source.home != ANYWHERE]
         latest = exchanges[task] = max(
             [exchanges[source] + (source.home != task.home) for source in sources],

@@ -4,6 +4,7 @@ Dask's `array.query-planning` setting decides, when `dask.array` is first import
 graph of tasks or an expression that yields one. An analyst's function gets the kind that was configured.
 """
 
+import operator
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, NamedTuple, TypeAlias
@@ -40,6 +41,11 @@ if QUERY_PLANNING:
 
         def _layer(self) -> dict[Any, Any]:
             return dict(self.operands[0])
+
+
+class Slicing(NamedTuple):
+    source: Any
+    cut: tuple[slice, ...]
 
 
 class ChunkSize(NamedTuple):
@@ -112,14 +118,16 @@ def is_tuple(node: Task) -> bool:
     return isinstance(node, NestedContainer) and node.klass is tuple
 
 
-def nodes_of(collections: Iterable[Any]) -> dict[Any, GraphNode]:
+def nodes_of(collections: Iterable[Any]) -> dict[Any, GraphNode | Slicing]:
     """All the tasks behind some collections, by key.
 
     Passing an array to `delayed` copies its whole graph under new keys. Here the copies become aliases.
     """
-    nodes: dict[Any, GraphNode] = convert_legacy_graph(
-        {key: node for layer in _layers(collections).values() for key, node in layer.items()}
-    )
+    graph = {key: node for layer in _layers(collections).values() for key, node in layer.items()}
+    # Dask's conversion would try each slice as a key, which takes most of the time for `map_overlap`.
+    slicings = {key: Slicing(*node[1:]) for key, node in graph.items() if _is_slicing(node, graph)}
+    others = {key: node for key, node in graph.items() if key not in slicings}
+    nodes: dict[Any, GraphNode | Slicing] = {**convert_legacy_graph(others, graph), **slicings}
     for key, node in list(nodes.items()):
         original = key
         while isinstance(node, Task) and node.func is ProhibitReuse._identity:
@@ -128,6 +136,19 @@ def nodes_of(collections: Iterable[Any]) -> dict[Any, GraphNode]:
             nodes.setdefault(original, node)
             nodes[key] = Alias(key, original)
     return nodes
+
+
+def _is_slicing(node: Any, graph: Mapping[Any, Any]) -> bool:
+    """Whether the node is a tuple in Dask's older form that takes slices of another node."""
+    return (
+        type(node) is tuple
+        and len(node) == 3
+        and node[0] is operator.getitem
+        and type(node[1]) is type(node[2]) is tuple
+        and {*map(type, node[2])} == {slice}
+        and {*map(type, node[1])} <= {str, int}
+        and node[1] in graph
+    )
 
 
 def chunk_sizes(collections: Sequence[Any]) -> dict[str, ChunkSize]:

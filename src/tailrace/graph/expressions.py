@@ -41,6 +41,7 @@ CARRY_RATIO = 8
 """A lagged value is carried as state if it is this many times smaller than what a lease would keep."""
 LEAST_LEASE_BYTES = 512
 """About what it costs to lease a step, however little is read of it."""
+_ALL = slice(None)
 
 
 def cells(edges: Sequence[int]) -> list[range]:
@@ -59,6 +60,11 @@ def as_slice(indices: range, origin: int = 0) -> slice:
 @lru_cache(1 << 12)
 def _within(indices: range, positions: range) -> range:
     return indices[as_slice(positions)]
+
+
+@lru_cache(1 << 12)
+def _slice_of(inner: range, outer: range) -> slice:
+    return _ALL if inner == outer else as_slice(inner, outer.start)
 
 
 def with_axis(items: Sequence[T], axis: int, item: T) -> tuple[T, ...]:
@@ -163,11 +169,9 @@ class Field(ABC):
         return None if self.opaque else count(region) * self.dtype.itemsize
 
     def _part(self, graph: Graph, whole: Region, region: Region, lag: int) -> Task:
-        index = tuple(
-            slice(None) if inner == outer else as_slice(inner, outer.start)
-            for inner, outer in zip(region, whole, strict=True)
-        )
-        return graph.add(CALL, (kernels.pick, index), [self.chunk(graph, whole, lag)], self.nbytes(region))
+        source = graph.known.get((self, whole, lag)) or self.chunk(graph, whole, lag)
+        index = tuple(map(_slice_of, region, whole))
+        return graph.add(CALL, (kernels.pick, index), [source], self.nbytes(region))
 
     def published(self) -> "Field":
         """The same field, for chunks that go to the analyst as they are."""
@@ -278,6 +282,8 @@ class View(Expression):
 
     def ranges_of(self, region: Region) -> Region:
         """An axis of length 1 is broadcast, so the region has no say there."""
+        if self._is_whole:
+            return region
         ranges = list(self.ranges)
         for n, axis in self.varying:
             ranges[axis] = _within(ranges[axis], region[n])
@@ -301,6 +307,11 @@ class View(Expression):
             return True
         small = CARRY_RATIO * self.nbytes <= max(graph.read_bytes, LEAST_LEASE_BYTES)
         return small and lag > graph.leased_lag and not (self.field.opaque or self.field.keeps_own_past)
+
+    @cached_property
+    def _is_whole(self) -> bool:
+        """Whether its indices are the field's own."""
+        return self.plain and all(axis == range(len(axis)) and len(axis) > 1 for axis in self.ranges)
 
     @cached_property
     def plain(self) -> bool:

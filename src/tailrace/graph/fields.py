@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import cache, partial
 from itertools import accumulate, product
-from math import ceil, prod
+from math import ceil, isqrt, prod
 from operator import call
 from typing import Any
 
@@ -313,10 +313,11 @@ def _spread(argument: Expression, axes: Sequence[int], later: Sequence[int]) -> 
     widths = {n: widest(axis) for n, axis in enumerate(edges) if n not in axes}
     nbytes = prod(widths.values()) * prod(argument.shape[n] for n in axes) * argument.dtype.itemsize
     parts = min(prod(len(edges[n]) - 1 for n in axes), ceil(nbytes / JOIN_BYTES))
-    if widths:
-        across = max(widths, key=lambda n: (n not in later and widths[n] >= parts, widths[n]))
-        cuts = {
-            cell.start + len(cell) * n // parts for cell in cells(edges[across]) for n in range(parts + 1)
-        }
-        edges[across] = tuple(sorted(cuts))
+    across = sorted(widths, key=lambda n: (n not in later and widths[n] >= parts, widths[n]), reverse=True)
+    # The later joins take a task for each pair of cells, which are fewest if their axes are cut alike.
+    root = max(n for n in range(1, isqrt(parts) + 1) if parts % n == 0)
+    counts = [parts // root, root] if len(across) > 1 and set(across[:2]) <= set(later) else [parts]
+    for axis, cuts in zip(across, counts, strict=False):
+        starts = {cell.start + len(cell) * n // cuts for cell in cells(edges[axis]) for n in range(cuts + 1)}
+        edges[axis] = tuple(sorted(starts))
     return edges

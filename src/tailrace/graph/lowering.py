@@ -1,6 +1,7 @@
 """The tasks that compute a region of an expression."""
 
 from collections.abc import Callable, Sequence
+from functools import lru_cache
 from itertools import accumulate, pairwise, product
 from typing import Any
 
@@ -51,10 +52,19 @@ def gather(
     graph: Graph, x: Expression, region: Region, lag: int, home: int | None = None, turn: int = 0
 ) -> Task:
     """One array for an ascending region that may span several cells."""
-    axes = [*map(cut, x.edges, region)]
+    axes = [*map(_cut, x.edges, region)]
     chunks = [compute(graph, x, part, lag) for part in product(*axes)]
     if len(chunks) == 1:
         return chunks[0]
-    places = [[slice(*ends) for ends in pairwise(accumulate(map(len, axis), initial=0))] for axis in axes]
-    details = (kernels.join, tuple(map(len, region)), [*product(*places)])
+    places = _places(tuple([tuple(map(len, axis)) for axis in axes]))
+    details = (kernels.join, tuple(map(len, region)), places)
     return graph.add(CALL, details, chunks, count(region) * x.dtype.itemsize, home, turn)
+
+
+_cut = lru_cache(1 << 12)(cut)
+
+
+@lru_cache(1 << 8)
+def _places(lengths: tuple[tuple[int, ...], ...]) -> kernels.Places:
+    axes = [[slice(*ends) for ends in pairwise(accumulate(axis, initial=0))] for axis in lengths]
+    return kernels.Places(product(*axes))

@@ -60,6 +60,11 @@ class Task:
         return self.home if self.pinned else None
 
     def follow_inputs(self) -> None:
+        if len(self.inputs) == 1:  # Most tasks have one, so this is worth a shortcut.
+            (source,) = self.inputs
+            if source.home is not None and source.home != ANYWHERE:
+                self.home, self.pull = source.home, max(1e-9, min(source.pull, self.nbytes or source.pull))
+            return
         pulls: dict[int, float] = {}
         for task in self.inputs:
             if task.home is not None and task.home != ANYWHERE:
@@ -106,6 +111,8 @@ class Graph:
         self.tasks: list[Task] = []
         self.slots: list[Slot] = []
         self.known: dict[Hashable, Task] = {}
+        self.traced: dict[Hashable, dict[Hashable, Task]] = defaultdict(dict)
+        """For each trace and lag: the tasks by Dask's keys."""
         self.substitutes: dict[Any, Any] = {}
         """For a field: another with the same values, which is computed in its place."""
         self.calls: dict[Hashable, Callable[..., Task]] = {}
@@ -206,7 +213,12 @@ class Graph:
             ranks = 1 << task.home
             for source in task.inputs:
                 ranks |= behind[source.number]
-            if ranks & everyone == everyone and not task.pinned and task.merges_peers():
+            if (
+                len(task.inputs) > 1
+                and ranks & everyone == everyone
+                and not task.pinned
+                and task.merges_peers()
+            ):
                 nbytes = sum(source.nbytes or 0 for source in task.inputs)
                 if nbytes <= room:
                     task.pin(KEEPER)

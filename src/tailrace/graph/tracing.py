@@ -106,6 +106,8 @@ class _Call(NamedTuple):
     foreign: bool
     """Whether it runs code that could change its arguments, and so must get copies."""
     hint: Hinted | None = None
+    cut: tuple[slice, ...] | None = None
+    """The index, if all that the call does is to slice its one input."""
 
     @property
     def evaluate(self) -> Callable[..., Any]:
@@ -137,23 +139,22 @@ class Trace:
         """The task for one chunk of one collection. Chains can be long, so this does not recurse."""
         collection = self.collections[number]
         wanted = collection.key if isinstance(collection, Delayed) else (collection.name, *position)
-        known = graph.known
-        stack = [wanted]
+        known = graph.traced[self, lag]
+        stack: list[tuple[Hashable, _Call | _StandIn | None]] = [(wanted, None)]
         while stack:
-            key = stack.pop()
-            if (self, key, lag) in known:
+            key, call = stack.pop()
+            if key in known:
                 continue
-            call = self._call(key)
+            call = call or self._call(key)
             if isinstance(call, _StandIn):
-                known[self, key, lag] = compute(graph, call.expression, call.region, lag)
-            elif missing := [source for source in call.sources if (self, source, lag) not in known]:
-                stack += [key, *reversed(missing)]
+                known[key] = compute(graph, call.expression, call.region, lag)
+            elif missing := [(source, None) for source in call.sources if source not in known]:
+                stack += [(key, call), *reversed(missing)]
             elif call.formula[0] == INPUT:
-                known[self, key, lag] = known[self, call.sources[0], lag]
+                known[key] = known[call.sources[0]]
             else:
-                inputs = [known[self, source, lag] for source in call.sources]
-                known[self, key, lag] = self._add(graph, key, call, inputs)
-        return known[self, wanted, lag]
+                known[key] = self._add(graph, key, call, [known[source] for source in call.sources])
+        return known[wanted]
 
     def _call(self, key: Hashable) -> _Call | _StandIn:
         """A slice of a constant becomes a constant, so that a worker is sent only the parts it uses."""
@@ -163,7 +164,7 @@ class Trace:
                 "several chunks: join the chunks first, as in x.map(lambda a: f(a.rechunk(-1)))"
             )
         call = self._calls[key]
-        if isinstance(call, _Call) and _slices(call):
+        if isinstance(call, _Call) and call.cut:
             whole = self._call(call.sources[0])
             while isinstance(whole, _Call) and whole.formula[0] == INPUT:
                 whole = self._call(whole.sources[0])
@@ -189,7 +190,7 @@ class Trace:
     def _nbytes(self, key: Hashable, call: _Call) -> int | None:
         """An estimate. Halos and the first stage of a reduction are far smaller than their layers say."""
         size = self._size_of(key)
-        if (index := _slices(call)) and (source := self._size_of(call.sources[0])):
+        if (index := call.cut) and (source := self._size_of(call.sources[0])):
             return prod(map(len, map(operator.getitem, map(range, source[0]), index))) * source[1]
         if call.formula[0] == APPLY and len(call.sources) == 1:
             _, function, _, keywords = call.formula
@@ -199,11 +200,10 @@ class Trace:
         return size and prod(size[0]) * size[1]
 
 
-def _slices(call: _Call) -> tuple[slice, ...] | None:
-    """The index, if all that the call does is to slice its one input."""
-    if call.formula[0] != APPLY or len(call.sources) != 1 or call.foreign:
+def _cut_of(formula: Formula) -> tuple[slice, ...] | None:
+    if formula[0] != APPLY:
         return None
-    _, function, args, _ = call.formula
+    _, function, args, _ = formula
     if getattr(function, "__name__", "") != "getitem" or [arg[0] for arg in args] != [INPUT, LITERAL]:
         return None
     index = args[1][1]
@@ -220,13 +220,20 @@ class _Reader:
     def __init__(self) -> None:
         self._seen: dict[int, tuple[Any, bool]] = {}
 
-    def read(self, node: GraphNode) -> _Call | _StandIn:
+    def read(self, node: GraphNode | dask_adapter.Slicing) -> _Call | _StandIn:
         if isinstance(node, DaskTask) and isinstance(node.func, _StandIn):
             return node.func
+        if isinstance(node, dask_adapter.Slicing):
+            source, index = node
+            return _Call(
+                (APPLY, operator.getitem, [(INPUT, 0), (LITERAL, index)], {}), [source], False, None, index
+            )
         self._sources: dict[Hashable, int] = {}
         self._foreign = False
         hint = node.func if isinstance(node, DaskTask) and isinstance(node.func, Hinted) else None
-        return _Call(self._formula(node), list(self._sources), self._foreign, hint)
+        formula = self._formula(node)
+        cut = None if self._foreign else _cut_of(formula)
+        return _Call(formula, list(self._sources), self._foreign, hint, cut)
 
     def _formula(self, node: Any) -> Formula:
         if type(node) in _PLAIN:
