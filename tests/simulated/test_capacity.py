@@ -30,6 +30,8 @@ class Measured(story.Story):
         super().__init__(WORKERS)
         self.links, self.cores, self.senders = {}, {}, {}
         """Bytes a second, where they are not ordinary. Senders are by rank."""
+        self.costs = {}
+        """By rank: the extra seconds that its tasks take."""
         self.first_epoch = self.scheduler.epochs
         keep_measuring(self.world, self.cluster.live_workers, self._measure)
 
@@ -37,7 +39,9 @@ class Measured(story.Story):
         size_bytes, link = PIECE_BYTES * len(view.ranks), self.links.get(name, ORDINARY)
         slowest = min(view.ranks, key=lambda rank: self.senders.get(rank, inf), default=0)
         transfer_s = max(size_bytes / link, PIECE_BYTES / self.senders.get(slowest, inf))
-        tasks_s = size_bytes / self.cores.get(name, 2 * ORDINARY)
+        tasks_s = size_bytes / self.cores.get(name, 2 * ORDINARY) + sum(
+            self.costs.get(r, 0) for r in view.ranks
+        )
         speed = view.placement.speeds[view.me]
         return Effort(view.me, speed, size_bytes, PERIOD_S, transfer_s, link, tasks_s, slowest)
 
@@ -86,6 +90,13 @@ def test_a_worker_that_is_slow_only_under_load_is_tried_ever_more_rarely(run, mo
         run.links["worker1"] = ORDINARY / 4 if run.ranks_of("worker1") > 2 else ORDINARY
         run.world.run(1)
     assert run.moves == 5  # It rests for 5 s, then for 15 s, and then for longer than the test.
+
+
+def test_a_costly_rank_is_not_passed_round_the_workers(run):
+    run.costs[0] = PERIOD_S
+    run.world.run(40)
+    assert run.moves <= 3
+    assert run.scheduler.placement.speeds == [1] * WORKERS
 
 
 def test_a_skip_names_the_links_if_all_are_too_slow(run):

@@ -7,7 +7,6 @@ so an executor runs its tasks in a thread that it can replace: a new one starts 
 import mmap
 import os
 import threading
-import time
 import weakref
 from collections import deque
 from contextlib import suppress
@@ -29,6 +28,13 @@ _DEMOTION, _PROMOTIONS = range(8, 10)
 _SIZE_BYTES = 10 * 8
 
 
+def _scheduled_ns() -> int:
+    """For how long this thread has had a core or waited for one. It stays 0 if the kernel keeps no count."""
+    with suppress(OSError), open("/proc/thread-self/schedstat", "rb", buffering=0) as counts:
+        return sum(map(int, counts.read(64).split()[:2]))
+    return 0
+
+
 class Progress:
     def __init__(self, fd: int | None = None) -> None:
         """Without `fd`, makes the words."""
@@ -37,7 +43,7 @@ class Progress:
         os.ftruncate(self.fd, _SIZE_BYTES)
         self._words = memoryview(mmap.mmap(self.fd, _SIZE_BYTES)).cast("q")
         self._recent: deque[int] = deque(maxlen=COSTED_STEPS)
-        self._promotions = self._busy_ns = self._marked_ns = 0
+        self._promotions = self._scheduled_ns = 0
         if fd is None:
             self.mark(LOADING)
 
@@ -45,7 +51,6 @@ class Progress:
 
     def mark(self, step: int) -> None:
         """Call it before each batch of tasks, and before a load or a rest."""
-        self._count_busy_time()
         self._words[_BATCHES] += 1
         if step != self._words[_STEP]:
             self._words[_STEP_CHANGES] += 1
@@ -53,8 +58,8 @@ class Progress:
 
     def charge(self, cpu_ns: int) -> None:
         """Takes note of a finished step's CPU time."""
-        self._count_busy_time()
-        self._words[_BUSY_NS] = self._busy_ns
+        before_ns, self._scheduled_ns = self._scheduled_ns, _scheduled_ns()
+        self._words[_BUSY_NS] += self._scheduled_ns - before_ns
         self._words[_FINISHED] += 1
         self._recent.append(cpu_ns)
         if len(self._recent) >= SETTLED_STEPS:
@@ -62,7 +67,7 @@ class Progress:
 
     def take_over(self) -> None:
         """Makes the calling thread, which must be new, the one that runs the tasks."""
-        self._promotions = self._words[_PROMOTIONS]
+        self._promotions, self._scheduled_ns = self._words[_PROMOTIONS], _scheduled_ns()
         self._words[_BASE_NICENESS] = os.getpriority(os.PRIO_PROCESS, 0)
         self._words[_THREAD] = threading.get_native_id()
         self._apply_demotion()
@@ -74,11 +79,6 @@ class Progress:
     def step_down(self) -> None:
         """The thread is about to end, and its number may soon be another's."""
         self._words[_THREAD] = 0
-
-    def _count_busy_time(self) -> None:
-        before_ns, self._marked_ns = self._marked_ns, time.monotonic_ns()
-        if self._words[_STEP] >= 0:
-            self._busy_ns += self._marked_ns - before_ns
 
     # The store's side.
 
@@ -94,7 +94,7 @@ class Progress:
         return self._words[_COST_NS] / 1e9
 
     def worked(self) -> tuple[float, int]:
-        """The seconds that its finished steps have taken, waits for a core included, and their number."""
+        """For how many seconds its finished steps have had a core or waited for one, and their number."""
         return self._words[_BUSY_NS] / 1e9, self._words[_FINISHED]
 
     def thread(self) -> int:

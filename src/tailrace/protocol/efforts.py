@@ -27,7 +27,7 @@ class Effort(Struct, frozen=True, array_like=True):
     link_bytes_per_s: float
     """What its link can carry, however slowly the ranks send. It is infinite until that matters."""
     tasks_s: float
-    """For how long the busiest executor of the highest priority runs a step's tasks, or waits for a core."""
+    """For how long the busiest executor of the highest priority has a core, or waits for one."""
     slowest_rank: int
 
     @property
@@ -47,6 +47,10 @@ class Effort(Struct, frozen=True, array_like=True):
     @property
     def capacity_bytes_per_s(self) -> float:
         return self.step_bytes / self.needed_s if self.needed_s else self.link_bytes_per_s
+
+    @property
+    def is_held_by_cores(self) -> bool:
+        return self.tasks_s >= self.link_s
 
     @property
     def is_full(self) -> bool:

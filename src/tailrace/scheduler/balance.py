@@ -7,7 +7,8 @@ send slowly lower nobody's capacity, and so are not moved.
 
 from msgspec.structs import replace
 
-from tailrace.protocol.efforts import FULL_SHARE, NOTICEABLE_S, Effort, Efforts
+from tailrace.protocol.efforts import FULL_SHARE, NAMED_WORKERS, NOTICEABLE_S, Effort, Efforts
+from tailrace.protocol.machine import TICK_S
 from tailrace.protocol.placement import Placement
 from tailrace.scheduler.catalogue import Catalogue
 
@@ -26,6 +27,10 @@ BOTTLENECK_SHARE = 0.95
 """Skips are put down to a worker that is busy for this share of the time between steps."""
 FIRST_REST_TICKS, REST_GROWTH, LONGEST_REST_TICKS = 200, 3, 18_000
 """A relieved worker keeps its smaller share for this long, and for longer after each relapse."""
+WATCHED_STEPS = 5
+FIRST_PAUSE_TICKS = 1200
+"""Ranks whose tasks cost more than others' fill any worker's cores. After a move that only passes them on,
+no ranks move because of cores for this long, and for longer each time."""
 LEAST_CREDITS = 2
 """A move may leave the others memory for only this many steps, if the cluster is skipping steps anyway."""
 
@@ -45,6 +50,12 @@ class Balance:
         """By the id of a worker that was relieved: the tick at which its rest ends, and its length."""
         self._tried: set[str] = set()
         """The workers whose speed has been raised since it was last lowered."""
+        self._crowded: set[str] = set()
+        """The workers that were last relieved because of their cores."""
+        self._watch_until = 0
+        """Until this tick, another worker whose cores are full is taken to have inherited the cause."""
+        self._pause = (0, 0)
+        """The tick until which no worker is relieved because of its cores, and the length of that pause."""
 
     def hear(self, efforts: Efforts, placement: Placement) -> str:
         """Takes in a tally's efforts. Returns the bottleneck in words, or nothing while all have headroom."""
@@ -82,6 +93,12 @@ class Balance:
             length = min(LONGEST_REST_TICKS, length * (REST_GROWTH if name in self._tried else 1))
             self._rests[name] = (ticks + length, length)
             self._tried.discard(name)
+        lowered = [e for e in self._efforts.slowest if self._speeds.get(e.worker, e.speed) < e.speed]
+        if 0 < len(lowered) < NAMED_WORKERS and any(each.is_held_by_cores for each in lowered):
+            self._crowded = {before.members[each.worker].id for each in lowered}
+            self._watch_until = ticks + max(
+                FIRST_REST_TICKS, round(WATCHED_STEPS * lowered[0].period_s / TICK_S)
+            )
         speeds, self._speeds, self._efforts = self._speeds, {}, Efforts()
         self._balanced_at, self._weighed = ticks, {}
         return _with_speeds(before, speeds)
@@ -92,7 +109,7 @@ class Balance:
             return ""
         name, most = placement.members[effort.worker].name, 2 * self._efforts.full > len(placement.members)
         if effort.tasks_s >= effort.transfer_s:
-            return "the workers' cores are too slow" if most else f"the cores of worker {name} are too slow"
+            return "the workers' cores are full" if most else f"the cores of worker {name} are full"
         if effort.link_s >= SLOWER * effort.transfer_s:
             return "the workers' links are too slow" if most else f"the link of worker {name} is too slow"
         machine = run.machines[effort.slowest_rank]
@@ -108,9 +125,21 @@ class Balance:
             if rested and speed >= min(1.0, FASTER * effort.speed):
                 speeds[effort.worker] = speed
         for effort in self._efforts.slowest:
-            if _needs_relief(effort, speed := max(LEAST_SPEED, self._efforts.speed_of(effort))):
+            speed = max(LEAST_SPEED, self._efforts.speed_of(effort))
+            if _needs_relief(effort, speed) and not self._has_costly_ranks(effort, placement, ticks):
                 speeds[effort.worker] = speed
         return speeds
+
+    def _has_costly_ranks(self, effort: Effort, placement: Placement, ticks: int) -> bool:
+        """Whether full cores have lately followed some ranks to another worker, so that moving is no use."""
+        if not effort.is_held_by_cores:
+            return False
+        ended_at, length = self._pause
+        if ticks < self._watch_until and placement.members[effort.worker].id not in self._crowded:
+            length = FIRST_PAUSE_TICKS if ticks - ended_at > length else REST_GROWTH * length
+            length = min(LONGEST_REST_TICKS, length)
+            self._pause, self._watch_until = (ticks + length, length), 0
+        return ticks < self._pause[0]
 
     def _affordable(self, placement: Placement, speeds: dict[int, float]) -> dict[int, float]:
         """The largest part of the changes that the other workers have memory for. None unless ranks move."""

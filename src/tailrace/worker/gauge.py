@@ -16,7 +16,8 @@ from tailrace.worker.intake import Intake
 from tailrace.worker.linktest import LinkTest
 from tailrace.worker.view import View
 
-WINDOW_S = 4.0
+WINDOW_S = 3.7
+"""The least. No usual period divides it, so all workers end their windows at the same step."""
 WINDOWS = 3
 OVERDUE = 1.3
 """Pieces that take this many times as long as they used to call for a test of the link."""
