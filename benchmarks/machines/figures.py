@@ -87,6 +87,13 @@ def use(directories: list[Path], began_at: float, ended_at: float) -> Iterator[s
             yield f"{role}, {measure}: {median:.4g} ({least:.4g} to {most:.4g} on {len(found)} machines)"
 
 
+def computing(directories: list[Path], began_at: float, ended_at: float) -> Iterator[str]:
+    """Add the stall to this for all the time that a bridge takes from a compute-bound rank."""
+    steps = [note for rank in notes.read(directories, "computing-*.notes") for note in rank]
+    if off_core_s := [note["off_core_s"] for note in steps if began_at < note["at"] <= ended_at]:
+        yield f"a computing rank is off its core, ms a step: {milliseconds(np.array(off_core_s))}"
+
+
 def recoveries(
     record: Record, faults: list, first_put_at: np.ndarray, last_put_at: np.ndarray
 ) -> Iterator[str]:
@@ -134,6 +141,7 @@ def main() -> None:
         *window(record, steps, last_put_at),
         *traffic(directories, *span, np.median(np.diff(first_put_at))),
         *use(directories, *span),
+        *computing(directories, *span),
     ]
     if options.faults:
         lines += recoveries(record, json.loads(options.faults.read_text()), first_put_at, last_put_at)
