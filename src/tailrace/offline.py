@@ -9,9 +9,10 @@ from numpy.typing import ArrayLike, NDArray
 
 from tailrace.client import Result
 from tailrace.client.captures import HeldFrames
-from tailrace.executor.runner import Runner
+from tailrace.executor.parcels import State
+from tailrace.executor.runner import Emitted, Runner
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
-from tailrace.protocol import tasks
+from tailrace.protocol import blobs, tasks
 from tailrace.protocol.arrays import Block, assemble
 from tailrace.protocol.jobs import AnalysisSpec, Part
 from tailrace.protocol.labels import Labels
@@ -144,6 +145,24 @@ def _times(given: Any, steps: int) -> NDArray[np.float64]:
     return times.astype(np.float64)
 
 
+def carry(step: int, home: int, state: State) -> list[tuple[tasks.Input, Payload]]:
+    """The messages, in order, that give a runner the state that a home starts from."""
+    return [*blobs.messages(state.blobs), (tasks.Carry(step, home, blobs=[*state.blobs]), state.parcel)]
+
+
+def saved_states(emitted: Emitted, before: dict[int, State]) -> dict[int, State]:
+    """By home: copies of the states in what a runner has emitted."""
+    incoming, states = blobs.Incoming(), {}
+    for message, payload in emitted:
+        if isinstance(message, blobs.Blob):
+            incoming.add(message, bytes(payload))
+        elif isinstance(message, tasks.Carried):
+            parts = incoming.claim(message.blobs, [before[message.home].blobs])
+            assert parts is not None
+            states[message.home] = State(bytes(payload), parts)
+    return states
+
+
 def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
     """Plays the store of a cluster that has one worker and one rank."""
     runner = Runner()
@@ -153,7 +172,7 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         raise ValueError(f"analysis {spec.name!r} cannot be loaded: {loaded.error}")
     for arrived, payload in recording.piece(spec, _STATIC_STEP):
         runner.receive(arrived, payload)
-    state: dict[int, bytes] = dict.fromkeys(spec.state_bytes, b"")
+    states = dict.fromkeys(spec.state_bytes, State(b"", {}))
     earlier: list[int] = []
     held = spec.frames and HeldFrames(spec.frames)
     for step in spec.steps.between(0, len(recording.times)):
@@ -163,14 +182,15 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         runner.receive(tasks.Stamped(step, time))
         for arrived, payload in recording.piece(spec, step):
             runner.receive(arrived, payload)
-        for home, payload in state.items():
-            runner.receive(tasks.Carry(step, home), payload)
+        for home, state in states.items():
+            for message, payload in carry(step, home, state):
+                runner.receive(message, payload)
         emitted = []
         while runner.next_step() is not None:
             emitted += runner.work()
         outcome, value = next((each, load) for each, load in emitted if isinstance(each, tasks.Outcome))
         if outcome.status != "failed":
-            state = {each.home: bytes(load) for each, load in emitted if isinstance(each, tasks.Carried)}
+            states = saved_states(emitted, states)
         published = pickle.loads(value) if value else None
         if held and outcome.status == "ok":
             framed = [(each, bytes(load)) for each, load in emitted if isinstance(each, tasks.Framed)]

@@ -14,6 +14,8 @@ import numpy as np
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from tailrace import offline
+from tailrace.executor.parcels import State
 from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job, source
 from tailrace.protocol import boxes, tasks
@@ -135,21 +137,24 @@ class Simulation:
 
 
 class _Run:
-    """`state` has each home's last committed payload, and `sent` every Value with its size."""
+    """`state` has each home's last committed state, and `sent` every Value with its size."""
 
     def __init__(self, spec, primaries, used, rng):
         self.spec, self.primaries, self.used, self.rng = spec, primaries, used, rng
         self.runners = {worker: Runner() for worker in sorted({primaries[home] for home in spec.homes})}
         self.queue, self.results, self.sent = [], [], []
         self.carried, self.outcomes = {}, {}
-        self.state = dict.fromkeys(spec.state_bytes, b"")
+        self.state = dict.fromkeys(spec.state_bytes, State(b"", {}))
         for worker, runner in self.runners.items():
             share = spec.program.share(home for home in spec.homes if primaries[home] == worker)
             runner.receive(tasks.Load(0, worker, primaries, STATIC_STEP), share.pack())
             assert runner.take() == [(tasks.Loaded(0), b"")]
 
     def post(self, worker, message, payload=b""):
-        self.queue += [(worker, message, payload)] * (2 if self.rng and self.rng.random() < 0.2 else 1)
+        self.post_together(worker, [(message, payload)])
+
+    def post_together(self, worker, messages):
+        self.queue += [(worker, messages)] * (2 if self.rng and self.rng.random() < 0.2 else 1)
 
     def tell_all(self, message):
         for worker in self.runners:
@@ -162,8 +167,8 @@ class _Run:
         for position, step in enumerate(self.used):
             self.tell_all(tasks.Begin(step, self.window(position)))
         for position, step in enumerate(self.used):
-            for home, payload in self.state.items():
-                self.post(self.primaries[home], tasks.Carry(step, home), payload)
+            for home, state in self.state.items():
+                self.post_together(self.primaries[home], offline.carry(step, home, state))
             while step not in self.outcomes:
                 self.turn()
             outcome, payload = self.outcomes[step]
@@ -181,17 +186,19 @@ class _Run:
             self.rng.shuffle(self.queue)
         count = self.rng.randint(1, 1 + len(self.queue) // 4) if self.rng else len(self.queue)
         delivered, self.queue = self.queue[:count], self.queue[count:]
-        for worker, message, payload in delivered:
-            self.runners[worker].receive(message, payload)
+        for worker, messages in delivered:
+            for message, payload in messages:
+                self.runners[worker].receive(message, payload)
         busy = [runner for runner in self.runners.values() if runner.next_step() is not None]
         assert delivered or busy, "the step is stuck"
         for runner in busy:
-            for message, payload in runner.work():
+            states = offline.saved_states(emitted := runner.work(), self.state)
+            for message, payload in emitted:
                 match message:
                     case tasks.Value():
                         self.sent.append((message, len(payload)))
                         self.post(message.worker, message, bytes(payload))
                     case tasks.Carried():
-                        self.carried[message.step, message.home] = bytes(payload)
+                        self.carried[message.step, message.home] = states[message.home]
                     case tasks.Outcome():
                         self.outcomes.setdefault(message.step, (message, payload))

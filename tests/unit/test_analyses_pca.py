@@ -203,7 +203,12 @@ def test_the_basis_stays_with_the_ranks_and_does_not_grow():
     for steps, width in (15, 100), (30, 100), (15, 200):
         sim = Simulation({"phi": field(steps, (200, width)).astype("f4")}, ([10, 100], 2))
         sim.values(incremental_pca(sim["phi"], 2, components=False, spare=2), workers=6)
-        sizes.append({home: len(payload) for home, payload in sim.last_run.state.items()})
+        sizes.append(
+            {
+                home: sum(map(len, [parcel, *blobs.values()]))
+                for home, (parcel, blobs) in sim.last_run.state.items()
+            }
+        )
         sent.append(max(size for _, size in sim.last_run.sent))
     assert sent[0] == sent[1] == sent[2] < 20_000
     assert sizes[0] == pytest.approx(sizes[1], abs=100)

@@ -8,10 +8,11 @@ import weakref
 from types import ModuleType
 
 import dask
+import dask.array as da
 import numpy as np
 import pytest
 
-from tailrace import incremental_pca, scan
+from tailrace import map_chunks, scan, without_copies
 from tailrace.executor import outcomes, parcels, pieces
 from tailrace.executor.runner import Runner
 from tailrace.protocol.jobs import KEEPER, Read
@@ -267,10 +268,18 @@ def test_a_parcel_is_used_again_only_if_its_arrays_are_still_in_their_places(upd
     np.testing.assert_equal(parcels.unpack(bytes(new)), update(first, second))
 
 
-def test_a_large_state_that_stays_with_its_executor_gives_the_same_modes_as_one_that_is_sent_back():
-    sim = Simulation({"x": np.random.default_rng(0).random((4, 20_000))}, (1,))
-    analysis = incremental_pca(sim["x"], 2, feature_axes=(1,))
-    spec, kept, saved, answers = sim.compile(analysis), Runner(), [], []
+def test_a_large_state_that_stays_with_its_executor_is_updated_in_its_parcel():
+    @without_copies
+    def add(total, step):
+        return np.add(total, step, out=total)
+
+    def update(total, step):
+        total = map_chunks(add, total, step, chunks=step.chunks, dtype=step.dtype)
+        return total, total.sum()
+
+    data = np.random.default_rng(0).random((4, 20_000))
+    sim, kept, saved, answers = Simulation({"x": data}, (1,)), Runner(), [], []
+    spec = sim.compile(scan(update, da.zeros_like, sim["x"]))
     kept.receive(Load(0, 0, [0, 0], STATIC_STEP), spec.program.pack())
     for step in range(4):
         parts, payload = sim.piece(spec.reads[0], step)
@@ -279,12 +288,38 @@ def test_a_large_state_that_stays_with_its_executor_gives_the_same_modes_as_one_
             kept.receive(message)
         while kept.next_step() is not None:
             for message, payload in kept.work():
-                if isinstance(message, Carried) and message.home == 0:
+                if isinstance(message, Carried):
                     saved.append(payload)
                 elif isinstance(message, Outcome) and message.status == "ok":
-                    answers.append(pickle.loads(payload).components)
-    assert len(saved) == 4
-    np.testing.assert_equal(answers, [value.components for value in sim.values(analysis)])
+                    answers.append(pickle.loads(payload))
+    assert saved[-1] is saved[-2]
+    np.testing.assert_allclose(answers, data.sum(axis=1).cumsum())
+
+
+def test_a_read_only_array_keeps_its_blob_wherever_it_moves_in_the_state():
+    first, second, changing = np.random.default_rng(0).random((3, 10_000))
+    first.flags.writeable = second.flags.writeable = False
+    packed = parcels.pack_state([first, changing, first[:]], parcels.State(b"", {}), step=3)
+    assert list(packed.blobs) == [(3, 0)] and len(packed.parcel) < 1.1 * changing.nbytes
+    stored = parcels.State(bytes(packed.parcel), {name: bytes(blob) for name, blob in packed.blobs.items()})
+    kept, own, _ = parcels.unpack(stored.parcel, stored.blobs.values())
+    assert own.flags.writeable and not kept.flags.writeable
+
+    parcel, blobs = parcels.pack_state([second, kept, kept[1:]], stored, step=4)
+    assert list(blobs) == [(4, 0), (3, 0), (4, 2)] and parcels.count_blobs(parcel) == 3
+    np.testing.assert_equal(parcels.unpack(parcel, blobs.values()), [second, first, first[1:]])
+
+
+@pytest.mark.parametrize("kind", ["window", "lag"])
+def test_a_carried_history_saves_each_large_value_once(kind):
+    data = np.random.default_rng(0).random((7, 16, 9000))
+    sim, means = Simulation({"x": data}, (1,)), data.mean(axis=1)
+    mean = sim["x"].mean(axis=1)
+    if kind == "window":
+        np.testing.assert_allclose(sim.values(mean.window(4))[-1], means[-4:])
+    else:
+        np.testing.assert_allclose(sim.values(mean.lag(4)), means[:-4])
+    assert sorted(step for state in sim.last_run.state.values() for step, _ in state.blobs) == [3, 4, 5, 6]
 
 
 class UnspeakableError(Exception):

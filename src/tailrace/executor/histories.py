@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.executor.parcels import APART_BYTES
 from tailrace.executor.program import ABSENT
 
 
@@ -19,6 +20,19 @@ class Past(NamedTuple):
     last: int
     values: tuple[Any, ...]
     """Of the accepted steps up to `last`, latest first. ABSENT stands for one that had no value."""
+
+
+def _is_large(value: Any) -> bool:
+    return type(value) is np.ndarray and value.nbytes >= APART_BYTES
+
+
+def _frozen(value: Any) -> Any:
+    """A large array as a read-only one, which is copied to a second worker once and not on each step."""
+    if not _is_large(value):
+        return value
+    frozen = value.view() if value.flags.forc else value.copy()
+    frozen.flags.writeable = False
+    return frozen
 
 
 def _earlier(stride: int, past: Past | None, steps: tuple[int, ...]) -> tuple[Any, ...]:
@@ -33,11 +47,12 @@ def _earlier(stride: int, past: Past | None, steps: tuple[int, ...]) -> tuple[An
 
 def look_back(lag: int, stride: int, past: Past | None, steps: tuple[int, ...]) -> Any:
     values = _earlier(stride, past, steps)
-    return values[lag - 1] if lag <= len(values) else ABSENT
+    value: Any = values[lag - 1] if lag <= len(values) else ABSENT
+    return value.copy("K") if _is_large(value) else value
 
 
 def remember(length: int, stride: int, past: Past | None, steps: tuple[int, ...], value: Any) -> Past:
-    return Past(steps[0], (value, *_earlier(stride, past, steps))[:length])
+    return Past(steps[0], (_frozen(value), *_earlier(stride, past, steps))[:length])
 
 
 class Stretch(NamedTuple):
@@ -46,20 +61,22 @@ class Stretch(NamedTuple):
     last: int
     length: int
     """How many steps have come without a gap, up to `last`."""
-    values: NDArray[Any]
-    """Of as many of those as the window holds, oldest first."""
+    values: NDArray[Any] | tuple[NDArray[Any], ...]
+    """Of as many of those as the window holds, oldest first. Large ones are kept apart."""
 
 
 def extend(n: int, stride: int, stretch: Stretch | None, steps: tuple[int, ...], value: Any) -> Stretch:
-    latest = np.asarray(value)[None]
+    latest = np.asarray(value)
+    newest = (_frozen(latest),) if _is_large(latest) else latest[None]
     if stretch is None or steps[0] != stretch.last + stride:
-        return Stretch(steps[0], 1, latest)
+        return Stretch(steps[0], 1, newest)
     kept = stretch.values[1:] if len(stretch.values) == n else stretch.values
-    return Stretch(steps[0], stretch.length + 1, np.concatenate([kept, latest]))
+    values = (*kept, *newest) if _is_large(latest) else np.concatenate([kept, newest])
+    return Stretch(steps[0], stretch.length + 1, values)
 
 
 def when_due(n: int, hop: int, stretch: Stretch) -> Any:
-    return stretch.values if stretch.length >= n and (stretch.length - n) % hop == 0 else ABSENT
+    return np.asarray(stretch.values) if stretch.length >= n and (stretch.length - n) % hop == 0 else ABSENT
 
 
 def stack(gate: Any, *values: Any) -> NDArray[Any]:

@@ -16,7 +16,7 @@ import numpy as np
 
 from tailrace.executor import failures, frames, nested, outcomes, parcels, pieces, program
 from tailrace.executor.program import ABSENT, ALWAYS, CALL, FRAME, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS
-from tailrace.protocol import steering
+from tailrace.protocol import blobs, steering
 from tailrace.protocol.jobs import KEEPER, Part
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.tasks import (
@@ -72,8 +72,8 @@ class _Step:
     received: set[int] = field(default_factory=set)
     outbox: dict[int, dict[int, Any]] = field(default_factory=dict)
     states: dict[int, dict[int, Any]] = field(default_factory=dict)
-    opened: dict[int, Payload] = field(default_factory=dict)
-    """By home: the parcel that its state came in, until the new state is packed."""
+    opened: dict[int, parcels.State] = field(default_factory=dict)
+    """By home: the packed state that it started from, until the new state is packed."""
 
 
 class Runner:
@@ -88,10 +88,13 @@ class Runner:
                 self._add_tile(message, payload)
             case Stamped(step, time):
                 self._arrive((STAMP, step, 0), np.float64(time))
-            case Carry(step, home, again):
+            case blobs.Blob():
+                self._incoming.add(message, payload)
+            case Carry(step, home, again, names):
                 _, emitted = self._last_state.pop(home, (None, None))
-                assert emitted is not None or not again
-                self._arrive((RECALL, step, home), emitted if again else payload)
+                parcel, given = emitted if again else payload, self._incoming.claim(names)
+                assert parcel is not None and given is not None
+                self._arrive((RECALL, step, home), parcels.State(parcel, given))
             case Value(epoch, step):
                 if epoch == self._load.epoch and (running := self._step(step)):
                     running.inbox.append(payload)
@@ -148,7 +151,8 @@ class Runner:
         self._uses: dict[int, int] = {}
         self._state_uses: dict[int, int] = {}
         self._last_state: dict[int, tuple[int, Payload]] = {}
-        """By home: the latest step that saved, and what it saved."""
+        """By home: the latest step that saved, and the parcel that it saved."""
+        self._incoming = blobs.Incoming()
         self._steps: dict[int, _Step] = {}
         self._runnable: set[int] = set()
         self._finished: set[int] = set()
@@ -332,8 +336,9 @@ class Runner:
         if task.kind == STAMP:
             return arrived
         if task.home not in step.states:
-            step.states[task.home] = parcels.unpack(arrived) if arrived else {}
-            step.opened[task.home], self._arrivals[arrival] = arrived, b""
+            parcel, parts = arrived
+            step.states[task.home] = parcels.unpack(parcel, parts.values()) if parcel else {}
+            step.opened[task.home], self._arrivals[arrival] = arrived, None
         step.state_uses[task.home] -= 1
         state = step.states[task.home] if step.state_uses[task.home] else step.states.pop(task.home)
         if task.kind == RECALL:
@@ -346,10 +351,11 @@ class Runner:
             for (slot, gates), value in zip(task.details, inputs, strict=False)
             if value is not ABSENT and all(inputs[gate] is not ABSENT for gate in gates)
         }
-        carried = parcels.pack(state | updates, "the state of a scan", step.opened.pop(task.home))
+        carried = parcels.pack_state(state | updates, step.opened.pop(task.home), step.number)
         if step.number > self._last_state.get(task.home, (-1,))[0]:
-            self._last_state[task.home] = step.number, carried
-        return self._emit(Carried(self._load.epoch, step.number, task.home), carried)
+            self._last_state[task.home] = step.number, carried.parcel
+        self._emitted += blobs.messages(carried.blobs, first_saved=step.number)
+        return self._emit(Carried(self._load.epoch, step.number, task.home, [*carried.blobs]), carried.parcel)
 
     def _frame(self, step: _Step, task: _Task, time: float, *chunks: Any) -> None:
         dtype, places = task.details

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 
 from tailrace.protocol import errands, tasks
 from tailrace.protocol.arrays import Block
+from tailrace.protocol.blobs import BlobId
 from tailrace.protocol.jobs import FOREVER, Part, ResultStatus
 from tailrace.protocol.ledger import Ledger, Notice
 from tailrace.protocol.machine import Message
@@ -83,6 +84,8 @@ class Copy(Message):
     """For a farewell: the error that made the rank close."""
     checkpoints: tuple[int, ...] = ()
     """For a stamp: the last two steps up to this one that were put as checkpoints."""
+    blobs: list[BlobId] = []
+    """For a state: its blobs, which are part of the item."""
 
 
 class Have(Message):

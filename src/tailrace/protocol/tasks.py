@@ -2,11 +2,12 @@
 
 A message may come with a payload of bytes, which the store never looks into. After `Load`, inputs
 come in any order: a piece, stamp, value or carry may precede its step's `Begin`, and may come twice.
-The first one counts.
+The first one counts. Only a state's blobs have a fixed place: right before its `Carry` or `Carried`.
 """
 
 from typing import Literal, TypeAlias
 
+from tailrace.protocol.blobs import Blob, BlobId
 from tailrace.protocol.jobs import Part
 from tailrace.protocol.machine import Message
 from tailrace.protocol.steering import Numbers
@@ -58,6 +59,8 @@ class Carry(Message):
     home: int
     again: bool = False
     """In place of the payload: it is the one that this executor emitted for the latest step."""
+    blobs: list[BlobId] = []
+    """All of them have been sent. They are read-only, and valid until `Retain` drops the step."""
 
 
 class Retain(Message):
@@ -88,6 +91,8 @@ class Carried(Message):
     epoch: int
     step: int
     home: int
+    blobs: list[BlobId] = []
+    """Those that this step has added have been sent. The others came with its `Carry`."""
 
 
 class Framed(Message):
@@ -121,5 +126,5 @@ class Finished(Message):
     step: int
 
 
-Input: TypeAlias = Load | Begin | Arrived | Stamped | Carry | Retain | Value
-Output: TypeAlias = Loaded | Value | Carried | Framed | Outcome | Finished
+Input: TypeAlias = Load | Begin | Arrived | Stamped | Blob | Carry | Retain | Value
+Output: TypeAlias = Loaded | Value | Blob | Carried | Framed | Outcome | Finished

@@ -6,10 +6,11 @@ The executor holds nothing that the store does not, so a new one can always take
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Iterator
+from itertools import zip_longest
 from typing import NamedTuple
 
+from tailrace.protocol import blobs, tasks
 from tailrace.protocol import messages as m
-from tailrace.protocol import tasks
 from tailrace.protocol.jobs import ResultStatus
 from tailrace.protocol.machine import EXECUTOR, Link, Machine, Message, Payload
 from tailrace.protocol.steering import Numbers
@@ -64,6 +65,7 @@ class Feeder:
         self.fetching = False
         """Whether it waits for fragments of the program."""
         self.stuck = False
+        self._incoming = blobs.Incoming()
         self._crashes: Counter[int | None] = Counter()
         self.install(view, analysis)
 
@@ -140,6 +142,10 @@ class Feeder:
             self._values.setdefault(step, []).append(payload)
             self._machine.send(self.link, tasks.Value(self._view.epoch, step, self._view.me), payload)
 
+    def secured(self) -> None:
+        """Some state of this lane has reached its second worker."""
+        self._carry()
+
     def turn(self, turn: m.Turn) -> None:
         self._turn = max(self._turn, turn.head, key=lambda head: head.step)
         self._carry()
@@ -150,15 +156,14 @@ class Feeder:
             case tasks.Loaded():
                 self.loaded = self.loaded or not message.error
                 self._break(message.error)
+            case blobs.Blob():
+                self._incoming.add(message, payload)
             case _ if message.epoch != self._view.epoch:
                 pass
             case tasks.Value():
                 self._tell(message.worker, m.Routed(self._lane.id, message.step), payload)
             case tasks.Carried():
-                key = m.Key(m.Kind.STATE, message.step, message.home, self._lane.id)
-                if message.step == self._carried and not self._replicas.get(key):
-                    self._unchanged.add(message.home)
-                self._replicas.add(m.Copy(key), payload, shared=True, fresh=True)
+                self._save(message, payload)
             case tasks.Framed():
                 key = m.Key(m.Kind.FRAME, message.step, message.home, self._lane.id)
                 self._replicas.add(m.Copy(key, message.parts, message.time), payload, shared=True, fresh=True)
@@ -289,14 +294,29 @@ class Feeder:
         step = self._due() if self._state_homes else None
         if step is None or step == self._carried or step in self._finished:
             return
-        items = [self._replicas.get(key) for key in self._states()]
-        if all(items):
+        if all(map(self._can_build_on, keys := self._states())):
             unchanged = self._unchanged if self._carried == self._turn.base else set()
             self._carried, self._unchanged = step, set()
-            payloads = [item.payload for item in items if item] or [b""] * len(self._state_homes)
-            for home, payload in zip(self._state_homes, payloads, strict=True):
-                again = home in unchanged
-                self._machine.send(self.link, tasks.Carry(step, home, again), b"" if again else payload)
+            for home, item in zip_longest(self._state_homes, map(self._replicas.get, keys)):
+                again, parts = home in unchanged, item.blobs if item else {}
+                for message, blob in blobs.messages(parts):
+                    self._machine.send(self.link, message, blob)
+                parcel = item.payload if item and not again else b""
+                self._machine.send(self.link, tasks.Carry(step, home, again, [*parts]), parcel)
+
+    def _can_build_on(self, key: m.Key) -> bool:
+        """The next state is sent without the blobs that it shares with this one, so those go first."""
+        item = self._replicas.get(key)
+        return item is not None and (not item.blobs or self._replicas.is_secure(key))
+
+    def _save(self, carried: tasks.Carried, parcel: Payload) -> None:
+        key = m.Key(m.Kind.STATE, carried.step, carried.home, self._lane.id)
+        parts = self._incoming.claim(carried.blobs, self._replicas.blobs_beside(key))
+        if parts is None:  # The state that it builds on is obsolete, so its step has been settled without it.
+            return
+        if carried.step == self._carried and not self._replicas.get(key):
+            self._unchanged.add(carried.home)
+        self._replicas.add(m.Copy(key, blobs=carried.blobs), parcel, shared=True, fresh=True, blobs=parts)
 
     def _end(
         self,

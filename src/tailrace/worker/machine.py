@@ -5,11 +5,12 @@ the new epoch does not build on, offers every item to its new holders, and resum
 committed state. A job comes or goes by `Amend`, which touches nothing of the other jobs.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Set
 
 from msgspec.structs import replace
 
-from tailrace.protocol import documents, errands, tasks
+from tailrace.protocol import blobs, documents, errands, tasks
 from tailrace.protocol import messages as m
 from tailrace.protocol.documents import Run
 from tailrace.protocol.efforts import Effort, Efforts
@@ -74,6 +75,7 @@ class Store(Machine):
         self._relay: Relay | None = None
         self._keepers: dict[int, Keeper] = {}
         self._executors: dict[Link, Feeder] = {}
+        self._incoming: dict[Link, blobs.Incoming] = defaultdict(blobs.Incoming)
         self._stirred = False
         """Whether anything but pieces, standings and heartbeats has come since the last, costly tally."""
 
@@ -130,6 +132,7 @@ class Store(Machine):
                 self.feeders = {lane: each for lane, each in self.feeders.items() if each.link != link}
             self._executors = {feeder.link: feeder for feeder in self.feeders.values()}
         self._peers.closed(link)
+        self._incoming.pop(link, None)
         self._replicas.closed(link)
         self._results.closed(link)
         self._errands.closed(link)
@@ -209,10 +212,10 @@ class Store(Machine):
         match message:
             case m.Copy(m.Key(m.Kind.PROGRAM)) if self._programs.receive(message, payload):
                 pass
+            case blobs.Blob():
+                self._incoming[link].add(message, payload)
             case m.Copy():
-                if not self._replicas.is_coming(message.key) or self._replicas.get(message.key):
-                    self.send(link, m.Got([message.key]))
-                self._replicas.add(message, payload, shared=True)
+                self._take_copy(link, message, payload)
             case m.Got():
                 self._replicas.confirm(worker, message.keys)
             case m.Have():
@@ -232,6 +235,16 @@ class Store(Machine):
                 self._stamp(message)
             case _:
                 self._tell(self.view.me, message, payload)
+
+    def _take_copy(self, link: Link, copy: m.Copy, payload: Payload) -> None:
+        key, replicas = copy.key, self._replicas
+        parts = self._incoming[link].claim(copy.blobs, replicas.blobs_beside(key)) if copy.blobs else {}
+        if parts is None:  # It builds on a state that is not here, so it is asked for in full.
+            self.send(link, m.Got(replicas.consider(link, [key])))
+            return
+        if not replicas.is_coming(key) or replicas.get(key):
+            self.send(link, m.Got([key]))
+        replicas.add(copy, payload, shared=True, blobs=parts)
 
     def _from_executor(self, feeder: Feeder, message: Message, payload: Payload) -> None:
         if isinstance(message, tasks.Output) and self.running:
@@ -296,6 +309,7 @@ class Store(Machine):
         self._sealed, self._relay, self._keepers = epoch, None, {}
         self._uplink.forget_told()
         self._peers.seal()
+        self._incoming.clear()
         self._replicas.seal()
         self._ranks.seal()
 
@@ -402,6 +416,8 @@ class Store(Machine):
         if key.kind in (m.Kind.STATE, m.Kind.FRAME):
             saved = m.Saved(key.lane, key.step, key.home, frame=key.kind is m.Kind.FRAME)
             self._tell(self.view.lanes[key.lane].keepers[0], saved, b"")
+            if self.running and key.lane in self.feeders:
+                self.feeders[key.lane].secured()
         elif key.kind is not m.Kind.RESULT:
             self._ranks.secured(key)
 

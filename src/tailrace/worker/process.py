@@ -19,6 +19,7 @@ from tailrace.net.filling import Fillers
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
 from tailrace.protocol import memory, tasks
+from tailrace.protocol.blobs import Blob
 from tailrace.protocol.errands import ERRAND
 from tailrace.protocol.ledger import Notice
 from tailrace.protocol.machine import EXECUTOR, TICK_S, Ending, Link, Message, Payload, Use
@@ -150,6 +151,9 @@ class _StoreShell(Shell[Store]):
             self.connections[link].fillers = self._fillers
             self._intake.begin(link, message.key, size_bytes)
             return self._take_buffer(link, size_bytes)
+        if isinstance(message, Blob):
+            self.connections[link].fillers = self._fillers
+            return self._take_buffer(link, size_bytes)
         if size_bytes >= REUSED_STATE_BYTES and (
             isinstance(message, tasks.Carried | tasks.Framed)
             or (isinstance(message, Copy) and message.key.kind in (Kind.STATE, Kind.FRAME))
@@ -196,6 +200,8 @@ class _StoreShell(Shell[Store]):
             if (executor := self._executors.get(link)) and executor.is_demoted:
                 self._batches.add(to, len(payload))
                 return
+        elif isinstance(message, Blob) and isinstance(payload, memoryview) and link in self._executors:
+            to.send(message, payload, self._arena.offset(payload))
         elif isinstance(message, Notice):
             to.send_latest(message)
         elif isinstance(message, Beat):

@@ -5,9 +5,10 @@ holders (`Have`); a holder asks one source for what it lacks (`Want`), and confi
 A worker that is no longer a holder keeps its copy until both holders have confirmed.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
+from tailrace.protocol.blobs import Blobs, messages
 from tailrace.protocol.machine import Link, Machine, Payload
 from tailrace.protocol.messages import Copy, Got, Have, Key, Kind, Lack, Want
 from tailrace.worker.peers import Peers
@@ -24,6 +25,12 @@ class Item:
     """False while only its rank has another copy."""
     waiting: set[int] = field(default_factory=set)
     """The holders that have yet to confirm it in this epoch."""
+    blobs: Blobs = field(default_factory=dict)
+
+    @property
+    def largest(self) -> Payload:
+        """Its largest part, by which a link is chosen."""
+        return max([self.payload, *self.blobs.values()], key=len)
 
 
 class Replicas:
@@ -67,6 +74,11 @@ class Replicas:
         whole = any(copy.counts[copy.key.readers.index(lane)] == len(here) for copy in here)
         return whole or any(map(is_needed, self._sources))
 
+    def blobs_beside(self, key: Key) -> Iterator[Blobs]:
+        """Those of each state that is held here of this key's home and lane."""
+        family = (key.home, key.lane)
+        return (item.blobs for other, item in self.items.items() if (other.home, other.lane) == family)
+
     def is_secure(self, key: Key) -> bool:
         """Whether both of its workers hold it."""
         item = self.get(key)
@@ -100,14 +112,16 @@ class Replicas:
             self._announce([item for item in batch if item])
             del self._backlog[-BATCH_KEYS:]
 
-    def add(self, copy: Copy, payload: Payload, *, shared: bool, fresh: bool = False) -> None:
+    def add(
+        self, copy: Copy, payload: Payload, *, shared: bool, fresh: bool = False, blobs: Blobs | None = None
+    ) -> None:
         """A `fresh` item was made here, so the other holder cannot have it yet. The first copy counts."""
         key = copy.key
         for link in self._sources.pop(key, ()):
             self._machine.send(link, Got([key]))
         if key in self._shelf(key) or self._view.is_obsolete(key):
             return
-        item = self._shelf(key)[key] = Item(copy, payload, shared=False)
+        item = self._shelf(key)[key] = Item(copy, payload, shared=False, blobs=blobs or {})
         self._added(item)
         if not shared:
             return
@@ -126,8 +140,11 @@ class Replicas:
         if not item.waiting:
             self._secured(key)
         elif not self._sealed:
-            link = self._peers.link(next(iter(item.waiting)), item.payload)
-            self._machine.send(link, *((item.copy, item.payload) if fresh else (Have([key]), b"")))
+            link = self._peers.link(next(iter(item.waiting)), item.largest)
+            if fresh:
+                self._send(link, item, first_saved=key.step)
+            else:
+                self._machine.send(link, Have([key]))
 
     def consider(self, link: Link, keys: Iterable[Key]) -> list[Key]:
         """Asks `link` for those of its keys that nobody else is sending. Returns those not needed."""
@@ -145,7 +162,7 @@ class Replicas:
     def supply(self, link: Link, keys: Iterable[Key]) -> None:
         for key in keys:
             if item := self.get(key):
-                self._machine.send(link, item.copy, item.payload)
+                self._send(link, item)
             else:
                 self._machine.send(link, Lack([key]))
 
@@ -191,6 +208,10 @@ class Replicas:
         for link in self._sources.pop(key, ()):
             self._machine.send(link, Got([key]))
 
+    def _send(self, link: Link, item: Item, first_saved: int | None = None) -> None:
+        for message, payload in (*messages(item.blobs, first_saved=first_saved), (item.copy, item.payload)):
+            self._machine.send(link, message, payload)
+
     def _announce(self, items: list[Item]) -> None:
         keys: dict[Link, list[Key]] = {}
         for item in items:
@@ -198,7 +219,7 @@ class Replicas:
             item.waiting = set(self._view.holders(key)) - {self._view.me}
             for worker in sorted(item.waiting):
                 self._moving.add(key)
-                keys.setdefault(self._peers.link(worker, item.payload), []).append(key)
+                keys.setdefault(self._peers.link(worker, item.largest), []).append(key)
         for link, its_keys in keys.items():
             self._machine.send(link, Have(sorted(its_keys)))
 

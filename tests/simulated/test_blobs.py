@@ -1,0 +1,84 @@
+"""The seeded faults again, with state whose read-only arrays are kept over several steps as blobs."""
+
+from collections import Counter
+from functools import cache
+from unittest import mock
+
+import numpy as np
+import pytest
+
+import tailrace
+from tailrace.executor import parcels
+from tailrace.graph import compile_job, source
+from tailrace.protocol import arrays
+from tailrace.protocol.blobs import Blob
+from tailrace.worker.machine import Store
+from tests.simulated import scenario, users
+
+BATCH = 4
+
+
+def _frozen(array):
+    array = np.array(array)
+    array.flags.writeable = False
+    return array
+
+
+@tailrace.without_copies
+def _keep(held, piece):
+    """A running sum as a frozen total and the steps since, each salted anew whenever it is computed.
+
+    The salts are in the parcel, so a parcel that met the blobs of another attempt would give a wrong sum.
+    """
+    salt = users.draws.randrange(1 << 30)
+    entries = list(held or [])
+    if len(entries) == BATCH:
+        entries = [(_frozen(sum(values - own for values, own in entries) + salt), salt)]
+    return [*entries, (_frozen(piece + salt), salt)]
+
+
+@tailrace.without_copies
+def _total(entries):
+    return sum(values - salt for values, salt in entries).sum()
+
+
+def _accumulate(state, step):
+    state = tailrace.map_chunks(_keep, state, step, chunks=state.chunks, dtype=object)
+    return state, tailrace.reduce_chunks(_total, lambda *totals: sum(totals), state, nbytes=8)
+
+
+def _nothing(step):
+    return tailrace.map_chunks(list, chunks=((1,) * step.numblocks[0],), dtype=object)
+
+
+@cache
+def _job_spec(size, names):
+    """Every analysis is the running sum, which the checker knows as "chunked" and as "total"."""
+    x = source("", arrays.assemble(users.declarations(size))["x"])
+    return compile_job(
+        "", {f"sum{n}": tailrace.scan(_accumulate, _nothing, x) for n in range(len(names))}, None
+    )
+
+
+def violations(seeds, received=None):
+    def count(store, link, message, payload, receive=Store._from_peer):
+        if received is not None and isinstance(message, Blob):
+            received["blobs"] += 1
+        elif received is not None:
+            received["named"] += len(getattr(message, "blobs", ()))
+        receive(store, link, message, payload)
+
+    with (
+        mock.patch.object(parcels, "APART_BYTES", 8),
+        mock.patch.object(users, "job_spec", _job_spec),
+        mock.patch.object(scenario, "ANALYSES", ("chunked", "total", "total")),
+        mock.patch.object(Store, "_from_peer", count),
+    ):
+        return {seed: found for seed in seeds if (found := scenario.run(seed))}
+
+
+@pytest.mark.parametrize("first", [0, 10])
+def test_the_promises_hold_and_kept_blobs_are_not_sent_again(first):
+    received = Counter()
+    assert violations(range(first, first + 10), received) == {}
+    assert 0 < received["blobs"] < 0.7 * received["named"]
