@@ -29,6 +29,7 @@ if TYPE_CHECKING:
     from tailrace.graph import reduce_chunks as reduce_chunks
     from tailrace.graph import scan as scan
     from tailrace.graph import steer as steer
+    from tailrace.graph import with_turnover as with_turnover
     from tailrace.graph import without_copies as without_copies
     from tailrace.local import LocalCluster as LocalCluster
     from tailrace.offline import evaluate as evaluate
@@ -55,6 +56,7 @@ _MODULES = {
     "chunk_starts": "graph",
     "map_chunks": "graph",
     "reduce_chunks": "graph",
+    "with_turnover": "graph",
     "without_copies": "graph",
     "time_average": "analyses.averages",
     "evaluate": "offline",

@@ -5,7 +5,8 @@ import pytest
 from sklearn.decomposition import PCA
 
 from tailrace import derivative, incremental_pca
-from tailrace.analyses.sketch import PROBES, TRIALS
+from tailrace.analyses import basis
+from tailrace.analyses.sketch import PROBES, TRIALS, Tally, advance
 from tests.unit.harness import Simulation
 
 EXACT, TRUNCATED = (2,), None
@@ -216,6 +217,52 @@ def test_the_basis_stays_with_the_ranks_and_does_not_grow():
     for rank, rows in enumerate([10, 10, 90, 90, 100, 100]):
         age = 1 + (14 + rank) % batch
         assert sizes[0][rank] == pytest.approx(rows * 50 * (frozen_bytes + 4 * age), abs=2000)
+
+
+def test_memory_is_reserved_for_what_the_chunks_hold_and_renew_in_turn():
+    phi = np.random.default_rng(0).random((15, 13, 16_400), "f4")
+    sim = Simulation({"phi": phi}, (13,))
+    analysis = incremental_pca(sim["phi"], 8, components=False)
+    spec = sim.compile(analysis)
+    sim.values(analysis)
+    blobs = [
+        (step, len(blob)) for state in sim.last_run.state.values() for (step, _), blob in state.blobs.items()
+    ]
+    held, renewed = sum(size for _, size in blobs), sum(size for step, size in blobs if step == 14)
+    assert (held, renewed) == (29 * phi[0].nbytes, (13 + 22) * phi[0, 0].nbytes)
+    assert sum(spec.state_bytes[rank] for rank in range(13)) == pytest.approx(held, abs=200)
+    assert sum(spec.renewed_bytes[rank] for rank in range(13)) == pytest.approx(renewed, abs=200)
+
+
+def test_a_state_that_is_cut_into_other_chunks_goes_on_to_the_same_result():
+    """Two chunks, which renew their bases on different steps, are joined in the middle of a batch."""
+    phi = field(40, (600,)).astype("f4")[:, None]
+
+    def blank(dtype, *rows):
+        return basis.uniform(np.dtype(dtype).type(0), (*rows, 300))
+
+    def join(*arrays):
+        return np.concatenate([*map(np.asarray, arrays)], axis=-1)
+
+    empty = basis.Stack(
+        blank("i4", 3), blank("i2", 22), *map(blank, ["f4", "f8", "u1"]), (blank("f4", 1),) * 7
+    )
+    stacks, tally = [empty, empty], Tally.empty(23, 1, 7, np.dtype("f8"))
+    for step, samples in enumerate(phi):
+        if step == 11:
+            first, second = stacks
+            arrays = map(join, first[:-1], second[:-1])
+            stacks = [basis.Stack(*arrays, tuple(map(join, first.snapshots, second.snapshots)))]
+            assert len(set(stacks[0].age)) == 2
+        pieces = np.split(samples, len(stacks), axis=1)
+        taken = [basis.take_step(stacks[n], piece, None, tally, n) for n, piece in enumerate(pieces)]
+        stacks, tally = [stack for stack, _ in taken], advance(tally, sum(part for _, part in taken), 1)
+        if step in (11, 39):
+            batch = PCA(3, svd_solver="full").fit(phi[: step + 1, 0].astype(float))
+            rows = basis.present_rows(stacks[0], tally, slice(None), np.arange(600))
+            np.testing.assert_allclose(tally.kept[:3] / step, batch.explained_variance_, rtol=1e-6)
+            np.testing.assert_allclose(abs(np.vecdot(rows[:3], batch.components_)) ** 2, tally.kept[:3], 1e-6)
+            np.testing.assert_allclose(rows[-1], batch.mean_, atol=1e-9)
 
 
 def weighted_batch(rows, weights, forget, samples_a_step, count):

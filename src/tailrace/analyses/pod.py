@@ -18,7 +18,7 @@ from tailrace.analyses.request import Request
 from tailrace.analyses.sketch import Tally
 from tailrace.analyses.spectrum import merge_pivots, orientation, pivots
 from tailrace.analyses.values import PCA
-from tailrace.graph import VirtualArray, map_chunks, reduce_chunks, without_copies
+from tailrace.graph import VirtualArray, map_chunks, reduce_chunks, with_turnover, without_copies
 from tailrace.protocol.jobs import MAX_RESULT_BYTES
 
 BATCHES = (1, 2, 3, 5, 7, 13)
@@ -97,17 +97,25 @@ def _advance(request: Request, state: State, step: da.Array, weights: Any) -> tu
         nbytes=height**2 * stack.mean.dtype.itemsize,
     )
     updated = delayed(without_copies(partial(_next_record, request.forget)))(_whole(record), overlaps)
-    renewed = [
-        map_chunks(attrgetter(f"stack.{name}"), taken, chunks=old.chunks, dtype=old.dtype)
-        for name, old in zip(Stack._fields, stack[:-1], strict=False)
-    ]
+    next_record = map_chunks(np.asarray, updated, chunks=record.chunks, dtype=record.dtype)
+    return (_next_stack(stack, taken), next_record), _result(request, taken, updated, chunks, snapshot.dtype)
+
+
+def _next_stack(stack: Stack, taken: da.Array) -> Stack:
+    batch = len(stack.snapshots)
+
+    def part(old: da.Array, function: Any, renewed: float, held: float) -> da.Array:
+        marked = with_turnover(without_copies(function), renewed=renewed, held=held)
+        return map_chunks(marked, taken, chunks=old.chunks, dtype=old.dtype)
+
+    frozen = (
+        part(getattr(stack, name), attrgetter(f"stack.{name}"), 1 / batch, 1) for name in Stack._fields[:4]
+    )
     snapshots = tuple(
-        map_chunks(without_copies(partial(_kept_snapshot, age)), taken, chunks=old.chunks, dtype=old.dtype)
+        part(old, partial(_kept_snapshot, age), renewed=age == 0, held=1 - age / batch)
         for age, old in enumerate(stack.snapshots)
     )
-    following = Stack._make([*renewed, snapshots])
-    next_record = map_chunks(np.asarray, updated, chunks=record.chunks, dtype=record.dtype)
-    return (following, next_record), _result(request, taken, updated, chunks, snapshot.dtype)
+    return Stack._make([*frozen, part(stack.age, attrgetter("stack.age"), 0, 0), snapshots])
 
 
 def _snapshot(request: Request, step: da.Array, dtype: np.dtype[Any]) -> da.Array:

@@ -8,6 +8,7 @@ from tailrace.graph.contract import Contract
 from tailrace.graph.foreign import without_copies
 from tailrace.graph.origins import Origin
 from tailrace.graph.reactions import Analysis, capture, steer
+from tailrace.graph.turnover import with_turnover
 
 __all__ = [
     "Analysis",
@@ -23,5 +24,6 @@ __all__ = [
     "scan",
     "source",
     "steer",
+    "with_turnover",
     "without_copies",
 ]

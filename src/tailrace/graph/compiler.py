@@ -11,7 +11,7 @@ import numpy as np
 
 from tailrace.executor import kernels, nested, outcomes, program
 from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS, Record
-from tailrace.graph import foreign, history, scans, sharing
+from tailrace.graph import foreign, history, scans, sharing, turnover
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, View
 from tailrace.graph.fields import JOIN_BYTES, MOST_STAGES
@@ -84,13 +84,14 @@ def _compile(analyses: Mapping[str, Reaction], dtypes: dict[str, str]) -> Analys
     records = _records(tasks, is_shared)
     pickled = foreign.sent(program.dump, records, f"analysis {name!r}")
     depth = max((task.details[-1] or 0 for task in tasks if task.kind in (PIECE, STAMP, STEPS)), default=0)
+    state_bytes, renewed_bytes = turnover.state_sizes(tasks)
     return AnalysisSpec(
         name,
         steps,
         depth,
         _reads(tasks),
         sorted(records),
-        _state(tasks),
+        state_bytes,
         _scratch(tasks),
         pickled,
         warmup.stretch,
@@ -100,6 +101,7 @@ def _compile(analyses: Mapping[str, Reaction], dtypes: dict[str, str]) -> Analys
         steers=reaction.steers,
         frames=frames,
         states=scans.map_state(graph, expressions),
+        renewed_bytes=renewed_bytes,
     )
 
 
@@ -209,14 +211,6 @@ def _union(read: set[Box]) -> list[Box]:
         return [hull]
     union = boxes.disjoint(boxes.coalesce(read))
     return [hull] if sum(map(boxes.size, union)) == boxes.size(hull) else union
-
-
-def _state(tasks: list[Task]) -> dict[int, int]:
-    state = {_home(task): 0 for task in tasks if task.kind == SAVE}
-    for task in tasks:
-        if task.kind == RECALL:
-            state[_home(task)] += task.nbytes or 0
-    return state
 
 
 def _scratch(tasks: list[Task]) -> dict[int, int]:

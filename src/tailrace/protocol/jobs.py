@@ -165,6 +165,8 @@ class AnalysisSpec(Struct, frozen=True):
     states: StateMap = StateMap()
     snapshots: int = 0
     """How many more versions of its state are retained, for later runs."""
+    renewed_bytes: dict[int, int] = {}
+    """By home: how much of its state an average step replaces. Empty if each step may replace all of it."""
 
 
 class JobSpec(Struct, frozen=True):

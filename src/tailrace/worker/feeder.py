@@ -46,6 +46,8 @@ class Feeder:
     """The latest step whose starting state the executor was given."""
     _unchanged: set[int]
     """The homes whose state after that step the executor still has, just as it is stored."""
+    _in_use: dict[int, list[Item | None]]
+    """By step: the states that it starts from. The executor reads their blobs in this process' memory."""
 
     def __init__(self, around: Surroundings, view: View, analysis: Analysis) -> None:
         (
@@ -108,6 +110,7 @@ class Feeder:
             self._machine.send(self.link, retain)
             self._windows = {step: window for step, window in self._windows.items() if step >= start}
             self._values = {step: values for step, values in self._values.items() if step >= start}
+            self._in_use = {step: items for step, items in self._in_use.items() if step >= start}
             self._finished = {step for step in self._finished if step >= start}
         decided = ledger.notice.decided
         done = bisect_left(used, start)
@@ -143,7 +146,7 @@ class Feeder:
             self._machine.send(self.link, tasks.Value(self._view.epoch, step, self._view.me), payload)
 
     def secured(self) -> None:
-        """Some state of this lane has reached its second worker."""
+        """Some state has reached its second worker."""
         self._carry()
 
     def turn(self, turn: m.Turn) -> None:
@@ -250,7 +253,7 @@ class Feeder:
         view, analysis = self._view, self.analysis
         self._first, self._windows = None, {}
         self._retained = tasks.Retain(0, [])
-        self._carried, self._unchanged = None, set()
+        self._carried, self._unchanged, self._in_use = None, set(), {}
         if not self.error:
             program = self._programs.share_of(analysis)
             self.fetching = program is None
@@ -297,7 +300,8 @@ class Feeder:
         if all(map(self._can_build_on, keys := self._states())):
             unchanged = self._unchanged if self._carried == self._turn.base else set()
             self._carried, self._unchanged = step, set()
-            for home, item in zip_longest(self._state_homes, map(self._replicas.get, keys)):
+            self._in_use[step] = [*map(self._replicas.get, keys)]
+            for home, item in zip_longest(self._state_homes, self._in_use[step]):
                 again, parts = home in unchanged, item.blobs if item else {}
                 for message, blob in blobs.messages(parts):
                     self._machine.send(self.link, message, blob)

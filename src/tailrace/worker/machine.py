@@ -416,8 +416,8 @@ class Store(Machine):
         if key.kind in (m.Kind.STATE, m.Kind.FRAME):
             saved = m.Saved(key.lane, key.step, key.home, frame=key.kind is m.Kind.FRAME)
             self._tell(self.view.lanes[key.lane].keepers[0], saved, b"")
-            if self.running and key.lane in self.feeders:
-                self.feeders[key.lane].secured()
+            for feeder in self.feeders.values() if self.running else ():
+                feeder.secured()
         elif key.kind is not m.Kind.RESULT:
             self._ranks.secured(key)
 
