@@ -16,6 +16,7 @@ from tailrace.worker.machine import Store
 from tests.simulated import scenario, users
 
 BATCH = 4
+NAMES = ("total", "second", "third")
 
 
 def _frozen(array):
@@ -53,11 +54,13 @@ def _nothing(step):
 
 @cache
 def _job_spec(size, names):
-    """Every analysis is the running sum, which the checker knows as "chunked" and as "total"."""
+    """Every analysis is the running sum."""
     x = source("", arrays.assemble(users.declarations(size))["x"])
-    return compile_job(
-        "", {f"sum{n}": tailrace.scan(_accumulate, _nothing, x) for n in range(len(names))}, None
-    )
+    return compile_job("", {name: tailrace.scan(_accumulate, _nothing, x) for name in names}, None)
+
+
+def _models(*arguments, models=users.models):
+    return dict.fromkeys(NAMES, models(*arguments)["total"])
 
 
 def violations(seeds, received=None):
@@ -71,7 +74,8 @@ def violations(seeds, received=None):
     with (
         mock.patch.object(parcels, "APART_BYTES", 8),
         mock.patch.object(users, "job_spec", _job_spec),
-        mock.patch.object(scenario, "ANALYSES", ("chunked", "total", "total")),
+        mock.patch.object(scenario, "ANALYSES", NAMES),
+        mock.patch.object(users, "models", _models),
         mock.patch.object(Store, "_from_peer", count),
     ):
         return {seed: found for seed in seeds if (found := scenario.run(seed))}
