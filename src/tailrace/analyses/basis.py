@@ -77,7 +77,8 @@ def take_step(
     overlaps[:, height:] = (_project_natively if is_plain else _project)(rows, samples, flat_weights)
     overlaps[height:, :height] = overlaps[:height, height:].conj().T
     age = uniform(np.uint8(rows.ages[0] + 1), stack.age.shape) if len(rows.ages) == 1 else stack.age + 1
-    return stack._replace(age=age, snapshots=(snapshot, *stack.snapshots[:-1])), overlaps
+    snapshots = tuple(map(_read_only, (snapshot, *stack.snapshots[:-1])))
+    return Stack._make([*map(_read_only, stack[:4]), age, snapshots]), overlaps
 
 
 def present_rows(stack: Stack, tally: Tally, wanted: slice, points: NDArray[np.intp]) -> NDArray[Any]:
@@ -146,6 +147,13 @@ class _Rows:
         return values
 
 
+def _read_only(array: NDArray[Any]) -> NDArray[Any]:
+    """Such an array of a scan's state is copied to a second worker once, and not on each step."""
+    view = array.view()
+    view.flags.writeable = False
+    return view
+
+
 def _tiles(count: int) -> Iterator[slice]:
     return (slice(start, start + TILE_FEATURES) for start in range(0, count, TILE_FEATURES))
 
@@ -183,8 +191,6 @@ def _freeze(stack: Stack, rows: _Rows, tally: Tally, weights: NDArray[Any]) -> t
         rounding = (
             rounding[::2, ::2] + rounding[1::2, 1::2] + 1j * (rounding[1::2, ::2] - rounding[::2, 1::2])
         )
-    for array in frozen:
-        array.flags.writeable = False  # So that it is copied to a second worker once, and not on each step.
     blanks = tuple(uniform(each.dtype.type(0), each.shape) for each in stack.snapshots)
     renewed = Stack._make([*frozen, uniform(np.uint8(0), stack.age.shape), blanks])
     return renewed, rounding * np.outer(lengths, lengths)

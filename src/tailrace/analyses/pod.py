@@ -135,9 +135,7 @@ def _snapshot(request: Request, step: da.Array, dtype: np.dtype[Any]) -> da.Arra
 
 def _samples(feature_axes: tuple[int, ...], dtype: np.dtype[Any], chunk: NDArray[Any]) -> NDArray[Any]:
     moved = np.moveaxis(chunk, feature_axes, range(-len(feature_axes), 0))
-    samples = np.ascontiguousarray(moved, dtype).reshape(-1, *moved.shape[-len(feature_axes) :])
-    samples.flags.writeable = False  # So that it is copied to a second worker once, and not on each step.
-    return samples
+    return np.ascontiguousarray(moved, dtype).reshape(-1, *moved.shape[-len(feature_axes) :])
 
 
 def _take_step(count: int, record: NDArray[np.void], snapshot: NDArray[Any], *others: Any) -> _Taken:

@@ -108,5 +108,10 @@ def _dump(order: e.Dump) -> _Work:
 
 
 def _borrow(snapshot: Snapshot, home: int) -> Generator[Output, Payload, dict[int, Any] | None]:
-    payload = yield e.AskState(snapshot.lane, snapshot.base, home), b""
-    return parcels.slots_of(payload) if len(payload) else None
+    """None if no copy is left."""
+    parts: list[Payload] = []
+    while not parts or len(parts) <= parcels.count_blobs(parts[0]):
+        parts.append((yield e.AskState(snapshot.lane, snapshot.base, home, part=len(parts)), b""))
+        if not len(parts[-1]):
+            return None
+    return parcels.slots_of(parts[0], parts[1:])

@@ -6,9 +6,13 @@ from tailrace.executor import parcels
 from tailrace.protocol.machine import Payload
 
 
-def slots_of(payload: Payload) -> dict[int, Any]:
+def count_blobs(payload: Payload) -> int:
+    return parcels.count_blobs(payload)
+
+
+def slots_of(payload: Payload, blobs: list[Payload]) -> dict[int, Any]:
     """By number: the value of each slot that has been updated at least once."""
-    slots: dict[int, Any] = parcels.unpack(payload)
+    slots: dict[int, Any] = parcels.unpack(payload, blobs)
     return slots
 
 

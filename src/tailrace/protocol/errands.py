@@ -106,10 +106,12 @@ class AskState(Message):
     """The worker."""
     errand: int = 0
     """The errand's link there."""
+    part: int = 0
+    """0 for the state's parcel, and from 1 on for its blobs."""
 
 
 class GiveState(Message):
-    """Payload: the state, or nothing if no copy is left."""
+    """Payload: that part of the state, or nothing if no copy is left."""
 
     errand: int
 

@@ -30,7 +30,7 @@ class _Errand:
     link: Link
     tries: int = 1
     outcome: tuple[e.Done | e.Compiled, Payload] | None = None
-    states: dict[m.Key, Payload] = field(default_factory=dict)
+    states: dict[m.Key, list[Payload]] = field(default_factory=dict)
     """What it is to write, which stays in memory for as long as that takes."""
     asked_at: int = 0
     """The tick at which an analyst last asked how the writing goes."""
@@ -95,7 +95,7 @@ class Errands:
         if write.attempt not in self._errands:
             wanted = {each.id for each in write.snapshots}
             states = {
-                key: item.payload
+                key: item.parts
                 for key, item in self._replicas.items.items()
                 if key.kind is m.Kind.STATE
                 and (key.lane, key.step) in wanted
@@ -121,7 +121,7 @@ class Errands:
             case m.Fetch(name), _:
                 self._machine.send(link, m.Fetched(name), self._documents.get(name, b""))
             case e.AskState(), e.Dump():
-                self._machine.send(link, e.GiveState(link), errand.states[_key(message)])
+                self._machine.send(link, e.GiveState(link), errand.states[_key(message)][message.part])
             case e.AskState() as borrow, e.Resume() if running:
                 held_here = self._replicas.get(key := _key(borrow)) or key.lane not in self._view.lanes
                 holder = self._view.me if held_here else self._view.holders(key)[0]
@@ -142,7 +142,7 @@ class Errands:
         """From another worker, or from this one."""
         if isinstance(message, e.AskState):
             item = self._replicas.get(_key(message))
-            self._tell(message.asker, e.GiveState(message.errand), item.payload if item else b"")
+            self._tell(message.asker, e.GiveState(message.errand), item.parts[message.part] if item else b"")
         elif self.owns(message.errand):
             self._machine.send(message.errand, message, payload)
 

@@ -28,9 +28,13 @@ class Item:
     blobs: Blobs = field(default_factory=dict)
 
     @property
+    def parts(self) -> list[Payload]:
+        return [self.payload, *self.blobs.values()]
+
+    @property
     def largest(self) -> Payload:
         """Its largest part, by which a link is chosen."""
-        return max([self.payload, *self.blobs.values()], key=len)
+        return max(self.parts, key=len)
 
 
 class Replicas:
