@@ -121,6 +121,7 @@ def test_the_scheduler_outlives_the_cancelling_of_its_last_job_under_overload(cl
     company.submit_total("next")
     eventually(lambda: company.step() and "ok" in company.statuses("next"), "the next job's results")
     assert cluster.scheduler.pids
+    company.finish()
 
 
 def test_a_worker_with_little_memory_or_without_a_module_costs_no_step(stack, tmp_path, monkeypatch):
