@@ -102,7 +102,7 @@ def plan(placement: Placement, demand: Demand) -> Budget:
         tasks += memory.EXECUTOR_BASE_BYTES + 2 * max(spec.state_bytes.values(), default=0)
         tasks += loads.of_homes(spec.state_bytes, copies=1)
         if spec.manifest:  # The keepers hold the whole program, and each executor unpacks its own share.
-            tasks += loads.of_homes({KEEPER: spec.manifest.nbytes}, copies=2)
+            state += loads.of_homes({KEEPER: round(spec.manifest.nbytes, -6)}, copies=2)
             tasks += 3 * spec.manifest.nbytes / max(1, len(placement.members) - 1)
         scratch = np.maximum(scratch, loads.of_homes(spec.scratch_bytes, copies=1))
     tasks += scratch
