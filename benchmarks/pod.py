@@ -5,6 +5,9 @@ simulation's machines and `analyst ADDRESS` on one more, all with the same --see
 
 The field is a float32 density near 1e19 made of orthogonal modes, so each rank makes its own piece, and the
 batch PCA follows from the modes' amplitudes. Every twentieth step holds a NaN.
+
+A local run also gives the cost of a step after the first batch: the workers' CPU, and the loopback traffic
+beyond the pieces themselves, which is only meaningful on an otherwise idle machine.
 """
 
 import math
@@ -17,14 +20,16 @@ from contextlib import ExitStack
 from itertools import pairwise, product
 
 import numpy as np
+import psutil
 from threadpoolctl import threadpool_limits
 
 import tailrace
-from benchmarks import rig
+from benchmarks import rig, usage
 
 COMPONENTS, MODES, PUBLISHED_SIDE = 8, 60, 256
 BACKGROUND, FLUCTUATION = 1e19, 1e16
 PATIENCE_S = 600
+WARM_UP_STEPS = 13
 LIMITS = {"variance": 0.02, "component": 0.1, "mean": 1e-3}
 """Relative errors. Truncation alone stays well within them, and a step that is lost or doubled does not."""
 
@@ -153,6 +158,31 @@ def analyse(options, after_step=lambda step: None):
     }
 
 
+def run_locally(options):
+    with tailrace.LocalCluster(options.workers, options.memory_limit) as cluster:
+        options.address, readings = cluster.address, {}
+        roles = {"workers": [worker.pids[0] for worker in cluster.workers]}
+        for number, worker in enumerate(cluster.workers if options.cores else ()):
+            usage.pin(worker.pids, range(number * options.cores, (number + 1) * options.cores))
+
+        def after_step(step):
+            if step == options.kill_worker_at:
+                cluster.workers[0].kill()
+            if step in (WARM_UP_STEPS, options.steps - 1):
+                sent_bytes = psutil.net_io_counters(pernic=True)["lo"].bytes_sent
+                readings[step] = np.array([step, usage.cpu_seconds(roles)["workers"], sent_bytes])
+
+        start_ranks(options)
+        figures = analyse(options, after_step)
+    if len(readings) == 2 and options.kill_worker_at is None:
+        steps, cpu_s, sent_bytes = readings[options.steps - 1] - readings[WARM_UP_STEPS]
+        figures["a_step"] = {
+            "cpu_s": round(cpu_s / steps, 2),
+            "traffic_over_field": round(sent_bytes / steps / (4 * options.side**2) - 1, 2),
+        }
+    return figures
+
+
 def main():
     parser = rig.parser(__doc__)
     parser.add_argument("role", nargs="?", choices=["ranks", "analyst"])
@@ -169,6 +199,7 @@ def main():
     local.add_argument("--workers", type=int, default=24)
     local.add_argument("--memory-limit", default="400MB")
     local.add_argument("--kill-worker-at", type=int, metavar="STEP")
+    local.add_argument("--cores", type=int, help="pins each worker to this many")
     options = parser.parse_args()
     if options.role and not (options.address and any(word.startswith("--seed") for word in sys.argv)):
         parser.error(f"{options.role} needs the cluster's address, and the --seed that all machines share")
@@ -180,11 +211,7 @@ def main():
         sys.exit(any(process.exitcode for process in processes))
     if options.role == "analyst":
         return rig.report(analyse(options), options.json)
-    with tailrace.LocalCluster(options.workers, options.memory_limit) as cluster:
-        options.address = cluster.address
-        start_ranks(options)
-        figures = analyse(options, lambda step: step == options.kill_worker_at and cluster.workers[0].kill())
-    return rig.report(figures, options.json)
+    return rig.report(run_locally(options), options.json)
 
 
 if __name__ == "__main__":

@@ -78,6 +78,14 @@ class _Loads:
         loads: Bytes = self.of_ranks(self._demand.by_rank(by_home), copies) + at_keeper
         return loads
 
+    def renewed(self, spec: AnalysisSpec, copies: int) -> Bytes:
+        """The state that one step replaces. Homes that take turns may exceed their average by one of them."""
+        whole = self.of_homes(spec.state_bytes, copies)
+        if not spec.renewed_bytes:
+            return whole
+        one_more = copies * max(spec.state_bytes.values())
+        return np.minimum(whole, self.of_homes(spec.renewed_bytes, copies) + one_more)
+
     def steps_at_once(self, spec: AnalysisSpec) -> int:
         """A value that waits is held three times: by the store, in transit, and by the executor."""
         lanes = max(1, len(self._demand.claims))
@@ -97,10 +105,11 @@ def plan(placement: Placement, demand: Demand) -> Budget:
     step, lagged = loads.of_ranks(demand.whole, copies=2), loads.of_ranks(demand.lagged(), copies=2)
     state, tasks, scratch = (np.zeros_like(step) for _ in range(3))
     for spec in specs:
-        state += (1 + loads.steps_at_once(spec)) * loads.of_homes(spec.state_bytes, copies=2)
-        # An executor keeps its homes' state, and has two more versions of the one that it is updating.
+        state += (1 + spec.snapshots) * loads.of_homes(spec.state_bytes, copies=2)
+        state += loads.steps_at_once(spec) * loads.renewed(spec, copies=2)
+        # An executor keeps what it renews, and has two more versions of the state that it is updating.
         tasks += memory.EXECUTOR_BASE_BYTES + 2 * max(spec.state_bytes.values(), default=0)
-        tasks += loads.of_homes(spec.state_bytes, copies=1)
+        tasks += loads.renewed(spec, copies=1)
         if spec.manifest:  # The keepers hold the whole program, and each executor unpacks its own share.
             state += loads.of_homes({KEEPER: round(spec.manifest.nbytes, -6)}, copies=2)
             tasks += 3 * spec.manifest.nbytes / max(1, len(placement.members) - 1)
