@@ -8,6 +8,8 @@ stretches with no bridge and no cluster, and stretches with the main job, in the
   taken       the time that a rank's thread spent in put or off its core, over the step's length, for
               the worst rank of the median step. It misses the harm to caches, but also the noise
               in the processor's speed. "extra" is the bridged stretches' less the plain ones'.
+              "summed" is the stall and the background threads' CPU time over the step's length, for the
+              worst rank of the median step. It also counts what those threads do while the rank is idle.
   thread      the CPU time of a bridge's background threads in one step
   fill        with --buffer: the copy into bridge.buffer, which stands for the solver's own last write of
               its field, and is in neither the step nor the time taken
@@ -71,7 +73,11 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
             "least": round(slowdown.min(), 2),
             "most": round(slowdown.max(), 2),
         },
-        "taken_percent": {"plain": round(taken[0], 2), "extra": round(taken[1] - taken[0], 2)},
+        "taken_percent": {
+            "plain": round(taken[0], 2),
+            "extra": round(taken[1] - taken[0], 2),
+            "summed": round(100 * np.median([_summed(played) for played in bridged]), 2),
+        },
         "stall_ms": milliseconds(np.concatenate([played.slowest("stall") for played in bridged])),
         "fill_ms": milliseconds(np.concatenate([played.slowest("fill") for played in bridged])),
         "thread_cpu_ms": milliseconds(np.ravel([played.timings["aside"] for played in bridged])),
@@ -95,6 +101,10 @@ def _step_s(played: Played) -> np.ndarray:
 def _taken(played: Played) -> np.ndarray:
     timings = played.timings
     return (timings["stall"] + timings["work"] - timings["busy"]).max(axis=0) / _step_s(played)
+
+
+def _summed(played: Played) -> np.ndarray:
+    return (played.timings["stall"] + played.timings["aside"]).max(axis=0) / _step_s(played)
 
 
 if __name__ == "__main__":
