@@ -1,0 +1,229 @@
+"""A seeded campaign: runs that are killed and roll back, under other decompositions, amid faults.
+
+Each step of each run has a random weight, and the analyses add those up. So a step that counts twice, is left
+out or comes from a superseded run changes every later result. `python -m tests.simulated.campaign 0 200`
+runs more seeds than the tests do.
+"""
+
+import pickle
+import random
+import sys
+from functools import partial
+from itertools import count, pairwise
+
+import numpy as np
+
+import tailrace
+from tailrace.bridge.machine import Rank
+from tailrace.campaign.errand import Errand
+from tailrace.protocol import errands
+from tailrace.protocol import messages as m
+from tailrace.protocol.machine import EXECUTOR, SCHEDULER, Machine
+from tests.simulated.scenario import Cluster, Faults
+from tests.simulated.users import Reader, Submitter
+from tests.simulated.world import World
+
+LENGTH, CHECKPOINT_EVERY = 12, 4
+PLACES = np.arange(1, LENGTH + 1)
+NAMES = ("chunked", "total", "rare")
+
+
+def _add_chunks(state, x):
+    return state + x, ((state + x) * PLACES).sum()
+
+
+def _add(state, x):
+    return state + x, state + x
+
+
+def recipe(arrays):
+    x = arrays["x"]
+    total = (x * PLACES).sum(axis=1)
+    return {
+        "chunked": tailrace.scan(_add_chunks, lambda step: 0 * step, x),
+        "total": tailrace.scan(_add, np.int64(0), total),
+        "rare": tailrace.scan(_add, np.int64(0), total[::3]),
+    }
+
+
+class ErrandProcess(Machine):
+    """The production errand, taking a while over each answer."""
+
+    def __init__(self, world, node):
+        super().__init__()
+        self.world, self.node, self.errand = world, node, Errand()
+        self.runner = self
+
+    def next_step(self):
+        return None
+
+    def receive(self, link, message, payload):
+        self.world.after(self.world.rng.expovariate(20), self._answer, message, payload)
+
+    def _answer(self, message, payload):
+        for output in self.errand.receive(message, payload) if self.node.alive else ():
+            self.send(1, *output)
+        self.world.flush(self.node)
+
+    def closed(self, link, ending):
+        self.node.alive = False
+
+    def watch(self, heard):
+        pass
+
+    def advance(self, now):
+        pass
+
+
+class WorldWithErrands(World):
+    def _dial(self, node, link, address, use):
+        super()._dial(node, link, EXECUTOR if address == errands.ERRAND else address, use)
+        if address == errands.ERRAND:
+            node.executors[-1].machine = ErrandProcess(self, node.executors[-1])
+
+
+class Proposer(Submitter):
+    def question(self):
+        return SCHEDULER, errands.Propose(self.job, "edge", replace=True), pickle.dumps(recipe)
+
+
+class Run:
+    """Ranks that put each step together, and wait for the first to be admitted."""
+
+    def __init__(self, world, name, first_step, period_s):
+        self.world, self.period_s, self.position, self.stop = world, period_s, first_step, None
+        self.weights, self.checkpoints, self.nodes = {}, [], []
+        self._edges = [0, *sorted(world.rng.sample(range(1, LENGTH), world.rng.choice([0, 1, 2, 4]))), LENGTH]
+        for rank, (start, stop) in enumerate(pairwise(self._edges)):
+            blocks = {"x": tailrace.Block((LENGTH,), (start,), (stop - start,), "int64")}
+            size, buffer_bytes = len(self._edges) - 1, 8 * 8 * LENGTH
+            join = m.Join(f"{name}-{rank}", "", rank, size, blocks, buffer_bytes, 0.2, "sim", first_step)
+            self.nodes.append(world.start(join.instance, Rank(join)))
+
+    def is_admitted(self):
+        return all(node.machine.admitted for node in self.nodes)
+
+    def put(self):
+        step = self.position
+        if step == self.stop:
+            return
+        weight = self.weights[step] = self.world.rng.randrange(1 << 40)
+        if checkpoint := (step + 1) % CHECKPOINT_EVERY == 0:
+            self.checkpoints.append(step + 1)
+        for rank, node in enumerate(self.nodes):
+            _, reservation = node.machine.begin(checkpoint)
+            if reservation:
+                arrays = {"x": weight * PLACES[self._edges[rank] : self._edges[rank + 1]]}
+                node.machine.finish(step, step, reservation.cut.copy(arrays, reservation.piece, step, rank))
+            self.world.flush_soon(node)
+        self.position += 1
+        self.world.after(self.period_s, self.put)
+
+    def end(self, killed):
+        self.stop = self.position
+        if not killed:
+            for node in self.nodes:
+                node.machine.close()
+            self.world.run(200, lambda: all(node.machine.is_closed(firm=False) for node in self.nodes))
+        for node in self.nodes:
+            self.world.kill(node)
+
+
+class Campaign:
+    def __init__(self, seed, trace=None):
+        self.rng = rng = random.Random(seed)
+        self.note = trace or (lambda *_: None)
+        self.world = WorldWithErrands(rng, rng.choice([0.0005, 0.01]), rng.choice([0.001, 0.02, 0.3]))
+        self.cluster = Cluster(self.world, rng.randint(2, 4))
+        self.counted = {name: {} for name in NAMES}
+        """By analysis and step: the weights in the history that has survived."""
+        self._ids = count(1000, 1000)
+
+    @property
+    def placement(self):
+        return self.cluster.scheduler.machine.placement
+
+    def play(self):
+        self._propose()
+        first_step, checkpoints = 0, []
+        for number in range(4):
+            if first_step > 30 and self.rng.random() < 0.3:  # A run that has forgotten its first step.
+                self._run(f"mistake{number}", 0, {name: {} for name in NAMES}, disturbed=False)
+            run, killed = self._run(f"run{number}", first_step, self.counted, disturbed=True)
+            checkpoints = sorted({*checkpoints, *run.checkpoints})[-2:]
+            first_step = self.rng.choice(checkpoints + [run.position] * (not killed))
+            checkpoints = sorted({first_step, *(step for step in checkpoints if step < first_step)})[-2:]
+            self._maybe_fault(run)
+        self.world.run(5)
+        states = [key for node in self.cluster.live_workers() for key in node.machine._replicas.items]
+        versions = {(key.lane, key.step) for key in states if key.kind is m.Kind.STATE}
+        assert len(versions) <= 6 * len(NAMES), f"{len(versions)} states stay in memory"
+
+    def _run(self, name, first_step, counted, disturbed):
+        world, rng = self.world, self.rng
+        run = Run(world, name, first_step, rng.choice([0.1, 0.4]))
+        self.note(world.now, f"{name} begins at {first_step} with {len(run.nodes)} ranks")
+        world.run(rng.uniform(0, 1))
+        self._maybe_fault(run)
+        assert world.run(120, run.is_admitted), f"{name} was never admitted"
+        run.put()
+        world.run(rng.uniform(0, 0.5))
+        for _ in range(rng.randint(1, 3) * disturbed):
+            if rng.random() < 0.3:
+                self._propose()
+            self._maybe_fault(run)
+            world.run(rng.uniform(0, 2))
+        world.run(60, lambda: run.checkpoints)
+        run.end(killed := rng.random() < 0.6)
+        assert world.run(300, lambda: self.cluster.is_repaired() and not self._unfinished()), f"{name} never ended"
+        self._check(run, first_step, counted)
+        return run, killed
+
+    def _unfinished(self):
+        return [job for job in self.placement.jobs if not job.is_over]
+
+    def _propose(self):
+        self.note(self.world.now, "a recipe is submitted")
+        proposer = Proposer(self.world, job := next(self._ids), None)
+        self.world.start(f"proposer{job}", proposer)
+        assert self.world.run(60, lambda: proposer.done)
+        assert not proposer.refusal
+
+    def _maybe_fault(self, run):
+        if self.rng.random() < 0.6:
+            name, undo = Faults(self.cluster, run).draw()
+            self.note(self.world.now, name)
+            self.world.run(self.rng.choice([0.05, 1.5, 4]) * self.rng.uniform(0.7, 1.5))
+            if undo:
+                undo()
+            self.world.run(0.5)
+            assert self.world.run(300, self.cluster.is_repaired), "the cluster was never repaired"
+
+    def _check(self, run, first_step, counted):
+        errors = [attempt.error for each in self.placement.campaigns for attempt in each.attempts]
+        assert not any(errors), errors
+        jobs = [job for job in self.placement.jobs if job.run == self.placement.run]
+        for name, weights in counted.items():
+            for step in [step for step in weights if step >= first_step]:
+                del weights[step]
+            lanes = sorted((job.by_name()[name] for job in jobs), key=lambda lane: lane.span)
+            readers = [Reader(self.world, lane.id, name) for lane in lanes]
+            for reader in readers:
+                self.world.start(f"reader{reader.lane}", reader)
+            assert self.world.run(60, partial(lambda all_of: all(each.done for each in all_of), readers))
+            for got in (got for reader in readers for got in reader.reading.results):
+                assert got.status in ("ok", "skipped") or "rank" in got.reason, (name, got)
+                if got.status == "ok":
+                    assert got.step not in weights
+                    weights[got.step] = run.weights[got.step]
+                    expected = sum(weights.values()) * int((PLACES**2).sum())
+                    assert got.value == expected, (name, got.step, [lane.past.note for lane in lanes])
+
+
+if __name__ == "__main__":
+    seeds = range(int(sys.argv[1]), int(sys.argv[2]))
+    for each_seed in seeds:
+        try:
+            Campaign(each_seed, print if len(seeds) == 1 else None).play()
+        except AssertionError as error:
+            print(f"seed {each_seed}: {error!r}")

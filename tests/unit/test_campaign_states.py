@@ -1,0 +1,184 @@
+"""Recognising a state, cutting it anew, choosing it, and reading it from files."""
+
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import dask.array as da
+import numpy as np
+import pytest
+
+import tailrace
+from tailrace.campaign import files, parcels
+from tailrace.campaign.errand import Errand
+from tailrace.campaign.rechunk import Rechunk
+from tailrace.campaign.recipes import compile_recipe
+from tailrace.protocol import documents, errands, snapshots
+from tailrace.protocol.arrays import assemble
+from tailrace.protocol.documents import Run
+from tailrace.protocol.snapshots import History, Leg, Snapshot
+from tests.system import ROOT
+from tests.unit.harness import grid
+
+SHAPE = (36, 20)
+SAMPLE = Path(__file__).parent / "samples" / "states-1"
+
+
+def compiled(analysis, split=(2, 2), shape=SHAPE, room_bytes=1 << 30):
+    blocks = [
+        {"phi": tailrace.Block(shape, [a for a, _, _ in box], [b - a for a, b, _ in box], "float64")}
+        for box in grid(shape, split).values()
+    ]
+    run = Run("run", assemble(blocks), [""] * len(blocks), [None] * len(blocks), 0.2)
+    return compile_recipe(lambda arrays: {"x": analysis(arrays["phi"])}, "job", run, None, room_bytes)
+
+
+def signature(analysis, split=(2, 2)):
+    return compiled(analysis, split).analyses[0].states.signature
+
+
+def decaying(rate):
+    return lambda x: tailrace.scan(lambda old, new: (rate * old + new,) * 2, da.zeros_like, x)
+
+
+class Filter:
+    def __init__(self, rate):
+        self.rate = rate
+
+    def __call__(self, old, new):
+        return (self.rate * old + new,) * 2
+
+
+average = tailrace.time_average
+ANALYSES = [
+    average,
+    decaying(0.9),
+    decaying(0.8),
+    lambda x: tailrace.scan(Filter(0.9), 0.0, x),
+    lambda x: tailrace.scan(Filter(0.8), 0.0, x),
+    lambda x: tailrace.scan(Filter(0.8), 1.0, x),
+    lambda x: average(average(x)),
+    lambda x: average(x[::2]),
+    lambda x: average(x[:, 1:]),
+    lambda x: average(x[:, :-1]),
+    lambda x: average(2 * x),
+    lambda x: average(3 * x),
+    lambda x: average(x * np.arange(20)),
+    lambda x: average(x * np.arange(1, 21)),
+    lambda x: average(x - x.lag(1)),
+    lambda x: average(x - x.lag(2)),
+    lambda x: average(x.max(axis=1)),
+    lambda x: average(x.min(axis=1)),
+    lambda x: average(x.std(axis=1)),
+    lambda x: average(x.std(axis=1, ddof=1)),
+    lambda x: average(np.gradient(x, axis=1)),
+    lambda x: average(np.gradient(x, axis=2)),
+    lambda x: average(np.gradient(x, 0.5, axis=2)),
+    lambda x: average(np.roll(x, 1, axis=1)),
+    lambda x: average(np.roll(x, 2, axis=1)),
+    lambda x: average(np.cumsum(x, axis=1)),
+    lambda x: average(abs(np.fft.rfft(x, axis=1))),
+    lambda x: average(abs(np.fft.rfft(x, axis=1, norm="ortho"))),
+    lambda x: average(x.map(lambda step: step**2)),
+    lambda x: average(x.map(lambda step: step**3)),
+    lambda x: average(x.map(lambda step: step**3, elementwise=True)),
+    lambda x: average(x.map_blocks(np.sin)),
+    lambda x: average(x.map_blocks(np.cos)),
+    lambda x: average(x.apply(np.sin, shape=SHAPE, dtype=float)),
+    lambda x: average(x.apply(np.cos, shape=SHAPE, dtype=float)),
+    lambda x: average(x.window(2).sum(axis=1)),
+    lambda x: average(x.window(3).sum(axis=1)),
+    lambda x: average(tailrace.temporal_derivative(x)),
+    lambda x: tailrace.incremental_pca(x, 2),
+    lambda x: tailrace.incremental_pca(x, 3),
+    lambda x: tailrace.incremental_pca(x, 2, feature_axes=2),
+]
+
+
+def digests(analyses, split):
+    return [(each.scans, each.shapes) for each in (signature(analysis, split) for analysis in analyses)]
+
+
+def test_each_definition_has_its_own_digest_in_any_process_and_decomposition():
+    own = digests(ANALYSES, (2, 2))
+    assert [n for n, each in enumerate(own) if own.count(each) > 1] == []
+    program = f"from {__name__} import *; print(digests(ANALYSES, (3, 1)))"
+    assert subprocess.check_output([sys.executable, "-c", program], cwd=ROOT, text=True).strip() == str(own)
+
+
+def test_what_follows_a_scan_is_no_part_of_its_state():
+    alerts = [lambda x, level=level: tailrace.alert(average(x), above=level) for level in (1, 2)]
+    assert signature(alerts[0]).scans == signature(alerts[1]).scans == signature(average).scans
+    assert signature(alerts[0]).is_complete
+    assert not signature(lambda x: decaying(0.9)(x)[:, :3]).is_complete
+
+
+def test_a_state_that_is_too_large_keeps_one_checkpoint():
+    assert compiled(average, room_bytes=30_000).analyses[0].snapshots == 1
+
+
+@pytest.mark.parametrize(("before", "after"), [((2, 2), (5, 3)), ((4, 1), (1, 1)), ((1, 1), (1, 4))])
+def test_a_state_is_cut_anew_from_the_homes_that_overlap(before, after):
+    old, new = (compiled(decaying(0.9), split).analyses[0].states for split in (before, after))
+    whole = np.random.default_rng(0).random(SHAPE)
+
+    def chunk(slot):
+        return whole[tuple(slice(at, at + n) for at, n in zip(slot.start, slot.shape, strict=True))]
+
+    for target in new.slots:
+        rechunk = Rechunk(old, new, [target.home])
+        for source in (slot for slot in old.slots if slot.number in rechunk.needs.get(slot.home, ())):
+            assert np.isin(chunk(source), chunk(target)).any()
+            rechunk.take(source.home, {source.number: chunk(source)})
+        np.testing.assert_array_equal(rechunk.states[target.home][target.number], chunk(target))
+
+
+def checkpoint(run, step):
+    return Snapshot("x", None, 1, run, 1, ord(run), step - 1, step, is_checkpoint=True)
+
+
+ROLLED_BACK = History([Leg("a", 0, 25), Leg("b", 11, 15, "a")], [checkpoint("a", 11), checkpoint("a", 21)])
+FORGOTTEN = History([Leg("a", 0, 25), Leg("b", 0, 12)], [checkpoint("a", 21), checkpoint("b", 11)])
+
+
+@pytest.mark.parametrize(
+    ("history", "first_step", "stops", "origin"),
+    [
+        (ROLLED_BACK, 11, {"a": 11}, 11),
+        (ROLLED_BACK, 21, {"a": 21}, 21),
+        (ROLLED_BACK, 23, {"a": 11, "b": 23}, 11),
+        (ROLLED_BACK, 5, {"a": 5}, None),
+        (FORGOTTEN, 23, {"a": 23}, 21),
+        (FORGOTTEN, 11, {"b": 11}, 11),
+        (FORGOTTEN, 0, {}, None),
+    ],
+)
+def test_a_run_takes_the_furthest_state_of_its_own_history(history, first_step, stops, origin):
+    history = snapshots.with_run(history, "c", first_step)
+    assert {run: stop for run, stop in snapshots.surviving(history.legs).items() if run != "c"} == stops
+    assert next((each.step for each in reversed(snapshots.usable(history, "x"))), None) == origin
+
+
+def test_the_sample_of_format_1_resumes():
+    """It is the time average of phi = step + the cell's number, on 2 by 2 ranks, after steps 0 to 4."""
+    (origin,) = snapshots.usable(files.read_history(SAMPLE), "x")[-1:]
+    job = compiled(average, (3, 1), shape=(6, 4))
+    states = job.analyses[0].states
+    assert (origin.base, origin.signature.scans) == (4, states.signature.scans)
+    assert (origin.signature.grid, origin.signature.shapes) == (states.signature.grid, states.signature.shapes)
+    errand, homes = Errand(), list(job.analyses[0].state_bytes)
+    ((fetch, _),) = errand.receive(errands.Resume(7, 7, homes, origin), b"")
+    *seeds, (done, _) = errand.receive(fetch, documents.pack(job))
+    assert done == errands.Done()
+    slots = {number: value for _, state in seeds for number, value in parcels.slots_of(state).items()}
+    mean = np.vstack([slots[slot.number] for slot in states.slots if slot.array == "0.1"])
+    np.testing.assert_allclose(mean, 2 + np.arange(24).reshape(6, 4))
+
+
+def test_a_later_format_and_a_damaged_list_are_named(tmp_path):
+    path = shutil.copytree(SAMPLE, tmp_path / "states") / files.MANIFEST
+    for text, message in [('{"format": 2}', "format 2.*upgrade"), ('{"format": 1, "hist', "damaged")]:
+        path.write_text(text)
+        with pytest.raises(ValueError, match=message):
+            files.read_history(path.parent)
