@@ -1,12 +1,15 @@
 """Recipes on real processes: across runs, decompositions, faults and clusters."""
 
+import resource
 import shutil
+from pathlib import Path
 
 import cloudpickle
 import numpy as np
 import pytest
 
 import tailrace
+from tailrace.campaign import files
 from tests.cluster import campaigns
 from tests.cluster.campaigns import STATEFUL, Simulation, check, killed_at, recipe
 from tests.system import eventually
@@ -182,3 +185,38 @@ def test_a_replacement_changes_a_threshold_and_keeps_the_states_beside_it(cluste
     check_tables(new, range(border, border + 3))
     assert not any(result.value.fired for result in old.results("high"))
     assert new.results("high").to_pandas().fired.all()
+
+
+def test_the_saved_state_of_the_built_in_analyses_is_plain_arrays(saved):
+    for state in files.read_history(saved).snapshots:
+        names = [name for path in Path(state.folder).glob("*.npz") for name in np.load(path).zip.namelist()]
+        assert {Path(name).suffix for name in names} == {".pickle" if state.analysis == "peaks" else ".npy"}
+
+
+def test_a_save_that_fails_leaves_the_one_before_and_one_that_loses_a_worker_goes_on(tmp_path, monkeypatch):
+    def contents():
+        return {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+
+    with tailrace.LocalCluster(workers=3) as cluster, tailrace.Client(cluster.address) as client:
+        job = client.submit(recipe(), "edge")
+        with Simulation(cluster.address, (2, 2)) as simulation:
+            simulation.put_until(6)
+            job.save(tmp_path)
+            before = contents()
+            simulation.put_until(11)
+            eventually(lambda: {each.committed for each in status_of(client, "edge").analyses} == {11})
+            writers = cluster.workers[0].pids[1:]
+            for pid in writers:  # For a writer, a limit on the size of files is a full disk.
+                resource.prlimit(pid, resource.RLIMIT_FSIZE, (1000, resource.RLIM_INFINITY))
+            with pytest.raises(tailrace.ClusterError, match=r"cannot write: .*File too large"):
+                job.save(tmp_path)
+            assert contents() == before
+            cluster.workers[0].kill()
+            with monkeypatch.context() as patches, pytest.raises(ZeroDivisionError):
+                patches.setattr(files, "write_history", lambda *_: 1 / 0)
+                job.save(tmp_path)
+            assert contents() == before
+            job.save(tmp_path)
+            simulation.put_until(13)
+        check_tables(job, range(13))
+    assert {state.step for state in files.read_history(tmp_path).snapshots} == {5, 10, 11}

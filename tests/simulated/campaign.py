@@ -175,7 +175,9 @@ class Campaign:
             world.run(rng.uniform(0, 2))
         world.run(60, lambda: run.checkpoints)
         run.end(killed := rng.random() < 0.6)
-        assert world.run(300, lambda: self.cluster.is_repaired() and not self._unfinished()), f"{name} never ended"
+        assert world.run(300, lambda: self.cluster.is_repaired() and not self._unfinished()), (
+            f"{name} never ended"
+        )
         self._check(run, first_step, counted)
         return run, killed
 

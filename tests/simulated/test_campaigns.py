@@ -23,6 +23,6 @@ def test_every_surviving_step_counts_once(seed):
 )
 def test_a_planted_bug_is_found(monkeypatch, owner, name, bug):
     monkeypatch.setattr(owner, name, bug)
-    with pytest.raises(AssertionError, match="goes on from|starts afresh"):  # noqa: PT012
+    with pytest.raises(AssertionError, match=r"goes on from|starts afresh"):
         for seed in SEEDS:
             Campaign(seed).play()

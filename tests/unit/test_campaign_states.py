@@ -89,7 +89,7 @@ ANALYSES = [
     lambda x: average(x.apply(np.cos, shape=SHAPE, dtype=float)),
     lambda x: average(x.window(2).sum(axis=1)),
     lambda x: average(x.window(3).sum(axis=1)),
-    lambda x: average(tailrace.temporal_derivative(x)),
+    lambda x: average(tailrace.derivative(x)),
     lambda x: tailrace.incremental_pca(x, 2),
     lambda x: tailrace.incremental_pca(x, 3),
     lambda x: tailrace.incremental_pca(x, 2, feature_axes=2),
@@ -166,12 +166,15 @@ def test_the_sample_of_format_1_resumes():
     job = compiled(average, (3, 1), shape=(6, 4))
     states = job.analyses[0].states
     assert (origin.base, origin.signature.scans) == (4, states.signature.scans)
-    assert (origin.signature.grid, origin.signature.shapes) == (states.signature.grid, states.signature.shapes)
+    assert (origin.signature.grid, origin.signature.shapes) == (
+        states.signature.grid,
+        states.signature.shapes,
+    )
     errand, homes = Errand(), list(job.analyses[0].state_bytes)
     ((fetch, _),) = errand.receive(errands.Resume(7, 7, homes, origin), b"")
     *seeds, (done, _) = errand.receive(fetch, documents.pack(job))
     assert done == errands.Done()
-    slots = {number: value for _, state in seeds for number, value in parcels.slots_of(state).items()}
+    slots = {number: value for _, state in seeds for number, value in parcels.slots_of(state, []).items()}
     mean = np.vstack([slots[slot.number] for slot in states.slots if slot.array == "0.1"])
     np.testing.assert_allclose(mean, 2 + np.arange(24).reshape(6, 4))
 

@@ -131,7 +131,9 @@ def _is_written(name: str, item: Any) -> bool:
 
 
 def _is_library(module: str | None) -> bool:
-    if module is None or module.partition(".")[0] in ("tailrace", *sys.stdlib_module_names):
+    if module is None:
+        return False
+    if module.partition(".")[0] in ("tailrace", *sys.stdlib_module_names):
         return True
     # In an errand, `__main__` is Tailrace's own command, and not the analyst's script.
     return module != "__main__" and (getattr(sys.modules.get(module), "__file__", "") or "").startswith(

@@ -17,6 +17,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tailrace.campaign.rechunk import is_plain
 from tailrace.protocol.jobs import StateMap
 from tailrace.protocol.snapshots import History
 
@@ -91,10 +92,10 @@ def write_slot(archive: zipfile.ZipFile, number: int, value: Any) -> None:
     """Arrays are written as NumPy does it, and only other objects are pickled."""
     from tailrace.executor import bytecode
 
-    is_array = (type(value) is np.ndarray or isinstance(value, np.generic)) and not value.dtype.hasobject
+    is_array = is_plain(value) and not value.dtype.hasobject
     with archive.open(f"{number}.npy" if is_array else f"{number}.pickle", "w", force_zip64=True) as member:
         if is_array:
-            np.save(member, value, allow_pickle=False)
+            np.save(member, np.asarray(value), allow_pickle=False)
         else:
             member.write(bytecode.dumps(value))
 

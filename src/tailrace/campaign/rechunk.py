@@ -41,8 +41,15 @@ class Rechunk:
                 state[target.number] = value
                 continue
             if target.number not in state:  # No result depends on an element that the old state lacks.
-                state[target.number] = np.zeros_like(value, shape=target.shape, order="C")
+                state[target.number] = np.zeros_like(
+                    value, shape=target.shape, order="C", subok=not is_plain(value)
+                )
             state[target.number][_common(target, source)] = value[_common(source, target)]
+
+
+def is_plain(value: Any) -> bool:
+    """Whether it is an array whose elements are all there is to it."""
+    return isinstance(value, np.ndarray | np.generic) and not np.ma.isMaskedArray(value)
 
 
 def _common(slot: StateSlot, other: StateSlot) -> tuple[slice, ...]:

@@ -6,6 +6,7 @@ import re
 import secrets
 import shutil
 import time
+from collections import Counter
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from tailrace.campaign import files
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
+from tailrace.net.waiting import logger
 from tailrace.protocol import snapshots
 from tailrace.protocol.errands import Pin, Pinned, Write, Written
 from tailrace.protocol.jobs import JobSpec
@@ -21,6 +23,8 @@ from tailrace.protocol.messages import Probe, Vitals
 from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, History, Snapshot
 
 LOCK = "states.lock"
+MISSES_OF_A_LOST_STATE = 2
+"""The first may only mean that a later state has just taken its place. A lost one is left out of the save."""
 _FOLDER = re.compile(r"step-\d+-[0-9a-f]{12}")
 
 
@@ -36,10 +40,10 @@ async def save(directory: Directory, campaign: int, name: str, path: Path) -> No
     path.mkdir(parents=True, exist_ok=True)
     with (path / LOCK).open("a") as lock:
         await asyncio.to_thread(fcntl.flock, lock, fcntl.LOCK_EX)
-        deadline = None
+        deadline, misses = None, Counter[tuple[int, int]]()
         while True:
             try:
-                await _try_to_save(directory, campaign, path)
+                await _try_to_save(directory, campaign, path, misses)
                 return
             except _DisturbedError as error:
                 deadline = deadline or time.monotonic() + directory.timeout_s
@@ -69,7 +73,10 @@ async def progress(directory: Directory, job_id: int) -> tuple[int | None, int]:
     return vitals.checkpoint, min([ledger.notice.reached, ledger.notice.decided, *open_steps])
 
 
-async def _try_to_save(directory: Directory, campaign: int, path: Path) -> None:
+async def _try_to_save(
+    directory: Directory, campaign: int, path: Path, misses: Counter[tuple[int, int]]
+) -> None:
+    """`misses` counts how often each state was not with its holders."""
     before = files.read_history(path)
     await directory.describe()
     source = next((each.saved for each in directory.placement.campaigns if each.id == campaign), "")
@@ -77,12 +84,13 @@ async def _try_to_save(directory: Directory, campaign: int, path: Path) -> None:
     held, _ = await directory.ask(Pin(campaign), Pinned, patience_s=directory.timeout_s)
     if held.refusal:
         raise ClusterError(held.refusal)
-    history = _to_keep(before, elsewhere, held.history)
+    present = [each for each in held.history.snapshots if misses[each.id] < MISSES_OF_A_LOST_STATE]
+    history = _to_keep(before, elsewhere, History(held.history.legs, present))
     folders = {each.id: each.folder for each in before.snapshots}
     new = {each.id: each for each in history.snapshots if each.id not in folders}
     folders |= {key: str(path / f"step-{each.base}-{secrets.token_hex(6)}") for key, each in new.items()}
     if in_memory := [replace(each, folder=folders[key]) for key, each in new.items() if each.held]:
-        await _write(directory, in_memory)
+        await _write(directory, in_memory, misses)
     for each in (each for each in new.values() if not each.held):
         await asyncio.to_thread(shutil.copytree, each.folder, folders[each.id])
     states = [replace(each, folder=folders[each.id]) for each in history.snapshots]
@@ -112,11 +120,11 @@ def _age(snapshot: Snapshot, legs: list[snapshots.Leg]) -> tuple[int, int]:
     return next((n for n, leg in enumerate(legs) if leg.run == snapshot.run), -1), snapshot.base
 
 
-async def _write(directory: Directory, states: list[Snapshot]) -> None:
+async def _write(directory: Directory, states: list[Snapshot], misses: Counter[tuple[int, int]]) -> None:
     for state in states:
         Path(state.folder).mkdir()
     order = Write(secrets.token_hex(8), states)
-    workers = directory.placement.members
+    workers, epoch = directory.placement.members, directory.placement.epoch
     answers = await asyncio.gather(
         *(_ask(directory, w.address, order) for w in workers), return_exceptions=True
     )
@@ -135,6 +143,11 @@ async def _write(directory: Directory, states: list[Snapshot]) -> None:
         state_map = specs[state.job].analyses[state.lane - state.job].states
         found = {home: answer.file for answer in written for home in answer.homes[place]}
         if not found.keys() >= {slot.home for slot in state_map.slots}:
+            misses[state.id] += all(answer.complete_in == epoch for answer in written)
+            if misses[state.id] == MISSES_OF_A_LOST_STATE:
+                logger.warning(
+                    "No copy is left of the state of %r after step %d.", state.analysis, state.base
+                )
             raise _DisturbedError(
                 f"no worker has all of the state of {state.analysis!r} after step {state.base}"
             )

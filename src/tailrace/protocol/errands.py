@@ -57,6 +57,8 @@ class Written(Message):
     """For each state: the homes that are in this worker's file."""
     file: str = ""
     error: str = ""
+    complete_in: int = 0
+    """The epoch in which it looked for the states, if every copy was in its place then."""
 
 
 # A store and its errand, which gets one order. The store answers each of its questions.

@@ -235,9 +235,8 @@ class Placement(Struct, frozen=True):
         """The states of earlier jobs that stay in memory, for a later run or for a job that resumes them."""
         lanes = [lane for job in self.jobs if not job.is_over for lane in job.lanes]
         origins = [lane.past.origin for lane in lanes if lane.past and lane.past.origin]
-        return [each for each in origins if each.held] + [
-            s for c in self.campaigns for s in c.history.snapshots
-        ]
+        kept = [each for campaign in self.campaigns for each in campaign.history.snapshots]
+        return [each for each in (*origins, *kept) if each.held]
 
     def holders(self, home: int, lane: Lane | None = None) -> list[int]:
         """The one or two workers that hold a home's data, the primary first."""

@@ -181,7 +181,7 @@ class Campaigns:
             worthy = [
                 s for n, past in pasts.items() for s in snapshots.worth_keeping(whole, n, past.checkpoints)
             ]
-            kept = [each for each in dict.fromkeys(kept) if each in worthy and each.held]
+            kept = [each for each in dict.fromkeys(kept) if each in worthy]
         return History(whole.legs, kept)
 
     def _settle_origin(self, job_id: int, lane: Lane) -> None:
@@ -250,9 +250,7 @@ class Campaigns:
             catalogue.jobs[job_id] = replace(job, lanes=lanes, holds_states=True)
             # The simulation has shown that it can restart here, and it may have to again.
             origins = [past.origin for past in pasts if past and past.origin and past.origin.run != run.id]
-            kept = kept + [
-                replace(s, step=min(s.step, run.first_step), is_checkpoint=True) for s in origins if s.held
-            ]
+            kept = kept + [replace(s, step=min(s.step, run.first_step), is_checkpoint=True) for s in origins]
         attempts = [*campaign.attempts, Attempt(run.id, job_id, error)][-RETAINED_ATTEMPTS:]
         self._update(replace(campaign, attempts=attempts, history=History(history.legs, kept)))
 

@@ -34,6 +34,8 @@ class _Errand:
     """What it is to write, which stays in memory for as long as that takes."""
     asked_at: int = 0
     """The tick at which an analyst last asked how the writing goes."""
+    complete_in: int = 0
+    """As in `Written`."""
     told_on: tuple[int, Link | None] = (0, None)
     """The epoch and the link on which the scheduler was told its outcome."""
 
@@ -90,7 +92,7 @@ class Errands:
                 del self._askers[link]
                 self._machine.send(link, e.Written(is_done=False))
 
-    def write(self, link: Link, write: e.Write) -> None:
+    def write(self, link: Link, write: e.Write, running: bool) -> None:
         view = self._view
         if write.attempt not in self._errands:
             wanted = {each.id for each in write.snapshots}
@@ -104,11 +106,14 @@ class Errands:
             homes = [
                 sorted(key.home for key in states if (key.lane, key.step) == s.id) for s in write.snapshots
             ]
+            complete_in = view.epoch if running and view.ledger.complete else 0
             if not states:
-                self._machine.send(link, e.Written(True, homes))
+                self._machine.send(link, e.Written(True, homes, complete_in=complete_in))
                 return
             order = e.Dump(write.snapshots, homes, f"{view.workers[view.me].id}.npz")
-            self._errands[write.attempt] = _Errand(order, self._launch(order), states=states)
+            self._errands[write.attempt] = _Errand(
+                order, self._launch(order), states=states, complete_in=complete_in
+            )
         self._errands[write.attempt].asked_at = self._machine.ticks
         self._askers[link] = write.attempt
         self._answer_askers()
@@ -171,7 +176,10 @@ class Errands:
             errand = self._errands.get(attempt)
             if errand and errand.outcome and isinstance(order := errand.order, e.Dump):
                 del self._askers[link]
-                self._machine.send(link, e.Written(True, order.homes, order.file, errand.outcome[0].error))
+                self._machine.send(
+                    link,
+                    e.Written(True, order.homes, order.file, errand.outcome[0].error, errand.complete_in),
+                )
 
     def _has_lost_state(self, errand: _Errand) -> bool:
         """A file that cannot be read refuses a job that has yet to start. Any other failure is a loss."""

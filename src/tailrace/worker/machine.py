@@ -268,7 +268,7 @@ class Store(Machine):
                 complete_in = self.view.epoch if self.running and self.view.ledger.complete else 0
                 self.send(link, *slice_of(self._replicas.get(message.key), message.offset, complete_in))
             case errands.Write():
-                self._errands.write(link, message)
+                self._errands.write(link, message, self.running)
             case m.Probe():
                 self.send(link, self._vitals())
 
