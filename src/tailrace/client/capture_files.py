@@ -37,6 +37,7 @@ def writing(path: Path, frames: Frames, event_step: int, steps: Sequence[int]) -
         draft = folder / "store"
         _lay_out(draft, frames, event_step, steps)
         values, times = (zarr.open_array(draft / name, mode="r+") for name in ("value", "time"))
+        values = values.with_config({"write_empty_chunks": True})  # Looking for empty ones is slow.
         by_step: dict[int, float] = {}
         lock = threading.Lock()  # Frames of uneven sizes share Zarr's chunks.
 

@@ -170,9 +170,7 @@ class Admission:
             return None
         rate = self._pace.steps_per_s(now)
         runway_s = (self._sent.notice.decided - self.ledger.notice.reached) / rate if rate else 0.0
-        same_lanes = self.ledger.tracks.keys() == self._sent.tracks.keys()
-        same_steering = self.ledger.notice.steering == self._sent.notice.steering
-        if same_lanes and same_steering and now - self._sent_at < min(runway_s / 4, BATCH_S):
+        if self._urgent(self.ledger) == self._urgent(self._sent) and now - self._sent_at < min(runway_s / 4, BATCH_S):
             return None
         notice = replace(self.ledger.notice, serial=self.serial + 1)
         self._sent = self.ledger = replace(self.ledger, notice=notice)
@@ -182,6 +180,12 @@ class Admission:
     @property
     def _running(self) -> list[JobEntry]:
         return [job for job in self._jobs if job.state == "running"]
+
+    def _urgent(self, ledger: Ledger) -> tuple[object, ...]:
+        """What goes out as soon as it changes. A large capture's next step waits for its head to move."""
+        lanes = (lane for job in self._running for lane in job.lanes if lane.room and lane.at_once < 3)
+        heads = [track.head.step for lane in lanes if (track := ledger.tracks.get(lane.id))]
+        return ledger.tracks.keys(), ledger.notice.steering, heads
 
     def _offer(self, now: float) -> None:
         notice, tally, running = self.ledger.notice, self.tally, self._running
