@@ -18,13 +18,14 @@ import numpy as np
 import xarray as xr
 
 import tailrace
-from benchmarks.features import PIECE, RANKS, SHAPES, SPACE, blocks
+from benchmarks.features import RANKS, SHAPES, SPACE, blocks
 from benchmarks.usage import cpu_seconds
 from tailrace.graph import compile_job, reactions, source
 from tailrace.graph.borrowing import borrow
 from tailrace.protocol.arrays import Layout
 from tailrace.protocol.boxes import dense
 
+PIECE = (28, 28, 28)
 STEPS = 12
 LEVEL = 100.0
 """Step `n` is the same noise plus `n`, so the alert fires only where a benchmark adds this."""

@@ -14,6 +14,7 @@ import xarray as xr
 
 import tailrace
 from tests.cluster.playing import published, run
+from tests.cluster.test_docs import blocks
 from tests.system import eventually
 
 SPLITS = {"phi": (3, 2)}
@@ -232,6 +233,22 @@ def test_a_recipe_captures_steers_and_lends_its_state_in_each_run(cluster, clien
             np.testing.assert_allclose(steps, steps[0, 0].round(), rtol=1e-5)
     job.cancel()
     np.testing.assert_array_equal([each.read() for each in job.captures()["event"]], [phi[:2]] * 2)
+
+
+def test_the_manual(cluster, client, tmp_path, monkeypatch):
+    guard, _, plane, from_job = blocks("docs/reacting.md", "python")
+    phi, names = field(2000, spikes=[30], shape=(24, 32)), {"tailrace": tailrace, "client": client}
+    monkeypatch.chdir(tmp_path)
+    with ThreadPoolExecutor(1) as thread, run(cluster, {"phi": phi}, SPLITS) as ranks:
+        guarding = thread.submit(exec, guard, names)
+        ranks.put(31)
+        eventually(lambda: ranks.bridges[0].steering().get("stop"))
+        with stepping(ranks):
+            exec(plane + from_job, names)
+    guarding.result()
+    np.testing.assert_array_equal(xr.open_zarr("event-30.zarr")["value"][:4], phi[27:31])
+    assert any(np.array_equal(names["plane"], step[:, 0]) for step in phi[31:])
+    assert names["whole_mean"].shape == names["first_mode"].shape == (24, 32)
 
 
 def test_a_peek_whose_client_dies_or_gives_up_leaves_no_job(cluster, client):
