@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from tailrace.client import Result
-from tailrace.client.captures import HeldFrames
+from tailrace.client.captures import HeldPortions
 from tailrace.executor.parcels import State
 from tailrace.executor.runner import Emitted, Runner
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
@@ -174,7 +174,7 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         runner.receive(arrived, payload)
     states = dict.fromkeys(spec.state_bytes, State(b"", {}))
     earlier: list[int] = []
-    held = spec.frames and HeldFrames(spec.frames)
+    held = spec.portions and HeldPortions(spec.portions)
     for step in spec.steps.between(0, len(recording.times)):
         time = float(recording.times[step])
         runner.receive(tasks.Retain(step, earlier))
@@ -193,7 +193,7 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
             states = saved_states(emitted, states)
         published = pickle.loads(value) if value else None
         if held and outcome.status == "ok":
-            framed = [(each, bytes(load)) for each, load in emitted if isinstance(each, tasks.Framed)]
-            published = held.add(step, bool(published), framed)
+            portioned = [(each, bytes(load)) for each, load in emitted if isinstance(each, tasks.Portioned)]
+            published = held.add(step, bool(published), portioned)
         yield Result(step, time, outcome.status, published, outcome.reason)
         earlier = [step, *earlier][: spec.depth]

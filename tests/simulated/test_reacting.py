@@ -117,12 +117,12 @@ def whole_step(step):
     return np.concatenate([np.full(users.length(rank), users.cell(rank, step)) for rank in range(SIZE)])
 
 
-def frames_held(run):
-    """By step and home: the copies of each frame."""
+def portions_held(run):
+    """By step and home: the copies of each portion."""
     held = {}
     for node in run.cluster.live_workers():
         for key, item in node.machine._replicas.items.items():
-            if key.kind is m.Kind.FRAME:
+            if key.kind is m.Kind.PORTION:
                 held.setdefault((key.step, key.home), []).append(item)
     return held
 
@@ -148,7 +148,7 @@ def test_the_workers_end_up_with_two_copies_of_each_capture_and_nothing_else(see
     assert [(event.step, event.steps) for event in events] == expected[-16:]
     assert sum("dropped" in got.reason for got in run.results) == len(expected[:-16])
 
-    held, steps = frames_held(run), sorted({step for event in events for step in event.steps})
+    held, steps = portions_held(run), sorted({step for event in events for step in event.steps})
     assert held.keys() == {(step, rank) for step in steps for rank in range(SIZE)}
     assert {len(copies) for copies in held.values()} == {2}
     for which in (0, 1):
@@ -163,7 +163,7 @@ def test_a_peek_that_nobody_holds_leaves_nothing_behind_whatever_fails_meanwhile
     run = Run(seed, {"total": X.sum(axis=1)})
     spec = compile_job("", {"peek": tailrace.capture(X, when=X.time >= 0)}, None)
     run.ask("peeker", Submitter(run.world, 200, spec, PEEK_PRIORITY))
-    assert run.world.run(HOLD_TICKS * TICK_S - 0.5, lambda: frames_held(run))
+    assert run.world.run(HOLD_TICKS * TICK_S - 0.5, lambda: portions_held(run))
     run.world.run(run.rng.uniform(0, 3))
     run.suffer(2)
     run.world.run(2 * HOLD_TICKS * TICK_S)
@@ -177,7 +177,7 @@ def test_a_peek_that_nobody_holds_leaves_nothing_behind_whatever_fails_meanwhile
 
 def test_a_stopped_jobs_captures_give_way_only_to_a_job_that_needs_their_room():
     def captured():
-        return {step for step, _ in frames_held(run)}
+        return {step for step, _ in portions_held(run)}
 
     with mock.patch.object(memory, "DATA_SHARE", 4000 / MACHINE_BYTES):
         run = Run(3, {"event": tailrace.capture(X, when=X.time > 1, after=19)})

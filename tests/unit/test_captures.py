@@ -8,7 +8,7 @@ import xarray as xr
 
 import tailrace
 from tailrace.client.capture_files import FORMAT
-from tailrace.protocol.captures import Frames, Shelf
+from tailrace.protocol.captures import Portions, Shelf
 from tailrace.protocol.labels import Labels
 
 SAMPLE = Path(__file__).parent / "samples" / f"capture-{FORMAT}"
@@ -75,9 +75,9 @@ def test_evaluate_keeps_every_capture():
 
 
 def test_captures_that_overlap_share_their_part_of_the_quota():
-    frames, shelf = Frames(1, 1, (), "int8", Labels(()), (), {0: 1}), Shelf()
+    portions, shelf = Portions(1, 1, (), "int8", Labels(()), (), {0: 1}), Shelf()
     for step in range(10):
-        shelf = shelf.advanced(step, step in (1, 3, 8), frames)
+        shelf = shelf.advanced(step, step in (1, 3, 8), portions)
         shelf = shelf.within(6) if shelf.event_at(step) else shelf
         assert step != 7 or [event.steps for event in shelf.events] == [(0, 1, 2), (2, 3, 4)]
     assert [(event.steps, event.dropped) for event in shelf.events] == [((2, 3, 4), ()), ((7, 8, 9), (1,))]

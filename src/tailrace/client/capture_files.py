@@ -17,7 +17,7 @@ import zarr
 
 from tailrace.client.captures import Sink, place
 from tailrace.client.columns import Axes
-from tailrace.protocol.captures import Frames
+from tailrace.protocol.captures import Portions
 from tailrace.protocol.jobs import Part
 from tailrace.protocol.machine import Payload
 
@@ -26,7 +26,7 @@ CHUNK_BYTES = 8 << 20
 
 
 @contextmanager
-def writing(path: Path, frames: Frames, event_step: int, steps: Sequence[int]) -> Iterator[Sink]:
+def writing(path: Path, portions: Portions, event_step: int, steps: Sequence[int]) -> Iterator[Sink]:
     """The store gets its name only once it is whole, and never replaces anything."""
     path = path.expanduser()
     if path.exists() and not (path.is_dir() and not any(path.iterdir())):
@@ -35,11 +35,11 @@ def writing(path: Path, frames: Frames, event_step: int, steps: Sequence[int]) -
     folder = Path(tempfile.mkdtemp(".partial", f"{path.name}.", path.parent))
     try:
         draft = folder / "store"
-        _lay_out(draft, frames, event_step, steps)
+        _lay_out(draft, portions, event_step, steps)
         values, times = (zarr.open_array(draft / name, mode="r+") for name in ("value", "time"))
         values = values.with_config({"write_empty_chunks": True})  # Looking for empty ones is slow.
         by_step: dict[int, float] = {}
-        lock = threading.Lock()  # Frames of uneven sizes share Zarr's chunks.
+        lock = threading.Lock()  # Portions of uneven sizes share Zarr's chunks.
 
         def sink(step: int, time: float, parts: list[Part], payload: Payload) -> None:
             by_step[step] = time
@@ -53,28 +53,28 @@ def writing(path: Path, frames: Frames, event_step: int, steps: Sequence[int]) -
         shutil.rmtree(folder)
 
 
-def _chunk_shape(frames: Frames) -> list[int]:
+def _chunk_shape(portions: Portions) -> list[int]:
     """A rank's block, halved until it is small. A chunk that several blocks share is rewritten for each."""
-    shape = list(frames.cell)
-    while prod(shape) * np.dtype(frames.dtype).itemsize > CHUNK_BYTES:
+    shape = list(portions.cell)
+    while prod(shape) * np.dtype(portions.dtype).itemsize > CHUNK_BYTES:
         longest = shape.index(max(shape))
         shape[longest] -= shape[longest] // 2
     return shape
 
 
-def _lay_out(path: Path, frames: Frames, event_step: int, steps: Sequence[int]) -> None:
+def _lay_out(path: Path, portions: Portions, event_step: int, steps: Sequence[int]) -> None:
     """Writes everything but the values and the times. Turbulence hardly compresses, so nothing tries to."""
-    axes, shape = Axes(), (len(steps), *frames.shape)
-    dims = axes.name("value", frames.shape, frames.labels, reserved={"value", "step", "time"})
+    axes, shape = Axes(), (len(steps), *portions.shape)
+    dims = axes.name("value", portions.shape, portions.labels, reserved={"value", "step", "time"})
     coords: dict[str, Any] = {"step": list(steps), "time": ("step", np.zeros(len(steps)))}
     coords |= {dim: (dim, list(axis.coords), axis.attrs) for dim, axis in axes.known.items() if axis.coords}
-    units = {"units": frames.labels.units} if frames.labels.units else {}
+    units = {"units": portions.labels.units} if portions.labels.units else {}
     dataset = xr.Dataset(
-        {"value": (("step", *dims), da.zeros(shape, dtype=frames.dtype, chunks=-1), units)},
+        {"value": (("step", *dims), da.zeros(shape, dtype=portions.dtype, chunks=-1), units)},
         coords,
         {"tailrace_capture_format": FORMAT, "event_step": event_step},
     )
-    encoding = {"value": {"chunks": (1, *_chunk_shape(frames)), "compressors": None}}
+    encoding = {"value": {"chunks": (1, *_chunk_shape(portions)), "compressors": None}}
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "Consolidated metadata is currently not part")
         dataset.to_zarr(path, zarr_format=3, encoding=encoding, compute=False, safe_chunks=False)

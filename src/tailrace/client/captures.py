@@ -1,4 +1,4 @@
-"""The handle of a capture: what an analyst can do with it, wherever its frames lie."""
+"""The handle of a capture: what an analyst can do with it, wherever its portions lie."""
 
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -12,20 +12,20 @@ from numpy.typing import NDArray
 
 from tailrace.net import limits
 from tailrace.protocol import boxes
-from tailrace.protocol.captures import Event, Frames, Shelf
+from tailrace.protocol.captures import Event, Portions, Shelf
 from tailrace.protocol.jobs import Part
 from tailrace.protocol.machine import Payload
-from tailrace.protocol.tasks import Framed
+from tailrace.protocol.tasks import Portioned
 
 Sink: TypeAlias = Callable[[int, float, list[Part], Payload], None]
-"""Takes one frame: its step, the step's time, its parts and its bytes. Several threads may call it."""
+"""Takes one portion: its step, the step's time, its parts and its bytes. Several threads may call it."""
 
 
-class FrameSource(Protocol):
-    """The frames of one analysis."""
+class PortionSource(Protocol):
+    """The portions of one analysis."""
 
     @property
-    def frames(self) -> Frames: ...
+    def portions(self) -> Portions: ...
 
     def expected_steps(self, event: Event) -> list[int]:
         """The event's steps so far, and the earliest that it can still get."""
@@ -39,7 +39,7 @@ class FrameSource(Protocol):
 class Capture:
     """The steps around an event. The data stays on the workers until it is read or saved."""
 
-    def __init__(self, event: Event, source: FrameSource) -> None:
+    def __init__(self, event: Event, source: PortionSource) -> None:
         self.step = event.step
         """The step at which the condition turned true."""
         self.dropped = list(event.dropped)
@@ -53,13 +53,13 @@ class Capture:
 
     @property
     def nbytes(self) -> int:
-        return _size_bytes(self._source.frames, len(self.steps))
+        return _size_bytes(self._source.portions, len(self.steps))
 
     def read(self, timeout: float | None = None) -> NDArray[Any]:
         """The whole capture, with its steps on axis 0. Waits `timeout` seconds for steps still to come."""
-        frames, steps = self._source.frames, self._source.final_steps(self._event, timeout)
-        require_memory(_size_bytes(frames, len(steps)), "the capture", "write it to a file with save(path)")
-        values = np.empty((len(steps), *frames.shape), frames.dtype)
+        portions, steps = self._source.portions, self._source.final_steps(self._event, timeout)
+        require_memory(_size_bytes(portions, len(steps)), "the capture", "write it to a file with save(path)")
+        values = np.empty((len(steps), *portions.shape), portions.dtype)
         self._source.deliver(self._event, steps, partial(place, values, steps))
         return values
 
@@ -68,30 +68,30 @@ class Capture:
         from tailrace.client.capture_files import writing  # It needs the `tables` extra.
 
         steps = self._source.final_steps(self._event, timeout)
-        with writing(Path(path), self._source.frames, self.step, steps) as sink:
+        with writing(Path(path), self._source.portions, self.step, steps) as sink:
             self._source.deliver(self._event, steps, sink)
 
     def __repr__(self) -> str:
         return f"Capture(step={self.step})"
 
 
-class HeldFrames:
+class HeldPortions:
     """The captures of an analysis that `evaluate` runs in this process. None of them is ever dropped."""
 
-    def __init__(self, frames: Frames) -> None:
-        self.frames = frames
+    def __init__(self, portions: Portions) -> None:
+        self.portions = portions
         self._shelf = Shelf()
         self._events: dict[int, Event] = {}
-        self._framed: dict[int, list[tuple[Framed, bytes]]] = {}
+        self._portioned: dict[int, list[tuple[Portioned, bytes]]] = {}
 
-    def add(self, step: int, is_true: bool, framed: list[tuple[Framed, bytes]]) -> Capture | None:
-        """Takes a step's frames. Returns the capture that begins there, if one does."""
-        self._framed[step], leaving = framed, {*self._shelf.recent, step}
-        self._shelf = shelf = self._shelf.advanced(step, is_true, self.frames)
+    def add(self, step: int, is_true: bool, portioned: list[tuple[Portioned, bytes]]) -> Capture | None:
+        """Takes a step's portions. Returns the capture that begins there, if one does."""
+        self._portioned[step], leaving = portioned, {*self._shelf.recent, step}
+        self._shelf = shelf = self._shelf.advanced(step, is_true, self.portions)
         self._events |= {event.step: event for event in shelf.events}
         for gone in leaving.difference(shelf.recent):
             if not shelf.has_captured(gone):
-                del self._framed[gone]
+                del self._portioned[gone]
         return Capture(event, self) if (event := shelf.event_at(step)) else None
 
     def expected_steps(self, event: Event) -> list[int]:
@@ -102,14 +102,14 @@ class HeldFrames:
 
     def deliver(self, event: Event, steps: Sequence[int], sink: Sink) -> None:
         for step in steps:
-            for framed, payload in self._framed[step]:
-                sink(step, framed.time, framed.parts, payload)
+            for portioned, payload in self._portioned[step]:
+                sink(step, portioned.time, portioned.parts, payload)
 
 
 def place(
     target: Any, steps: Sequence[int], step: int, _: float, parts: list[Part], payload: Payload
 ) -> None:
-    """Writes a frame into a NumPy or Zarr array that has `steps` on its first axis."""
+    """Writes a portion into a NumPy or Zarr array that has `steps` on its first axis."""
     for part in parts:
         chunk = np.frombuffer(payload, target.dtype, boxes.size(part.box), part.offset)
         index = (steps.index(step), *(slice(*span) for span in part.box))
@@ -124,5 +124,5 @@ def require_memory(size_bytes: int, what: str, way_out: str) -> None:
         )
 
 
-def _size_bytes(frames: Frames, steps: int) -> int:
-    return steps * prod(frames.shape) * np.dtype(frames.dtype).itemsize
+def _size_bytes(portions: Portions, steps: int) -> int:
+    return steps * prod(portions.shape) * np.dtype(portions.dtype).itemsize

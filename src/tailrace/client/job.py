@@ -18,7 +18,7 @@ from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.net import loops
 from tailrace.net.waiting import logger
 from tailrace.protocol import messages as m
-from tailrace.protocol.captures import Frames
+from tailrace.protocol.captures import Portions
 from tailrace.protocol.jobs import FOREVER, JobSpec, ResultStatus
 from tailrace.protocol.labels import Labels
 from tailrace.protocol.machine import Payload
@@ -84,12 +84,12 @@ class Job:
         return {name: [Capture(event, shelf) for event in shelf.events()] for name, shelf in shelves.items()}
 
     def shelf(self, lane: Lane) -> RemoteShelf:
-        def find_frames() -> Frames:
-            frames = self.spec.analyses[self._entry.lanes.index(lane)].frames
-            assert frames
-            return frames
+        def find_portions() -> Portions:
+            portions = self.spec.analyses[self._entry.lanes.index(lane)].portions
+            assert portions
+            return portions
 
-        return RemoteShelf(self._directory, lane, find_frames)
+        return RemoteShelf(self._directory, lane, find_portions)
 
     def cancel(self) -> int | None:
         """Ends the job. What it has published stays readable.

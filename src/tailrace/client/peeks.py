@@ -94,7 +94,7 @@ def first_value(job: Job, timeout_s: float | None) -> Any:
             if result.status == "failed":
                 raise ClusterError(f"the peek failed on step {result.step}: {result.reason}")
             if result.status == "ok" and isinstance(result.value, Capture):
-                job.cancel()  # Its frames stay, and no more steps are sent for it while they are read.
+                job.cancel()  # Its portions stay, and no more steps are sent for it while they are read.
                 return result.value.read()[0]
             if result.status == "ok":
                 return result.value

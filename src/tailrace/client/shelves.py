@@ -14,7 +14,7 @@ from tailrace.client.poller import Poller
 from tailrace.errors import CaptureLost, ClusterError
 from tailrace.net import loops
 from tailrace.protocol import messages as m
-from tailrace.protocol.captures import Event, Frames
+from tailrace.protocol.captures import Event, Portions
 from tailrace.protocol.machine import TICK_S
 from tailrace.protocol.placement import Head, Lane
 
@@ -22,15 +22,15 @@ PARALLEL_READS = 4
 
 
 class RemoteShelf:
-    def __init__(self, directory: Directory, lane: Lane, find_frames: Callable[[], Frames]) -> None:
-        self._directory, self._lane, self._find_frames = directory, lane, find_frames
+    def __init__(self, directory: Directory, lane: Lane, find_portions: Callable[[], Portions]) -> None:
+        self._directory, self._lane, self._find_portions = directory, lane, find_portions
         self._reader = ItemReader(directory)
         self._head, self._ended = Head(), False
         """The latest head that it has seen, and whether that is the analysis' last."""
 
     @cached_property
-    def frames(self) -> Frames:
-        return self._find_frames()
+    def portions(self) -> Portions:
+        return self._find_portions()
 
     def events(self) -> list[Event]:
         """Those that the cluster holds now."""
@@ -56,8 +56,8 @@ class RemoteShelf:
         return list(self._latest(event).steps)
 
     def deliver(self, event: Event, steps: Sequence[int], sink: Sink) -> None:
-        places = product(steps, self.frames.size_bytes)
-        keys = (m.Key(m.Kind.FRAME, step, home, self._lane.id) for step, home in places)
+        places = product(steps, self.portions.size_bytes)
+        keys = (m.Key(m.Kind.PORTION, step, home, self._lane.id) for step, home in places)
         loops.call(self._deliver(event, keys, sink))
 
     def _latest(self, event: Event) -> Event:
@@ -131,11 +131,11 @@ class RemoteShelf:
                 reader.cancel()
 
     async def _read(self, event: Event, key: m.Key) -> tuple[m.Copy, memoryview]:
-        """Follows the frame from worker to worker."""
+        """Follows the portion from worker to worker."""
         directory, began = self._directory, time.monotonic()
         while time.monotonic() - began < directory.timeout_s:
             try:
-                holders = directory.placement.frame_holders(key.home, self._placed_lane())
+                holders = directory.placement.portion_holders(key.home, self._placed_lane())
                 if found := await self._reader.read(key, holders):
                     return found
             except ItemLostError:

@@ -16,7 +16,7 @@ from msgspec import msgpack
 from tailrace.executor import bytecode
 from tailrace.protocol.jobs import MAX_RESULT_BYTES, Program
 
-CALL, ALWAYS, PIECE, STAMP, STEPS, RECALL, SAVE, PUBLISH, FRAME = range(9)
+CALL, ALWAYS, PIECE, STAMP, STEPS, RECALL, SAVE, PUBLISH, PORTION = range(9)
 """The kinds of task, and what their `details` hold:
 
 CALL     (function, *constants), called with the constants and then the inputs, unless one is ABSENT
@@ -30,7 +30,7 @@ SAVE     a (slot, positions of its gates among the inputs) for each of the first
          after the step. A slot stays as it was if its new value or one of its gates is ABSENT.
 PUBLISH  (whether the store needs the result as plain numbers,). The first input is the result, and the
          others are its gates, or follow from every SAVE.
-FRAME    (dtype, boxes): the home's frame for a capture. The inputs are the time, and a chunk for each box.
+PORTION  (dtype, boxes): the home's portion for a capture. The inputs are the time, and a chunk for each box.
 """
 
 Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int, ...], int]

@@ -14,8 +14,19 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from tailrace.executor import failures, frames, nested, outcomes, parcels, pieces, program
-from tailrace.executor.program import ABSENT, ALWAYS, CALL, FRAME, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS
+from tailrace.executor import failures, nested, outcomes, parcels, pieces, portions, program
+from tailrace.executor.program import (
+    ABSENT,
+    ALWAYS,
+    CALL,
+    PIECE,
+    PORTION,
+    PUBLISH,
+    RECALL,
+    SAVE,
+    STAMP,
+    STEPS,
+)
 from tailrace.protocol import blobs, steering
 from tailrace.protocol.jobs import KEEPER, Part
 from tailrace.protocol.machine import Payload
@@ -25,12 +36,12 @@ from tailrace.protocol.tasks import (
     Carried,
     Carry,
     Finished,
-    Framed,
     Input,
     Load,
     Loaded,
     Outcome,
     Output,
+    Portioned,
     Retain,
     Stamped,
     Value,
@@ -182,7 +193,7 @@ class Runner:
                 self._users[number].append(task)
                 if number in tasks and tasks[number].kind == PIECE:
                     task.nbytes += tasks[number].nbytes
-            external = task.kind not in (CALL, ALWAYS, STEPS, PUBLISH, FRAME)
+            external = task.kind not in (CALL, ALWAYS, STEPS, PUBLISH, PORTION)
             self._missing[task.number] = len(task.inputs) + external
             if external:
                 self._external.append(task)
@@ -323,8 +334,8 @@ class Runner:
         """Runs a task that takes something from the store, or gives something to it."""
         if task.kind == PUBLISH:
             return self._publish(step, ABSENT if absent else inputs[0], *task.details)
-        if task.kind == FRAME:
-            return ABSENT if absent else self._frame(step, task, *inputs)
+        if task.kind == PORTION:
+            return ABSENT if absent else self._portion(step, task, *inputs)
         if task.kind == STEPS:
             return step.number, *(step.window or ())
         arrival = self._needs(step, task)
@@ -357,10 +368,10 @@ class Runner:
         self._emitted += blobs.messages(carried.blobs, first_saved=step.number)
         return self._emit(Carried(self._load.epoch, step.number, task.home, [*carried.blobs]), carried.parcel)
 
-    def _frame(self, step: _Step, task: _Task, time: float, *chunks: Any) -> None:
+    def _portion(self, step: _Step, task: _Task, time: float, *chunks: Any) -> None:
         dtype, places = task.details
-        parts, payload = frames.pack(dtype, places, chunks)
-        self._emit(Framed(self._load.epoch, step.number, task.home, float(time), parts), payload)
+        parts, payload = portions.pack(dtype, places, chunks)
+        self._emit(Portioned(self._load.epoch, step.number, task.home, float(time), parts), payload)
 
     def _publish(self, step: _Step, value: Any, as_numbers: bool) -> None:
         if value is ABSENT:

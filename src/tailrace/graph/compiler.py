@@ -15,8 +15,8 @@ from tailrace.graph import foreign, history, scans, sharing, turnover
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, View
 from tailrace.graph.fields import JOIN_BYTES, MOST_STAGES
-from tailrace.graph.framing import Framing
 from tailrace.graph.lowering import gather
+from tailrace.graph.portioning import Portioning
 from tailrace.graph.reactions import Analysis, Reaction
 from tailrace.graph.tasks import ANYWHERE, Graph, Task, without_collecting
 from tailrace.graph.timeline import one_run
@@ -72,13 +72,13 @@ def _compile(analyses: Mapping[str, Reaction], dtypes: dict[str, str]) -> Analys
     with _room_to_recurse():
         graph.substitutes = sharing.substitutes(expressions)
         result = _bundle(graph, arrays) if is_shared else _result(graph, name, array)
-        framing = reaction.capturing and Framing(graph, reaction.capturing)
+        portioning = reaction.capturing and Portioning(graph, reaction.capturing)
         gates = [] if is_shared else history.gates(graph, warmup)
         saved = graph.narrow(kernels.nothing, _save_state(graph), 0)
     graph.end_trees_at_keeper()
-    frames, framed = framing.finish() if framing else (None, [])
+    portions, portioned = portioning.finish() if portioning else (None, [])
     tasks = graph.needed_by(
-        graph.add(PUBLISH, (reaction.acts,), [result, *gates, *saved, *framed], 0, KEEPER)
+        graph.add(PUBLISH, (reaction.acts,), [result, *gates, *saved, *portioned], 0, KEEPER)
     )
     dtypes.update(task.details[:2] for task in tasks if task.kind == PIECE)
     records = _records(tasks, is_shared)
@@ -99,7 +99,7 @@ def _compile(analyses: Mapping[str, Reaction], dtypes: dict[str, str]) -> Analys
         _origin(array),
         [Sharer(label, x.published_labels(), _origin(x)) for label, x in arrays.items() if is_shared],
         steers=reaction.steers,
-        frames=frames,
+        portions=portions,
         states=scans.map_state(graph, expressions),
         renewed_bytes=renewed_bytes,
     )

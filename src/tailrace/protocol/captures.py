@@ -1,8 +1,8 @@
 """Captures: the steps around an event, kept on the workers at full resolution.
 
-An analysis that captures gives the store a *frame* for each home on every step: that home's part of the
-array. A frame is on two workers before its step is committed. The analysis' *shelf* lists the steps whose
-frames are still needed, and is their lease. It is part of the analysis' head, so it is committed with each
+An analysis that captures gives the store a *portion* for each home on every step: that home's part of the
+array. A portion is on two workers before its step is committed. The analysis' *shelf* lists the steps whose
+portions are still needed, and is their lease. It is part of the analysis' head, so it is committed with each
 result, reaches every worker in the ledger, and stays in the placement once the job is over.
 """
 
@@ -18,7 +18,7 @@ MAX_EVENTS = 16
 """Every record and every ledger carries the shelf, so it lists no more steps and events than these."""
 
 
-class Frames(Struct, frozen=True):
+class Portions(Struct, frozen=True):
     """What an analysis captures."""
 
     before: int
@@ -29,7 +29,7 @@ class Frames(Struct, frozen=True):
     cell: tuple[int, ...]
     """The shape of the array's largest chunk."""
     size_bytes: dict[int, int]
-    """By home: the size of its frame."""
+    """By home: the size of its portion."""
 
     @property
     def length(self) -> int:
@@ -43,7 +43,7 @@ class Room(Struct, frozen=True, array_like=True):
     quota: int
     """How many steps its captures may have together."""
     at_once: int
-    """How many steps may be under way, each with its frames."""
+    """How many steps may be under way, each with its portions."""
     ranks: int
     """The size of the run that its homes belong to."""
 
@@ -73,16 +73,16 @@ class Shelf(Struct, frozen=True, array_like=True):
     def has_captured(self, step: int) -> bool:
         return any(event.steps[0] <= step <= event.steps[-1] and step in event.steps for event in self.events)
 
-    def advanced(self, step: int, is_true: bool, frames: Frames) -> "Shelf":
-        """The shelf after a step that has frames, given the condition's value on that step."""
+    def advanced(self, step: int, is_true: bool, portions: Portions) -> "Shelf":
+        """The shelf after a step that has portions, given the condition's value on that step."""
         events = [
             replace(event, steps=(*event.steps, step), owed=event.owed - 1) if event.owed else event
             for event in self.events
         ]
         recent = (*self.recent, step)
         if is_true and not self.was_true:
-            events.append(Event(step, recent, frames.after))
-        return Shelf(recent[max(0, len(recent) - frames.before) :], is_true, tuple(events))
+            events.append(Event(step, recent, portions.after))
+        return Shelf(recent[max(0, len(recent) - portions.before) :], is_true, tuple(events))
 
     def within(self, quota: int) -> "Shelf":
         """Drops the oldest events until the newest has room for all of its steps, and notes that in it."""
@@ -95,7 +95,7 @@ class Shelf(Struct, frozen=True, array_like=True):
 
 
 def count_steps(events: Iterable[Event]) -> int:
-    """Events that overlap share their frames."""
+    """Events that overlap share their portions."""
     return len({step for event in events for step in event.steps})
 
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol import pythons
 from tailrace.protocol.boxes import Box
-from tailrace.protocol.captures import Frames
+from tailrace.protocol.captures import Portions
 from tailrace.protocol.labels import Labels
 
 FOREVER = sys.maxsize
@@ -157,7 +157,7 @@ class AnalysisSpec(Struct, frozen=True):
     """All of its analyses, if there are several."""
     steers: str = ""
     """The name under which its latest value goes to the simulation, if it does."""
-    frames: Frames | None = None
+    portions: Portions | None = None
     """What it captures whenever its value turns true, if it does."""
     loan: Loan | None = None
     manifest: Manifest | None = None

@@ -39,7 +39,7 @@ class Kind(IntEnum):
     """A rank is known to be dead, or was given up."""
     PROGRAM = 6
     """A fragment of a large program, whose number is `step`."""
-    FRAME = 7
+    PORTION = 7
     """A home's part of a captured array, for one step."""
 
 
@@ -265,12 +265,12 @@ class Routed(Message):
 
 
 class Saved(Message):
-    """To the keeper: a home's state after the step is on two workers, or its frame of the step."""
+    """To the keeper: a home's state after the step is on two workers, or its portion of a capture."""
 
     lane: int
     step: int
     home: int
-    frame: bool = False
+    portion: bool = False
 
 
 class Ended(Message):

@@ -245,7 +245,7 @@ class Placement(Struct, frozen=True):
             return lane.keepers
         return self.pair(self.primaries[home])
 
-    def frame_holders(self, home: int, lane: Lane) -> list[int]:
+    def portion_holders(self, home: int, lane: Lane) -> list[int]:
         """Captures outlive their run. If a later one has another size, they are dealt out to the workers."""
         if home == KEEPER or (lane.room and lane.room.ranks == len(self.primaries)):
             return self.holders(home, lane)

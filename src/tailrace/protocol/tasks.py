@@ -95,8 +95,8 @@ class Carried(Message):
     """Those that this step has added have been sent. The others came with its `Carry`."""
 
 
-class Framed(Message):
-    """Payload: a home's frame of a captured array. Each such home emits one before the step can be "ok"."""
+class Portioned(Message):
+    """Payload: a home's portion of a captured array. Each such home emits one before the step can be "ok"."""
 
     epoch: int
     step: int
@@ -127,4 +127,4 @@ class Finished(Message):
 
 
 Input: TypeAlias = Load | Begin | Arrived | Stamped | Blob | Carry | Retain | Value
-Output: TypeAlias = Loaded | Value | Blob | Carried | Framed | Outcome | Finished
+Output: TypeAlias = Loaded | Value | Blob | Carried | Portioned | Outcome | Finished

@@ -170,7 +170,9 @@ class Admission:
             return None
         rate = self._pace.steps_per_s(now)
         runway_s = (self._sent.notice.decided - self.ledger.notice.reached) / rate if rate else 0.0
-        if self._urgent(self.ledger) == self._urgent(self._sent) and now - self._sent_at < min(runway_s / 4, BATCH_S):
+        if self._urgent(self.ledger) == self._urgent(self._sent) and now - self._sent_at < min(
+            runway_s / 4, BATCH_S
+        ):
             return None
         notice = replace(self.ledger.notice, serial=self.serial + 1)
         self._sent = self.ledger = replace(self.ledger, notice=notice)

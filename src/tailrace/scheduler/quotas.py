@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tailrace.protocol import documents
-from tailrace.protocol.captures import MAX_EVENTS, MAX_STEPS, Frames, Room, count_steps
+from tailrace.protocol.captures import MAX_EVENTS, MAX_STEPS, Portions, Room, count_steps
 from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import KEEPER, JobSpec
 from tailrace.protocol.machine import Payload
@@ -21,7 +21,7 @@ from tailrace.scheduler.demand import Bytes, Claim, Demand
 SPARED_SHARE = 1 / 3
 """Of the workers' free room: the most that a job gets for captures beyond its first."""
 RUN_AHEAD_BYTES = 8 << 20
-"""Several steps may be under way while their frames take no more than this together."""
+"""Several steps may be under way while their portions take no more than this together."""
 NEEDED_CREDITS = 3
 """With room for fewer steps than this, a job skips although the workers keep up."""
 
@@ -36,22 +36,22 @@ class DemandWithCaptures(Demand):
 
 class Quotas:
     def __init__(self) -> None:
-        self._frames: dict[int, tuple[str, Frames | None]] = {}
+        self._portions: dict[int, tuple[str, Portions | None]] = {}
         """By lane, with the name of its job's document, which is slow to open."""
 
     def reserved(self, run: Run, jobs: Iterable[JobEntry], packed: Mapping[str, Payload]) -> Bytes:
         """By rank: the room of the running jobs' quotas, and of what the other jobs have captured."""
-        known, total = self._frames, np.zeros(run.size)
+        known, total = self._portions, np.zeros(run.size)
         for forgotten in [lane for lane, (document, _) in known.items() if document not in packed]:
             del known[forgotten]
         for job in jobs:
             if any(lane.room and lane.id not in known for lane in job.lanes):
                 spec = documents.unpack(packed[job.document], JobSpec)
-                known |= {job.id + n: (job.document, each.frames) for n, each in enumerate(spec.analyses)}
+                known |= {job.id + n: (job.document, each.portions) for n, each in enumerate(spec.analyses)}
             for lane in job.lanes:
-                if lane.room and (frames := known[lane.id][1]):
-                    steps = _captured_steps(lane) if job.is_over else _most_steps(frames, lane.room)
-                    total += steps * _by_rank(frames, lane.room, run)
+                if lane.room and (portions := known[lane.id][1]):
+                    steps = _captured_steps(lane) if job.is_over else _most_steps(portions, lane.room)
+                    total += steps * _by_rank(portions, lane.room, run)
         return total
 
 
@@ -59,10 +59,10 @@ def grant(
     claims: Sequence[Claim], run: Run, plan_with: Callable[[Bytes], Budget]
 ) -> tuple[dict[int, Room], Budget]:
     """The room of each new lane that captures, and the budget that is left beside more bytes by rank."""
-    wanted = {lane: spec.frames for lane, _, spec in claims if spec.frames}
+    wanted = {lane: spec.portions for lane, _, spec in claims if spec.portions}
 
     def attempt(captures: int) -> tuple[dict[int, Room], Budget]:
-        rooms = {lane: _room(frames, captures, run) for lane, frames in wanted.items()}
+        rooms = {lane: _room(portions, captures, run) for lane, portions in wanted.items()}
         sizes = (_most_steps(wanted[n], room) * _by_rank(wanted[n], room, run) for n, room in rooms.items())
         return rooms, plan_with(sum(sizes, np.zeros(run.size)))
 
@@ -89,23 +89,23 @@ def emptied(jobs: Iterable[JobEntry]) -> Iterator[JobEntry]:
             yield replace(job, lanes=[replace(n, resume=replace(n.resume, shelf=None)) for n in job.lanes])
 
 
-def _room(frames: Frames, captures: int, run: Run) -> Room:
-    at_once = min(AMPLE_CREDITS, max(1, RUN_AHEAD_BYTES // sum(frames.size_bytes.values())))
-    return Room(min(MAX_STEPS, captures * frames.length), at_once, run.size)
+def _room(portions: Portions, captures: int, run: Run) -> Room:
+    at_once = min(AMPLE_CREDITS, max(1, RUN_AHEAD_BYTES // sum(portions.size_bytes.values())))
+    return Room(min(MAX_STEPS, captures * portions.length), at_once, run.size)
 
 
-def _most_steps(frames: Frames, room: Room) -> int:
-    return room.quota + frames.before + room.at_once
+def _most_steps(portions: Portions, room: Room) -> int:
+    return room.quota + portions.before + room.at_once
 
 
 def _captured_steps(lane: Lane) -> int:
     return count_steps(lane.resume.shelf.events) if lane.resume.shelf else 0
 
 
-def _by_rank(frames: Frames, room: Room, run: Run) -> Bytes:
-    """One step's frames. The keeper's count as the first rank's, and another run's are spread evenly."""
+def _by_rank(portions: Portions, room: Room, run: Run) -> Bytes:
+    """One step's portions. The keeper's count as the first rank's, and another run's are spread evenly."""
     if room.ranks != run.size:
-        return np.full(run.size, sum(frames.size_bytes.values()) / run.size)
-    homes = [0 if home == KEEPER else home for home in frames.size_bytes]
-    sizes: Bytes = np.bincount(homes, list(frames.size_bytes.values()), run.size).astype(np.float64)
+        return np.full(run.size, sum(portions.size_bytes.values()) / run.size)
+    homes = [0 if home == KEEPER else home for home in portions.size_bytes]
+    sizes: Bytes = np.bincount(homes, list(portions.size_bytes.values()), run.size).astype(np.float64)
     return sizes

@@ -38,9 +38,14 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
     steps, program = analysis.steps, analysis.program
     figures = [steps.start, steps.stride - 1, analysis.depth, analysis.stretch - 1]
     figures += [*analysis.state_bytes.values(), *analysis.scratch_bytes.values()]
-    if frames := analysis.frames:
-        figures += [frames.before, frames.after, MAX_STEPS - frames.length, len(frames.size_bytes) - 1]
-        figures += [size_bytes - 1 for size_bytes in frames.size_bytes.values()]
+    if portions := analysis.portions:
+        figures += [
+            portions.before,
+            portions.after,
+            MAX_STEPS - portions.length,
+            len(portions.size_bytes) - 1,
+        ]
+        figures += [size_bytes - 1 for size_bytes in portions.size_bytes.values()]
     if manifest := analysis.manifest:
         figures += [manifest.nbytes, MAX_FRAGMENTS - manifest.count, manifest.count]
         figures += [min(n, manifest.count - 1 - n) for numbers in manifest.needs.values() for n in numbers]
@@ -48,7 +53,7 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
         *analysis.homes,
         *analysis.state_bytes,
         *analysis.scratch_bytes,
-        *(frames.size_bytes if frames else ()),
+        *(portions.size_bytes if portions else ()),
     }
     homes.update(analysis.loan.homes if analysis.loan else ())
     return (

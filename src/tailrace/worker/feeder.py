@@ -167,8 +167,8 @@ class Feeder:
                 self._tell(message.worker, m.Routed(self._lane.id, message.step), payload)
             case tasks.Carried():
                 self._save(message, payload)
-            case tasks.Framed():
-                key = m.Key(m.Kind.FRAME, message.step, message.home, self._lane.id)
+            case tasks.Portioned():
+                key = m.Key(m.Kind.PORTION, message.step, message.home, self._lane.id)
                 self._replicas.add(m.Copy(key, message.parts, message.time), payload, shared=True, fresh=True)
             case tasks.Outcome():
                 self._end(message.step, message.status, message.reason, payload, message.numbers)

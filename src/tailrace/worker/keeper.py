@@ -23,7 +23,7 @@ class Keeper:
         self.committed: Head | None = None
         self.setting: Setting | None = None
         """Its latest committed steering value, until the ledger has that."""
-        self._steers, self._frames = analysis.spec.steers, analysis.spec.frames
+        self._steers, self._portions = analysis.spec.steers, analysis.spec.portions
         self.error = analysis.lane.error
         """Why every step fails, if the analysis can no longer run at all."""
         self._around, self._results, self._view = around, results, view
@@ -34,14 +34,16 @@ class Keeper:
         self._outcomes: dict[int, tuple[m.Ended, Payload]] = {}
         self._losses: dict[int, m.Ended] = {}
         self._saved: dict[int, set[int]] = {}
-        self._framed: dict[int, set[int]] = {}
-        """By step: the homes whose state, and those whose frame, is on two workers."""
+        self._portioned: dict[int, set[int]] = {}
+        """By step: the homes whose state, and those whose portion, is on two workers."""
 
     def receive(self, message: m.Ended | m.Saved, payload: Payload) -> None:
         if message.step < self._written.step:
             return
         if isinstance(message, m.Saved):
-            (self._framed if message.frame else self._saved).setdefault(message.step, set()).add(message.home)
+            (self._portioned if message.portion else self._saved).setdefault(message.step, set()).add(
+                message.home
+            )
         elif message.status != "lost":
             self._outcomes.setdefault(message.step, (message, payload))
         elif message.restart or message.step not in self._losses:
@@ -111,7 +113,7 @@ class Keeper:
             base = None if ended.restart and not unsure else base
         else:
             return False
-        for waiting in (self._outcomes, self._losses, self._saved, self._framed):
+        for waiting in (self._outcomes, self._losses, self._saved, self._portioned):
             waiting.pop(step, None)
         shelf, reason = self._shelve(ended)
         head = self._noting_checkpoints(replace(self._written, step=step), step)
@@ -123,17 +125,19 @@ class Keeper:
         return True
 
     def _is_secure(self, ended: m.Ended) -> bool:
-        """Whether all that the step has made is on two workers. A step in warm-up has no frames."""
-        framing = self._frames.size_bytes.keys() if self._frames and ended.status == "ok" else set[int]()
-        saved, framed = self._saved.get(ended.step, set()), self._framed.get(ended.step, set())
-        return saved >= self._state_homes and framed >= framing
+        """Whether all that the step has made is on two workers. A step in warm-up has no portions."""
+        portioning = (
+            self._portions.size_bytes.keys() if self._portions and ended.status == "ok" else set[int]()
+        )
+        saved, portioned = self._saved.get(ended.step, set()), self._portioned.get(ended.step, set())
+        return saved >= self._state_homes and portioned >= portioning
 
     def _shelve(self, ended: m.Ended) -> tuple[Shelf | None, str]:
         """The shelf after the step, and the reason for the step's record."""
         shelf, room = self._written.shelf, self._lane.room
-        if not (self._frames and room and ended.numbers):
+        if not (self._portions and room and ended.numbers):
             return shelf, ended.reason
-        shelf = (shelf or Shelf()).advanced(ended.step, any(ended.numbers.data), self._frames)
+        shelf = (shelf or Shelf()).advanced(ended.step, any(ended.numbers.data), self._portions)
         if not shelf.event_at(ended.step):
             return shelf, ""
         shelf = shelf.within(room.quota)

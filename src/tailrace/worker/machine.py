@@ -413,8 +413,8 @@ class Store(Machine):
 
     def _secured(self, key: m.Key) -> None:
         self._stirred = True
-        if key.kind in (m.Kind.STATE, m.Kind.FRAME):
-            saved = m.Saved(key.lane, key.step, key.home, frame=key.kind is m.Kind.FRAME)
+        if key.kind in (m.Kind.STATE, m.Kind.PORTION):
+            saved = m.Saved(key.lane, key.step, key.home, portion=key.kind is m.Kind.PORTION)
             self._tell(self.view.lanes[key.lane].keepers[0], saved, b"")
             for feeder in self.feeders.values() if self.running else ():
                 feeder.secured()

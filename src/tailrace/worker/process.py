@@ -155,8 +155,8 @@ class _StoreShell(Shell[Store]):
             self.connections[link].fillers = self._fillers
             return self._take_buffer(link, size_bytes)
         if size_bytes >= REUSED_STATE_BYTES and (
-            isinstance(message, tasks.Carried | tasks.Framed)
-            or (isinstance(message, Copy) and message.key.kind in (Kind.STATE, Kind.FRAME))
+            isinstance(message, tasks.Carried | tasks.Portioned)
+            or (isinstance(message, Copy) and message.key.kind in (Kind.STATE, Kind.PORTION))
         ):
             return self._take_buffer(link, size_bytes)
         return super().allocate(link, message, size_bytes)

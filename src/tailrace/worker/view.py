@@ -49,8 +49,8 @@ class View:
 
     def holders(self, key: Key) -> list[int]:
         """The state of an earlier run's rank lies with this run's rank of that number, counting round."""
-        if key.kind is Kind.FRAME:
-            return self.placement.frame_holders(key.home, self.lanes[key.lane])
+        if key.kind is Kind.PORTION:
+            return self.placement.portion_holders(key.home, self.lanes[key.lane])
         is_state = key.kind is Kind.STATE and key.home >= 0
         home = key.home % len(self.placement.primaries) if is_state else key.home
         return self.placement.holders(home, self.lanes.get(key.lane))
@@ -99,12 +99,12 @@ class View:
                 return key.lane not in self.analyses
             case Kind.RESULT:
                 return key.lane not in self.lanes
-            case Kind.FRAME:
+            case Kind.PORTION:
                 return key.lane not in self.lanes or not self._is_on_shelf(key.step, self.lanes[key.lane])
         return False
 
     def _is_on_shelf(self, step: int, lane: Lane) -> bool:
-        """Whether a step's frames are captured, or may yet be."""
+        """Whether a step's portions are captured, or may yet be."""
         if lane.span:
             return lane.resume.shelf is not None and lane.resume.shelf.has_captured(step)
         track = self.ledger.tracks.get(lane.id)

@@ -1,29 +1,29 @@
-"""The tasks that give the store an array's frames, for a capture."""
+"""The tasks that give the store an array's portions, for a capture."""
 
 from collections import defaultdict
 from itertools import product
 
 from tailrace.executor import kernels
-from tailrace.executor.program import FRAME
+from tailrace.executor.program import PORTION
 from tailrace.graph.expressions import Region, cells, count, widest
 from tailrace.graph.fields import TIME
 from tailrace.graph.lowering import compute
 from tailrace.graph.reactions import Capturing
 from tailrace.graph.tasks import ANYWHERE, Graph, Task
 from tailrace.protocol import boxes
-from tailrace.protocol.captures import Frames
+from tailrace.protocol.captures import Portions
 from tailrace.protocol.jobs import KEEPER
 
 
-class Framing:
+class Portioning:
     def __init__(self, graph: Graph, capturing: Capturing) -> None:
         """Adds the tasks for the array's chunks. Their homes are known only once the state is placed."""
         self._graph, self._capturing = graph, capturing
         x = capturing.array.expression
         self._chunks = {cell: compute(graph, x, cell, 0) for cell in product(*map(cells, x.edges))}
 
-    def finish(self) -> tuple[Frames, list[Task]]:
-        """Also returns a few tasks that follow from every frame, for the result to wait for."""
+    def finish(self) -> tuple[Portions, list[Task]]:
+        """Also returns a few tasks that follow from every portion, for the result to wait for."""
         graph, (array, before, after) = self._graph, self._capturing
         x, time = array.expression, TIME.chunk(graph, (), 0)
         by_home: dict[int, list[Region]] = defaultdict(list)
@@ -32,7 +32,9 @@ class Framing:
         tasks, sizes = [], {}
         for home, own in sorted(by_home.items()):
             details = (x.dtype.name, [tuple(map(boxes.span, cell)) for cell in own])
-            tasks.append(graph.add(FRAME, details, [time, *map(self._chunks.__getitem__, own)], 0, home))
+            tasks.append(graph.add(PORTION, details, [time, *map(self._chunks.__getitem__, own)], 0, home))
             sizes[home] = sum(map(count, own)) * x.dtype.itemsize
-        frames = Frames(before, after, x.shape, x.dtype.name, array.labels, (*map(widest, x.edges),), sizes)
-        return frames, graph.narrow(kernels.nothing, tasks, 0)
+        portions = Portions(
+            before, after, x.shape, x.dtype.name, array.labels, (*map(widest, x.edges),), sizes
+        )
+        return portions, graph.narrow(kernels.nothing, tasks, 0)
