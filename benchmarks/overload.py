@@ -1,4 +1,4 @@
-"""Floods a local cluster in three ways, and checks every answer against NumPy in float64.
+"""Floods a local cluster in four ways, and checks every answer against NumPy in float64.
 
 throttle   The PCA sleeps on each piece, so that it runs at 30%, 70% or 95% of the simulation's speed,
            less its own work. An alert, a derivative and a maximum of every tenth step run beside it.
@@ -7,10 +7,14 @@ throttle   The PCA sleeps on each piece, so that it runs at 30%, 70% or 95% of t
            longest run of skips. Memory is the peak PSS in each quarter of the run.
 pace       One run changes between steps of 2 ms, steps of 5 s and bursts, with no rest between.
            "recovers_after" counts a stretch's steps before the first accepted one.
+flood      32 ranks put 1 MiB each to two workers of one core. The rate grows by a quarter until the workers
+           fall behind, and the capacity is the most steps a second that were analysed on the way. Then three
+           and ten times that is offered. The first third of each stretch is not counted.
 endure     100,000 tiny steps, with a subscriber that reads one result and then no more. Memory,
            descriptors and the alert's median delay are given for each tenth of the run.
 """
 
+import os
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -100,6 +104,33 @@ def pace(stretches: dict[str, list[float]], seed: int) -> dict[str, Any]:
     return figures | {"reasons": dict(Counter(phase.reasons).most_common(3)), "answers": answers}
 
 
+def flood(rate: float, seconds: float, seed: int) -> dict[str, Any]:
+    allowed = sorted(os.sched_getaffinity(0))
+    cores = Cores([allowed[:1], allowed[1:2]], *[allowed[2:]] * 3)
+    field = Field(32, (64, 64, 64), seed)
+    with Simulation(field, [cores.ranks] * 16) as ranks, rig.running(ranks, cores) as run:
+
+        def offer(steps_per_s: float) -> dict[str, float]:
+            phase = run.play(Pace([1 / steps_per_s] * int(seconds * steps_per_s), wait=False))
+            puts, done = phase.played.slowest("put"), np.max(list(phase.arrived.values()), axis=0)
+            start, stop = puts[len(puts) // 3], puts[-1]
+            analysed = np.count_nonzero((start < done) & (done <= stop))
+            return {
+                "offered": round(len(puts) / phase.played.elapsed_s, 1),
+                "analysed": round(float(analysed / (stop - start)), 1),
+                "skipped": len(phase.reasons),
+            }
+
+        rungs = [offer(rate)]
+        while rungs[-1]["analysed"] > 0.9 * rate:
+            rungs.append(offer(rate := 1.25 * rate))
+        capacity = max(rung["analysed"] for rung in rungs)
+        figures = {f"times_{factor}": offer(factor * capacity) for factor in (3, 10)}
+        for each in figures.values():
+            each["of_capacity"] = round(each["analysed"] / capacity, 2)
+        return {"capacity": capacity, "rungs": rungs, **figures, "answers": run.answers()}
+
+
 def endure(steps: int, period_s: float, seed: int) -> dict[str, Any]:
     with small_run(Field(4, TINY, seed)) as run, tailrace.Client(run.cluster.address) as idler:
         neglected = idler.job("main").results("modes", start=0, timeout=PATIENCE_S)
@@ -127,15 +158,19 @@ def _longest_skip(accepted: np.ndarray) -> int:
 def main() -> None:
     parser = rig.parser(__doc__)
     add = parser.add_argument
-    add("scenario", choices=["throttle", "pace", "endure"])
+    add("scenario", choices=["throttle", "pace", "flood", "endure"])
     add("--speeds", type=float, nargs="+", default=[0.3, 0.7, 0.95], help="throttle: the PCA's")
     add("--steps", type=int, help="throttle: 1,000; endure: 100,000")
     add("--period", type=float, help="seconds a step; throttle: 0.1; endure: 0.002")
+    add("--rate", type=float, default=30, help="flood: the steps a second to begin with")
+    add("--seconds", type=float, default=6, help="flood: of each stretch")
     options = parser.parse_args()
     if options.steps is not None and options.steps < 10:
         parser.error("--steps must be 10 or more")
     if options.scenario == "pace":
         rig.report(pace(STRETCHES, options.seed), options.json)
+    elif options.scenario == "flood":
+        rig.report(flood(options.rate, options.seconds, options.seed), options.json)
     elif options.scenario == "endure":
         rig.report(endure(options.steps or 100_000, options.period or 0.002, options.seed), options.json)
     else:
