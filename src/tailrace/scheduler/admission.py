@@ -27,6 +27,8 @@ MIN_BACKLOG = 8
 """A slow analysis falls no further behind than this, though memory may allow it: results should be live."""
 BATCH_S = 0.05
 """While the verdicts are far enough ahead of the ranks, changes of the ledger are gathered for this long."""
+FLOODED_BATCH_S = 0.025
+"""The same under overload, where a ledger for each skipped step would take the workers' time."""
 RECOVERY = "recovery: the cluster was changing its placement"
 
 
@@ -165,6 +167,8 @@ class Admission:
 
     def publish(self, now: float) -> Ledger | None:
         """Makes offers. Returns the ledger if it should go out: rarely, while verdicts are far ahead."""
+        if self._is_flooded and now - self._sent_at < FLOODED_BATCH_S:
+            return None
         self._offer(now)
         if not self.has_news:
             return None
@@ -178,6 +182,13 @@ class Admission:
         self._sent = self.ledger = replace(self.ledger, notice=notice)
         self._sent_at = now
         return self.ledger
+
+    @property
+    def _is_flooded(self) -> bool:
+        """Whether steps are being refused to every lane, and the workers have plenty to go on with."""
+        notice = self._sent.notice
+        backlog = sum(step < notice.reached for step in notice.kept)
+        return backlog >= MIN_BACKLOG and self._refusal.stop > notice.reached
 
     @property
     def _running(self) -> list[JobEntry]:

@@ -203,7 +203,7 @@ class Replicas:
 
     def collect(self) -> None:
         """Drops what the latest ledger has made obsolete."""
-        for key in [key for key in (*self.items, *self._sources) if self._view.is_obsolete(key)]:
+        for key in self._view.obsolete([*self.items, *self._sources]):
             self.drop(key)
 
     def drop(self, key: Key) -> None:

@@ -74,6 +74,17 @@ class View:
             return self._revisions.get(key.lane, 0) <= self.ledger.revision
         return key.step >= 0 or self._static_revisions.get(key.step, 0) <= self.ledger.revision
 
+    def obsolete(self, keys: list[Key]) -> list[Key]:
+        """Those that no lease covers. A backlog has many pieces, and those of a step share their fate."""
+        piece = Kind.PIECE
+        samples = {(key.step, key.readers): key for key in keys if key.kind is piece}
+        spent = {alike for alike, key in samples.items() if self.is_obsolete(key)}
+        return [
+            key
+            for key in keys
+            if ((key.step, key.readers) in spent if key.kind is piece else self.is_obsolete(key))
+        ]
+
     def is_obsolete(self, key: Key) -> bool:
         """Whether no lease covers the item.
 
