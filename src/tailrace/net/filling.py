@@ -4,6 +4,7 @@ import asyncio
 import os
 import select
 import socket
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
@@ -14,6 +15,8 @@ THREADS = 3
 WAKE_BYTES = 1 << 20
 PATIENCE_MS = 10
 """A thread gives the socket back to the event loop if `WAKE_BYTES` take longer than this to come."""
+TURN_S = 0.05
+"""It does so after this long in any case, so that the loop sees on each tick that the peer is sending."""
 
 
 class Filled(NamedTuple):
@@ -47,12 +50,14 @@ class Fillers:
 
 
 def _receive(own: socket.socket, buffer: memoryview) -> Filled:
-    filled, poll = 0, select.poll()
+    filled, poll, deadline = 0, select.poll(), time.monotonic() + TURN_S
     with own:
         poll.register(own, select.POLLIN)
         own.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, WAKE_BYTES)
         try:
-            while len(buffer) - filled >= WAKE_BYTES and poll.poll(PATIENCE_MS):
+            while (
+                len(buffer) - filled >= WAKE_BYTES and time.monotonic() < deadline and poll.poll(PATIENCE_MS)
+            ):
                 if not (count := own.recv_into(buffer[filled:])):
                     break
                 filled += count
