@@ -1,0 +1,138 @@
+"""Stories in which one job, or a planned change, hurts another."""
+
+import random
+import time
+from unittest import mock
+
+import pytest
+
+from tailrace.protocol import memory
+from tailrace.protocol import messages as m
+from tailrace.worker.feeder import Feeder
+from tests.simulated.scenario import MACHINE_BYTES, Cluster
+from tests.simulated.story import SIZE, Story
+from tests.simulated.test_jobs import STUCK_S, used
+from tests.simulated.users import Simulation
+from tests.simulated.world import World
+
+
+def data_room(size_bytes):
+    return mock.patch.object(memory, "DATA_SHARE", size_bytes / MACHINE_BYTES)
+
+
+@pytest.mark.parametrize("priority", [0, 1])
+def test_a_job_has_room_beside_one_that_hung_while_it_was_alone(priority):
+    with data_room(1000):
+        story = Story()
+        story.world.hung.add(100)
+        story.world.run(STUCK_S + 10)
+        new = story.submit(200, "total", priority=priority)
+        story.world.run(2 * STUCK_S)
+    assert used(new)
+
+
+@pytest.mark.parametrize("size_bytes", [350, 1000])
+def test_the_others_have_room_however_many_analyses_hang(size_bytes):
+    with data_room(size_bytes):
+        story = Story()
+        story.submit(200, "total"), story.submit(300, "total")
+        for lane in (200, 300)[: 1 + (size_bytes > 500)]:
+            story.world.hung.add(lane)
+            story.world.run(STUCK_S + 15)
+            assert story.tracks[lane].suspended
+        since = story.simulation.position
+        story.world.run(STUCK_S)
+    assert used(story.reader, since)
+
+
+def test_no_tile_of_a_replaced_job_is_sent_from_its_end_on():
+    story, sent = Story(), []
+    story.world.hung.add(100)
+    story.world.run(1)
+    story.submit(200, "corner", replaces=100)
+    story.world.trace = lambda now, end, item: sent.append(item[0] if isinstance(item, tuple) else None)
+    story.world.run(60)
+    end = story.tracks[100].end
+    late = {c.key.step for c in sent if isinstance(c, m.Copy) and 100 in c.key.readers and c.key.step >= end}
+    fed = {c.step for c in sent if type(c).__name__ == "Arrived" and c.rank == 1 and c.step >= end}
+    assert (len(late), len(fed)) == (0, 0)
+
+
+def test_a_task_of_25_s_does_not_lose_its_accepted_steps_to_the_next_run():
+    story = Story()
+    story.world.hung.add(100)
+    story.world.after(25, story.world.hung.clear)
+    story.simulation.last_step = story.simulation.position + 5
+    assert story.world.run(3, lambda: all(story.simulation.closed))
+    Simulation(story.world, SIZE, 0.2, name="next")
+    story.world.run(40)
+    accepted = [receipt.step for receipt, _ in story.simulation.receipts[0] if receipt.status == "accepted"]
+    assert used(story.reader) == accepted
+
+
+@pytest.mark.parametrize(("number", "joining"), [(3, 1), (0, 2)])
+def test_a_reset_lifeline_and_a_planned_move_do_not_end_a_rank_that_holds_the_gil(number, joining):
+    story = Story(workers=2, period_s=35, holds_gil=True)
+    story.world.run(3)
+    rank, primary = story.simulation.nodes[number], story.primary(number)
+    for end in [end for end in primary.ends.values() if end.other.node is rank]:
+        story.world.reset(end)
+    for _ in range(joining):
+        story.cluster.add_worker()
+    story.world.run(100)
+    assert not story.aborted
+
+
+def test_a_lower_job_that_most_workers_cannot_load_does_not_bench_them():
+    story = Story(workers=8)
+    story.submit(200, "corner", priority=-1)
+    story.world.unfit |= {(n.name, 200) for n in story.cluster.workers if 200 not in n.machine.feeders}
+    story.world.kill(story.primary(0))
+    story.world.run(20)
+    assert len(story.scheduler.placement.members) >= 6, story.scheduler.epochs
+
+
+def test_a_job_whose_submit_has_returned_outlives_an_unfit_worker_that_joins():
+    story = Story(period_s=35, holds_gil=True)
+    story.world.run(3)
+    new = story.submit(200, "total")
+    story.world.unfit.add(("worker2", 200))
+    story.cluster.add_worker()
+    story.world.run(200)
+    assert 200 in story.scheduler.catalogue.jobs
+    assert used(new)
+
+
+@pytest.mark.parametrize("lower", [None, "fast", "hung"])
+@pytest.mark.parametrize("holds_gil", [True])
+@pytest.mark.parametrize("buffer_bytes", [80, 150])
+def test_a_lower_job_leaves_a_higher_one_its_buffers(buffer_bytes, holds_gil, lower):
+    story = Story(workers=3, analysis="corner", buffer_bytes=buffer_bytes, holds_gil=holds_gil, period_s=1.0)
+    story.world.lane_task_s[100] = 0.1
+    story.world.run(5)
+    since = story.simulation.position
+    if lower == "hung":
+        story.world.hung.add(200)
+    if lower:
+        story.submit(200, "total", priority=-1)
+    story.world.run(60)
+    assert len([got.step for got in story.results if got.status != "ok" and got.step >= since]) == 0
+
+
+def test_looking_for_losses_is_cheap_beside_a_long_backlog():
+    size, world = 64, World(random.Random(0), delay_s=0.0005, task_s=0.001)
+    cluster, simulation = (
+        Cluster(world, 4),
+        Simulation(world, size, period_s=0.5, spread=0.05, buffer_bytes=300),
+    )
+    submitters = [cluster.submit(100, size, ("corner",)), cluster.submit(200, size, ("total",), priority=-1)]
+    assert world.run(20, lambda: all(each.done for each in submitters))
+    world.hung.add(200)
+    simulation.start()
+    real = Feeder.report_losses
+    with mock.patch.object(Feeder, "report_losses", lambda self: None):
+        world.run(35)
+    store = cluster.workers[1].machine
+    began = time.process_time()
+    real(store.feeders[200])
+    assert time.process_time() - began < 0.01
