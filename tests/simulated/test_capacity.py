@@ -56,10 +56,8 @@ class Measured(story.Story):
 @pytest.fixture
 def run():
     """Its ranks all have pieces of one size."""
-    with mock.patch.object(story, "SIZE", RANKS), mock.patch.object(users, "length", lambda rank: 1):
+    with mock.patch.object(story, "SIZE", RANKS), users.rows_by_rank(1):
         yield Measured()
-    users.declarations.cache_clear()
-    users.job_spec.cache_clear()
 
 
 @pytest.mark.parametrize(("part", "rate", "left"), [("links", 60, 1), ("cores", 100, 2), ("links", 5, 0)])

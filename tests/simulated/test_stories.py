@@ -240,7 +240,7 @@ def test_the_checker_sees_such_work_if_it_is_not_voided():
 def test_a_rank_that_is_behind_keeps_to_its_budget_when_a_larger_job_comes():
     world, budget_bytes = World(random.Random(0)), 32_000
     cluster = Cluster(world, 2)
-    with mock.patch.object(users, "length", lambda rank: 1000):
+    with users.rows_by_rank(1000):
         simulation = Haltable(world, 5, 0.02, budget_bytes)
         submitter = cluster.submit(100, 5, ("corner",))
         assert world.run(10, lambda: submitter.done)

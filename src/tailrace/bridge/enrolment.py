@@ -110,8 +110,10 @@ class Enrolment:
         outbox.push()
         if leaving:
             outbox.hand_over()
-        elif shortage > 0:
-            outbox.secure([step for step in outbox.held() if self._is_long_lease(step)][:shortage])
+        elif shortage or buffers.slots <= len(outbox.held()) + len(buffers.reserved):
+            # The next offer will need a buffer too, but the latest steps are likely to be spent by then.
+            held = outbox.held() if shortage else outbox.held()[:-2]
+            outbox.secure([step for step in held if self._is_long_lease(step)][: max(1, shortage)])
 
     def leave_now(self, now: Situation) -> None:
         """Gives up the pending steps, and says farewell on the lifelines, where nothing is queued."""
@@ -139,7 +141,7 @@ class Enrolment:
             withheld = self.notice.withheld.get(step, ())
             if self.buffers.reserve(step, withheld, now.promise if step == now.position else None):
                 self._votes[step] = withheld
-        return len(unvoted) - free
+        return max(0, len(unvoted) - free)
 
     def _report(self, now: Situation) -> None:
         notice, parcels, told = self.notice, self._outbox.parcels, self._told

@@ -28,7 +28,7 @@ def with_state_of_job(directory: Directory, placement: Placement, spec: JobSpec,
     from tailrace.graph.borrowing import borrow
 
     (own,), found = spec.analyses, {}
-    for job in placement.running():
+    for job in placement.fed():
         if job.is_peek or name not in (None, job.name):
             continue
         analyses = loops.call(directory.fetch(job.document, JobSpec)).analyses

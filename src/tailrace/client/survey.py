@@ -50,7 +50,7 @@ class Survey:
         ledger = max((each.ledger for each in current), key=lambda each: each.notice.serial, default=Ledger())
         stall_s = max((each.stall_s for each in current), default=0.0)
         run = _run(await self._directory.run(placement.run), ledger, stall_s) if placement.run else None
-        bottleneck = _bottleneck(ledger) if placement.running() else ""
+        bottleneck = _bottleneck(ledger) if placement.fed() else ""
         state: Literal["healthy", "overloaded", "degraded", "recovering"] = "healthy"
         if not _is_current(placement, vitals) or not (ledger.complete or run is None or not absent):
             state = "recovering"

@@ -12,7 +12,7 @@ from typing import Any, Generic, TypeVar
 from tailrace.errors import ClusterError
 from tailrace.net import connection, frames
 from tailrace.net.connection import Connection
-from tailrace.net.locator import Locator
+from tailrace.net.locator import LONGEST_PAUSE_S, Locator
 from tailrace.protocol.machine import (
     SCHEDULER,
     TICK_S,
@@ -36,6 +36,9 @@ M = TypeVar("M", bound=Machine)
 class Shell(Generic[M]):
     """Lives on one event loop. Other threads may touch the machine while they hold `lock`."""
 
+    longest_pause_s = LONGEST_PAUSE_S
+    """Between two reads of the contact file, while the scheduler is away."""
+
     def __init__(
         self,
         machine: M,
@@ -50,7 +53,7 @@ class Shell(Generic[M]):
         """Why the scheduler could not be reached the last time, if it could not."""
         self.connections: dict[Link, Connection] = {}
         self._scheduler = scheduler
-        self._locator = Locator(scheduler)
+        self._locator = Locator(scheduler, self.longest_pause_s)
         self._scheduler_link: Link | None = None
         self._unproven: set[Link] = set()
         """The links to the scheduler that have not passed the handshake."""

@@ -41,6 +41,8 @@ class Track(Struct, frozen=True, array_like=True):
     suspended: bool = False
     held: list[int] = []
     """The bases of states that stay for a moment longer, because a save has begun."""
+    is_leftover: bool = False
+    """Its steps are those of an earlier run."""
 
     def uncommitted(self, head: Head | None = None) -> list[int]:
         """The leased steps from its head on, or from a newer head that the ledger has yet to show."""
@@ -133,8 +135,17 @@ class Ledger(Message):
         """The step at which the lane's results end, as far as that is known."""
         if lane.span:
             return lane.span[1]
+        if lane.leftover:
+            return lane.leftover.end
         track = self.tracks.get(lane.id)
         return min(self.end, lane.steps.stop, track.end if track else FOREVER)
+
+    def seen_by(self, lane: Lane) -> "Ledger":
+        """For a lane that is left over from an earlier run, that run stands still at its end."""
+        if (leftover := lane.leftover) is None:
+            return self
+        notice = Notice(reached=leftover.end, unknown_before=leftover.unknown_before)
+        return Ledger(notice, self.revision, self.tracks, complete=self.complete)
 
     def is_needed(self, step: int, lanes: Iterable[int]) -> bool:
         """Whether any of these lanes may still read the step's pieces. Once false, it stays false."""

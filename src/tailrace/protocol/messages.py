@@ -257,6 +257,12 @@ class Padding(Message):
     """Asks for padding to test a link with. The answer has that as its payload."""
 
 
+class Alive(Message):
+    """Answers `Sightings`: the primary has heard these ranks since their lifelines were closed."""
+
+    ranks: frozenset[int]
+
+
 class Routed(Message):
     """Payload: a `tasks.Value` for the receiver's executor."""
 
@@ -315,6 +321,8 @@ class Report(Message):
     heads: dict[int, Head]
     documents: list[str]
     suspects: list[str]
+    stamps: list[tasks.Stamped] = []
+    """The time labels that it holds, once the run's ranks have left."""
 
 
 class Install(Message):
@@ -538,7 +546,7 @@ Wire: TypeAlias = (
     Copy | Have | Want | Lack | Got | Beat
     | Join | Directions | Wait
     | Attach | Detach | Route | Assignment | Complaint | Standing | Notice | Secure | Secured
-    | Hello | Sightings | Padding | Routed | Saved | Ended | Turn | Ledger | Tally
+    | Hello | Sightings | Alive | Padding | Routed | Saved | Ended | Turn | Ledger | Tally
     | Enlist | Seal | Report | Install | Amend | Accuse | Unreachable | Unfit | Drained | Fetch | Fetched
     | Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Answer
     | Poll | Records | Take | Slice | Upload | Uploaded | Probe | Vitals

@@ -9,6 +9,7 @@ from tailrace.protocol import pythons
 from tailrace.protocol.captures import Room, Shelf
 from tailrace.protocol.jobs import KEEPER, Steps
 from tailrace.protocol.snapshots import History, Past, Snapshot
+from tailrace.protocol.tasks import Stamped
 
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 """A worker's environment. Workers are the unit of parallelism, so BLAS must not add its own."""
@@ -61,6 +62,17 @@ class Head(Struct, frozen=True, array_like=True):
         return {base for base in (self.base, *(base for _, base in self.checkpoints)) if base is not None}
 
 
+class Leftover(Struct, frozen=True):
+    """What a lane still needs to know of its run, once another run has taken that one's place."""
+
+    end: int
+    unknown_before: int
+    """As in the run's last notice."""
+    size_bytes: int
+    """Of one copy of the steps and the state that it holds."""
+    stamps: list[Stamped] = []
+
+
 class Lane(Struct, frozen=True):
     """One analysis of one job, or several that share their work."""
 
@@ -88,6 +100,7 @@ class Lane(Struct, frozen=True):
     room: Room | None = None
     """For its captures, if it makes any."""
     past: Past | None = None
+    leftover: Leftover | None = None
     lender: int | None = None
     """The lane whose state it borrows. It has the same keepers, since some of that state lies there."""
 
@@ -212,6 +225,10 @@ class Placement(Struct, frozen=True):
     def running(self) -> list[JobEntry]:
         return [job for job in self.jobs if job.state == "running"]
 
+    def fed(self) -> list[JobEntry]:
+        """The running jobs that get this run's steps. The others are left over from earlier runs."""
+        return [job for job in self.running() if job.run == self.run]
+
     def listed(self) -> list[JobEntry | Campaign]:
         """What analysts have submitted. Those that have stopped come first, so the last of a name counts."""
         jobs = [job for job in self.jobs if not job.campaign]
@@ -239,15 +256,18 @@ class Placement(Struct, frozen=True):
         return [each for each in (*origins, *kept) if each.held]
 
     def holders(self, home: int, lane: Lane | None = None) -> list[int]:
-        """The one or two workers that hold a home's data, the primary first."""
+        """The one or two workers that hold a home's data, the primary first.
+
+        What an earlier run has left of a rank lies with this run's rank of that number, counting round.
+        """
         if home == KEEPER:
             assert lane is not None
             return lane.keepers
-        return self.pair(self.primaries[home])
+        return self.pair(self.primaries[home % len(self.primaries)])
 
     def portion_holders(self, home: int, lane: Lane) -> list[int]:
         """Captures outlive their run. If a later one has another size, they are dealt out to the workers."""
-        if home == KEEPER or (lane.room and lane.room.ranks == len(self.primaries)):
+        if home == KEEPER or lane.leftover or (lane.room and lane.room.ranks == len(self.primaries)):
             return self.holders(home, lane)
         working = [worker for worker, weight in enumerate(self.weights) if weight > 0]
         return self.pair(working[home % len(working)] if working else home % len(self.members))

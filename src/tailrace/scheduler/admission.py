@@ -46,7 +46,11 @@ class Admission:
         """No step is offered, because the run has yet to begin and a recipe is being made ready for it."""
         self._sent, self._sent_at = ledger, 0.0
         self._jobs: Sequence[JobEntry] = []
-        self._budget = Budget()
+        self._running: list[JobEntry] = []
+        """Those that get this run's steps."""
+        self._budgets: dict[int, Budget] = {}
+        """By leased step: the budget under which ranks cut it into tiles, where that is an earlier one."""
+        self.budget = Budget()
         self._pace = Pace()
         self._refusal = Skip(0, 0, "")
         """The latest steps that could be offered to no lane, and why."""
@@ -85,7 +89,9 @@ class Admission:
         )
 
     def amend(self, placement: Placement, budget: Budget) -> None:
-        self._jobs, self._budget = placement.jobs, budget
+        cut = [step for step in self.ledger.notice.leased if step < self.ledger.notice.reached]
+        self._budgets = {step: self._budgets.get(step, self.budget) for step in cut if self._running}
+        self._jobs, self._running, self.budget = placement.jobs, placement.fed(), budget
 
     def install(self, placement: Placement, budget: Budget) -> Ledger:
         self.amend(placement, budget)
@@ -156,7 +162,7 @@ class Admission:
         self.tally = tally
         self.ledger = steering.take_settings(self.ledger, tally)
         ledger = leases.start_jobs(leases.renew(self.ledger, self._jobs, tally, won), self._jobs, tally)
-        self.ledger = leases.summarise(ledger, self._running, self._budget, min(tally.low, passed.stop))
+        self.ledger = leases.summarise(ledger, self._running, self.budget, min(tally.low, passed.stop))
 
     def forsake(self, forsaken: bool) -> None:
         if forsaken != self.ledger.forsaken:
@@ -190,10 +196,6 @@ class Admission:
         backlog = sum(step < notice.reached for step in notice.kept)
         return backlog >= MIN_BACKLOG and self._refusal.stop > notice.reached
 
-    @property
-    def _running(self) -> list[JobEntry]:
-        return [job for job in self._jobs if job.state == "running"]
-
     def _urgent(self, ledger: Ledger) -> tuple[object, ...]:
         """What goes out as soon as it changes. A large capture's next step waits for its head to move."""
         lanes = (lane for job in self._running for lane in job.lanes if lane.room and lane.at_once < 3)
@@ -206,7 +208,7 @@ class Admission:
         if tally is None or tally.ranks.left or notice.aborted or not started or self.paused:
             return
         listed, rate = {*notice.offers, *notice.admitted}, self._pace.steps_per_s(now) or 0
-        ahead = min(self._budget.ahead, max(MIN_AHEAD, int(rate * AHEAD_S)))
+        ahead = min(self.budget.ahead, max(MIN_AHEAD, int(rate * AHEAD_S)))
         # An unbroken row of offers is simply extended. Only a new row has to lead the ranks.
         unbroken = notice.reached in listed and notice.reached + 1 in listed
         start = notice.reached + (0 if unbroken else self._pace.lead(now))
@@ -214,7 +216,8 @@ class Admission:
         candidates = [step for step in range(start, start + ahead) if step not in listed]
         if room <= 0 or not candidates or len(listed) - len(notice.leased) > MAX_LISTED:
             return
-        credit = Credit(self.ledger, running, self._budget, ahead + max(MIN_BACKLOG, int(rate * BACKLOG_S)))
+        most_steps = ahead + max(MIN_BACKLOG, int(rate * BACKLOG_S))
+        credit = Credit(self.ledger, running, self.budget, most_steps, self._budgets)
         for step in candidates:
             if room > 0:
                 room -= self._record(step, credit.grant(step, tally.low))
@@ -228,8 +231,8 @@ class Admission:
             self._refusal = Skip(notice.reached, step + 1, reason)
             return False
         notice = replace(notice, offers=sorted([*notice.offers, step]))
-        if grant.withheld:
-            notice = replace(notice, withheld=notice.withheld | {step: sorted(grant.withheld)})
+        if left_out := sorted([*grant.withheld, *grant.replaced]):
+            notice = replace(notice, withheld=notice.withheld | {step: left_out})
         tracks, latest = dict(ledger.tracks), ledger.latest_skip
         for lane in sorted(grant.withheld.keys() & tracks.keys()):
             latest = Skip(step, step + 1, grant.withheld[lane])
@@ -248,7 +251,7 @@ class Admission:
         hung = [lane for lane in tally.stuck if priorities.get(lane) in full and priorities[lane] >= lowest]
         if tracks := {n: replace(t, suspended=True) for n, t in self.ledger.tracks.items() if n in hung}:
             ledger = replace(self.ledger, tracks=self.ledger.tracks | tracks)
-            self.ledger = leases.summarise(ledger, self._running, self._budget, heard=0)
+            self.ledger = leases.summarise(ledger, self._running, self.budget, heard=0)
 
     def _note_skip(self, skip: Skip) -> None:
         skips = leases.with_skip(self.ledger.skips, skip, MAX_REASONS)
@@ -260,11 +263,11 @@ class Admission:
             return f"the run is ending: {self.ledger.notice.aborted or 'a rank has closed'}"
         if self.awaited:
             return f"recovery: the cluster was waiting for {self.awaited}"
-        if self._budget.credits == 0:
-            return f"overload: {self._budget.shortfall}"
+        if self.budget.credits == 0:
+            return f"overload: {self.budget.shortfall}"
         if self.tally is None or not (self.tally.present and tally.present):
             return RECOVERY
-        refused = steps.start < self._refusal.stop and steps.stop <= self._refusal.stop + self._budget.ahead
+        refused = steps.start < self._refusal.stop and steps.stop <= self._refusal.stop + self.budget.ahead
         if not refused:
             return f"overload: {self.bottleneck}" if self.bottleneck else LATE_OFFER
         behind = self.bottleneck and self._refusal.reason.endswith("is behind")

@@ -70,7 +70,7 @@ class Balance:
 
     def wants_move(self, placement: Placement, ticks: int) -> bool:
         tally = self._catalogue.admission.tally
-        live = tally and not tally.ranks.left and not self._catalogue.ended and placement.running()
+        live = tally and not tally.ranks.left and not self._catalogue.ended and placement.fed()
         measured = self._measured(placement, ticks) if live else {}
         if not measured:
             self._balanced_at, self._weighed, self._speeds = ticks, {}, {}

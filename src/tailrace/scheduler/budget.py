@@ -11,7 +11,7 @@ from statistics import median_high
 import numpy as np
 
 from tailrace.protocol import memory
-from tailrace.protocol.documents import COPY_BYTES_PER_S, buffer_slots
+from tailrace.protocol.documents import COPY_BYTES_PER_S, LEAST_SLOTS, buffer_slots
 from tailrace.protocol.jobs import KEEPER, AnalysisSpec
 from tailrace.protocol.placement import Member, Placement
 from tailrace.scheduler.demand import Bytes, Demand
@@ -41,6 +41,8 @@ class Budget:
     """By lane: what a step takes while that lane alone leases it, in the same units."""
     shortfall: str = ""
     """Why these analyses should not be taken on, with the figures."""
+    step_bytes: float = 1.0
+    """Of a whole step."""
 
     def cost(self, lanes: Collection[int]) -> float:
         return min(1.0, sum(self.costs.get(lane, 0.0) for lane in lanes))
@@ -157,7 +159,18 @@ def plan(placement: Placement, demand: Demand) -> Budget:
     parts = 2 if len({claim.priority for claim in demand.claims}) < 2 else 3
     # A rank whose thread runs only inside `put` needs to see two offers: its vote goes out a step early.
     ahead = max(1, min(2, slots, credits), min(slots // 2, (credits + 1) // parts))
-    return Budget(credits, slots, ahead, room, costs, shortfall)
+    return Budget(credits, slots, ahead, room, costs, shortfall, max(1.0, sum(pieces)))
+
+
+def why_too_tight(plan: Budget, before: Budget) -> str:
+    """Why a job must not shrink the budget of jobs of a higher priority from `before` to `plan`."""
+    if plan.slots < min(LEAST_SLOTS, before.slots):
+        room, way_out = f"a rank's buffer_bytes would hold only {plan.slots}", "Raise that, or read less."
+    elif plan.credits < min(LEAST_SLOTS, before.credits):
+        room, way_out = f"the workers would have room for only {plan.credits}", WAY_OUT
+    else:
+        return ""
+    return f"{room} of the {LEAST_SLOTS} steps that keep a job of a higher priority from skipping. {way_out}"
 
 
 def memory_weights(members: Sequence[Member], demand: Demand) -> list[float]:

@@ -102,7 +102,10 @@ class Campaigns:
         for message, packed in compiled.values():
             campaign = self.entries.get(message.campaign)
             if campaign and campaign.awaits(message.run) and message.run == self._open_run():
-                self._start(campaign, message, packed, placement)
+                if self._is_held_up(campaign):
+                    self.note_compiled(message, packed)
+                else:
+                    self._start(campaign, message, packed, placement)
         self.review()
         tracks = admission.ledger.tracks
         self._held_until = {lane: until for lane, until in self._held_until.items() if ticks < until}
@@ -144,7 +147,13 @@ class Campaigns:
         return "" if over or catalogue.run is None else catalogue.run.id
 
     def _running(self, name: str) -> list[JobEntry]:
-        return [job for job in self._catalogue.jobs.values() if job.state == "running" and job.name == name]
+        jobs = (job for job in self._catalogue.jobs.values() if not job.lanes[0].leftover)
+        return [job for job in jobs if job.state == "running" and job.name == name]
+
+    def _is_held_up(self, campaign: Campaign) -> bool:
+        """Whether a state that its next job would go on from is still being made from an earlier run."""
+        lanes = (lane for _, lane in self._live_lanes(campaign))
+        return any(lane.leftover and self._head(lane).step < lane.leftover.end for lane in lanes)
 
     def _is_inherited(self, job: JobEntry) -> bool:
         """Whether its states belong to the standing recipe of its name: its own, or one that replaced it."""
@@ -214,7 +223,7 @@ class Campaigns:
         ):
             return False
         starting = any(job.campaign and not catalogue.has_started(job) for job in catalogue.unfinished())
-        if not (starting or any(campaign.awaits(run) for campaign in self.entries.values())):
+        if not (starting or any(c.awaits(run) and not self._is_held_up(c) for c in self.entries.values())):
             return False
         self._preparing_since = {run: self._preparing_since.get(run, ticks)}
         return ticks - self._preparing_since[run] < TIMEOUTS.abandon
@@ -228,7 +237,7 @@ class Campaigns:
         job_id, error, pasts = (int.from_bytes(digest[:8]) >> 4) + 1, compiled.error, []
         if not error:
             started = (each for each in self._live_lanes(campaign) if catalogue.has_started(each[0]))
-            replaced = {lane.name: lane for job, lane in started if job.state == "running"}
+            replaced = {lane.name: lane for job, lane in started if job.state == "running" and not lane.leftover}
             try:
                 for lane, analysis in enumerate(documents.unpack(packed, JobSpec).analyses, job_id):
                     pasts.append(_past(lane, analysis, history, replaced.get(analysis.name)))

@@ -15,7 +15,7 @@ from tailrace.protocol.ledger import Ledger, Notice
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.messages import Report, Submit
 from tailrace.protocol.placement import PEEK_PRIORITY, Head, JobEntry, Lane, Member, Placement
-from tailrace.scheduler import budget, placing, quotas, recovery, vetting
+from tailrace.scheduler import budget, leftovers, placing, quotas, recovery, vetting
 from tailrace.scheduler.admission import Admission
 from tailrace.scheduler.campaigns import Campaigns
 from tailrace.scheduler.demand import Bytes, Claim
@@ -39,7 +39,7 @@ class Catalogue:
         self.admission = Admission(Ledger())
         self.campaigns = Campaigns(self)
         self._specs: dict[int, JobSpec] = {}
-        """Of the running jobs."""
+        """Of the running jobs that get this run's steps."""
         self._barred: Mapping[str, Set[int]] = {}
         self._latest_demand: quotas.DemandWithCaptures | None = None
         self._quotas = quotas.Quotas()
@@ -68,13 +68,29 @@ class Catalogue:
         self.run = documents.unpack(self.documents[placement.run], Run) if placement.run else None
         self.jobs, self.revision = {job.id: job for job in placement.jobs}, placement.revision
         self._specs = {
-            job.id: documents.unpack(self.documents[job.document], JobSpec) for job in placement.running()
+            job.id: documents.unpack(self.documents[job.document], JobSpec) for job in placement.fed()
         }
         self.admission = Admission(ledger)
         self.campaigns.entries = {campaign.id: campaign for campaign in placement.campaigns}
 
+    def may_make_way(self) -> bool:
+        """Whether another run may take this one's place."""
+        ledger, own = self.admission.ledger, self._own()
+        return self.run is None or (
+            ledger.vacated and (not own or leftovers.are_all_stuck(own, ledger, self.admission.tally))
+        )
+
     def open(self, run: Run) -> None:
-        self.run, self.admission = run, Admission(Ledger(Notice(reached=run.first_step)))
+        ledger = self.admission.ledger
+        tracks = {lane: track for lane, track in ledger.tracks.items() if track.is_leftover}
+        for job in self._own():
+            if job.is_peek or job.state == "cancelling":
+                self._end(job, "cancelled", [ledger.tracks[lane.id].head for lane in job.lanes])
+            else:
+                self.jobs[job.id], its_tracks = leftovers.leave_over(job, ledger, self._demand())
+                tracks |= its_tracks
+        self._specs = {}
+        self.run, self.admission = run, Admission(Ledger(Notice(reached=run.first_step), tracks=tracks))
         self.documents[run.id] = documents.pack(run)
 
     def submit(self, request: Submit, packed: Payload, placement: Placement, campaign: int = 0) -> str:
@@ -89,9 +105,7 @@ class Catalogue:
             lane.id in ids for j in self.jobs.values() for lane in j.lanes
         ):
             return "its number is taken. Submit it again."
-        namesake = [job for job in self.jobs.values() if job.state == "running" and job.name == spec.name][
-            -1:
-        ]
+        namesake = [job for job in self._own() if job.state == "running" and job.name == spec.name][-1:]
         if (namesake or self.campaigns.standing(spec.name)) and not request.replace:
             return "a job of that name is running. Cancel it, choose another name, or pass replace=True."
         if refusal := self.why_not_steer([each.steers for each in spec.analyses]):
@@ -100,6 +114,10 @@ class Catalogue:
         rooms, plan = self._make_room(claims, placement)
         if plan.shortfall:
             return ("together with the running jobs, " if self._specs else "") + plan.shortfall
+        if any(job.priority > request.priority for job in self._own()) and (
+            refusal := budget.why_too_tight(plan, self.admission.budget)
+        ):
+            return refusal
         first = self.admission.first_step_within(plan)
         past = [each.name for each in spec.analyses if not each.steps.between(first)]
         if past and not campaign:
@@ -150,7 +168,8 @@ class Catalogue:
 
     def cancel(self, job_id: int) -> None:
         """The job is over once its keepers have said where its results end."""
-        if self._specs.pop(job_id, None):
+        self._specs.pop(job_id, None)
+        if job_id in self.jobs and self.jobs[job_id].state == "running":
             self.revision += 1
             self.jobs[job_id] = replace(self.jobs[job_id], state="cancelling", revision=self.revision)
 
@@ -176,15 +195,6 @@ class Catalogue:
                 h.step >= ledger.end_of(n) for h, n in zip(heads, job.lanes, strict=True)
             ):
                 self._end(job, "finished", heads)
-
-    def cancel_hung_jobs(self) -> None:
-        """Makes way for the next run, if nothing is left of this one but analyses that hang."""
-        ledger, tally = self.admission.ledger, self.admission.tally
-        lanes = [lane for job in self.unfinished() for lane in job.lanes if lane.id in ledger.tracks]
-        behind = {lane.id for lane in lanes if ledger.tracks[lane.id].head.step < ledger.end_of(lane)}
-        if tally and ledger.vacated and behind and behind <= tally.stuck:
-            for job in self.unfinished():
-                self.cancel(job.id)
 
     def needs_new_epoch(self, placement: Placement) -> bool:
         """Whether a new job makes it worth moving ranks, which an amendment cannot do."""
@@ -228,6 +238,8 @@ class Catalogue:
         placement = replace(placement, epoch=epoch, benched=everyone[serving:])
         ledger, outdated = self.admission.ledger, self.admission.outdated
         for job in list(self.jobs.values()):
+            if job.run == before.run and job.lanes[0].leftover:
+                job = leftovers.with_stamps(job, reports)
             lanes = [recovery.resumed(lane, before, reports, ledger, outdated) for lane in job.lanes]
             lanes = [replace(n, fences=[*n.fences, (epoch, n.resume.step)][-RETAINED_FENCES:]) for n in lanes]
             job = self.jobs[job.id] = replace(job, lanes=lanes)
@@ -247,6 +259,10 @@ class Catalogue:
                 job, lanes=[replace(n, error=errors.get(n.id, "")) for n in job.lanes]
             )
 
+    def _own(self) -> list[JobEntry]:
+        """The unfinished jobs of the present run."""
+        return [job for job in self.unfinished() if not job.lanes[0].leftover]
+
     def _end(self, job: JobEntry, state: Literal["finished", "cancelled"], heads: Sequence[Head]) -> None:
         ledger, lanes = self.admission.ledger, []
         for lane, head in zip(job.lanes, heads, strict=True):
@@ -256,6 +272,7 @@ class Catalogue:
         self._specs.pop(job.id, None)
         del self.jobs[job.id]
         aborted = ledger.notice.aborted if state == "finished" and self.ended else ""
+        aborted = job.aborted if job.lanes[0].leftover else aborted
         self.jobs[job.id] = replace(job, state=state, lanes=lanes, revision=self.revision, aborted=aborted)
 
     def _with_jobs(self, placement: Placement, moved: Sequence[int | None]) -> Placement:
@@ -295,7 +312,7 @@ class Catalogue:
             placement = placing.arrange(placement, placement.members, demand, self._barred)
 
         def grant(jobs: Iterable[JobEntry]) -> tuple[dict[int, Room], budget.Budget]:
-            reserved = self._quotas.reserved(run, jobs, self.documents)
+            reserved = self._reserved(run, jobs)
 
             def plan_with(more: Bytes) -> budget.Budget:
                 demand.captured = reserved + more
@@ -321,5 +338,10 @@ class Catalogue:
         claims, latest = [*claims, *more], self._latest_demand
         if latest is None or latest.run is not self.run or not latest.is_of(claims):
             latest = self._latest_demand = quotas.DemandWithCaptures(self.run, claims, latest)
-        latest.captured = self._quotas.reserved(self.run, self.jobs.values(), self.documents)
+        latest.captured = self._reserved(self.run, self.jobs.values())
         return latest
+
+    def _reserved(self, run: Run, jobs: Iterable[JobEntry]) -> Bytes:
+        """By rank: the room of these jobs' captures, and of what earlier runs have left over."""
+        left_bytes = leftovers.held_bytes(self.unfinished())
+        return self._quotas.reserved(run, jobs, self.documents) + left_bytes / run.size

@@ -6,7 +6,7 @@ one priority share their verdicts, and a lower level can hold only the memory th
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence, Set
 from typing import NamedTuple
 
 from tailrace.protocol.ledger import Ledger
@@ -14,14 +14,14 @@ from tailrace.protocol.placement import JobEntry, Lane
 from tailrace.scheduler.budget import MAX_CREDITS, Budget
 
 SUSPENDED = "suspended: one of its tasks has gone on for so long that other analyses would have to skip"
-SUSPENSION_CREDITS = 2
-"""Lanes that share their verdicts leave this much memory unused, for the others to go on in if one hangs."""
 
 
 class Grant(NamedTuple):
     lanes: list[int]
     withheld: dict[int, str]
     """The other lanes that ask for the step, each with the reason."""
+    replaced: list[int]
+    """The lanes whose terms still cover the step, though other jobs have taken over from theirs."""
 
 
 class Level(NamedTuple):
@@ -52,8 +52,19 @@ def active_lanes(ledger: Ledger, jobs: Sequence[JobEntry]) -> dict[int, list[Lan
 
 
 class Credit:
-    def __init__(self, ledger: Ledger, jobs: Sequence[JobEntry], budget: Budget, most_steps: int) -> None:
-        """`most_steps` limits a window whatever the memory, so that results stay live."""
+    def __init__(
+        self,
+        ledger: Ledger,
+        jobs: Sequence[JobEntry],
+        budget: Budget,
+        most_steps: int,
+        earlier: Mapping[int, Budget] | None = None,
+    ) -> None:
+        """`most_steps` limits a window whatever the memory, so that results stay live.
+
+        `earlier` has the budgets of the steps that were cut into tiles for other jobs than these.
+        """
+        self._earlier = earlier or {}
         self.full: set[int] = set()
         """The priorities whose own windows or memory have kept a step from them."""
         self._ledger, self._budget = ledger, budget
@@ -62,8 +73,6 @@ class Credit:
         self._held = {lane.id: set(self._open_steps(lane)) for lane in self._lanes}
         self._levels: list[Level] = []
         room, active = budget.room, active_lanes(ledger, jobs)
-        if sum(map(len, active.values())) == len(self._lanes) > 1:
-            room -= min(SUSPENSION_CREDITS, budget.credits // 4)
         for priority, lanes in active.items():
             limit = min(MAX_CREDITS, most_steps)
             if not self._levels:  # Ranks keep the top level's steps, so their buffers are its window too.
@@ -71,8 +80,8 @@ class Credit:
             if (stretch := max(lane.stretch for lane in lanes)) > 1:
                 limit = max(limit, stretch + budget.ahead)
             window = set().union(*(self._held[lane.id] for lane in lanes))
-            self._levels.append(Level(priority, lanes, window, limit, room))
-            room -= (budget.ahead + 1) * budget.cost([lane.id for lane in lanes])
+            self._levels.append(Level(priority, lanes, window, limit, room - self._reserve(room, lanes)))
+            room -= (budget.ahead + 1) * budget.cost([lane.id for lane in lanes]) + 1
 
     def grant(self, step: int, slowest_rank: int) -> Grant:
         """Takes the credits of the lanes that get the step. `slowest_rank` is that rank's next step."""
@@ -92,7 +101,20 @@ class Credit:
                         granted.append(lane.id)
                         level.window.add(step)
                         self._held[lane.id].add(step)
-        return Grant(granted, withheld)
+        tracks = self._ledger.tracks
+        replaced = [
+            n.id for n in self._lanes if n.id in tracks and step in n.steps and step >= tracks[n.id].end
+        ]
+        return Grant(granted, withheld, replaced)
+
+    def _reserve(self, room: float, lanes: list[Lane]) -> int:
+        """The memory that a level leaves unused, so that others can go on if one of its lanes hangs."""
+        own = {lane.id for level in self._levels for lane in level.lanes} | {lane.id for lane in lanes}
+        left = int(
+            room - self._cost_of({lane: steps for lane, steps in self._held.items() if lane not in own})
+        )
+        # A lone lane with room for just two steps needs both, to receive one while it analyses the other.
+        return max(1, left // 4) if left >= (2 if len(lanes) > 1 else 3) else 0
 
     def _asks(self, lane: Lane, step: int) -> bool:
         track = self._ledger.tracks.get(lane.id)
@@ -129,12 +151,25 @@ class Credit:
     def _memory(self, priority: int | None, but: int | None = None) -> float:
         """What the lanes of this priority and below hold, with the suspended ones. None stands for all."""
         active = {lane.id for level in self._levels for lane in level.lanes}
+        return self._cost_of(
+            {
+                lane: steps - {but}
+                for lane, steps in self._held.items()
+                if priority is None or self._jobs[lane].priority <= priority or lane not in active
+            }
+        )
+
+    def _cost_of(self, held: Mapping[int, Set[int]]) -> float:
         holders: dict[int, list[int]] = defaultdict(list)
-        for lane, steps in self._held.items():
-            if priority is None or self._jobs[lane].priority <= priority or lane not in active:
-                for step in steps - {but}:
-                    holders[step].append(lane)
-        return sum(map(self._budget.cost, holders.values()))
+        for lane, steps in held.items():
+            for step in steps:
+                holders[step].append(lane)
+        now = self._budget
+        return sum(
+            then.cost(lanes) * then.step_bytes / now.step_bytes
+            for step, lanes in holders.items()
+            for then in [self._earlier.get(step, now)]
+        )
 
     def _explain(self, level: Level, slowest_rank: int) -> str:
         reached = self._ledger.notice.reached

@@ -46,6 +46,12 @@ class Desk:
         ):
             self._catalogue.discard(request.job)
 
+    def is_pending(self, job_id: int) -> bool:
+        """Whether an analyst is still waiting to hear if the job runs."""
+        job = self._catalogue.jobs[job_id]
+        asked = any(isinstance(each, m.Submit) and each.job == job_id for each, _ in self._requests.values())
+        return asked and job.state == "running"
+
     def refuse(self, job: JobEntry, reason: str) -> None:
         self._catalogue.discard(job.id)
         self._catalogue.campaigns.fail(job, reason)

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.ledger import Ledger, Skip, Track
 from tailrace.protocol.placement import Head, JobEntry, Lane
 from tailrace.protocol.tally import Tally
@@ -47,7 +48,7 @@ def renew(ledger: Ledger, jobs: Sequence[JobEntry], tally: Tally, won: Sequence[
             ):
                 continue
             head = max(track.head, tally.heads.get(lane.id, track.head), key=lambda head: head.step)
-            track = _lease(track, lane, ledger, won)
+            track = _lease(track, lane, ledger, [] if track.is_leftover else won)
             committed = sum(step < head.step for step in track.leased)
             over = job.is_over or head.step >= ledger.end_of(lane)
             tracks[lane.id] = replace(
@@ -62,13 +63,13 @@ def renew(ledger: Ledger, jobs: Sequence[JobEntry], tally: Tally, won: Sequence[
 
 def summarise(ledger: Ledger, running: Sequence[JobEntry], budget: Budget, heard: int) -> Ledger:
     """Brings the notice in line with the tracks. Every rank has the verdicts of the steps before `heard`."""
-    notice, tracks = ledger.notice, ledger.tracks
-    leased = {step for track in tracks.values() for step in track.leased}
-    uncommitted = {step for track in tracks.values() for step in track.uncommitted()}
+    notice, tracks = ledger.notice, [track for track in ledger.tracks.values() if not track.is_leftover]
+    leased = {step for track in tracks for step in track.leased}
+    uncommitted = {step for track in tracks for step in track.uncommitted()}
     # A rank that was given up may yet wake, and must not take an admitted step for a skipped one.
     admitted = [step for step in notice.admitted if step in leased or step >= heard or notice.aborted]
     withheld = {s: lanes for s, lanes in notice.withheld.items() if s in admitted or s in notice.offers}
-    low = min((track.head.step for track in tracks.values()), default=notice.reached)
+    low = min((track.head.step for track in tracks), default=notice.reached)
     notice = replace(
         notice,
         admitted=admitted,
@@ -91,10 +92,8 @@ def with_skip(skips: Sequence[Skip], new: Skip, most: int) -> list[Skip]:
 
 def _share_verdicts(ledger: Ledger, job: JobEntry, jobs: Sequence[JobEntry]) -> Ledger:
     """Withholds from a new job the steps on offer that a job of its own or a higher priority will not get."""
-    suspended = {lane for lane, track in ledger.tracks.items() if track.suspended}
-    betters = {
-        lane.id for other in jobs if other.priority >= job.priority for lane in other.lanes
-    } - suspended
+    apart = {lane for lane, track in ledger.tracks.items() if track.suspended or track.end != FOREVER}
+    betters = {lane.id for other in jobs if other.priority >= job.priority for lane in other.lanes} - apart
     own = {lane.id for lane in job.lanes}
     withheld = {
         step: lanes if betters.isdisjoint(lanes) else sorted({*lanes, *own})

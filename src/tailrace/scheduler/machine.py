@@ -62,6 +62,8 @@ class Scheduler(Machine):
         self.epochs = 0
         self.unix_time = 0.0
         """Set by the shell, to label runs with."""
+        self.has_predecessor = False
+        """Set by the shell, if the workers of an earlier scheduler have to find this one through a file."""
         self._epoch, self._rank_timeout_ticks = incarnation, rank_timeout_ticks
         self._ledger = Ledger()
         """The latest that went out under the placement."""
@@ -83,7 +85,7 @@ class Scheduler(Machine):
             return "the next placement"
         if self.catalogue.run is None or self.catalogue.ended:
             return self._lobby.state.awaited
-        return "" if self.catalogue.unfinished() else "a job"
+        return "" if self.placement.fed() else "a job"
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         if link in self._applicants:
@@ -122,7 +124,7 @@ class Scheduler(Machine):
                 if self._should_regroup(phase):
                     self.seal()
                     obstacle = self.waiting_for
-                elif catalogue.run and (catalogue.unfinished() or not catalogue.admission.ledger.vacated):
+                elif not catalogue.may_make_way():
                     obstacle = "the end of the run before it"
         if run := self._lobby.muster(f"{self._epoch:x}", obstacle):
             self._forsaking_until = 0
@@ -224,10 +226,10 @@ class Scheduler(Machine):
     def _handle_unfit(self, worker: Worker, lane: int, error: str) -> None:
         for job in self.placement.running():
             if job.id in self.catalogue.jobs and any(each.id == lane for each in job.lanes):
-                if self.catalogue.has_started(job):
-                    self.roster.disqualify(worker, lane, error)
-                elif self.catalogue.jobs[job.id].state == "running":
+                if self._desk.is_pending(job.id) and not self.catalogue.has_started(job):
                     self._desk.refuse(job, error)
+                else:
+                    self.roster.disqualify(worker, lane, error)
 
     def _give_up(self, name: str | None) -> str:
         if name is None:
@@ -293,8 +295,6 @@ class Scheduler(Machine):
             if not awaited:
                 admission.declare_complete()
         admission.forsake(self._lobby.has_run or self.ticks < self._forsaking_until)
-        if self._lobby.has_run:
-            catalogue.cancel_hung_jobs()
         catalogue.end_jobs()
         self._desk.serve(self.placement)
         catalogue.campaigns.serve(self.placement, self.ticks)
@@ -334,7 +334,8 @@ class Scheduler(Machine):
         if expected and quiet_ticks < TIMEOUTS.report * patience:
             return False
         # The workers of an earlier scheduler get a moment to come back, before a new cluster may form.
-        return self.ticks >= TIMEOUTS.report or bool(self.placement.run)
+        comeback_ticks = TIMEOUTS.failover if self.has_predecessor else TIMEOUTS.report
+        return self.ticks >= comeback_ticks or bool(self.placement.run)
 
     def _awaited(self) -> list[Member]:
         """The silent workers without which the cluster cannot safely go on."""

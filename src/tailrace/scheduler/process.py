@@ -55,6 +55,7 @@ def serve(
             None if lost_timeout_s is None else round(lost_timeout_s / TICK_S),
             round(rank_timeout_s / TICK_S),
         )
+        machine.has_predecessor = contact_file is not None and contact_file.exists()
         shell = _SchedulerShell(machine, token, file_limit)
         shell.start()
         server = await asyncio.get_running_loop().create_server(

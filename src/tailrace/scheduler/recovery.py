@@ -49,7 +49,7 @@ def resumed(
 
     A record that one of them lacks was never visible. Building on it would rest on a single copy.
     """
-    track = ledger.tracks.get(lane.id)
+    ledger, track = ledger.seen_by(lane), ledger.tracks.get(lane.id)
     if lane.span:
         return lane
     committed = max(lane.resume, track.head if track else Head(), key=_step)

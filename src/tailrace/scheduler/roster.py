@@ -4,6 +4,7 @@ One that does not answer a seal is left out. Of those that answer but cannot rea
 blame is benched, for longer on each occasion. One that cannot load a running job is benched while that runs.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass, field
 
@@ -32,6 +33,8 @@ class Worker:
     report: Report | None = None
     errors: dict[int, str] = field(default_factory=dict)
     """By lane: why it cannot load the program."""
+    is_veteran: bool = False
+    """It was already serving before the epoch in which it last failed to load one."""
 
 
 class Roster:
@@ -62,11 +65,11 @@ class Roster:
 
     def disqualify(self, worker: Worker, lane: int, error: str) -> None:
         if lane not in worker.errors:
-            worker.errors[lane] = error
+            worker.errors[lane], worker.is_veteran = error, worker.member.id not in self._newcomers
             self.news.append(f"worker {worker.member.name} cannot run a job, and gets no work: {error}")
 
     def errors(self, serving: Iterable[Worker]) -> dict[int, str]:
-        """By lane: why some of these cannot load it. They serve only if nobody is fit."""
+        """By lane: why some of these cannot load it. They serve if it is not their fault, or none is fit."""
         return {lane: error for worker in serving for lane, error in worker.errors.items()}
 
     def expects_reports(self, members: Iterable[Member], *, even_suspects: bool) -> bool:
@@ -117,7 +120,9 @@ class Roster:
         for worker in workers:
             if not worker.errors.keys() <= lanes:
                 worker.errors = {lane: error for lane, error in worker.errors.items() if lane in lanes}
-        workers = [worker for worker in workers if not worker.errors] or workers
+        # If several veterans cannot load a lane, the fault is the job's, and its steps fail instead.
+        failures = Counter(lane for worker in workers if worker.is_veteran for lane in worker.errors)
+        workers = [worker for worker in workers if all(failures[n] > 1 for n in worker.errors)] or workers
         workers = [worker for worker in workers if not worker.leaving] or workers
         return [worker for worker in workers if worker.member.id not in benched] or workers
 

@@ -5,13 +5,15 @@ The executor holds nothing that the store does not, so a new one can always take
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable, Iterator
-from itertools import zip_longest
+from collections.abc import Callable, Iterator, Set
+from functools import cache, partial
+from itertools import cycle, islice, zip_longest
 from typing import NamedTuple
 
 from tailrace.protocol import blobs, tasks
 from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import ResultStatus
+from tailrace.protocol.ledger import Ledger
 from tailrace.protocol.machine import EXECUTOR, Link, Machine, Message, Payload
 from tailrace.protocol.steering import Numbers
 from tailrace.worker.errands import Errands
@@ -76,12 +78,19 @@ class Feeder:
         """A worker that has never loaded the program gets no work. If another fails to, the steps fail."""
         return bool(self.error) and not self.loaded
 
+    @property
+    def _ledger(self) -> Ledger:
+        return self._view.ledger.seen_by(self._lane)
+
     def install(self, view: View, analysis: Analysis) -> None:
         if self.error and self.loaded:  # The new epoch may give it less to load.
             self.link, self.error = self._machine.dial(EXECUTOR), ""
         self._view, self.analysis, lane = view, analysis, analysis.lane
         self._lane = lane
-        self._reads = {rank: analysis.spec.reads[rank] for rank in view.ranks if rank in analysis.spec.reads}
+        reads = analysis.spec.reads
+        self._reads = {rank: reads[rank] for rank in view.ranks_of(lane) if rank in reads}
+        if lane.leftover:
+            self._stamps = {stamp.step: stamp.time for stamp in lane.leftover.stamps}
         loan = analysis.spec.loan
         self.state_lane = loan.lane if loan else lane.id
         """The lane whose state its steps start from."""
@@ -92,14 +101,18 @@ class Feeder:
         self._values: dict[int, list[Payload]] = {}
         self._load()
 
+    def amend(self, analysis: Analysis) -> None:
+        """Another job has come or gone, which changes how many steps this one may have under way."""
+        self.analysis, self._lane = analysis, analysis.lane
+
     def follow_ledger(self) -> None:
-        ledger, lane = self._view.ledger, self._lane
+        ledger, lane = self._ledger, self._lane
         if self.fetching or (track := ledger.tracks.get(lane.id)) is None:
             return
         if self._first is None:
             self._first = track.first
             for step, time in self._stamps.items():
-                self.stamped(step, time)
+                self._send_stamp(step, time)
             for item in self._replicas.items.values():
                 self.added(item)
         start = max(track.head.step, lane.resume.step)
@@ -137,6 +150,10 @@ class Feeder:
             self._carry()
 
     def stamped(self, step: int, time: float) -> None:
+        if not self._lane.leftover:
+            self._send_stamp(step, time)
+
+    def _send_stamp(self, step: int, time: float) -> None:
         if self._uses(step):
             self._machine.send(self.link, tasks.Stamped(step, time))
 
@@ -189,7 +206,7 @@ class Feeder:
             self._break(f"loading the analysis {death.cause}")
             return
         # One that keeps dying between tasks is choking on its inputs, and the earliest are to blame.
-        reached = self._view.ledger.notice.reached
+        reached = self._ledger.notice.reached
         open_steps = [step for step in self._windows if step < reached and step not in self._finished]
         for step in open_steps[:1] if death.step is None else [death.step]:
             self._values.pop(step, None)
@@ -205,16 +222,17 @@ class Feeder:
 
     def report_losses(self) -> None:
         """Ends each step for which an input will never come."""
-        ledger = self._view.ledger
+        ledger, pieces = self._ledger, cache(partial(self._replicas.pieces_coming, self._lane.id))
+        why_missing = cache(partial(self._why_missing, pieces))
         for step in self._windows:
             if step < ledger.notice.reached:
-                reasons = (self._why_missing(key) for key in self._inputs(step))
+                reasons = map(why_missing, self._inputs(step))
                 if reason := next(filter(None, reasons), ""):
                     self._end(step, "lost", reason)
         self._report_lost_state()
 
     def _report_lost_state(self) -> None:
-        ledger, due = self._view.ledger, self._due()
+        ledger, due = self._ledger, self._due()
         if (
             ledger.complete
             and due is not None
@@ -225,21 +243,24 @@ class Feeder:
             reason = "no copy is left of the carried state, which starts again after this step"
             self._tell(self._lane.keepers[0], m.Ended(self._lane.id, due, "lost", reason, restart=True), b"")
 
-    def _why_missing(self, key: m.Key) -> str:
+    def _why_missing(self, pieces: Callable[[], Set[tuple[int, int]]], key: m.Key) -> str:
         """Why an input will never come. Nothing if it is here, or may yet come."""
-        if self._ranks.never_put(key.home, key.step):
+        reason = f"no copy is left of rank {key.home}'s data for the step"
+        if self._lane.leftover:
+            if key.kind is m.Kind.STAMP:
+                return "" if key.step in self._stamps else reason
+            if not self._ledger.complete:
+                return ""
+        elif self._ranks.never_put(key.home, key.step):
             reason = f"rank {key.home} closed before it put the step"
-        elif self._view.ledger.complete and self._ranks.cannot_supply(key.home, key.step):
-            reason = f"no copy is left of rank {key.home}'s data for the step"
-        else:
+        elif not (self._ledger.complete and self._ranks.cannot_supply(key.home, key.step)):
             return ""
         if key.kind is m.Kind.PIECE and key.step >= 0:
-            return "" if self._replicas.tiles_coming(key.step, key.home, self._lane.id) else reason
+            return "" if (key.step, key.home) in pieces() else reason
         return "" if self._replicas.is_coming(key) else reason
 
     def _inputs(self, step: int) -> Iterator[m.Key]:
-        assert self._view.run
-        layouts, steps = self._view.run.layouts, (step, *self._windows[step])
+        layouts, steps = self._view.run_of(self._lane).layouts, (step, *self._windows[step])
         if self._view.me == self._view.placement.root:
             yield from (m.Key(m.Kind.STAMP, each, 0) for each in steps)
         for rank, reads in self._reads.items():
@@ -259,7 +280,8 @@ class Feeder:
             self.fetching = program is None
             if program is None:
                 return
-            primaries = [*view.placement.primaries, self._lane.keepers[0]]
+            ranks = islice(cycle(view.placement.primaries), view.run_of(self._lane).size)
+            primaries = [*ranks, self._lane.keepers[0]]
             self._machine.send(
                 self.link, tasks.Load(view.epoch, view.me, primaries, analysis.static_step), program
             )
@@ -276,13 +298,13 @@ class Feeder:
                 self._end(step, "failed", error)
 
     def _uses(self, step: int) -> bool:
-        withheld = self._view.ledger.notice.withheld.get(step, ())
+        withheld = self._ledger.notice.withheld.get(step, ())
         started = self._first is not None and step >= self._first
         return started and step in self._lane.steps and self._lane.id not in withheld
 
     def _due(self) -> int | None:
         """The one step whose starting state is known. The ledger and the keeper's turns race to say."""
-        track = self._view.ledger.tracks.get(self._lane.id)
+        track = self._ledger.tracks.get(self._lane.id)
         if track and track.head.step > self._turn.step:
             self._turn = track.head
         return min((step for step in self._windows if step >= self._turn.step), default=None)

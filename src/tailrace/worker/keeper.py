@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tailrace.protocol import messages as m
 from tailrace.protocol.captures import Shelf, explain_drops
 from tailrace.protocol.jobs import KEEPER, ResultStatus
-from tailrace.protocol.ledger import Track
+from tailrace.protocol.ledger import Ledger, Track
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.placement import FORFEIT, Head
 from tailrace.protocol.steering import Numbers, Setting
@@ -28,6 +28,11 @@ class Keeper:
         """Why every step fails, if the analysis can no longer run at all."""
         self._around, self._results, self._view = around, results, view
         self._lane = analysis.lane
+        self._stamps, self._checkpoints = around.stamps, around.checkpoints
+        if leftover := self._lane.leftover:  # It must not steer a run that it has never seen.
+            self._steers = ""
+            self._stamps = {stamp.step: stamp.time for stamp in leftover.stamps}
+            self._checkpoints = {stamp.step: stamp.checkpoints for stamp in leftover.stamps}
         self._state_homes = set(analysis.spec.state_bytes)
         self._state_workers = sorted({view.primary(home, self._lane) for home in self._state_homes})
         self._written = self._lane.resume
@@ -69,13 +74,17 @@ class Keeper:
                 break
             record = found[0]
             self.committed = record.head
-            if record.numbers:
+            if record.numbers and self._steers:
                 self.setting = Setting(record.head.step - 1, self._steers, record.numbers)
         if self.setting and self.setting.step < track.head.step:
             self.setting = None
 
+    @property
+    def _ledger(self) -> Ledger:
+        return self._view.ledger.seen_by(self._lane)
+
     def _write_next(self, track: Track) -> bool:
-        ledger, head = self._view.ledger, self._written
+        ledger, head = self._ledger, self._written
         notice, end = ledger.notice, ledger.end_of(self._lane)
         if head.step >= end:
             return False
@@ -96,19 +105,19 @@ class Keeper:
         return True
 
     def _settle(self, step: int) -> bool:
-        base, time = self._written.base, self._around.stamps.get(step)
+        base, time = self._written.base, self._stamps.get(step)
         ended, payload = self._outcomes.get(step, (None, b""))
         unsure = False
         if ended and time is not None and ended.status == "failed":
             pass
         elif ended and time is not None and self._is_secure(ended):
             base = step if self._state_homes else None
-        elif self.error and step < self._view.ledger.notice.reached:
+        elif self.error and step < self._ledger.notice.reached:
             ended, payload = m.Ended(self._lane.id, step, "failed", self.error), b""
         elif step in self._losses:
             ended, payload = self._losses[step], b""
             # Keepers that are gone may have published a value for it, which must not turn into `lost`.
-            ledger = self._view.ledger
+            ledger = self._ledger
             unsure = step < max(min(self._lane.forfeited, ledger.rerouted), ledger.notice.unknown_before)
             base = None if ended.restart and not unsure else base
         else:
@@ -150,7 +159,7 @@ class Keeper:
             return head
         since = max(base, self._view.ledger.tracks[self._lane.id].first, noted[-1][0] if noted else 0)
         marked = [
-            (each + 1, base) for each in self._around.checkpoints.get(step, ()) if since <= each < head.step
+            (each + 1, base) for each in self._checkpoints.get(step, ()) if since <= each < head.step
         ]
         return replace(head, checkpoints=(*noted, *marked)[-past.checkpoints :]) if marked else head
 

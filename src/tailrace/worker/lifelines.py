@@ -60,6 +60,14 @@ class Lifelines:
             if ending is Ending.CLOSED:
                 self._closed.add(who)
 
+    def refute(self, witness: int, ranks: frozenset[int]) -> None:
+        self._machine.send(self._peers.link(witness), m.Alive(ranks))
+
+    def forget_closed(self, ranks: frozenset[int]) -> None:
+        """Their primary has heard them since, so it was a reset that closed their lifelines."""
+        self._closed -= {(self._view.placement.run, rank) for rank in ranks}
+        self._changed = True
+
     def route(self, link: Link) -> bool:
         """Tells a rank where its holders are. Returns whether this worker is its primary."""
         view, attach = self._view, self.attached[link]
@@ -101,7 +109,7 @@ class Lifelines:
         return [m.Unreachable(view.epoch, primary, names) for primary, names in machines.items()]
 
     def report_sightings(self) -> None:
-        """A standby always reports, so that its primary knows when neither of them has a rank's lifeline."""
+        """A standby always reports, so that its primary knows when no worker has a rank's lifeline."""
         if not self._changed:
             return
         self._changed, view = False, self._view
@@ -111,8 +119,7 @@ class Lifelines:
             for rank in (rank for its_run, rank in found if its_run == run and rank < len(primaries)):
                 seen[primaries[rank]][side].add(rank)
         wards = {primary for primary in primaries if view.placement.standbys[primary] == view.me}
-        witnessed = {primary for primary, (_, closed) in seen.items() if closed}
-        for primary in sorted((wards | witnessed | self._told.keys()) - {view.me}):
+        for primary in sorted((wards | seen.keys() | self._told.keys()) - {view.me}):
             sightings = m.Sightings(*map(frozenset, seen[primary]))
             if sightings != self._told.get(primary):
                 self._told[primary] = sightings

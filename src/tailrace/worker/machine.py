@@ -40,7 +40,7 @@ class Store(Machine):
     def __init__(self, member: Member) -> None:
         super().__init__()
         self.member = member
-        self.view = View(Placement(), Ledger(), member.id, None, {})
+        self.view = View(Placement(), Ledger(), member.id, {}, {})
         self.feeders: dict[int, Feeder] = {}
         self.leaving = False
         self.effort: Effort | None = None
@@ -131,6 +131,8 @@ class Store(Machine):
             else:
                 self.feeders = {lane: each for lane, each in self.feeders.items() if each.link != link}
             self._executors = {feeder.link: feeder for feeder in self.feeders.values()}
+        elif link in self._peers.workers:
+            self._ranks.lost_witness(self._peers.workers[link])
         self._peers.closed(link)
         self._incoming.pop(link, None)
         self._replicas.closed(link)
@@ -194,7 +196,8 @@ class Store(Machine):
                 suspects = self._peers.suspects(TIMEOUTS.uneasy, broken=False)
                 self._seal(message.epoch)
                 view, heads, held = self.view, self._results.heads(), list(self._documents)
-                self.send(link, m.Report(message.epoch, view.placement, view.ledger, heads, held, suspects))
+                report = m.Report(message.epoch, view.placement, view.ledger, heads, held, suspects)
+                self.send(link, replace(report, stamps=self._held_stamps() if view.ledger.vacated else []))
             case m.Install() if message.placement.epoch == self._sealed:
                 self._install(message)
             case m.Amend() if self.running and message.epoch == self.view.epoch:
@@ -225,6 +228,8 @@ class Store(Machine):
             case m.Lack():
                 self._programs.lacking(message.keys)
                 self._replicas.ask_elsewhere(link, message.keys)
+            case m.Alive():
+                self._lifelines.forget_closed(message.ranks)
             case m.Sightings():
                 self._ranks.sighted(worker, message)
             case Ledger() if self._relay:
@@ -316,11 +321,13 @@ class Store(Machine):
     def _install(self, install: m.Install) -> None:
         placement, before = install.placement, self.view
         self._open_documents(placement)
-        run = before.run
+        runs = {
+            name: before.runs.get(name) or documents.unpack(self._documents[name], Run)
+            for name in {placement.run, *(job.run for job in placement.running())} - {""}
+        }
         if placement.run != before.placement.run:
-            run = documents.unpack(self._documents[placement.run], Run) if placement.run else None
             self._latest_checkpoint = None
-        view = self.view = View(placement, install.ledger, self.member.id, run, self._specs)
+        view = self.view = View(placement, install.ledger, self.member.id, runs, self._specs)
         self.effort = None
         self._stamps.clear()
         self._checkpoints.clear()
@@ -366,10 +373,12 @@ class Store(Machine):
                 self._keepers[lane] = Keeper(self._around, self._results, view, analysis)
         for lane, analysis in view.analyses.items():
             homes = {*analysis.spec.homes, *analysis.spec.reads, 0}  # Rank 0's primary vouches for the time.
-            if lane not in self._keepers and homes.isdisjoint(view.ranks):
+            if lane not in self._keepers and homes.isdisjoint(view.ranks_of(analysis.lane)):
                 continue
             if (feeder := before.pop(lane, None)) and afresh:
                 feeder.install(view, analysis)
+            elif feeder:
+                feeder.amend(analysis)
             kind = Borrower if analysis.spec.loan else Feeder
             self.feeders[lane] = feeder or kind(self._around, view, analysis)
         for feeder in before.values():
@@ -397,6 +406,10 @@ class Store(Machine):
         self._relay.pass_down(stamped)
         for feeder in self.feeders.values():
             feeder.stamped(stamped.step, stamped.time)
+
+    def _held_stamps(self) -> list[tasks.Stamped]:
+        copies = (item.copy for key, item in self._replicas.items.items() if key.kind is m.Kind.STAMP)
+        return [tasks.Stamped(copy.key.step, copy.time, copy.checkpoints) for copy in copies]
 
     def _added(self, item: Item) -> None:
         key = item.copy.key
@@ -436,7 +449,7 @@ class Store(Machine):
                 lane for lane, feeder in feeders if not feeder.loaded or self._errands.delays_start(lane)
             )
             | uploading,
-            stuck=frozenset(lane for lane, feeder in feeders if feeder.stuck),
+            stuck=frozenset(lane for lane, feeder in feeders if feeder.stuck or feeder.is_unfit),
             stopped=frozenset(lane for lane, keeper in keepers if keeper.has_stopped),
             settled=self._replicas.settled,
             efforts=Efforts.of(self.effort),
@@ -460,6 +473,7 @@ def _voider(before: View, view: View) -> Callable[[m.Key], bool]:
             return False
         if key.lane:
             return key.step >= limits.get(key.lane, 0)
-        return view.placement.run != before.placement.run
+        outlives_run = key.kind is m.Kind.PIECE and (key.step < 0 or view.is_leftover(key))
+        return view.placement.run != before.placement.run and not outlives_run
 
     return is_void

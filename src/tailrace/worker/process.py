@@ -117,6 +117,8 @@ async def _route_to(scheduler: str, stop: asyncio.Event) -> str | None:
 
 
 class _StoreShell(Shell[Store]):
+    longest_pause_s = 0.8  # A new scheduler waits only a few seconds for the workers that know the jobs.
+
     def __init__(self, machine: Store, *, scheduler: str, token: str) -> None:
         super().__init__(machine, scheduler=scheduler, token=token)
         member = machine.member
@@ -269,7 +271,7 @@ class _StoreShell(Shell[Store]):
 
     def _measure(self) -> None:
         feeders = self.machine.feeders.values()
-        top = max((analysis.priority for analysis in self.machine.view.analyses.values()), default=0)
+        top = max((analysis.priority for analysis in self.machine.view.fed), default=0)
         links = {
             feeder.link for feeder in feeders if feeder.analysis.priority == top
         } & self._executors.keys()

@@ -33,7 +33,7 @@ class Programs:
 
     def share_of(self, analysis: Analysis) -> bytes | None:
         """The program for this worker's homes, or None while it is fetching some of that."""
-        program, homes = analysis.spec.program, [*self._view.ranks, KEEPER]
+        program, homes = analysis.spec.program, [*self._view.ranks_of(analysis.lane), KEEPER]
         if analysis.spec.manifest is None:
             return program.share(homes).pack()
         held = {key: self._find(key) for key in self._needs(analysis)}
@@ -91,7 +91,6 @@ class Programs:
 
     def _needs(self, analysis: Analysis) -> list[m.Key]:
         needs = analysis.spec.manifest.needs if analysis.spec.manifest else {}
-        homes = [*self._view.ranks, *[KEEPER] * (analysis.lane.keepers[0] == self._view.me)]
-        return [
-            fragment_key(analysis.lane.id, n) for n in sorted({n for h in homes for n in needs.get(h, ())})
-        ]
+        view, lane = self._view, analysis.lane
+        homes = [*view.ranks_of(lane), *[KEEPER] * (lane.keepers[0] == view.me)]
+        return [fragment_key(lane.id, n) for n in sorted({n for h in homes for n in needs.get(h, ())})]

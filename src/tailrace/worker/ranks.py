@@ -1,7 +1,7 @@
 """A primary's side of its ranks: their contracts, pieces, votes and departures.
 
 Silence never ends a rank, since its thread may not run for minutes. It is gone once its machine has closed a
-lifeline and neither holder has another, or once the ledger says that silent ranks are forsaken.
+lifeline and no worker has another, or once the ledger says that silent ranks are forsaken.
 """
 
 from collections.abc import Set
@@ -116,10 +116,15 @@ class Ranks:
         self._sightings[worker] = sightings
         self._find_severed()
 
+    def lost_witness(self, worker: int) -> None:
+        """A benched worker that has gone silent no longer vouches for any rank."""
+        if worker >= len(self._view.placement.members) and (sightings := self._sightings.get(worker)):
+            self._sightings[worker] = m.Sightings(frozenset(), sightings.closed)
+
     def note(self, copy: m.Copy) -> None:
         """Takes in what an item says about its rank."""
         key = copy.key
-        if key.lane or (seat := self._seats.get(key.home)) is None:
+        if key.lane or (seat := self._seats.get(key.home)) is None or self._view.is_leftover(key):
             return
         if key.kind is m.Kind.FAREWELL:
             seat.farewell = copy
@@ -148,6 +153,9 @@ class Ranks:
             self._beat(adrift)
         if not self._sealed:
             self._lifelines.report_sightings()
+            for worker, sightings in self._sightings.items():
+                if alive := sightings.closed & heard_now:
+                    self._lifelines.refute(worker, alive)
         if not (self._sealed or adrift):
             for rank, seat in self._seats.items():
                 if not seat.has_left and self._is_dead(rank, seat):
@@ -183,8 +191,8 @@ class Ranks:
     def _is_dead(self, rank: int, seat: Seat) -> bool:
         view = self._view
         standby = view.placement.standbys[view.me]
-        sightings = self._sightings.get(standby)
-        borne_out = standby == view.me or (sightings is not None and rank not in sightings.open)
+        reported = standby == view.me or standby in self._sightings
+        borne_out = reported and not any(rank in each.open for each in self._sightings.values())
         seat.dead_ticks = seat.dead_ticks + 1 if seat.severed and borne_out else 0
         silent_ticks = seat.silent_ticks if view.ledger.forsaken else 0
         return max(seat.dead_ticks, silent_ticks) > view.placement.rank_timeout_ticks
@@ -227,10 +235,10 @@ class Ranks:
         view = self._view
         terms = [
             Term(lane.id, static_step, lane.steps, spec.reads[rank], priority, lane.depth)
-            for lane, spec, static_step, _, priority in view.analyses.values()
+            for lane, spec, static_step, _, priority in view.fed
             if rank in spec.reads
         ]
-        step_bytes = sum(job.contract_bytes for job in view.placement.running())
+        step_bytes = sum(job.contract_bytes for job in view.placement.fed())
         small = len(view.placement.primaries) <= SMALL_RANKS and step_bytes <= SMALL_BYTES
         return m.Assignment(view.epoch, view.placement.revision, terms, small)
 

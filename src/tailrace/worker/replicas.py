@@ -5,6 +5,7 @@ holders (`Have`); a holder asks one source for what it lacks (`Want`), and confi
 A worker that is no longer a holder keeps its copy until both holders have confirmed.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
@@ -68,15 +69,13 @@ class Replicas:
         """Whether it is here, or on its way."""
         return key in self._shelf(key) or key in self._sources
 
-    def tiles_coming(self, step: int, rank: int, lane: int) -> bool:
-        """Whether every tile that the lane needs of a piece is here, or some are still on their way."""
-
-        def is_needed(key: Key) -> bool:
-            return (key.kind, key.step, key.home) == (Kind.PIECE, step, rank) and lane in key.readers
-
-        here = [item.copy for key, item in self.items.items() if is_needed(key)]
-        whole = any(copy.counts[copy.key.readers.index(lane)] == len(here) for copy in here)
-        return whole or any(map(is_needed, self._sources))
+    def pieces_coming(self, lane: int) -> set[tuple[int, int]]:
+        """The steps and ranks of which every tile that the lane needs is here, or some are on their way."""
+        here = [item.copy for key, item in self.items.items() if lane in key.readers]
+        counts = Counter((copy.key.step, copy.key.home) for copy in here)
+        needed = {(c.key.step, c.key.home): c.counts[c.key.readers.index(lane)] for c in here}
+        whole = {piece for piece, count in counts.items() if count == needed[piece]}
+        return whole | {(key.step, key.home) for key in self._sources if lane in key.readers}
 
     def blobs_beside(self, key: Key) -> Iterator[Blobs]:
         """Those of each state that is held here of this key's home and lane."""

@@ -22,11 +22,17 @@ class Analysis(NamedTuple):
 
 class View:
     def __init__(
-        self, placement: Placement, ledger: Ledger, member: str, run: Run | None, specs: Mapping[int, JobSpec]
+        self,
+        placement: Placement,
+        ledger: Ledger,
+        member: str,
+        runs: Mapping[str, Run],
+        specs: Mapping[int, JobSpec],
     ) -> None:
+        """`runs` has the present one, and those of any jobs that are left over."""
         self.epoch = placement.epoch
         self.ledger = ledger
-        self.run = run
+        self.runs, self.run = runs, runs.get(placement.run)
         self.workers = placement.members + placement.benched
         self.me = next((i for i, worker in enumerate(self.workers) if worker.id == member), -1)
         self.serving = 0 <= self.me < len(placement.members)
@@ -42,18 +48,32 @@ class View:
             for job in placement.running()
             for lane, spec in zip(job.lanes, specs[job.id].analyses, strict=True)
         }
+        self.fed = [analysis for analysis in self.analyses.values() if not analysis.lane.leftover]
+        """The analyses that get this run's steps."""
+        self._run_of = {lane.id: job.run for job in placement.jobs for lane in job.lanes}
         self._static_revisions = {job.static_step: job.revision for job in placement.running()}
         self._revisions = {lane.id: job.revision for job in placement.running() for lane in job.lanes}
         self._snapshots = {snapshot.id for snapshot in placement.snapshots()}
         self._holding_lanes = {lane.id for job in placement.jobs if job.holds_states for lane in job.lanes}
 
     def holders(self, key: Key) -> list[int]:
-        """The state of an earlier run's rank lies with this run's rank of that number, counting round."""
         if key.kind is Kind.PORTION:
             return self.placement.portion_holders(key.home, self.lanes[key.lane])
-        is_state = key.kind is Kind.STATE and key.home >= 0
-        home = key.home % len(self.placement.primaries) if is_state else key.home
-        return self.placement.holders(home, self.lanes.get(key.lane))
+        return self.placement.holders(key.home, self.lanes.get(key.lane))
+
+    def run_of(self, lane: Lane) -> Run:
+        return self.runs[self._run_of[lane.id]]
+
+    def ranks_of(self, lane: Lane) -> list[int]:
+        """The ranks of the lane's own run whose primary this worker is."""
+        if lane.leftover is None:
+            return self.ranks
+        return [rank for rank in range(self.run_of(lane).size) if self.primary(rank, lane) == self.me]
+
+    def is_leftover(self, key: Key) -> bool:
+        """Whether it is a tile of an earlier run."""
+        run = self.placement.run
+        return any(self._run_of.get(lane, run) != run for lane in key.readers)
 
     def primary(self, home: int, lane: Lane) -> int:
         return self.placement.holders(home, lane)[0]
@@ -61,11 +81,11 @@ class View:
     @property
     def steps_kept(self) -> int:
         """How many are here at once while the analyses keep up."""
-        return 1 + min(1, max((analysis.spec.depth for analysis in self.analyses.values()), default=0))
+        return 1 + min(1, max((analysis.spec.depth for analysis in self.fed), default=0))
 
     def piece_sizes(self) -> list[int]:
         """Of a step that every analysis asks for."""
-        specs = [analysis.spec for analysis in self.analyses.values()]
+        specs = [analysis.spec for analysis in self.fed]
         return list(filter(None, bytes_by_rank(specs, self.run.layouts, self.ranks))) if self.run else []
 
     def may_share(self, key: Key) -> bool:
@@ -91,6 +111,9 @@ class View:
         Once true it stays true, so a worker with an older ledger only errs towards keeping.
         """
         match key.kind:
+            case Kind.PIECE if self.is_leftover(key):
+                tracks = (self.ledger.tracks.get(lane) for lane in key.readers if lane in self.analyses)
+                return not any(track and key.step in track.leased for track in tracks)
             case Kind.PIECE if key.step >= 0:
                 return not self.ledger.is_needed(key.step, key.readers)
             case Kind.PIECE:

@@ -1,14 +1,13 @@
-"""Stories in which one job, or a planned change, hurts another."""
+"""Stories in which one job, or a planned change, could hurt another."""
 
 import random
-import time
 from unittest import mock
 
 import pytest
 
 from tailrace.protocol import memory
 from tailrace.protocol import messages as m
-from tailrace.worker.feeder import Feeder
+from tailrace.worker.replicas import Replicas
 from tests.simulated.scenario import MACHINE_BYTES, Cluster
 from tests.simulated.story import SIZE, Story
 from tests.simulated.test_jobs import STUCK_S, used
@@ -103,23 +102,34 @@ def test_a_job_whose_submit_has_returned_outlives_an_unfit_worker_that_joins():
     assert used(new)
 
 
-@pytest.mark.parametrize("lower", [None, "fast", "hung"])
-@pytest.mark.parametrize("holds_gil", [True])
-@pytest.mark.parametrize("buffer_bytes", [80, 150])
-def test_a_lower_job_leaves_a_higher_one_its_buffers(buffer_bytes, holds_gil, lower):
-    story = Story(workers=3, analysis="corner", buffer_bytes=buffer_bytes, holds_gil=holds_gil, period_s=1.0)
+def alert_story(buffer_bytes):
+    story = Story(workers=3, analysis="corner", buffer_bytes=buffer_bytes, holds_gil=True, period_s=1.0)
     story.world.lane_task_s[100] = 0.1
     story.world.run(5)
+    return story
+
+
+@pytest.mark.parametrize("buffer_bytes", [80, 150])
+def test_a_lower_job_is_refused_if_it_would_leave_a_higher_one_too_few_buffers(buffer_bytes):
+    story = alert_story(buffer_bytes)
+    submitter = story.cluster.submit(200, SIZE, ("total",), priority=-1)
+    assert story.world.run(5, lambda: submitter.done)
+    assert "buffer_bytes" in submitter.refusal
+
+
+@pytest.mark.parametrize("hangs", [False, True])
+@pytest.mark.parametrize("buffer_bytes", [300, 400])
+def test_a_lower_job_leaves_a_higher_one_its_buffers(buffer_bytes, hangs):
+    story = alert_story(buffer_bytes)
     since = story.simulation.position
-    if lower == "hung":
+    if hangs:
         story.world.hung.add(200)
-    if lower:
-        story.submit(200, "total", priority=-1)
+    story.submit(200, "total", priority=-1)
     story.world.run(60)
-    assert len([got.step for got in story.results if got.status != "ok" and got.step >= since]) == 0
+    assert [got.step for got in story.results if got.status != "ok" and got.step >= since] == []
 
 
-def test_looking_for_losses_is_cheap_beside_a_long_backlog():
+def test_looking_for_losses_goes_through_a_backlog_once():
     size, world = 64, World(random.Random(0), delay_s=0.0005, task_s=0.001)
     cluster, simulation = (
         Cluster(world, 4),
@@ -129,10 +139,10 @@ def test_looking_for_losses_is_cheap_beside_a_long_backlog():
     assert world.run(20, lambda: all(each.done for each in submitters))
     world.hung.add(200)
     simulation.start()
-    real = Feeder.report_losses
-    with mock.patch.object(Feeder, "report_losses", lambda self: None):
-        world.run(35)
+    world.run(10)
     store = cluster.workers[1].machine
-    began = time.process_time()
-    real(store.feeders[200])
-    assert time.process_time() - began < 0.01
+    with mock.patch.object(
+        Replicas, "pieces_coming", autospec=True, side_effect=Replicas.pieces_coming
+    ) as scan:
+        store.feeders[200].report_losses()
+    assert scan.call_count == 1
