@@ -1,0 +1,52 @@
+"""A lower job's memory must not cost a higher job its steps, nor a worker its limit."""
+
+from unittest import mock
+
+import pytest
+
+from tailrace.graph import compile_job, source
+from tailrace.protocol import arrays, memory
+from tests.simulated import users
+from tests.simulated.scenario import MACHINE_BYTES
+from tests.simulated.story import Story
+from tests.simulated.test_jobs import used
+
+ROOM_BYTES = 1000
+
+
+@pytest.fixture(autouse=True)
+def little_memory_and_more_analyses():
+    usual = users.job_spec
+
+    def job_spec(size, names):
+        x = source("", arrays.assemble(users.declarations(size))["x"])
+        more = {"sliver": x[:, 1:2].sum(axis=1), "long lag": (x * x.lag(9)).sum(axis=1)}
+        return compile_job("", {names[0]: more[names[0]]}, None) if names[0] in more else usual(size, names)
+
+    with (
+        mock.patch.object(users, "job_spec", job_spec),
+        mock.patch.object(memory, "DATA_SHARE", ROOM_BYTES / MACHINE_BYTES),
+    ):
+        yield
+
+
+def test_the_small_tiles_of_an_earlier_backlog_are_not_charged_as_a_newcomers_large_ones():
+    story = Story(analysis="sliver")
+    story.world.hung.add(100)
+    story.world.run(30)
+    held = max(sum(len(i.payload) for i in n.machine._replicas.items.values()) for n in story.cluster.workers)
+    higher = story.submit(200, "total", priority=1)
+    story.world.run(60)
+    assert used(higher), f"{held} of {ROOM_BYTES} bytes are in use"
+
+
+@pytest.mark.parametrize("lower", [False, True])
+def test_a_lower_jobs_lag_does_not_take_the_higher_ones_credits(lower):
+    story = Story()
+    story.world.lane_task_s[100] = 0.04
+    if lower:
+        submitter = story.cluster.submit(200, 4, ("long lag",), priority=-1)
+        assert story.world.run(20, lambda: submitter.done)
+    story.world.run(40)
+    skipped = [got.reason for got in story.results if got.status != "ok"]
+    assert not skipped, (len(skipped), len(story.results), skipped[-1])
