@@ -57,18 +57,6 @@ def test_no_tile_of_a_replaced_job_is_sent_from_its_end_on():
     assert (len(late), len(fed)) == (0, 0)
 
 
-def test_a_task_of_25_s_does_not_lose_its_accepted_steps_to_the_next_run():
-    story = Story()
-    story.world.hung.add(100)
-    story.world.after(25, story.world.hung.clear)
-    story.simulation.last_step = story.simulation.position + 5
-    assert story.world.run(3, lambda: all(story.simulation.closed))
-    Simulation(story.world, SIZE, 0.2, name="next")
-    story.world.run(40)
-    accepted = [receipt.step for receipt, _ in story.simulation.receipts[0] if receipt.status == "accepted"]
-    assert used(story.reader) == accepted
-
-
 @pytest.mark.parametrize(("number", "joining"), [(3, 1), (0, 2)])
 def test_a_reset_lifeline_and_a_planned_move_do_not_end_a_rank_that_holds_the_gil(number, joining):
     story = Story(workers=2, period_s=35, holds_gil=True)

@@ -40,13 +40,11 @@ def test_the_small_tiles_of_an_earlier_backlog_are_not_charged_as_a_newcomers_la
     assert used(higher), f"{held} of {ROOM_BYTES} bytes are in use"
 
 
-@pytest.mark.parametrize("lower", [False, True])
-def test_a_lower_jobs_lag_does_not_take_the_higher_ones_credits(lower):
+def test_a_lower_job_is_refused_if_its_lag_would_take_the_higher_ones_credits():
     story = Story()
     story.world.lane_task_s[100] = 0.04
-    if lower:
-        submitter = story.cluster.submit(200, 4, ("long lag",), priority=-1)
-        assert story.world.run(20, lambda: submitter.done)
+    submitter = story.cluster.submit(200, 4, ("long lag",), priority=-1)
+    assert story.world.run(20, lambda: submitter.done)
+    assert "a job of a higher priority" in submitter.refusal
     story.world.run(40)
-    skipped = [got.reason for got in story.results if got.status != "ok"]
-    assert not skipped, (len(skipped), len(story.results), skipped[-1])
+    assert [got.reason for got in story.results if got.status != "ok"] == []

@@ -2,8 +2,10 @@
 
 import pickle
 import random
+from contextlib import contextmanager
 from functools import cache
 from typing import NamedTuple
+from unittest import mock
 
 import numpy as np
 from msgspec.structs import replace
@@ -46,6 +48,17 @@ def declarations(size):
         }
         for rank in range(size)
     ]
+
+
+@contextmanager
+def rows_by_rank(rows):
+    """Gives all ranks blocks of one length."""
+    with mock.patch(f"{__name__}.length", lambda rank: rows):
+        for remembered in (declarations, job_spec):
+            remembered.cache_clear()
+        yield
+    for remembered in (declarations, job_spec):
+        remembered.cache_clear()
 
 
 def _salted(block):

@@ -33,7 +33,7 @@ class Worker:
         self.sockets = {rank: Socket() for rank in range(RANKS)}
         self.intake = Intake(self.sockets, lambda: self.now)
         members = [Member(name, name, name, 1) for name in "ab"]
-        self.view = View(Placement(members=members, speeds=[speed, 1.0]), Ledger(), "a", None, {})
+        self.view = View(Placement(members=members, speeds=[speed, 1.0]), Ledger(), "a", {}, {})
         self.gauge = Gauge(self.intake, self._test_link, self.view)
         self.gauge.install(self.view, RANKS * PIECE_BYTES)
         self.steps, self.tasks_s = 0, 0.5

@@ -237,7 +237,9 @@ class Campaigns:
         job_id, error, pasts = (int.from_bytes(digest[:8]) >> 4) + 1, compiled.error, []
         if not error:
             started = (each for each in self._live_lanes(campaign) if catalogue.has_started(each[0]))
-            replaced = {lane.name: lane for job, lane in started if job.state == "running" and not lane.leftover}
+            replaced = {
+                lane.name: lane for job, lane in started if job.state == "running" and not lane.leftover
+            }
             try:
                 for lane, analysis in enumerate(documents.unpack(packed, JobSpec).analyses, job_id):
                     pasts.append(_past(lane, analysis, history, replaced.get(analysis.name)))
