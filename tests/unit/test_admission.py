@@ -80,7 +80,7 @@ class Driven:
 
     def __init__(self, *jobs):
         self.admission, self.now, self.state = Admission(Ledger()), 0.0, Tally(1, ranks=PUTTING)
-        self.admission.install(Placement(1, jobs=list(jobs), revision=1), budget(jobs))
+        self.admission.install(Placement(1, run=RUN.id, jobs=list(jobs), revision=1), budget(jobs))
         self.hear(revision=1, adopted=1, low=0)
 
     @property
@@ -92,7 +92,7 @@ class Driven:
         return self.ledger.notice
 
     def amend(self, *jobs):
-        self.admission.amend(Placement(1, jobs=list(jobs), revision=2), budget(jobs))
+        self.admission.amend(Placement(1, run=RUN.id, jobs=list(jobs), revision=2), budget(jobs))
 
     def hear(self, yes=(), no=(), **changes):
         """A tally, a second after the last. Returns the ledger that goes out, if one does."""
@@ -218,7 +218,7 @@ def test_a_new_epoch_keeps_the_verdicts_and_waits_for_a_tally_before_it_offers_m
     driven = Driven(job(1))
     driven.hear(yes=[0], reached=1)
     offers = driven.notice.offers
-    notice = driven.admission.install(Placement(2, jobs=[job(1)], revision=1), budget([job(1)])).notice
+    notice = driven.admission.install(Placement(2, run=RUN.id, jobs=[job(1)], revision=1), budget([job(1)])).notice
     assert (notice.version, notice.admitted, notice.offers) == ((2, 0), [0], offers)
     assert driven.admission.publish(10.0) is None
 
