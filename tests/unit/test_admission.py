@@ -11,7 +11,7 @@ from tailrace.scheduler import leases
 from tailrace.scheduler.admission import Admission
 from tailrace.scheduler.budget import Budget
 from tailrace.scheduler.credit import SUSPENDED, Credit
-from tests.unit.machines import PUTTING, job
+from tests.unit.machines import PUTTING, RUN, job
 
 
 def budget(jobs, *, slots=4, room=64):
@@ -218,7 +218,9 @@ def test_a_new_epoch_keeps_the_verdicts_and_waits_for_a_tally_before_it_offers_m
     driven = Driven(job(1))
     driven.hear(yes=[0], reached=1)
     offers = driven.notice.offers
-    notice = driven.admission.install(Placement(2, run=RUN.id, jobs=[job(1)], revision=1), budget([job(1)])).notice
+    notice = driven.admission.install(
+        Placement(2, run=RUN.id, jobs=[job(1)], revision=1), budget([job(1)])
+    ).notice
     assert (notice.version, notice.admitted, notice.offers) == ((2, 0), [0], offers)
     assert driven.admission.publish(10.0) is None
 

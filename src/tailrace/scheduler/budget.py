@@ -85,7 +85,7 @@ class _Loads:
         whole = self.of_homes(spec.state_bytes, copies)
         if not spec.renewed_bytes:
             return whole
-        one_more = copies * max(spec.state_bytes.values())
+        one_more = copies * max(spec.state_bytes.values(), default=0)
         return np.minimum(whole, self.of_homes(spec.renewed_bytes, copies) + one_more)
 
     def steps_at_once(self, spec: AnalysisSpec) -> int:

@@ -47,10 +47,10 @@ class Desk:
             self._catalogue.discard(request.job)
 
     def is_pending(self, job_id: int) -> bool:
-        """Whether an analyst is still waiting to hear if the job runs."""
+        """Whether an analyst can still be told that the job is refused, as a recipe's always can."""
         job = self._catalogue.jobs[job_id]
         asked = any(isinstance(each, m.Submit) and each.job == job_id for each, _ in self._requests.values())
-        return asked and job.state == "running"
+        return (asked or bool(job.campaign)) and job.state == "running"
 
     def refuse(self, job: JobEntry, reason: str) -> None:
         self._catalogue.discard(job.id)
