@@ -37,7 +37,8 @@ def open_job(packed: Payload, run: Run | None) -> JobSpec | str:
 def _fits(analysis: AnalysisSpec, run: Run) -> bool:
     steps, program = analysis.steps, analysis.program
     figures = [steps.start, steps.stride - 1, analysis.depth, analysis.stretch - 1]
-    figures += [*analysis.state_bytes.values(), *analysis.scratch_bytes.values()]
+    by_home = [analysis.state_bytes, analysis.scratch_bytes, analysis.renewed_bytes]
+    figures += [analysis.snapshots, *(size_bytes for sizes in by_home for size_bytes in sizes.values())]
     if portions := analysis.portions:
         figures += [
             portions.before,
@@ -46,15 +47,11 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
             len(portions.size_bytes) - 1,
         ]
         figures += [size_bytes - 1 for size_bytes in portions.size_bytes.values()]
+        by_home.append(portions.size_bytes)
     if manifest := analysis.manifest:
         figures += [manifest.nbytes, MAX_FRAGMENTS - manifest.count, manifest.count]
         figures += [min(n, manifest.count - 1 - n) for numbers in manifest.needs.values() for n in numbers]
-    homes = {
-        *analysis.homes,
-        *analysis.state_bytes,
-        *analysis.scratch_bytes,
-        *(portions.size_bytes if portions else ()),
-    }
+    homes = {*analysis.homes, *(home for sizes in by_home for home in sizes)}
     homes.update(analysis.loan.homes if analysis.loan else ())
     return (
         all(0 <= figure < MAX_FIGURE for figure in figures)
