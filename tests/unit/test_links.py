@@ -133,6 +133,12 @@ def test_a_local_timeout_behind_unread_bytes_proves_nothing():
     assert (link.next(), link.next()) == (Beat(), Ending.UNKNOWN)
 
 
+def test_an_idle_link_outlives_many_lost_probes():
+    own = (link := Link(Use.PLAIN)).connection._socket
+    assert own.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT) >= 10
+    on_loop(link.connection.close)
+
+
 def test_the_kernel_does_not_give_a_lifeline_up():
     own = (link := Link(Use.LIFELINE)).connection._socket
     assert own.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) > 21 * 86_400_000
