@@ -35,6 +35,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [fortran-arrays.md](fortran-arrays.md) | How do Fortran's axes appear to the analyst? |
 | [retained-results.md](retained-results.md) | How are a day's results retained, and served to many readers? |
 | [reacting.md](reacting.md) | How does a result reach rank 0, where are the steps before an event, and how does a peek find its state? |
+| [campaigns.md](campaigns.md) | How do analyses outlive a run, and know their own state again? |
 | [recording.md](recording.md) | How does a recording survive its recorder? |
 | [live-view.md](live-view.md) | How does the dashboard get its data? |
 | [dashboard-states.md](dashboard-states.md) | When may the dashboard be green, and how does it hold a whole campaign? |

@@ -88,7 +88,7 @@ class Proposer(Submitter):
 
 
 class Run:
-    """Ranks that put each step together, and wait for the first to be admitted."""
+    """Ranks that put each step together, and mark every fourth as a checkpoint."""
 
     def __init__(self, world, name, first_step, period_s):
         self.world, self.period_s, self.position, self.stop = world, period_s, first_step, None
@@ -165,8 +165,10 @@ class Campaign:
         self.note(world.now, f"{name} begins at {first_step} with {len(run.nodes)} ranks")
         world.run(rng.uniform(0, 1))
         self._maybe_fault(run)
-        assert world.run(120, run.is_admitted), f"{name} was never admitted"
+        if waits := rng.random() < 0.7:
+            assert world.run(120, run.is_admitted), f"{name} was never admitted"
         run.put()
+        assert waits or world.run(120, run.is_admitted), f"{name} was never admitted"
         world.run(rng.uniform(0, 0.5))
         for _ in range(rng.randint(1, 3) * disturbed):
             if rng.random() < 0.3:
@@ -213,7 +215,11 @@ class Campaign:
             for reader in readers:
                 self.world.start(f"reader{reader.lane}", reader)
             assert self.world.run(60, partial(lambda all_of: all(each.done for each in all_of), readers))
-            for got in (got for reader in readers for got in reader.reading.results):
+            results = [got for reader in readers for got in reader.reading.results]
+            assert name == "rare" or [got.step for got in results] == [
+                *range(first_step, results[-1].step + 1)
+            ]
+            for got in results:
                 assert got.status in ("ok", "skipped") or "rank" in got.reason, (name, got)
                 if got.status == "ok":
                     assert got.step not in weights

@@ -109,6 +109,9 @@ class RecipeJob(Job):
 
         A negative `start` counts back from the latest result. `timeout` bounds the wait for each one.
         """
+        known = [name for job in self.runs() for name in job.analyses]
+        if known and analysis not in known:
+            raise KeyError(f"job {self.name!r} has no analysis {analysis!r}; it has {self.analyses}")
         return RecipeResults(self, analysis, start or 0, timeout)
 
     def save(self, path: str | os.PathLike[str]) -> None:

@@ -151,7 +151,11 @@ def _campaign(campaign: Campaign, placement: Placement, ledger: Ledger) -> JobSt
         for job in (each for each in placement.jobs if each.id == attempt.job):
             status = replace(_job(job, ledger), id=campaign.id)
     if campaign.state != "standing":
-        return status if status.state in ("running", "finished") else replace(status, state="cancelled")
+        return (
+            status
+            if status.state in ("running", "finished")
+            else replace(status, state="cancelled", reason="")
+        )
     if campaign.awaits(placement.run) and placement.run and ledger.end == FOREVER:
         return replace(status, state="starting", reason="")
     return replace(status, state="waiting") if status.state in ("finished", "cancelled") else status

@@ -43,6 +43,8 @@ class Track(Struct, frozen=True, array_like=True):
     """The bases of states that stay for a moment longer, because a save has begun."""
     is_leftover: bool = False
     """Its steps are those of an earlier run."""
+    since: int = 0
+    """The first step that it can be given, where that is later than `first`."""
 
     def uncommitted(self, head: Head | None = None) -> list[int]:
         """The leased steps from its head on, or from a newer head that the ledger has yet to show."""

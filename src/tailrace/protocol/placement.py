@@ -126,6 +126,8 @@ class JobEntry(Struct, frozen=True):
     """The recipe that it was compiled from, if any."""
     holds_states: bool = False
     """Its lanes' states outlive it, and have yet to pass into the campaign's history."""
+    due_from: int | None = None
+    """For a recipe that came before its run's first put: that step. Those that it misses are `skipped`."""
 
     def by_name(self) -> dict[str, Lane]:
         """Each analysis' lane, under the analysis' own name."""
@@ -169,6 +171,8 @@ class Campaign(Struct, frozen=True):
     deadline_s: float | None
     saved: str
     """The directory that its states were last saved in, or resumed from."""
+    joined: str = ""
+    """The run that had already begun when it was submitted."""
     state: Literal["standing", "replaced", "cancelled"] = "standing"
     revision: int = 0
     attempts: list[Attempt] = []

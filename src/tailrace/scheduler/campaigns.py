@@ -46,6 +46,8 @@ class Campaigns:
         if (old or self._running(request.name)) and not request.replace:
             return "a job of that name is running. Cancel it, choose another name, or pass replace=True."
         new = Campaign(request.campaign, request.name, request.priority, request.deadline_s, request.resume)
+        if catalogue.run and catalogue.admission.ledger.notice.reached > catalogue.run.first_step:
+            new = replace(new, joined=catalogue.run.id)
         if old:
             new = replace(new, history=old.history, saved=new.saved or old.saved)
             self.retire(old.name, "replaced")
@@ -258,7 +260,8 @@ class Campaigns:
                 )
                 for lane, past in zip(job.lanes, pasts, strict=True)
             ]
-            catalogue.jobs[job_id] = replace(job, lanes=lanes, holds_states=True)
+            due_from = None if campaign.joined == run.id else run.first_step
+            catalogue.jobs[job_id] = replace(job, lanes=lanes, holds_states=True, due_from=due_from)
             # The simulation has shown that it can restart here, and it may have to again.
             origins = [past.origin for past in pasts if past and past.origin and past.origin.run != run.id]
             kept = kept + [replace(s, step=min(s.step, run.first_step), is_checkpoint=True) for s in origins]

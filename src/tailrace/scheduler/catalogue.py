@@ -122,6 +122,8 @@ class Catalogue:
         past = [each.name for each in spec.analyses if not each.steps.between(first)]
         if past and not campaign:
             return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
+        if campaign and first == notice.reached:  # No promised step is in the way, so none is cut off.
+            first = self.run.first_step
         lanes = [
             Lane(
                 lane,

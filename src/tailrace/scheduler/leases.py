@@ -12,6 +12,7 @@ from tailrace.scheduler.budget import Budget
 from tailrace.scheduler.credit import active_lanes, kept_lags
 
 EARLIER_OVERLOAD = "overload: other analyses were behind when the job started"
+UNREADY = "late offer: the simulation began before the recipe was ready. Have it call wait_for_analysis."
 
 
 def start_jobs(ledger: Ledger, jobs: Sequence[JobEntry], tally: Tally) -> Ledger:
@@ -30,9 +31,11 @@ def start_jobs(ledger: Ledger, jobs: Sequence[JobEntry], tally: Tally) -> Ledger
         if replaced:  # Their keepers may publish any step that has been offered, without asking anybody.
             first = max([first, *(step + 1 for step in notice.offers + notice.admitted)])
             tracks |= {lane: replace(tracks[lane], end=min(first, tracks[lane].end)) for lane in replaced}
+        due = first if replaced or job.due_from is None else job.due_from
         ledger = _share_verdicts(ledger, job, jobs)
         for lane in job.lanes:
-            track = Track(first, Head(first, lane.resume.base), skips=_inherited_skips(ledger, lane))
+            skips = [Skip(due, first, UNREADY)] * (due < first) + _inherited_skips(ledger, lane)
+            track = Track(due, Head(due, lane.resume.base), skips=skips, since=first)
             tracks[lane.id] = _lease(track, lane, ledger, notice.admitted)
     return replace(ledger, tracks=tracks)
 
@@ -111,7 +114,7 @@ def _lease(track: Track, lane: Lane, ledger: Ledger, admitted: Sequence[int]) ->
     fresh = [
         step
         for step in admitted
-        if track.first <= step < track.end
+        if max(track.first, track.since) <= step < track.end
         and step in lane.steps
         and lane.id not in ledger.notice.withheld.get(step, ())
     ]
