@@ -29,7 +29,7 @@ from benchmarks import rig, usage
 COMPONENTS, MODES, PUBLISHED_SIDE = 8, 60, 256
 BACKGROUND, FLUCTUATION = 1e19, 1e16
 PATIENCE_S = 600
-WARM_UP_STEPS = 13
+WARM_UP_STEPS = 17
 LIMITS = {"variance": 0.02, "component": 0.1, "mean": 1e-3}
 """Relative errors. Truncation alone stays well within them, and a step that is lost or doubled does not."""
 

@@ -220,18 +220,18 @@ def test_the_basis_stays_with_the_ranks_and_does_not_grow():
 
 
 def test_memory_is_reserved_for_what_the_chunks_hold_and_renew_in_turn():
-    phi = np.random.default_rng(0).random((15, 13, 16_400), "f4")
-    sim = Simulation({"phi": phi}, (13,))
+    phi = np.random.default_rng(0).random((19, 17, 16_400), "f4")
+    sim = Simulation({"phi": phi}, (17,))
     analysis = incremental_pca(sim["phi"], 8, components=False)
     spec = sim.compile(analysis)
     sim.values(analysis)
     blobs = [
         (step, len(blob)) for state in sim.last_run.state.values() for (step, _), blob in state.blobs.items()
     ]
-    held, renewed = sum(size for _, size in blobs), sum(size for step, size in blobs if step == 14)
-    assert (held, renewed) == (29 * phi[0].nbytes, (13 + 22) * phi[0, 0].nbytes)
-    assert sum(spec.state_bytes[rank] for rank in range(13)) == pytest.approx(held, abs=200)
-    assert sum(spec.renewed_bytes[rank] for rank in range(13)) == pytest.approx(renewed, abs=200)
+    held, renewed = sum(size for _, size in blobs), sum(size for step, size in blobs if step == 18)
+    assert (held, renewed) == (31 * phi[0].nbytes, (17 + 22) * phi[0, 0].nbytes)
+    assert sum(spec.state_bytes[rank] for rank in range(17)) == pytest.approx(held, abs=200)
+    assert sum(spec.renewed_bytes[rank] for rank in range(17)) == pytest.approx(renewed, abs=200)
 
 
 def test_a_state_that_is_cut_into_other_chunks_goes_on_to_the_same_result():

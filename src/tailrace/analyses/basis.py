@@ -18,8 +18,8 @@ from numpy.typing import NDArray
 from tailrace.analyses.sketch import Tally
 from tailrace.simd import _native
 
-TILE_FEATURES = 512
-"""This many features of every row fit the L2 cache in float64."""
+TILE_FEATURES = 1024
+"""This many features of every row fit the L2 cache in float64. It is the most that `_native.encode` takes."""
 
 _Points = slice | NDArray[np.intp]
 """Some of a chunk's features, counted in C order."""
