@@ -42,7 +42,7 @@ def with_scikit_learn(kept, batch, field):
 
 def with_dask_ml(kept, batch, field):
     with dask.config.set(scheduler="synchronous"):
-        pca = DaskPCA(kept, batch_size=batch, svd_solver="full")
+        pca = DaskPCA(kept, batch_size=batch, svd_solver="randomized", iterated_power=2, random_state=0)
         return np.asarray(pca.fit(da.from_array(field, chunks=(batch, -1), name=False)).explained_variance_)
 
 

@@ -269,11 +269,11 @@ def weighted_batch(rows, weights, forget, samples_a_step, count):
     """Variances, the mean, and components that are orthonormal under the weights."""
     fading = np.repeat(forget ** np.arange(len(rows) // samples_a_step)[::-1], samples_a_step)
     roots = np.sqrt(weights).ravel()
-    covariance = np.cov(rows.T, aweights=fading)
-    variances, vectors = np.linalg.eigh(roots[:, None] * covariance * roots)
-    variances, vectors = variances[::-1], vectors[:, ::-1]
-    components = (covariance * roots @ vectors[:, :count] / variances[:count]).T
-    return variances, np.average(rows, axis=0, weights=fading), components
+    mean = np.average(rows, axis=0, weights=fading)
+    centred = np.sqrt(fading)[:, None] * (rows - mean)
+    times, singular, _ = np.linalg.svd(centred * roots, full_matrices=False)
+    components = (times[:, :count] / singular[:count]).conj().T @ centred
+    return singular**2 / (fading.sum() - fading @ fading / fading.sum()), mean, components
 
 
 @pytest.mark.parametrize(
@@ -304,7 +304,7 @@ def test_weights_forgetting_and_scores_equal_the_batch(shape, axes, dtype, kind,
     np.testing.assert_allclose(value.mean, mean, atol=1e-6)
     np.testing.assert_allclose(value.components, components, atol=1e-5)
     scores = (rows[-last:].mean(axis=0) - mean) * weights.ravel() @ components.conj().T
-    np.testing.assert_allclose(value.scores, scores, atol=1e-4)
+    np.testing.assert_allclose(value.scores, scores, atol=1e-4 * abs(scores).max())
     assert value.n_samples == len(rows)
 
 

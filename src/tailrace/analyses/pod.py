@@ -23,7 +23,7 @@ from tailrace.protocol.jobs import MAX_RESULT_BYTES
 
 BATCHES = (1, 2, 3, 5, 7, 17)
 """The steps for which a basis may stay frozen. With a prime number, any run of evenly spaced chunks, such
-as a worker has, renews its bases on different steps. The longest gives each of 16 chunks a step of its own."""
+as a worker has, renews its bases on different steps. With the longest, 16 chunks never share one."""
 BASIS_TRAFFIC = 1.9
 """A batch is long enough once the renewed bases are at most this many times the bytes of its steps."""
 _SAMPLE = -1
