@@ -15,6 +15,10 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [lags-and-windows.md](lags-and-windows.md) | How are earlier steps kept for lags and windows? |
 | [dask-arrays.md](dask-arrays.md) | Which kind of Dask array does an analyst's function get? |
 | [admission.md](admission.md) | How do ranks agree on a skip without waiting for each other? |
+| [credit.md](credit.md) | How is one job kept from hurting another? |
+| [amendments.md](amendments.md) | How do jobs, even huge ones, come and go without disturbing the others? |
+| [accepted.md](accepted.md) | How can an accepted step outlive its rank, if each byte travels once? |
+| [evidence.md](evidence.md) | When may the cluster give a rank or a copy up? |
 | [second-copy.md](second-copy.md) | Where is a piece's second copy? |
 | [state-copies.md](state-copies.md) | How often is carried state copied? |
 | [recovery.md](recovery.md) | Where does an analysis resume after a fault? |

@@ -43,8 +43,8 @@ late offers fell from 20% of the steps to 4%.
 ## How far behind
 
 Credits were first limited by memory alone, up to 64. An analysis at 30% of the simulation's speed then ran 20 s late at
-0.1 s steps, which would have been 18 minutes at 5 s steps. The backlog is now also limited to about 30 s. That is longer
-than the default deadline, so one hung step costs the other analyses nothing.
+0.1 s steps, which would have been 18 minutes at 5 s steps. The backlog is now also limited to about 30 s.
+[credit.md](credit.md) tells how priorities share the credits, and what becomes of an analysis that hangs.
 
 Every rarer time stride keeps one credit back from the denser ones. Otherwise a periodic pattern of skips could hit all of
 an every-tenth-step analysis' steps.

@@ -13,7 +13,7 @@ after which each holder offers what it has, and is asked for what is lacking. Li
 message needs an epoch check or a retry.
 
 The price is that submitting a job restarts the other analyses' current step. A kill costs 0.1 s of results with 4
-workers, so this has not been worth a second path.
+workers, so we thought it not worth a second path. It was: see [amendments.md](amendments.md).
 
 An executor's crash is the one exception. Through an epoch, an analysis that segfaults on every step would restart all the
 others twice a step. So the store keeps an executor's inputs, and replays them to a new one.

@@ -1,7 +1,8 @@
 # The rank keeps the second copy
 
-`accepted` means that two processes hold the piece. At first these are the rank and its primary worker. The question is
-when, and by which road, the rank's copy moves to the standby worker.
+Two processes hold each piece. At first these are the rank and its primary worker. The question is when, and by which road,
+the rank's copy moves to the standby worker. When this was decided, those two copies made a step `accepted`;
+[accepted.md](accepted.md) tells why they no longer do.
 
 | Option | Commit | How it works |
 |---|---|---|

@@ -5,6 +5,8 @@
 Results must resume within 3 s of a pause or a cut, including a cut that only one peer or only the ranks can see. A busy
 machine must not evict anybody.
 
+The rules between workers still hold. Those about ranks have since given way to detours and lifelines ([evidence.md](evidence.md)).
+
 ## Choice
 
 Whoever has a link watches it, and accuses after 15 silent ticks of 0.1 s. Ticks, not seconds: a process that was starved

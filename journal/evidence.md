@@ -1,0 +1,52 @@
+# Silence moves work, and only evidence gives it up
+
+## Problem
+
+0.3.0 had timeouts that gave things up: a rank after 5 s without a link, a pair of workers after 30 s. Each was some fault's length.
+A solver that holds the GIL cannot redial for a whole step, so one paused worker aborted its run, and 7 of 9 accepted steps were
+lost. A cut of 40 s turned a published `ok` into `lost`. Longer timeouts would only have moved the border.
+
+## Telling that a rank is dead
+
+A process's death has one sign that needs none of its threads: its kernel closes its sockets. So the question is who holds a socket.
+
+| Option | Outcome |
+|---|---|
+| The link to its primary alone, as before | It ends with that worker, and a rank that holds the GIL opens no other for minutes. |
+| A lifeline to the scheduler | Not built. It takes 4,096 sockets there, and a restart of the scheduler closes all of them. |
+| A helper process beside each rank | Not built. Forking is unsafe under some MPI libraries, and the helper can die by itself. |
+| TCP keepalive | It gives up on silence too, so it says nothing about a cut. Only a close or a refusal counts as evidence ([links.md](links.md)). |
+| **A lifeline to both of its holders** | One worker's loss leaves the other. The standby also tells the rank where to go, so a failover needs neither the scheduler nor the contact file. |
+
+A rank is dead once its machine has closed a lifeline, and no worker has another. A machine that loses power closes nothing. Then the
+status names the silent ranks, and the run ends when an operator says so, or when the next simulation is waiting.
+
+We first asked only the rank's two present holders. A review broke that with one reset and one joining worker: the rank moved, its new
+standby had never had a lifeline, and the old standby's open one was not heard. Now every worker with a lifeline reports it, and a
+primary that hears the rank tells the witnesses to forget the reset (`9eaf075`).
+
+## Telling that a copy is lost
+
+The placement lists each pair of workers that may hold the only two copies of something. While both of a pair are silent, nothing is
+declared lost, and the status names them. The scheduler keeps dialling them, and a refusal proves a death. `--lost-timeout` has no default
+any more; `tailrace give-up` takes its place. The price is that two machines that lose power together need an operator.
+
+## A rank that cannot reach its primary
+
+0.3.0 evicted the worker on its ranks' word, and [suspicion.md](suspicion.md) tells how many rules that took. The fault lies between one
+machine and one worker, so now only that machine's ranks move: they take a *detour*, for a term that grows on each occasion.
+The first version refilled the emptied worker with other ranks, which moved far more data than the detour had. It now stays as it is.
+
+## Slow analyses
+
+The 20 s deadline failed every step of an analysis that a failover had slowed from 15 s to 22 s. There is no default deadline now.
+What protects the others is suspension ([credit.md](credit.md)), which gives up nothing that was accepted.
+
+## Results
+
+An independent checker, with real processes, saw no step lost in any of the cases above: 0 of 15 with the GIL and a pause of 40 s, 0 of 36
+with the scheduler on the small side of a cut, and 0 of 37 with a worker cut off together with its ranks.
+
+It also found that two harmless changes had made a hole. Reads of the contact file backed off to 10 s, to spare the file system, and a
+new scheduler waited 0.8 s for old workers. So in 5 of 13 runs a new worker came first, and all jobs were forgotten. Workers now
+read at least every 0.8 s, and a scheduler that replaces a contact file waits 3 s.
