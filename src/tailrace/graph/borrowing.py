@@ -67,7 +67,14 @@ def borrow(peek: AnalysisSpec, lane: int, lender: AnalysisSpec) -> AnalysisSpec 
     rewritten = _with_slots(peek.program, {number: slots[each] for number, each in own.classes.items()})
     homes = sorted(peek.state_bytes)
     scratch = peek.scratch_bytes | {h: peek.scratch_bytes.get(h, 0) + lender.state_bytes[h] for h in homes}
-    return replace(peek, program=rewritten, state_bytes={}, scratch_bytes=scratch, loan=Loan(lane, homes))
+    return replace(
+        peek,
+        program=rewritten,
+        state_bytes={},
+        renewed_bytes={},
+        scratch_bytes=scratch,
+        loan=Loan(lane, homes),
+    )
 
 
 def _with_slots(compiled: Program, slots: Mapping[int, int]) -> Program:
