@@ -9,7 +9,7 @@ import tailrace
 from tailrace import Result
 from tailrace.dashboard import plots
 from tailrace.dashboard.recorded import Recording
-from tailrace.dashboard.sheets import View
+from tailrace.dashboard.sheets import Viewpoint
 from tailrace.protocol.labels import Labels
 from tailrace.recording.recorder import Recorder
 from tests.cluster.browser import card, hover, open_page, saved_table
@@ -54,10 +54,10 @@ def test_a_recording_is_drawn_as_its_results_were(tmp_path):
     (stretch,) = snapshot.alerts
     assert (stretch.first_step, stretch.latest.step, stretch.worst.step, stretch.worst.peak) == (2, 4, 3, "5")
     for panel in snapshot.panels:
-        sheet, value = recording.sheet(panel.key, View(3)), results[panel.analysis][3].value
+        sheet, value = recording.sheet(panel.key, Viewpoint(3)), results[panel.analysis][3].value
         assert (sheet.step, panel.problem) == (3, "Step 8 failed: oops")
         assert sorted(sheet.summary.split("; ")) == sorted(plots.summary(value).split("; "))
-    top = recording.sheet("recorded numbers", View()).plots[-1]
+    top = recording.sheet("recorded numbers", Viewpoint()).plots[-1]
     assert (top.title, top.x.values.tolist()) == ("top", [0, 1, 2, 3, 4, 5, 6, 8])
     np.testing.assert_array_equal(top.lines[0].values, [*data[:7].max(axis=(1, 2)), np.nan])
 

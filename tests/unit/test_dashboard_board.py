@@ -11,7 +11,7 @@ from tailrace import Result
 from tailrace.analyses.values import Alert
 from tailrace.dashboard import board, plots
 from tailrace.dashboard.metrics import SnapshotCollector
-from tailrace.dashboard.sheets import View
+from tailrace.dashboard.sheets import Viewpoint
 from tailrace.dashboard.snapshots import STRIP_STEPS
 from tailrace.protocol.jobs import Steps
 from tailrace.protocol.status import AnalysisStatus, JobStatus, RunStatus, Silence, Status
@@ -81,7 +81,7 @@ class Room:
         return self.snapshot.run.state, self.snapshot.banner.state
 
     def sheet(self, step=10**9):
-        return self.board.sheet(self.panel.key, View(step))
+        return self.board.sheet(self.panel.key, Viewpoint(step))
 
     def metric(self, name):
         lines = generate_latest(SnapshotCollector(self.snapshot)).decode().splitlines()

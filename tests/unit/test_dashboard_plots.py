@@ -9,7 +9,7 @@ from tailrace.dashboard import history, plots
 from tailrace.dashboard.axes import Legend
 from tailrace.dashboard.history import Frame, Reel, Series, Span
 from tailrace.dashboard.panel import Panel
-from tailrace.dashboard.sheets import View, compose
+from tailrace.dashboard.sheets import Viewpoint, compose
 from tailrace.protocol.jobs import Steps
 from tailrace.protocol.labels import Labels
 
@@ -119,7 +119,7 @@ GRID = frozenset([(64, 64)])
 def test_an_alert_is_marked_only_where_its_place_is_certain(origin, grids, index, marks):
     picture = past(np.zeros((4, 5)), Legend(origin=origin, grids=grids))
     alert = past(Alert(True, 1, 9.0, index, (True, True)), Legend(grids=GRID))
-    (image,) = compose(picture, View(), [alert]).plots
+    (image,) = compose(picture, Viewpoint(), [alert]).plots
     assert [(mark.x, mark.y) for mark in image.marks] == marks
 
 

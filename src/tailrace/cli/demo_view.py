@@ -9,10 +9,10 @@ from rich.text import Text
 
 from tailrace.cli.text import duration, plain, say
 from tailrace.dashboard import plots
-from tailrace.dashboard.alerts import Stretch
+from tailrace.dashboard.alerts import FiringStretch
 from tailrace.dashboard.monitor import Monitor
-from tailrace.dashboard.sheets import View
-from tailrace.dashboard.snapshots import PanelView, Snapshot
+from tailrace.dashboard.sheets import Viewpoint
+from tailrace.dashboard.snapshots import BoardSnapshot, PanelView
 
 SPARK_WIDTH = 16
 STRIP_WIDTH = 72
@@ -34,7 +34,7 @@ def screen(monitor: Monitor) -> RenderableType:
     results.add_column(style="cyan", width=SPARK_WIDTH)
     results.add_column(no_wrap=True, ratio=1)
     for panel in snapshot.panels:
-        spark = _spark(monitor.sheet(panel.key, View()).plots)
+        spark = _spark(monitor.sheet(panel.key, Viewpoint()).plots)
         results.add_row(Text(plain(panel.analysis)), spark, Text(plain(_result(panel))))
     alerts = [
         Text(plain(_alert(stretch)), "bold red" if stretch.open else "dim")
@@ -66,7 +66,7 @@ class Log:
                 say(f"  {panel.analysis:<11} {_result(panel)}")
 
 
-def _progress(snapshot: Snapshot) -> str:
+def _progress(snapshot: BoardSnapshot) -> str:
     status = snapshot.status
     if not snapshot.up or status is None or status.run is None:
         return "Waiting for the cluster to answer"
@@ -85,7 +85,7 @@ def _result(panel: PanelView) -> str:
     return f"#{panel.step} {detail.get(panel.status, panel.status)}"
 
 
-def _alert(stretch: Stretch) -> str:
+def _alert(stretch: FiringStretch) -> str:
     worst = stretch.worst
     return (
         f"ALERT {stretch.analysis} from step {stretch.first_step}: "

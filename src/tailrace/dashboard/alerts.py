@@ -11,7 +11,7 @@ from tailrace.dashboard.values import coordinates, number
 MOST_STRETCHES = 1000
 
 
-class Finding(Struct, frozen=True):
+class AlertFinding(Struct, frozen=True):
     """What an alert found on one step."""
 
     step: int
@@ -20,7 +20,7 @@ class Finding(Struct, frozen=True):
     count: int
 
 
-class Stretch(Struct, frozen=True):
+class FiringStretch(Struct, frozen=True):
     """Steps on which an alert fired, with no quiet step between them."""
 
     job: str
@@ -28,8 +28,8 @@ class Stretch(Struct, frozen=True):
     first_step: int
     maybe_earlier: bool
     """The results just before `first_step` were no longer retained, so it may have begun among them."""
-    worst: Finding
-    latest: Finding
+    worst: AlertFinding
+    latest: AlertFinding
     open: bool = True
     """No quiet step has followed it."""
 
@@ -37,12 +37,12 @@ class Stretch(Struct, frozen=True):
 class AlertLog:
     def __init__(self, job: str, analysis: str) -> None:
         self._job, self._analysis = job, analysis
-        self.stretches: deque[Stretch] = deque(maxlen=MOST_STRETCHES)
+        self.stretches: deque[FiringStretch] = deque(maxlen=MOST_STRETCHES)
         self.fired_steps = 0
         self._worst_excess = 0.0
 
     @property
-    def firing(self) -> Stretch | None:
+    def firing(self) -> FiringStretch | None:
         return self.stretches[-1] if self.stretches and self.stretches[-1].open else None
 
     def record(self, step: int, alert: Alert, after_gap: bool) -> None:
@@ -70,9 +70,11 @@ class AlertLog:
     def _extend(self, step: int, alert: Alert, maybe_earlier: bool) -> None:
         # The index is needed only where the coordinates do not fix the place.
         index = "" if alert.index and len(alert.coords) == len(alert.index) else str(alert.index)
-        found = Finding(step, number(alert.peak), f"{index} {coordinates(alert)}".strip(), int(alert.count))
+        found = AlertFinding(
+            step, number(alert.peak), f"{index} {coordinates(alert)}".strip(), int(alert.count)
+        )
         if not (stretch := self.firing):
-            self.stretches.append(Stretch(self._job, self._analysis, step, maybe_earlier, found, found))
+            self.stretches.append(FiringStretch(self._job, self._analysis, step, maybe_earlier, found, found))
             self._worst_excess = alert.excess
             return
         worst = found if alert.excess > self._worst_excess else stretch.worst

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from tailrace.protocol.labels import Labels
 
 
-class Axis(Struct, frozen=True):
+class PlotAxis(Struct, frozen=True):
     name: str
     values: NDArray[Any]
     """The coordinate of each point, row or column, in rising order."""
@@ -38,7 +38,7 @@ class Legend(NamedTuple):
         units = member in self.labels and self.labels[member].units
         return f"{member} in {units}".strip() if units else member
 
-    def arrange(self, member: str, array: NDArray[Any]) -> tuple[NDArray[Any], list[Axis]]:
+    def arrange(self, member: str, array: NDArray[Any]) -> tuple[NDArray[Any], list[PlotAxis]]:
         """The array as it is drawn: without axes of length one, and with the others in rising order."""
         labels = self.labels.get(member)
         if labels is None or len(labels.dims) != array.ndim:
@@ -57,9 +57,9 @@ class Legend(NamedTuple):
                 values, array = values[order], array.take(order, axis=number)
             name = dim or f"axis {source[0] if source else number}"
             if is_physical:
-                axes.append(Axis(name, values, labels.coord_units.get(name, ""), is_index=False))
+                axes.append(PlotAxis(name, values, labels.coord_units.get(name, ""), is_index=False))
             else:
-                axes.append(Axis(name, values, global_axis=source[0] if source else None))
+                axes.append(PlotAxis(name, values, global_axis=source[0] if source else None))
         # Single precision is kept where it is exact, which halves what is stored and sent.
         exact = np.float32 if np.can_cast(array.dtype, np.float32) else np.float64
         return array.squeeze().astype(exact, copy=False), axes

@@ -7,13 +7,20 @@ from dataclasses import dataclass
 
 from tailrace.client import Result
 from tailrace.dashboard import conditions, plots
-from tailrace.dashboard.alerts import Stretch
-from tailrace.dashboard.conditions import Condition, Watch
+from tailrace.dashboard.alerts import FiringStretch
+from tailrace.dashboard.conditions import Condition, WatchedAlert
 from tailrace.dashboard.history import MOST_FRAMES, Series
-from tailrace.dashboard.pace import Pace
+from tailrace.dashboard.pace import RunPace
 from tailrace.dashboard.panel import Panel
-from tailrace.dashboard.sheets import Sheet, View, compose
-from tailrace.dashboard.snapshots import Counts, JobView, PanelView, Snapshot, Strip, latest_stretches
+from tailrace.dashboard.sheets import Sheet, Viewpoint, compose
+from tailrace.dashboard.snapshots import (
+    BoardSnapshot,
+    JobView,
+    PanelView,
+    StepCounts,
+    Strip,
+    latest_stretches,
+)
 from tailrace.protocol.status import JobStatus, Status
 
 DEPARTED_WORKERS = 8
@@ -38,7 +45,7 @@ class Board:
         # Starting from the clock keeps versions and keys apart when the server restarts under an open page.
         self._version = time.time_ns() // 1000
         self._jobs: dict[int, _Job] = {}
-        self._pace: Pace | None = None
+        self._pace: RunPace | None = None
         self._departed: list[str] = []
         self._strips: defaultdict[str, Strip] = defaultdict(Strip)
         """By run, since a run's first results can come before the status that names it."""
@@ -63,7 +70,7 @@ class Board:
                 self._stalls.forget_from(run.step - 1)
                 self._stalls.append(run.step - 1, None, run.stall_s * 1000)
         elif run:
-            self._pace = Pace(run, now, watched_from_start=earlier is not None)
+            self._pace = RunPace(run, now, watched_from_start=earlier is not None)
             for panel in self._panels():
                 panel.expect_run(run.id, run.first_step)
             self._departed, self._stalls = [], Series()
@@ -86,7 +93,7 @@ class Board:
                     other.version = self._tick()
         self._make_room(panel)
 
-    def snapshot(self, now: float) -> Snapshot:
+    def snapshot(self, now: float) -> BoardSnapshot:
         status, pace, workers_answer = self.status, self._pace, self._workers_answer(now)
         scheduler_answers = now - self.scheduler_heard_at <= SCHEDULER_SILENT_S
         cluster = conditions.of_cluster(status, workers_answer, scheduler_answers)
@@ -103,17 +110,17 @@ class Board:
                 )
                 views.append(_panel_view(panel, condition))
                 if current[panel.job] is job and (panel.alerts or not panel.latest):
-                    watches.append(Watch(panel, condition))
+                    watches.append(WatchedAlert(panel, condition))
         frames = [panel.reel.frames for panel in self._panels() if panel.latest]
         put = status.run if status else None
         strip = self._strips[put.id] if put else Strip()
-        return Snapshot(
+        return BoardSnapshot(
             up=bool(status) and workers_answer and scheduler_answers,
             cluster=cluster,
             run=run,
             banner=conditions.banner(watches, cluster, status.run if status else None),
             status=status,
-            counts=Counts(put.step, put.accepted, put.skipped) if put else Counts(),
+            counts=StepCounts(put.step, put.accepted, put.skipped) if put else StepCounts(),
             last_step_age_s=pace.age_s(now) if pace else None,
             departed=list(self._departed),
             verdicts=strip.verdicts,
@@ -124,7 +131,7 @@ class Board:
             panels=views,
         )
 
-    def sheet(self, key: str, view: View) -> Sheet:
+    def sheet(self, key: str, view: Viewpoint) -> Sheet:
         """Raises KeyError for a panel that is no longer shown."""
         if key == STALLS:
             return Sheet([self._stalls.plot("", view.span, view.whole)])
@@ -173,7 +180,7 @@ class Board:
     def _panels(self) -> Iterator[Panel]:
         return (panel for job in self._jobs.values() for panel in job.panels)
 
-    def _stretches(self) -> Iterator[Stretch]:
+    def _stretches(self) -> Iterator[FiringStretch]:
         return (stretch for panel in self._panels() if panel.alerts for stretch in panel.alerts.stretches)
 
     def _tick(self) -> int:

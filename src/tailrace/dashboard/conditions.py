@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct
 
-from tailrace.dashboard.pace import Pace
+from tailrace.dashboard.pace import RunPace
 from tailrace.dashboard.panel import Panel
 from tailrace.dashboard.values import counted
 from tailrace.protocol.status import JobStatus, RunStatus, Status
@@ -22,7 +22,7 @@ class Condition(Struct, frozen=True):
     detail: str = ""
 
 
-class Watch(NamedTuple):
+class WatchedAlert(NamedTuple):
     """An analysis that is an alert, or has had no value yet and so may be one."""
 
     panel: Panel
@@ -53,7 +53,7 @@ def of_cluster(status: Status | None, workers_answer: bool, scheduler_answers: b
     return Condition(status.state, "good" if status.state == "healthy" else "warning", detail)
 
 
-def of_run(status: Status | None, pace: Pace | None, workers_answer: bool, now: float) -> Condition:
+def of_run(status: Status | None, pace: RunPace | None, workers_answer: bool, now: float) -> Condition:
     if not (status and status.run and pace):
         return Condition("none yet", "neutral", f"Waiting for {status.waiting_for}" if status else "")
     run, age = status.run, duration(pace.age_s(now))
@@ -88,22 +88,24 @@ def of_analysis(
         return Condition(state, "neutral", detail + " while firing" * bool(firing))
     if panel.is_catching_up(job.first_step or 0):
         return Condition("unknown", "warning", "reading earlier results")
-    doubt = _doubt(panel, job, run, waited_s, patience_s)
+    impairment = _impairment(panel, job, run, waited_s, patience_s)
     if firing:
         since = f"since step {firing.first_step}{' or earlier' * firing.maybe_earlier}"
         found = firing.latest
         detail = f"peak {found.peak} at {found.place}, {counted(found.count, 'cell')}, {since}"
         return Condition(
-            "firing", "bad", f"{detail} (as of step {found.step}; {doubt.detail})" if doubt else detail
+            "firing",
+            "bad",
+            f"{detail} (as of step {found.step}; {impairment.detail})" if impairment else detail,
         )
-    if doubt:
-        return Condition("unknown", "warning", doubt.detail) if panel.alerts else doubt
+    if impairment:
+        return Condition("unknown", "warning", impairment.detail) if panel.alerts else impairment
     if not panel.latest:
         return Condition("waiting", "neutral", "no value yet")
     return Condition("quiet" if panel.alerts else "live", "good")
 
 
-def banner(watches: list[Watch], cluster: Condition, run: RunStatus | None) -> Condition:
+def banner(watches: list[WatchedAlert], cluster: Condition, run: RunStatus | None) -> Condition:
     """The one line that sums up all alerts."""
 
     def listed(keep: Callable[[Panel, Condition], object]) -> list[str]:
@@ -143,7 +145,7 @@ def _silent(status: Status, role: str) -> str:
     return f"{role} {silent[0].name}{others} silent for {duration(silent[0].seconds)}"
 
 
-def _doubt(
+def _impairment(
     panel: Panel, job: JobStatus, run: Condition, waited_s: float, patience_s: float
 ) -> Condition | None:
     """Why the analysis may not know what the simulation is doing now. None if it does."""

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from tailrace.analyses.values import Alert
 from tailrace.dashboard import plots, thinning
-from tailrace.dashboard.axes import Axis
+from tailrace.dashboard.axes import PlotAxis
 
 SERIES_ROWS = 65_536
 SHOWN_POINTS = 1500
@@ -68,7 +68,7 @@ class Series:
         fired = list(
             zip(rows["step"][turns[::2]].tolist(), rows["step"][turns[1::2] - 1].tolist(), strict=True)
         )
-        x = Axis("step", rows["step"], times=rows["time"])
+        x = PlotAxis("step", rows["step"], times=rows["time"])
         return plots.Lines("series", title, x, [plots.Line("", rows["value"])], fired=fired)
 
     @property

@@ -8,12 +8,12 @@ from prometheus_client.metrics_core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from tailrace.dashboard.figures import Figure, Row, tables
-from tailrace.dashboard.snapshots import PanelView, Snapshot
+from tailrace.dashboard.snapshots import BoardSnapshot, PanelView
 
 
 @dataclass(frozen=True)
 class SnapshotCollector(Collector):
-    snapshot: Snapshot
+    snapshot: BoardSnapshot
 
     def collect(self) -> Iterable[Metric]:
         snapshot = self.snapshot
@@ -35,7 +35,7 @@ class SnapshotCollector(Collector):
         yield from families.values()
 
 
-def _observations(snapshot: Snapshot) -> Iterator[tuple[str, Row]]:
+def _observations(snapshot: BoardSnapshot) -> Iterator[tuple[str, Row]]:
     """The figures that no status has, because they come from watching the run and reading its results."""
     if snapshot.status and snapshot.status.run and snapshot.last_step_age_s is not None:
         age = Figure(

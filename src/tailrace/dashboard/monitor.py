@@ -12,8 +12,8 @@ from tailrace.dashboard import plots
 from tailrace.dashboard.axes import Legend
 from tailrace.dashboard.board import Board
 from tailrace.dashboard.panel import Panel
-from tailrace.dashboard.sheets import Sheet, View
-from tailrace.dashboard.snapshots import Snapshot
+from tailrace.dashboard.sheets import Sheet, Viewpoint
+from tailrace.dashboard.snapshots import BoardSnapshot
 from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.protocol.jobs import AnalysisSpec
 from tailrace.protocol.status import ArrayStatus
@@ -44,11 +44,11 @@ class Monitor:
     def __exit__(self, *_: object) -> None:
         self._closed.set()
 
-    def snapshot(self) -> Snapshot:
+    def snapshot(self) -> BoardSnapshot:
         with self._lock:
             return self._board.snapshot(time.monotonic())
 
-    def sheet(self, key: str, view: View) -> Sheet:
+    def sheet(self, key: str, view: Viewpoint) -> Sheet:
         with self._lock:
             return self._board.sheet(key, view)
 

@@ -21,7 +21,7 @@ class _Sample(NamedTuple):
     seen_at: float
 
 
-class Pace:
+class RunPace:
     def __init__(self, run: RunStatus, now: float, watched_from_start: bool) -> None:
         self.run = run.id
         self._samples = deque([_Sample(run.step, run.accepted, run.skipped, now)], maxlen=MOST_SAMPLES)

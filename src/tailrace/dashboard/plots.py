@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from tailrace.analyses.values import PCA, Alert
 from tailrace.dashboard import thinning
-from tailrace.dashboard.axes import Axis, Legend
+from tailrace.dashboard.axes import Legend, PlotAxis
 from tailrace.dashboard.values import counted, describe, members
 from tailrace.dashboard.values import summary as summary
 
@@ -34,7 +34,7 @@ class Lines(Struct, frozen=True, tag=True):
     kind: Literal["series", "curve"]
     """A series runs over steps, and a curve along an axis of one step's value."""
     title: str
-    x: Axis
+    x: PlotAxis
     lines: list[Line]
     logarithmic: bool = False
     """Whether a logarithmic scale suits the values. The viewer has the last word."""
@@ -59,8 +59,8 @@ class Image(Struct, frozen=True, tag=True):
     kind: Literal["picture", "waterfall"]
     """A picture shows one step. A waterfall has a curve for each column."""
     title: str
-    y: Axis
-    x: Axis
+    y: PlotAxis
+    x: PlotAxis
     values: NDArray[Any]
     block: tuple[int, ...] = (1, 1)
     """How many rows and columns of the result each value stands for."""
@@ -79,7 +79,7 @@ Plot: TypeAlias = Lines | Bars | Image | Words
 class Band(NamedTuple):
     """A curve as one column of a waterfall."""
 
-    y: Axis
+    y: PlotAxis
     values: NDArray[Any]
     length: int
     """How many points of the curve each value stands for."""
@@ -143,16 +143,16 @@ def real(name: str, array: NDArray[Any]) -> tuple[str, NDArray[Any]]:
     return f"magnitude of {name}" if name else "magnitude", np.asarray(abs(array))
 
 
-def _band(values: NDArray[Any], x: Axis) -> Band:
+def _band(values: NDArray[Any], x: PlotAxis) -> Band:
     length = thinning.block_length(len(values), WATERFALL_ROWS)
     return Band(_thinned(x, length), thinning.outliers(values, (length,)), length)
 
 
-def _thinned(axis: Axis, length: int) -> Axis:
+def _thinned(axis: PlotAxis, length: int) -> PlotAxis:
     return structs.replace(axis, values=thinning.block_middles(axis.values, length))
 
 
-def _array(title: str, array: NDArray[Any], axes: list[Axis]) -> list[Plot]:
+def _array(title: str, array: NDArray[Any], axes: list[PlotAxis]) -> list[Plot]:
     if array.ndim == 1:
         return [_curves(title, axes[0], {"": array})]
     if array.ndim == 2:
@@ -167,7 +167,7 @@ def _array(title: str, array: NDArray[Any], axes: list[Axis]) -> list[Plot]:
     ]
 
 
-def _curves(title: str, x: Axis, lines: dict[str, NDArray[Any]]) -> Lines:
+def _curves(title: str, x: PlotAxis, lines: dict[str, NDArray[Any]]) -> Lines:
     kept = np.arange(len(x.values))
     if len(kept) > CURVE_POINTS:
         kept = thinning.extremes(kept, list(lines.values()), CURVE_POINTS // (2 * len(lines)) - 1)
@@ -177,7 +177,7 @@ def _curves(title: str, x: Axis, lines: dict[str, NDArray[Any]]) -> Lines:
     )
 
 
-def _picture(title: str, array: NDArray[Any], axes: list[Axis]) -> Image:
+def _picture(title: str, array: NDArray[Any], axes: list[PlotAxis]) -> Image:
     side = IMAGE_SIDE
     while min(array.shape[0], side) * min(array.shape[1], side) > IMAGE_CELLS:
         side //= 2

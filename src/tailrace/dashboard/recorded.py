@@ -16,8 +16,15 @@ from tailrace.dashboard.alerts import AlertLog
 from tailrace.dashboard.axes import Legend
 from tailrace.dashboard.conditions import Condition
 from tailrace.dashboard.history import Frame, Series, Span, evenly
-from tailrace.dashboard.sheets import Sheet, View, compose
-from tailrace.dashboard.snapshots import STRIP_STEPS, Counts, PanelView, Snapshot, Strip, latest_stretches
+from tailrace.dashboard.sheets import Sheet, Viewpoint, compose
+from tailrace.dashboard.snapshots import (
+    STRIP_STEPS,
+    BoardSnapshot,
+    PanelView,
+    StepCounts,
+    Strip,
+    latest_stretches,
+)
 from tailrace.dashboard.values import counted
 from tailrace.protocol.labels import Labels
 from tailrace.recording import manifest, open_results
@@ -154,10 +161,10 @@ class Recording:
     def __exit__(self, *_: object) -> None:
         self._closed.set()
 
-    def snapshot(self) -> Snapshot:
+    def snapshot(self) -> BoardSnapshot:
         return self._snapshot
 
-    def sheet(self, key: str, view: View) -> Sheet:
+    def sheet(self, key: str, view: Viewpoint) -> Sheet:
         analyses = self._analyses
         return compose(analyses[key], view, [each for each in analyses.values() if each.alerts])
 
@@ -187,7 +194,7 @@ class Recording:
         self._loaded_ns = written_ns
 
 
-def _snapshot(analyses: list[_Analysis], views: list[PanelView], runs: int, directory: Path) -> Snapshot:
+def _snapshot(analyses: list[_Analysis], views: list[PanelView], runs: int, directory: Path) -> BoardSnapshot:
     strip = Strip()
     every, accepted = set[int](), set[int]()
     for each in analyses:
@@ -197,12 +204,12 @@ def _snapshot(analyses: list[_Analysis], views: list[PanelView], runs: int, dire
         for row in np.flatnonzero(statuses != "missed")[-STRIP_STEPS:]:
             strip.record(int(steps[row]), statuses[row], reasons[row])
     held = [int(step) for each in analyses for step in (*each.reel.steps[:1], *each.reel.steps[-1:])]
-    return Snapshot(
+    return BoardSnapshot(
         recorded=True,
         cluster=Condition("none", "neutral", "This is a recording"),
         run=Condition("recorded", "neutral", counted(runs, "run")),
         banner=Condition("Recorded results", "neutral", f"from {directory}. This page watches no alert."),
-        counts=Counts(len(every), len(accepted), len(every - accepted)),
+        counts=StepCounts(len(every), len(accepted), len(every - accepted)),
         verdicts=strip.verdicts,
         skip_reason=strip.skip_reason,
         held=(min(held), max(held)) if held else None,

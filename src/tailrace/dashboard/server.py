@@ -16,8 +16,8 @@ from yarl import URL
 
 from tailrace.dashboard.history import Span
 from tailrace.dashboard.metrics import SnapshotCollector
-from tailrace.dashboard.sheets import Sheet, View
-from tailrace.dashboard.snapshots import Snapshot
+from tailrace.dashboard.sheets import Sheet, Viewpoint
+from tailrace.dashboard.snapshots import BoardSnapshot
 from tailrace.net import loops
 
 STATIC = Path(__file__).with_name("static")
@@ -30,17 +30,17 @@ HEADERS = {
 Step = Annotated[int, msgspec.Meta(ge=0, le=Span().last)]
 
 
-class Source(Protocol):
+class PageSource(Protocol):
     """A monitor of a cluster, or a recording."""
 
-    def snapshot(self) -> Snapshot: ...
+    def snapshot(self) -> BoardSnapshot: ...
 
-    def sheet(self, key: str, view: View) -> Sheet:
+    def sheet(self, key: str, view: Viewpoint) -> Sheet:
         """Raises KeyError for a panel that is not shown."""
 
 
 class SheetQuery(msgspec.Struct, frozen=True):
-    """What the page asks of `/sheet`. `View` says what each part means."""
+    """What the page asks of `/sheet`. `Viewpoint` says what each part means."""
 
     panel: str
     step: Step = Span().last
@@ -58,7 +58,7 @@ def link(url: str, token: str) -> str:
     return f"{url}#token={viewing_token(token)}"
 
 
-def application(source: Source, token: str) -> web.Application:
+def application(source: PageSource, token: str) -> web.Application:
     viewing = viewing_token(token)
 
     def authorise(request: web.Request) -> None:
@@ -84,7 +84,7 @@ def application(source: Source, token: str) -> web.Application:
             query = msgspec.convert(dict(request.query), SheetQuery, strict=False)
         except msgspec.ValidationError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from None
-        view = View(query.step, Span(query.first, query.last), query.whole)
+        view = Viewpoint(query.step, Span(query.first, query.last), query.whole)
         try:
             return answer(await asyncio.to_thread(source.sheet, query.panel, view))
         except KeyError:
@@ -121,7 +121,7 @@ def _encode_array(array: object) -> object:
 
 
 @contextmanager
-def serving(source: Source, token: str, host: str, port: int) -> Iterator[str]:
+def serving(source: PageSource, token: str, host: str, port: int) -> Iterator[str]:
     """Serves from the process's background loop, and yields the page's URL."""
     runner = web.AppRunner(application(source, token), access_log=None, shutdown_timeout=1)
     with loops.listen(host, port) as listener:

@@ -8,13 +8,13 @@ from msgspec import Struct, structs
 
 from tailrace.analyses.values import Alert
 from tailrace.dashboard import plots
-from tailrace.dashboard.axes import Axis, Legend
+from tailrace.dashboard.axes import Legend, PlotAxis
 from tailrace.dashboard.history import Frame, Series, Span
 
 WATERFALL_COLUMNS = 320
 
 
-class View(NamedTuple):
+class Viewpoint(NamedTuple):
     step: int = Span().last
     """The value of this step is drawn, or else the nearest before it."""
     span: Span = Span()
@@ -42,7 +42,7 @@ class Frames(Protocol):
         """Frames that are evenly spread over the span."""
 
 
-class Past(Protocol):
+class AnalysisHistory(Protocol):
     """One analysis' results, from a cluster or from a recording."""
 
     analysis: str
@@ -58,7 +58,7 @@ class Past(Protocol):
     def restarts(self) -> Iterable[int]: ...
 
 
-def compose(past: Past, view: View, alerts: Iterable[Past]) -> Sheet:
+def compose(past: AnalysisHistory, view: Viewpoint, alerts: Iterable[AnalysisHistory]) -> Sheet:
     """Each of the `alerts` that fired on a picture's step gets a mark in it."""
     drawn: list[plots.Plot] = [
         series.plot(past.legend.title(name), view.span, view.whole) for name, series in past.series.items()
@@ -91,16 +91,16 @@ def _waterfall(curve: plots.Lines, band: plots.Band, frames: list[Frame]) -> plo
     ]
     columns = np.array([frame.drawing.bands[curve.title].values for frame in frames])
     times = np.array([frame.time for frame in frames], np.float64)
-    x = Axis("step", np.array([frame.step for frame in frames]), times=times)
+    x = PlotAxis("step", np.array([frame.step for frame in frames]), times=times)
     values = columns.reshape(len(frames), len(band.values)).T
     return plots.Image("waterfall", curve.title, band.y, x, values, (band.length, 1), curve.logarithmic)
 
 
-def _mark(picture: plots.Image, legend: Legend, watcher: Past, alert: Alert) -> plots.Mark | None:
+def _mark(picture: plots.Image, legend: Legend, watcher: AnalysisHistory, alert: Alert) -> plots.Mark | None:
     """None unless the alert's place is certain along both axes, and lies within the picture."""
     shares_grid = bool(legend.grids & watcher.legend.grids) and all(alert.is_global)
 
-    def along(axis: Axis) -> float | None:
+    def along(axis: PlotAxis) -> float | None:
         if not axis.is_index:
             place = alert.coords.get(axis.name)
         elif shares_grid and axis.global_axis is not None and axis.global_axis < len(alert.index):

@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct
 
-from tailrace.dashboard.alerts import AlertLog, Stretch
+from tailrace.dashboard.alerts import AlertLog, FiringStretch
 from tailrace.dashboard.conditions import Condition
 from tailrace.protocol.status import JobStatus, Status
 
@@ -43,13 +43,13 @@ class JobView(Struct, frozen=True):
     """From a step's put to the result of its slowest analysis."""
 
 
-class Counts(NamedTuple):
+class StepCounts(NamedTuple):
     steps: int = 0
     accepted: int = 0
     skipped: int = 0
 
 
-class Snapshot(Struct, frozen=True, kw_only=True):
+class BoardSnapshot(Struct, frozen=True, kw_only=True):
     recorded: bool = False
     """It comes from a recording, and not from a cluster."""
     up: bool = False
@@ -58,7 +58,7 @@ class Snapshot(Struct, frozen=True, kw_only=True):
     run: Condition
     banner: Condition
     status: Status | None = None
-    counts: Counts
+    counts: StepCounts
     last_step_age_s: float | None = None
     departed: list[str] = []
     """Workers that left during this run, and that the status therefore no longer lists."""
@@ -67,7 +67,7 @@ class Snapshot(Struct, frozen=True, kw_only=True):
     held: tuple[int, int] | None
     """The first and the last step that can be looked at."""
     jobs: list[JobView] = []
-    alerts: list[Stretch]
+    alerts: list[FiringStretch]
     panels: list[PanelView]
 
 
@@ -100,6 +100,6 @@ class Strip:
             del self._verdicts[min(self._verdicts)]
 
 
-def latest_stretches(logs: Iterable[AlertLog | None]) -> list[Stretch]:
+def latest_stretches(logs: Iterable[AlertLog | None]) -> list[FiringStretch]:
     stretches = [stretch for log in logs if log for stretch in log.stretches]
     return sorted(stretches, key=lambda stretch: stretch.latest.step, reverse=True)[:LISTED_STRETCHES]

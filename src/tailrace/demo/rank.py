@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 
 import tailrace
-from tailrace.demo.simulation import Orders, Report
+from tailrace.demo.simulation import Orders, RankReport
 from tailrace.demo.solver import LENGTH_UNIT, POINTS, SHARED_BYTES, SPACING, STEP_TIME, Slab, ripples
 
 STEP_S = 0.1
@@ -35,7 +35,7 @@ def barrier(rank: int, peers: list[int], word: bytes = _GO) -> bytes:
     return word
 
 
-def simulate(orders: Orders) -> Report:
+def simulate(orders: Orders) -> RankReport:
     meet = partial(barrier, orders.rank, orders.peers)
     slab = Slab(orders.rank, orders.size, mmap(orders.memory, SHARED_BYTES), meet, ripples())
     position = np.arange(POINTS) * SPACING
@@ -66,7 +66,7 @@ def simulate(orders: Orders) -> Report:
             if meet(_STOP if _told_to_stop(started + STEP_S - time.monotonic()) else _GO) == _STOP:
                 break
         summary = bridge.close(timeout=1 if _told_to_stop(0) else 10)
-    return Report(summary.accepted, summary.skipped, float(np.median(stalls_s)), worst_stall_s)
+    return RankReport(summary.accepted, summary.skipped, float(np.median(stalls_s)), worst_stall_s)
 
 
 def _told_to_stop(wait_s: float) -> bool:

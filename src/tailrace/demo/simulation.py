@@ -28,7 +28,7 @@ class Orders(msgspec.Struct, frozen=True):
     """Like `memory`, file descriptors that the rank inherits."""
 
 
-class Report(msgspec.Struct, frozen=True):
+class RankReport(msgspec.Struct, frozen=True):
     accepted: int
     skipped: int
     median_stall_s: float
@@ -77,7 +77,7 @@ class Simulation:
             with suppress(BrokenPipeError):  # `finish` reports a rank that has died.
                 os.write(process.stdin.fileno(), b"g")
 
-    def finish(self) -> list[Report]:
+    def finish(self) -> list[RankReport]:
         """Ends the run after the current step, unless it is over, and returns each rank's report."""
         ranks, self._ranks = self._ranks, []
         for process in ranks:
@@ -95,4 +95,4 @@ class Simulation:
             first = min(failed, key=lambda process: process.returncode)  # Signals are negative.
             end = "failed" if first.returncode > 0 else f"was killed by {Signals(-first.returncode).name}"
             raise ChildProcessError(f"rank {ranks.index(first)} {end}")
-        return [msgspec.json.decode(report, type=Report) for report in reports]
+        return [msgspec.json.decode(report, type=RankReport) for report in reports]
