@@ -144,7 +144,7 @@ class Campaign:
         return self.cluster.scheduler.machine.placement
 
     def play(self):
-        self._propose()
+        self.propose()
         first_step, checkpoints = 0, []
         for number in range(4):
             if first_step > 30 and self.rng.random() < 0.3:  # A run that has forgotten its first step.
@@ -172,7 +172,7 @@ class Campaign:
         world.run(rng.uniform(0, 0.5))
         for _ in range(rng.randint(1, 3) * disturbed):
             if rng.random() < 0.3:
-                self._propose()
+                self.propose()
             self._maybe_fault(run)
             world.run(rng.uniform(0, 2))
         world.run(60, lambda: run.checkpoints)
@@ -186,7 +186,7 @@ class Campaign:
     def _unfinished(self):
         return [job for job in self.placement.jobs if not job.is_over]
 
-    def _propose(self):
+    def propose(self):
         self.note(self.world.now, "a recipe is submitted")
         proposer = Proposer(self.world, job := next(self._ids), None)
         self.world.start(f"proposer{job}", proposer)

@@ -4,7 +4,7 @@ import pytest
 
 from tailrace.protocol import snapshots
 from tailrace.worker.keeper import Keeper
-from tests.simulated.campaign import Campaign
+from tests.simulated.campaign import Campaign, Run
 
 SEEDS = range(4)
 
@@ -26,3 +26,29 @@ def test_a_planted_bug_is_found(monkeypatch, owner, name, bug):
     with pytest.raises(AssertionError, match=r"goes on from|starts afresh"):
         for seed in SEEDS:
             Campaign(seed).play()
+
+
+@pytest.mark.parametrize(("hangs_s", "base"), [(40, 7), (1000, 3)])
+def test_the_next_run_waits_a_while_for_an_analysis_that_hangs_before_its_checkpoint(hangs_s, base):
+    campaign = Campaign(0)
+    world, campaign.world.task_s = campaign.world, 0.001
+    campaign.propose()
+    first = Run(world, "first", 0, 1.0)
+    assert world.run(20, first.is_admitted)
+    first.stop = 8
+    first.put()
+    world.run(3.9)
+    hung = campaign.placement.jobs[0].by_name()["chunked"].id
+    world.hung.add(hung)
+    world.after(hangs_s, world.hung.remove, hung)
+    world.run(5)
+    first.end(killed=False)
+    second = Run(world, "second", 8, 1.0)
+    assert world.run(60, second.is_admitted)
+    (job,) = campaign.placement.fed()
+    assert {lane.name: lane.past.origin.base for lane in job.lanes} == {
+        "chunked": base,
+        "total": 7,
+        "rare": 6,
+    }
+    assert [lane.name for lane in job.lanes if not lane.past.is_whole] == ["chunked"] * (base < 7)

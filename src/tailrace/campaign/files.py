@@ -18,6 +18,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tailrace.campaign.rechunk import is_plain
+from tailrace.protocol import formats
 from tailrace.protocol.jobs import StateMap
 from tailrace.protocol.snapshots import History
 
@@ -26,11 +27,7 @@ MANIFEST = "states.json"
 PARTS = "parts.json"
 
 
-class _Version(Struct):
-    format: int
-
-
-class _Manifest(_Version):
+class _Listing(formats.Versioned, frozen=True):
     history: History
 
 
@@ -47,15 +44,7 @@ def read_history(directory: Path) -> History:
     path = directory / MANIFEST
     if not path.exists():
         return History()
-    text = path.read_bytes()
-    try:
-        if (found := msgspec.json.decode(text, type=_Version).format) != FORMAT:
-            raise ValueError(
-                f"{path} has format {found}, and this Tailrace reads format {FORMAT}: upgrade Tailrace"
-            )
-        history = msgspec.json.decode(text, type=_Manifest).history
-    except msgspec.DecodeError as error:
-        raise ValueError(f"{path} is damaged ({error}): restore it, or use another directory") from None
+    history = formats.decode(path.read_bytes(), _Listing, FORMAT, path).history
     states = [replace(each, folder=str(directory / Path(each.folder).name)) for each in history.snapshots]
     return History(history.legs, states)
 
@@ -65,9 +54,7 @@ def write_history(directory: Path, history: History) -> None:
     states = [replace(each, held=False, folder=Path(each.folder).name) for each in history.snapshots]
     draft = directory / f"{MANIFEST}.partial"
     with _durable(draft) as file:
-        file.write(
-            msgspec.json.format(msgspec.json.encode(_Manifest(FORMAT, History(history.legs, states)))) + b"\n"
-        )
+        file.write(formats.encode(_Listing(FORMAT, History(history.legs, states))))
     draft.replace(directory / MANIFEST)
     _sync(directory)
 

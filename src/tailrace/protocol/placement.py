@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tailrace.protocol import pythons
 from tailrace.protocol.captures import Room, Shelf
 from tailrace.protocol.jobs import KEEPER, Steps
-from tailrace.protocol.snapshots import History, Past, Snapshot
+from tailrace.protocol.snapshots import History, Lineage, Snapshot
 from tailrace.protocol.tasks import Stamped
 
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
@@ -43,7 +43,7 @@ PEEK_PRIORITY = -(1 << 31)
 FORFEIT = -1
 """The base of an analysis whose state must not be built on. No worker holds it."""
 RESUMED = -2
-"""The base of an analysis that goes on from `Past.origin`, until its first step has changed that state."""
+"""The base of an analysis that goes on from `Lineage.origin`, until its first step has changed that state."""
 
 
 class Head(Struct, frozen=True, array_like=True):
@@ -99,7 +99,7 @@ class Lane(Struct, frozen=True):
     """Why no worker can load its program any more, so that its steps fail."""
     room: Room | None = None
     """For its captures, if it makes any."""
-    past: Past | None = None
+    past: Lineage | None = None
     leftover: Leftover | None = None
     lender: int | None = None
     """The lane whose state it borrows. It has the same keepers, since some of that state lies there."""

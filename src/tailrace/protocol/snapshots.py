@@ -60,7 +60,7 @@ class History(Struct, frozen=True):
     """Oldest first."""
 
 
-class Past(Struct, frozen=True):
+class Lineage(Struct, frozen=True):
     """How a recipe's analysis with state carries on from earlier runs."""
 
     signature: Signature

@@ -4,10 +4,9 @@ from collections.abc import Sequence
 from pathlib import Path
 from urllib.parse import quote, unquote
 
-import msgspec
 from msgspec import Struct
 
-from tailrace.protocol import snapshots
+from tailrace.protocol import formats, snapshots
 from tailrace.protocol.snapshots import Leg
 
 FORMAT = 1
@@ -26,8 +25,7 @@ class RecordedRun(Struct, frozen=True):
     """The run that it restarted from, if that is known. Any runs in between are superseded whole."""
 
 
-class Manifest(Struct, frozen=True):
-    format: int
+class Manifest(formats.Versioned, frozen=True):
     runs: list[RecordedRun] = []
     """Oldest first."""
     job: str = ""
@@ -35,10 +33,6 @@ class Manifest(Struct, frozen=True):
     recipe: str = ""
     """A digest of that job's source file."""
     job_id: int = 0
-
-
-class _Version(Struct):
-    format: int
 
 
 def surviving(runs: Sequence[RecordedRun]) -> dict[str, int]:
@@ -58,18 +52,12 @@ def read(directory: Path) -> Manifest:
         raise FileNotFoundError(
             f"{directory} has no {FILE_NAME}: name a directory that was given to `tailrace submit --keep`"
         )
-    text = path.read_bytes()
-    try:
-        if (found := msgspec.json.decode(text, type=_Version).format) == FORMAT:
-            return msgspec.json.decode(text, type=Manifest)
-    except msgspec.DecodeError as error:
-        raise ValueError(f"{path} is damaged ({error}): restore it, or use another directory") from None
-    raise ValueError(f"{path} has format {found}, and this Tailrace reads format {FORMAT}: upgrade Tailrace")
+    return formats.decode(path.read_bytes(), Manifest, FORMAT, path)
 
 
 def write(directory: Path, manifest: Manifest) -> None:
     draft = directory / f"{FILE_NAME}.partial"
-    draft.write_bytes(msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
+    draft.write_bytes(formats.encode(manifest))
     draft.replace(directory / FILE_NAME)
 
 

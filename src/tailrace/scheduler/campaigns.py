@@ -15,7 +15,7 @@ from tailrace.protocol.jobs import FOREVER, AnalysisSpec, JobSpec, Signature
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.messages import Submit
 from tailrace.protocol.placement import RESUMED, Attempt, Campaign, Head, JobEntry, Lane, Placement
-from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, History, Past, Snapshot
+from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, History, Lineage, Snapshot
 from tailrace.protocol.timeouts import TIMEOUTS
 
 if TYPE_CHECKING:
@@ -23,6 +23,8 @@ if TYPE_CHECKING:
 
 RETAINED_CAMPAIGNS = 32
 RETAINED_ATTEMPTS = 32
+PATIENCE_TICKS = TIMEOUTS.abandon
+"""How long a run's first step waits for a recipe, and a recipe for a stuck analysis of the run before."""
 
 
 class Campaigns:
@@ -32,8 +34,8 @@ class Campaigns:
         self._compiled: dict[int, tuple[Compiled, Payload]] = {}
         self._held_until: dict[int, int] = {}
         """By lane: the tick at which the states that were held for a save are let go."""
-        self._preparing_since: dict[str, int] = {}
-        """For the present run alone: the tick at which its first step began to wait for a recipe."""
+        self._wanted_since: dict[str, int] = {}
+        """For the present run alone: the tick at which a recipe was first wanted for it."""
 
     def standing(self, name: str) -> Campaign | None:
         return next((c for c in self.entries.values() if c.name == name and c.state == "standing"), None)
@@ -87,35 +89,43 @@ class Campaigns:
         if request.saved:
             self._update(replace(campaign, saved=request.saved))
             return Pinned(History())
+        self._pin_states(campaign, ticks)
+        return Pinned(self._with_live_states(campaign, self._catalogue.admission.ledger.notice.reached))
+
+    def _pin_states(self, campaign: Campaign, ticks: int) -> None:
+        """Its running lanes' present states stay for a moment, even if those lanes move on."""
         admission = self._catalogue.admission
         tracks = dict(admission.ledger.tracks)
         for lane in {lane.id for _, lane in self._live_lanes(campaign)} & tracks.keys():
             tracks[lane] = replace(tracks[lane], held=sorted({*tracks[lane].held, *tracks[lane].head.bases}))
             self._held_until[lane] = ticks + TIMEOUTS.install
         admission.ledger = replace(admission.ledger, tracks=tracks)
-        return Pinned(self._with_live_states(campaign, admission.ledger.notice.reached))
 
     def serve(self, placement: Placement, ticks: int) -> None:
         """Turns compiled recipes into jobs, and lets go of what is no longer needed."""
         catalogue, admission = self._catalogue, self._catalogue.admission
         if not self.entries or catalogue.run is None or catalogue.run.id != placement.run:
             return
+        run = catalogue.run.id
+        self._wanted_since = {run: self._wanted_since.get(run, ticks)}
+        is_patient = ticks - self._wanted_since[run] < PATIENCE_TICKS
+        self.review()  # A job that has just ended may have the state that the next one needs.
         compiled, self._compiled = self._compiled, {}
         for message, packed in compiled.values():
             campaign = self.entries.get(message.campaign)
             if campaign and campaign.awaits(message.run) and message.run == self._open_run():
-                if self._is_held_up(campaign):
+                if is_patient and self._is_held_up(campaign):
                     self.note_compiled(message, packed)
                 else:
+                    self._pin_states(campaign, ticks)
                     self._start(campaign, message, packed, placement)
-        self.review()
         tracks = admission.ledger.tracks
         self._held_until = {lane: until for lane, until in self._held_until.items() if ticks < until}
         if free := {
             n: replace(t, held=[]) for n, t in tracks.items() if t.held and n not in self._held_until
         }:
             admission.ledger = replace(admission.ledger, tracks=tracks | free)
-        admission.paused = self._delays_first_step(ticks)
+        admission.paused = is_patient and self._delays_first_step()
 
     def review(self) -> None:
         """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
@@ -153,9 +163,10 @@ class Campaigns:
         return [job for job in jobs if job.state == "running" and job.name == name]
 
     def _is_held_up(self, campaign: Campaign) -> bool:
-        """Whether a state that its next job would go on from is still being made from an earlier run."""
-        lanes = (lane for _, lane in self._live_lanes(campaign))
-        return any(lane.leftover and self._head(lane).step < lane.leftover.end for lane in lanes)
+        """Whether a stuck analysis of an earlier run has yet to reach the state that this run starts from."""
+        run, tracks = self._catalogue.run, self._catalogue.admission.ledger.tracks
+        left = (tracks[n.id] for _, n in self._live_lanes(campaign) if n.leftover and n.id in tracks)
+        return run is not None and any(step < run.first_step for each in left for step in each.uncommitted())
 
     def _is_inherited(self, job: JobEntry) -> bool:
         """Whether its states belong to the standing recipe of its name: its own, or one that replaced it."""
@@ -215,20 +226,13 @@ class Campaigns:
         catalogue.jobs[job_id] = replace(job, lanes=lanes)
         catalogue.revision += 1
 
-    def _delays_first_step(self, ticks: int) -> bool:
-        """A simulation that waits for its analyses should wait for every recipe, though not for ever."""
-        catalogue, run = self._catalogue, self._open_run()
-        if (
-            not run
-            or not catalogue.run
-            or catalogue.admission.ledger.notice.reached > catalogue.run.first_step
-        ):
+    def _delays_first_step(self) -> bool:
+        """A simulation that waits for its analyses should wait for every recipe."""
+        catalogue, run = self._catalogue, self._catalogue.run
+        if run is None or catalogue.admission.ledger.notice.reached > run.first_step:
             return False
         starting = any(job.campaign and not catalogue.has_started(job) for job in catalogue.unfinished())
-        if not (starting or any(c.awaits(run) and not self._is_held_up(c) for c in self.entries.values())):
-            return False
-        self._preparing_since = {run: self._preparing_since.get(run, ticks)}
-        return ticks - self._preparing_since[run] < TIMEOUTS.abandon
+        return starting or any(c.awaits(run.id) and not self._is_held_up(c) for c in self.entries.values())
 
     def _start(self, campaign: Campaign, compiled: Compiled, packed: Payload, placement: Placement) -> None:
         catalogue, run = self._catalogue, self._catalogue.run
@@ -239,8 +243,11 @@ class Campaigns:
         job_id, error, pasts = (int.from_bytes(digest[:8]) >> 4) + 1, compiled.error, []
         if not error:
             started = (each for each in self._live_lanes(campaign) if catalogue.has_started(each[0]))
-            replaced = {
-                lane.name: lane for job, lane in started if job.state == "running" and not lane.leftover
+            stuck = catalogue.admission.tally.stuck if catalogue.admission.tally else frozenset[int]()
+            replaced = {  # A lane that is stuck is not waited for, so its present state has to do.
+                lane.name: lane
+                for job, lane in started
+                if job.state == "running" and not lane.leftover and lane.id not in stuck
             }
             try:
                 for lane, analysis in enumerate(documents.unpack(packed, JobSpec).analyses, job_id):
@@ -294,13 +301,13 @@ def _with_saved(history: History, saved: History) -> History:
     return History(snapshots.merged_legs(saved.legs, history.legs), others + own)
 
 
-def _past(lane: int, analysis: AnalysisSpec, history: History, replaced: Lane | None) -> Past | None:
+def _past(lane: int, analysis: AnalysisSpec, history: History, replaced: Lane | None) -> Lineage | None:
     """Raises ValueError if the saved state that the analysis should go on from is that of something else."""
     if (signature := analysis.states.signature) is None:
         return None
     name, leg = analysis.name, history.legs[-1]
     checkpoints = KEPT_CHECKPOINTS if analysis.snapshots > 1 else 1
-    afresh = Past(signature, lane, checkpoints, "starts afresh")
+    afresh = Lineage(signature, lane, checkpoints, "starts afresh")
     if replaced and replaced.past:
         if change := _change(replaced.past.signature, signature):
             return replace(afresh, note=f"starts afresh, since {change}", is_whole=False)
@@ -314,7 +321,7 @@ def _past(lane: int, analysis: AnalysisSpec, history: History, replaced: Lane | 
         is_whole = origin.run == leg.run or not analysis.steps.between(origin.step, leg.first_step)
         if not is_whole:
             note += f", since it has none after step {leg.first_step - 1}: the steps between are left out"
-        return Past(signature, origin.line, checkpoints, note, is_whole, origin)
+        return Lineage(signature, origin.line, checkpoints, note, is_whole, origin)
     own = [each for each in history.snapshots if each.analysis == name]
     if usable:
         change = _change(usable[-1].signature, signature)
