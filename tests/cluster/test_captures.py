@@ -235,6 +235,17 @@ def test_a_recipe_captures_steers_and_lends_its_state_in_each_run(cluster, clien
     np.testing.assert_array_equal([each.read() for each in job.captures()["event"]], [phi[:2]] * 2)
 
 
+def test_a_peek_finds_its_state_in_a_program_that_is_too_large_for_its_jobs_document(cluster, client):
+    base = field(1, shape=(800, 700))[0]
+    with run(cluster, {"phi": np.broadcast_to(base, (10_000, *base.shape))}, SPLITS) as ranks:
+        weights = np.random.default_rng(2).random(base.shape)
+        mean = tailrace.time_average(client.array("phi") * weights)
+        job = client.submit({"mean": mean.max(axis=(1, 2))}, name="weighted")
+        assert job.spec.analyses[0].manifest
+        with stepping(ranks):
+            np.testing.assert_allclose(client.peek(mean, job="weighted"), base * weights)
+
+
 def test_the_manual(cluster, client, tmp_path, monkeypatch):
     guard, _, plane, from_job = blocks("docs/reacting.md", "python")
     phi, names = field(2000, spikes=[30], shape=(24, 32)), {"tailrace": tailrace, "client": client}

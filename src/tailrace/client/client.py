@@ -104,7 +104,7 @@ class Client:
             check_name(analysis, "an analysis' name")
         return self._start(m.Submit(job_id, index(priority), bool(replace)), spec)
 
-    def peek(self, x: "VirtualArray", timeout: float | None = None, *, job: Job | None = None) -> Any:
+    def peek(self, x: "VirtualArray", timeout: float | None = None, *, job: Job | str | None = None) -> Any:
         """The value of `x` at the next step that has room for it beside every job.
 
         If `x` has a scan, as a time average or a PCA does, the state is that of the running job which has the
@@ -120,7 +120,7 @@ class Client:
         spec = compile_job(f"peek-{job_id % 16**8:08x}", {"peek": reactions.one_look(x)}, None)
         if reactions.has_scan(x):
             spec = peeks.with_state_of_job(
-                self._directory, self._placement(), spec, job.name if job else None
+                self._directory, self._placement(), spec, job.name if isinstance(job, Job) else job
             )
         with peeks.holding(self._directory, job_id):
             return peeks.first_value(self._start(request, spec), timeout)
