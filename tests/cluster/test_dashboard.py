@@ -1,8 +1,10 @@
+import json
 import os
 import pty
 import re
 import shutil
 import time
+from contextlib import ExitStack, contextmanager
 from io import BytesIO
 from itertools import islice
 from pathlib import Path
@@ -22,6 +24,7 @@ from tests.cluster.browser import card, drag, hover, open_page, point, save, sav
 from tests.cluster.commands import Command, one_rank, run
 from tests.system import eventually
 
+DASH = "\N{EN DASH}"
 MARKUP = '<img src=x onerror="document.title=1">"\\'
 
 
@@ -31,9 +34,10 @@ def live():
         tailrace.LocalCluster(workers=2) as cluster,
         tailrace.Client(cluster.address) as client,
         Command("dashboard", cluster.address, "--port", 0) as dashboard,
+        ExitStack() as stack,
     ):
         yield SimpleNamespace(
-            cluster=cluster, client=client, dashboard=dashboard, url=dashboard.line("http://")
+            cluster=cluster, client=client, dashboard=dashboard, stack=stack, url=dashboard.line("http://")
         )
     assert "Traceback" not in "".join(dashboard.err)
 
@@ -55,15 +59,29 @@ def scrape(live):
     return {(sample.name, *sample.labels.values()): sample.value for f in families for sample in f.samples}
 
 
+def put_until_green(page, put):
+    """The banner is green only while steps come, and once the latest few have all had a value."""
+
+    def is_green():
+        put(0.0)
+        return page.locator("#alarm.good", has_text="No alert is firing").count()
+
+    eventually(is_green)
+
+
 def test_the_page_through_a_reload_failures_a_cancel_and_a_new_run(live, page):
     requested = []
     page.on("request", lambda request: requested.append(request.url))
     page.goto(f"{live.url}#token=abc%")
     expect(page.locator("#refusal")).to_be_visible()
-    for token, outcome in [("wröng✓", "#refusal"), (link(live.url, live.cluster.token), "#room")]:
+    for token in ("wrong", "wröng✓", link(live.url, live.cluster.token), live.cluster.token):
+        page.evaluate("sessionStorage.clear()")
+        page.goto(live.url)
         page.fill("#token", token)
         page.click("#login button")
-        expect(page.locator(outcome)).to_be_visible()
+        expect(page.locator("#refusal" if token.startswith("wr") else "#room")).to_be_visible()
+    assert page.evaluate("Object.values(sessionStorage)") == [viewing_token(live.cluster.token)]
+    page.evaluate("sessionStorage.clear()")
     page.goto("about:blank")
     page.goto(f"{live.url}#token={live.cluster.token}")
     expect(page.locator("#serving")).to_have_text("2 of 2 serving")
@@ -92,18 +110,25 @@ def test_the_page_through_a_reload_failures_a_cancel_and_a_new_run(live, page):
                 ("huge", "series"),
                 ("decay", "curve"),
                 ("modes", "bars"),
+                ("modes", "curve"),
             ]:
                 expect(card(page, name).locator(f"figure.{kind} canvas")).to_be_visible()
                 expect(card(page, name).locator(".when")).to_contain_text(f"step {hot}")
+            assert len(saved_table(card(page, "modes").locator("figure.bars"))[1]) == 2
+            expect(card(page, "decay").locator("figure.curve [aria-pressed=true]")).to_have_text("log")
             assert page.locator("#room img").count() == 0
             page.reload()
 
         live.cluster.workers[0].kill()
-        last = put(noise[2])
-        expect(card(page, "picture").locator(".when")).to_contain_text(f"step {last}")
+        calm = put(0.0)
+        expect(card(page, "picture").locator(".when")).to_contain_text(f"step {calm}")
+        expect(page.locator("#alarm")).not_to_have_class("bad")
+        put_until_green(page, put)
         expect(page.locator("#serving")).to_contain_text("1 of")
         expect(page.locator("#workers .gone")).to_have_count(1)
 
+        put(noise[2])
+        expect(page.locator("#alarm")).to_have_class("bad")
         job.cancel()
         expect(page.locator("#alarm.neutral")).to_contain_text("while firing")
         expect(page.locator("#alerts")).to_contain_text("(5, 7)")
@@ -120,6 +145,7 @@ def test_the_page_through_a_reload_failures_a_cancel_and_a_new_run(live, page):
         expect(card(page, "blind").locator(".problem")).to_contain_text("must not contain infs or NaNs")
         expect(card(page, "line").locator("figure.curve")).to_be_visible()
         expect(page.locator("#strip .accepted")).to_have_count(1)
+        put_until_green(page, put)
         put(2.0)
         expect(page.locator("#alarm")).to_have_class("bad")
     expect(page.locator("#alarm.neutral")).to_contain_text("The run has ended")
@@ -135,12 +161,7 @@ def test_a_dead_scheduler_turns_the_page_and_the_metrics(live, page):
     page.goto(link(live.url, live.cluster.token))
     with one_rank(live.cluster.address) as put:
         live.client.submit({"hot": tailrace.alert(live.client.array("phi"), above=1)})
-
-        def is_green():
-            put(0.0)
-            return page.locator("#alarm.good").count()
-
-        eventually(is_green)
+        put_until_green(page, put)
         height = page.locator("#alarm").bounding_box()["height"]
         live.cluster.scheduler.kill()
         expect(page.locator("#cluster-state")).to_have_text("no scheduler")
@@ -233,6 +254,77 @@ def test_exploring_shows_and_saves_the_true_values(live, page):
         eventually(lambda: page.evaluate("document.documentElement.scrollWidth") <= 360)
 
 
+def test_a_campaign_with_captures_through_a_restart_and_a_refusal(live, page):
+    def recipe(arrays):
+        phi = arrays["phi"]
+        hot = tailrace.alert(phi[:, 5], above=1)
+        analyses = {"hot": hot, "kept": tailrace.capture(phi, when=hot["fired"], before=2, after=1)}
+        return analyses | {f"row of {phi.shape[2]}": phi[:, 0]}
+
+    @contextmanager
+    def simulation(shape, first_step, values):
+        arrays = {"phi": tailrace.Block(shape, (0, 0), shape, "float64")}
+        with tailrace.Bridge(
+            live.cluster.address, rank=0, size=1, arrays=arrays, first_step=first_step
+        ) as bridge:
+            for step, value in enumerate(values, first_step):
+                assert bridge.wait_for_analysis(60)
+                bridge.put({"phi": np.full(shape, value)}, time=step**2 / 10).wait(60)
+            yield
+
+    def rows(table):
+        return page.locator(f"#{table} tbody tr")
+
+    def restart_mark():
+        """Its place across the plot, as a share of the width."""
+        pixels = matplotlib.image.imread(BytesIO(series.locator(".u-over").screenshot()), format="png")
+        is_mark = np.isclose(pixels[..., :3], np.array([210, 166, 255]) / 255, atol=0.02).all(axis=2)
+        return is_mark.sum(axis=0).argmax() / pixels.shape[1]
+
+    page.goto(link(live.url, live.cluster.token))
+    job = live.client.submit(recipe, name="edge")
+    expect(page.locator("#jobs-note")).to_have_text("edge is waiting for a run.")
+    series = card(page, "hot").locator("figure")
+    with simulation((8, 16), 0, [0.0, 0.1, 0.2, 3.0, 0.4, 0.5, 0.6, 7.0, 0.8]):
+        expect(rows("captures").locator("td")).to_have_text(
+            ["edge / kept", "7", f"5{DASH}8", "4.1 kB", "edge / kept", "3", f"1{DASH}4", "4.1 kB"]
+        )
+        held = [(each.step, each.steps, each.nbytes) for each in job.captures()["kept"]]
+        assert held == [(3, [1, 2, 3, 4], 4096), (7, [5, 6, 7, 8], 4096)]
+        rows("captures").last.click()
+        expect(card(page, "kept").locator(".summary")).to_have_text("a capture was triggered")
+        expect(card(page, "row of 16").locator(".when")).to_contain_text("step 3")
+        page.click("#pause")
+    expect(page.locator("#alarm.neutral")).to_contain_text("The run has ended")
+
+    with simulation((4, 16), 5, []):
+        expect(page.locator("#refused")).to_contain_text("out of bounds")
+        assert live.client.status().jobs[0].reason in page.locator("#refused").text_content()
+        expect(page.locator("#alarm.warning")).to_contain_text("edge is refused")
+        expect(rows("alerts")).to_have_count(2)
+
+    with simulation((8, 12), 5, [0.0, 0.1, 0.2, 0.3, 4.0, 0.5]):
+        for server in ("that saw both runs", "that started in the second"):
+            expect(page.locator("#panels .analysis")).to_have_text(["hot", "kept", "row of 12"])
+            expect(card(page, "hot").locator(".when")).to_contain_text("step 10")
+            expect(rows("alerts").locator("td:nth-child(2)")).to_have_text(["9", "3"])
+            expect(rows("captures").first.locator("td")).to_have_text(
+                ["edge / kept", "9", f"7{DASH}10", "3.07 kB"]
+            )
+            expect(page.locator("#panels .problem")).to_have_text([""] * 3)
+            true = [
+                (each.Index, each.time, each.peak)
+                for each in job.results("hot").to_pandas(wait=False).itertuples()
+            ]
+            assert [tuple(row) for row in saved_table(series)[1]] == true and len(true) == 11
+            for axis, share in ("#by-time", 2.5 / 10), ("#by-step", 5 / 10):
+                page.click(axis)
+                eventually(lambda share=share: abs(restart_mark() - share) < 0.02)
+            if server == "that saw both runs":
+                late = Command("dashboard", live.cluster.address, "--port", 0)
+                page.goto(link(live.stack.enter_context(late).line("http://"), live.cluster.token))
+
+
 def test_metrics_need_the_token_match_the_status_and_spare_the_scheduler(live):
     for path in ("metrics", "state", "sheet?panel=stalls"):
         with pytest.raises(HTTPError, match="401"):
@@ -245,6 +337,8 @@ def test_metrics_need_the_token_match_the_status_and_spare_the_scheduler(live):
         eventually(lambda: scrape(live).get(("tailrace_analysis_next_step", "half", MARKUP)) == last + 1)
         eventually(lambda: scrape(live).get(("tailrace_alert_fired", "hot", MARKUP)) == 1)
         eventually(lambda: scrape(live).get(("tailrace_result_value", "top", MARKUP, "")) == 1.5)
+        key = json.loads(get(f"{live.url}state", live.cluster.token))["panels"][0]["key"]
+        eventually(lambda: "Image" in get(f"{live.url}sheet?panel={key}", live.cluster.token))
         status, samples = live.client.status(), scrape(live)
         assert samples["tailrace_run_accepted_total", status.run.id] == status.run.accepted == 1
         assert samples["tailrace_job_contract_ratio", MARKUP] == status.jobs[0].contract_share == 0.5

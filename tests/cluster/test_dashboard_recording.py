@@ -1,6 +1,8 @@
 """`tailrace dashboard DIR`, on recordings of made-up jobs."""
 
+import re
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 from playwright.sync_api import expect
@@ -67,7 +69,13 @@ def test_the_page_shows_a_growing_campaign_in_physical_coordinates(tmp_path):
     first[[1, 5], 1, 2] = 3
     record(tmp_path, "first", first, 0)
     with Command("dashboard", tmp_path, "--port", 0) as dashboard, open_page() as page:
+        token_file = Path(re.search(r"the file (\S+)\.", dashboard.line("the file"))[1])
+        token = token_file.read_text()
+        assert token_file.stat().st_mode & 0o077 == 0
+        assert token.strip() not in "".join(dashboard.out + dashboard.err)
         page.goto(dashboard.line("http://"))
+        page.fill("#token", token)
+        page.click("#login button")
         expect(page.locator("#alarm.neutral")).to_contain_text("Recorded results")
         expect(page.locator("#alerts tbody tr")).to_have_count(2)
 
@@ -85,6 +93,8 @@ def test_the_page_shows_a_growing_campaign_in_physical_coordinates(tmp_path):
         expect(picture.locator(".title")).to_have_text("in V◯ hot")
         expect(page.locator("#alerts tbody td").last).to_have_text("r = 1, z = 1")
         expect(hover(picture, 0.1, 0.6)).to_have_text("r = 1 m, z = 1 m\n3")
+        dashboard.process.terminate()
+        assert dashboard.wait() == 0 and not token_file.exists()
 
 
 def test_a_directory_that_is_no_recording_is_refused(tmp_path):

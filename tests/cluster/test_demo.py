@@ -27,10 +27,13 @@ def test_the_demo_analyses_a_real_run_and_leaves_nothing_behind():
             picture = next(result for result in job.results("density") if result.status == "ok")
             alert = next(job.results("blobs", start=picture.step)).value
             spectrum = next(job.results("spectrum", start=picture.step)).value
+            captures = client.job("safety").results("impacts")
+            captured = next(result.value for result in captures if result.value)
         assert demo.wait() == 0
         assert demo.family() == []
         expect(page.locator("#alarm.neutral")).to_contain_text("server has stopped")
         page_jobs = [row.split("\t")[:2] for row in page.locator("#jobs tbody tr").all_inner_texts()]
+        expect(page.locator("#captures tbody tr").last).to_contain_text(f"safety / impacts{captured.step}")
     fields = solve(1, solver.ripples(), picture.step)
     assert page_jobs == [["safety", "1"], ["edge", "0"]]
     expected, power = fields["density"], abs(np.fft.rfft(fields["phi"][analyses.EDGE :])) ** 2

@@ -10,10 +10,12 @@ from prometheus_client import generate_latest
 from tailrace import Result
 from tailrace.analyses.values import Alert
 from tailrace.dashboard import board, plots
+from tailrace.dashboard.alerts import MOST_STRETCHES
 from tailrace.dashboard.metrics import SnapshotCollector
 from tailrace.dashboard.sheets import Viewpoint
 from tailrace.dashboard.snapshots import STRIP_STEPS
 from tailrace.protocol.jobs import Steps
+from tailrace.protocol.placement import PEEK_PRIORITY
 from tailrace.protocol.status import AnalysisStatus, JobStatus, RunStatus, Silence, Status
 
 
@@ -171,9 +173,39 @@ def test_a_stretch_shows_its_peak_and_every_fired_step_is_shaded(sign):
     assert (room.metric("alert_fired"), room.metric("alert_fired_steps_total")) == (1, 150)
 
 
+def test_the_stretches_of_an_alert_are_bounded():
+    room = Room()
+    for step in range(4 * MOST_STRETCHES):
+        room.publish(step, alert(11 * (step % 2)))
+    assert len(room.panel.alerts.stretches) == MOST_STRETCHES
+    assert [(each.first_step, each.open) for each in room.snapshot.alerts[:2]] == [
+        (step, True),
+        (step - 2, False),
+    ]
+
+
+def test_a_peek_is_not_shown():
+    room = Room()
+    room.news = {"jobs": [room.job, replace(room.job, name="peek", id=1, priority=PEEK_PRIORITY)]}
+    assert room.wait(1) == {} and len(room.snapshot.jobs) == 1
+
+
+def test_a_restart_whose_first_results_were_missed_keeps_the_steps_in_order():
+    room = Room(published=6)
+    for step in range(6):
+        room.publish(step, alert(1))
+    room.run = replace(room.run, id="second", step=2, first_step=2)
+    room.job = replace(room.job, run="second", first_step=2, analyses=[AnalysisStatus("hot", Steps(), 2)])
+    room.wait(1)
+    room.panel.miss("second", range(2, 4))
+    room.publish(4, alert(1))
+    assert (room.sheet().restarts, room.sheet().plots[0].x.values.tolist()) == ([2], [0, 1, 2, 4])
+    assert room.states == ("running", "No alert is firing")
+
+
 def test_a_late_start_claims_only_what_it_has_read():
     room = Room(published=400)
-    room.panel.miss(range(387))
+    room.panel.miss("run", range(387))
     for step in range(387, 400):
         assert room.states == ("unknown", "Alerts unknown")
         room.publish(step, alert(11))
@@ -197,7 +229,7 @@ def test_an_alert_that_ends_keeps_its_history_and_is_neither_red_nor_green(
     room = Room()
     room.put(alert(11))
     room.run, room.job = replace(room.run, state=run_state), replace(room.job, state=job_state)
-    room.panel.ended = job_state != "running"
+    room.panel.finished_run = None if job_state == "running" else "run"
     room.wait(100)
     assert (room.snapshot.banner.state, room.snapshot.banner.tone) == (banner, tone)
     assert room.snapshot.banner.detail.endswith("at step 0 while firing")
@@ -227,9 +259,9 @@ def test_a_restart_hides_the_steps_that_it_goes_back_over():
     for peak in 1, 11, 12, 15, 1, 11:
         room.put(alert(peak))
     room.run = replace(room.run, id="second", step=3, first_step=3)
-    room.job = replace(room.job, run="second")
+    room.job = replace(room.job, run="second", first_step=3)
     room.put(publish=False)
-    assert room.snapshot.banner.detail.endswith("(as of step 5; it is warming up again)")
+    assert room.snapshot.banner.detail.endswith("(as of step 5; it has had no result in this run)")
     room.publish(3, alert(2))
     sheet, (stretch,) = room.sheet(), room.snapshot.alerts
     assert (sheet.restarts, sheet.step, sheet.plots[0].lines[0].values.tolist()) == ([3], 3, [1, 11, 12, 2])

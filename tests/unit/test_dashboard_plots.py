@@ -10,7 +10,6 @@ from tailrace.dashboard.axes import Legend
 from tailrace.dashboard.history import Frame, Reel, Series, Span
 from tailrace.dashboard.panel import Panel
 from tailrace.dashboard.sheets import Viewpoint, compose
-from tailrace.protocol.jobs import Steps
 from tailrace.protocol.labels import Labels
 
 
@@ -96,7 +95,7 @@ def test_a_thinned_reel_keeps_the_latest_the_favoured_and_an_even_spread():
 
 
 def past(value, legend, name="hot"):
-    panel = Panel("key", "job", name, Steps())
+    panel = Panel("key", "job", name)
     panel.legend = legend
     panel.record(Result(0, 0.0, "ok", value), plots.draw(value, legend))
     return panel

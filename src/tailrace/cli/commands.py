@@ -316,8 +316,8 @@ def dashboard(address: str, host: str | None, interface: str | None, port: int, 
     from tailrace.cli.dashboard import of_cluster, of_recording
 
     if (directory := Path(address).expanduser()).is_dir():
-        with of_recording(directory, host, port) as link:
-            _stay_up(link, "The page needs the token in its link, or else the one in TAILRACE_TOKEN.")
+        with of_recording(directory, host, port) as (link, token_file):
+            _stay_up(link, f"The page needs the token in its link, or the one in the file {token_file}.")
         return
     with _connect(address, timeout) as client, of_cluster(client, address, host, port) as link:
         _stay_up(link, "The page needs the token in its link, or the one in the contact file.")

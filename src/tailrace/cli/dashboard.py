@@ -7,10 +7,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from importlib.util import find_spec
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 
 from tailrace.client import Client
 from tailrace.dashboard.monitor import Monitor
-from tailrace.dashboard.server import link, serving
+from tailrace.dashboard.server import link, serving, viewing_token
 from tailrace.net import contact
 
 
@@ -23,16 +24,20 @@ def of_cluster(client: Client, address: str, host: str, port: int) -> Iterator[s
 
 
 @contextmanager
-def of_recording(directory: Path, host: str, port: int) -> Iterator[str]:
-    """A recording has no token of its own. Unless the user gives one, only the link can tell the new one."""
+def of_recording(directory: Path, host: str, port: int) -> Iterator[tuple[str, Path]]:
+    """Serves the page. Yields the link to print, and a private file with the token, as a contact file has."""
     if not (find_spec("xarray") and find_spec("zarr")):
         raise ValueError("showing a recording needs xarray and zarr: install tailrace[tables]")
     from tailrace.dashboard.recorded import Recording
 
-    given = os.environ.get(contact.TOKEN_VARIABLE)
-    token = given or secrets.token_hex()
-    with Recording(directory) as recording, serving(recording, token, host, port) as url:
-        yield _printable(url, token) if given else link(url, token)
+    token = os.environ.get(contact.TOKEN_VARIABLE) or secrets.token_hex()
+    with (
+        Recording(directory) as recording,
+        serving(recording, token, host, port) as url,
+        NamedTemporaryFile("w", prefix="tailrace-", suffix=".token") as file,
+    ):
+        print(viewing_token(token), file=file, flush=True)
+        yield _printable(url, token), Path(file.name)
 
 
 def _printable(url: str, token: str) -> str:

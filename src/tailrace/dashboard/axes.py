@@ -32,6 +32,8 @@ class Legend(NamedTuple):
     """As in `AnalysisSpec`."""
     grids: frozenset[tuple[int, ...]] = frozenset()
     """The shapes of the simulation's arrays that the analysis reads."""
+    captures: bool = False
+    """Its value is a capture, or None."""
 
     def title(self, member: str) -> str:
         """The member's name with the unit of its values."""

@@ -21,6 +21,7 @@ from tailrace.dashboard.snapshots import (
     Strip,
     latest_stretches,
 )
+from tailrace.protocol.placement import PEEK_PRIORITY
 from tailrace.protocol.status import JobStatus, Status
 
 DEPARTED_WORKERS = 8
@@ -71,8 +72,6 @@ class Board:
                 self._stalls.append(run.step - 1, None, run.stall_s * 1000)
         elif run:
             self._pace = RunPace(run, now, watched_from_start=earlier is not None)
-            for panel in self._panels():
-                panel.expect_run(run.id, run.first_step)
             self._departed, self._stalls = [], Series()
             self._strips = defaultdict(Strip, {run.id: self._strips[run.id]})
         return self._update_jobs(status)
@@ -118,7 +117,7 @@ class Board:
             up=bool(status) and workers_answer and scheduler_answers,
             cluster=cluster,
             run=run,
-            banner=conditions.banner(watches, cluster, status.run if status else None),
+            banner=conditions.banner(watches, [job.status for job in current.values()], cluster, put),
             status=status,
             counts=StepCounts(put.step, put.accepted, put.skipped) if put else StepCounts(),
             last_step_age_s=pace.age_s(now) if pace else None,
@@ -139,11 +138,12 @@ class Board:
         return compose(panels[key], view, [panel for panel in panels.values() if panel.alerts])
 
     def _update_jobs(self, status: Status) -> dict[int, list[Panel]]:
-        """A job that has stopped stays on the board until the next run begins."""
+        """A job that has stopped stays on the board until the next run begins. A peek is no job to watch."""
         listed = {
             job.id: job
             for job in status.jobs
-            if job.state not in ("finished", "cancelled") or not status.run or job.run == status.run.id
+            if job.priority != PEEK_PRIORITY
+            and (job.state not in ("finished", "cancelled") or not status.run or job.run == status.run.id)
         }
         for gone in self._jobs.keys() - listed.keys():
             for panel in self._jobs.pop(gone).panels:
@@ -152,12 +152,24 @@ class Board:
         for job in listed.values():
             shown = self._jobs.setdefault(job.id, _Job(job, []))
             shown.status = job
-            if job.first_step is not None and job.analyses and not shown.panels:
-                fresh[job.id] = shown.panels = [
-                    Panel(str(self._tick()), job.name, analysis.name, analysis.steps, analysis.committed)
-                    for analysis in job.analyses
-                ]
+            if job.first_step is not None and job.analyses and (added := self._update_panels(shown)):
+                fresh[job.id] = added
         return fresh
+
+    def _update_panels(self, job: _Job) -> list[Panel]:
+        """Returns the new panels. A recipe may give other analyses for each run."""
+        status, earlier = job.status, {panel.analysis: panel for panel in job.panels}
+        job.panels, added = [], []
+        for analysis in status.analyses:
+            if (panel := earlier.pop(analysis.name, None)) is None:
+                panel = Panel(str(self._tick()), status.name, analysis.name)
+                added.append(panel)
+            if panel.latest_run != status.run:
+                panel.expect_run(status.run, analysis.steps, analysis.committed)
+            job.panels.append(panel)
+        for panel in earlier.values():
+            panel.dropped = True
+        return added
 
     def _make_room(self, grown: Panel) -> None:
         """The largest reel gives way, and keeps the steps that the alerts' table leads to."""
@@ -216,4 +228,5 @@ def _panel_view(panel: Panel, condition: Condition) -> PanelView:
         fired=bool(panel.alerts and panel.alerts.firing),
         summary=latest.drawing.summary if latest else "",
         numbers=latest.drawing.numbers if latest else {},
+        captures=panel.captures if panel.legend.captures else None,
     )

@@ -81,6 +81,10 @@ def of_analysis(
 ) -> Condition:
     """`waited_s` is the time since the put of the step whose result is due."""
     firing = panel.alerts and panel.alerts.firing
+    if job.state == "refused":
+        return Condition("refused", "warning", "its job is refused for this run")
+    if job.state == "starting":
+        return Condition("starting", "warning", "its job is starting")
     has_seen_all = run.state in ("ended", "aborted") and not waited_s
     if panel.ended or has_seen_all or job.state == "cancelled":
         state = "cancelled" if job.state == "cancelled" else "ended"
@@ -105,7 +109,9 @@ def of_analysis(
     return Condition("quiet" if panel.alerts else "live", "good")
 
 
-def banner(watches: list[WatchedAlert], cluster: Condition, run: RunStatus | None) -> Condition:
+def banner(
+    watches: list[WatchedAlert], jobs: list[JobStatus], cluster: Condition, run: RunStatus | None
+) -> Condition:
     """The one line that sums up all alerts."""
 
     def listed(keep: Callable[[Panel, Condition], object]) -> list[str]:
@@ -120,7 +126,9 @@ def banner(watches: list[WatchedAlert], cluster: Condition, run: RunStatus | Non
     over = run is not None and run.state != "running"
     if cluster.tone == "bad" and not over:
         return Condition("Alerts unknown", "warning", cluster.detail)
-    if blind := listed(lambda _, condition: condition.tone == "warning"):
+    # A refused job may have alerts, even if none of its analyses has ever been seen.
+    refused = [f"{job.name} is refused: {job.reason}" for job in jobs if job.state == "refused"]
+    if blind := refused + listed(lambda _, each: each.tone == "warning" and each.state != "refused"):
         return Condition("Alerts unknown", "warning", " · ".join(blind))
     stopped = " · ".join(listed(lambda panel, condition: panel.alerts and condition.tone == "neutral"))
     if run and run.state == "aborted":
@@ -162,6 +170,8 @@ def _impairment(
         return Condition(
             "with gaps", "warning", f"it missed {missed} of {counted(len(recent), 'recent step')}"
         )
+    if panel.awaits_run:
+        return Condition("restarting", "warning", "it has had no result in this run")
     if panel.interrupted:
         return Condition("warming up", "warning", "it is warming up again")
     return None

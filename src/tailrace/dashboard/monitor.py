@@ -4,25 +4,18 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Callable
 from typing import Self
 
-from tailrace.client import Client, Job
-from tailrace.dashboard import plots
-from tailrace.dashboard.axes import Legend
+from tailrace.client import Client
 from tailrace.dashboard.board import Board
 from tailrace.dashboard.panel import Panel
+from tailrace.dashboard.readers import POLL_S, RETRY_S, TROUBLE, PanelReader, start
 from tailrace.dashboard.sheets import Sheet, Viewpoint
 from tailrace.dashboard.snapshots import BoardSnapshot
-from tailrace.errors import ClusterError, ResultsMissed
-from tailrace.protocol.jobs import AnalysisSpec
-from tailrace.protocol.status import ArrayStatus
 
-POLL_S = 0.25
 PROBES_PER_S = 256
 """A status asks every worker, so a large cluster is polled less often."""
 SCHEDULER_POLL_S = 2.0
-TROUBLE = (ClusterError, OSError, LookupError, ValueError)
 
 log = logging.getLogger("tailrace")
 
@@ -37,8 +30,8 @@ class Monitor:
         self._closed = threading.Event()
 
     def __enter__(self) -> Self:
-        _start(self._poll_workers)
-        _start(self._poll_scheduler)
+        start(self._poll_workers)
+        start(self._poll_scheduler)
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -85,52 +78,17 @@ class Monitor:
         with self._lock:
             fresh = self._board.update(status, time.monotonic())
         for job_id, panels in fresh.items():
-            _start(self._attach, job_id, panels, status.run.arrays if status.run else [])
+            start(self._attach, job_id, panels)
 
-    def _attach(self, job_id: int, panels: list[Panel], arrays: list[ArrayStatus]) -> None:
+    def _attach(self, job_id: int, panels: list[Panel]) -> None:
         """Finding a job takes the scheduler, whose absence must not hold up the status."""
-        while self._wanted(panels[0]):
+        while not (self._closed.is_set() or all(panel.dropped for panel in panels)):
             try:
                 job = {job.id: job for job in self._client.jobs()}[job_id]
-                for panel, spec in zip(panels, job.spec.by_name().values(), strict=True):
-                    panel.legend = _legend(spec, arrays)
             except TROUBLE as error:
-                log.debug("Cannot open job %r: %s", panels[0].job, error)
-                self._closed.wait(1)
+                log.debug("Cannot find job %r: %s", panels[0].job, error)
+                self._closed.wait(RETRY_S)
             else:
                 for panel in panels:
-                    _start(self._follow, job, panel)
+                    start(PanelReader(job, panel, self._board, self._lock, self._closed).follow)
                 return
-
-    def _follow(self, job: Job, panel: Panel) -> None:
-        results = job.results(panel.analysis, timeout=1)
-        while self._wanted(panel):
-            try:
-                result = next(results)
-                drawing = plots.draw(result.value, panel.legend) if result.status == "ok" else None
-                with self._lock:
-                    self._board.record(panel, result, drawing, time.monotonic())
-            except StopIteration:
-                panel.ended = True
-                return
-            except TimeoutError:
-                continue
-            except ResultsMissed as missed:
-                with self._lock:
-                    panel.miss(missed.steps)
-            except Exception as error:  # Unpickling runs the analyst's code, which can raise anything.
-                with self._lock:
-                    panel.complain(f"Cannot read a result: {type(error).__name__}: {error}")
-                self._closed.wait(POLL_S)
-
-    def _wanted(self, panel: Panel) -> bool:
-        return not (self._closed.is_set() or panel.dropped)
-
-
-def _legend(spec: AnalysisSpec, arrays: list[ArrayStatus]) -> Legend:
-    read = {each.array for reads in spec.reads.values() for each in reads}
-    return Legend(spec.labels, spec.origin, frozenset(array.shape for array in arrays if array.name in read))
-
-
-def _start(work: Callable[..., None], *arguments: object) -> None:
-    threading.Thread(target=work, args=arguments, name="tailrace-monitor", daemon=True).start()

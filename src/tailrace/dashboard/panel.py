@@ -3,6 +3,8 @@
 import math
 from collections import deque
 
+from msgspec import Struct
+
 from tailrace.analyses.values import Alert
 from tailrace.client import Result
 from tailrace.dashboard import plots
@@ -16,17 +18,29 @@ REASON_CHARACTERS = 1000
 MOST_RESTARTS = 1000
 
 
+class HeldCapture(Struct, frozen=True):
+    """A capture that the cluster holds. Its steps and its size include those that are still to come."""
+
+    run: str
+    step: int
+    """The step that triggered it."""
+    first_step: int
+    last_step: int
+    size_bytes: int
+
+
 class Panel:
-    def __init__(self, key: str, job: str, analysis: str, steps: Steps, backlog_end: int = 0) -> None:
-        """The results before `backlog_end` were published before the dashboard came."""
+    def __init__(self, key: str, job: str, analysis: str) -> None:
         self.key, self.job, self.analysis = key, job, analysis
-        self._steps, self._backlog_end = steps, backlog_end
+        self.latest_run = ""
+        """The latest run that the status has named for its job."""
+        self.finished_run: str | None = None
+        """The results of this run, and of all before it, have been read."""
+        self._steps, self._backlog_end = Steps(), 0
         self.legend = Legend()
         self.version = 0
         self.dropped = False
         """The board no longer shows it, so its reader should stop."""
-        self.ended = False
-        """Its last result has been read."""
         self.step: int | None = None
         self.statuses: deque[ResultStatus] = deque(maxlen=RECENT_RESULTS)
         self.delay_s = 0.0
@@ -34,7 +48,7 @@ class Panel:
         self.failing = False
         """No value has come since `problem`."""
         self.interrupted = False
-        """No value has come since a step was missed or a run began, as while a window fills again."""
+        """No value has come since a step was missed or the run changed, as while a window fills again."""
         self.problem = ""
         """The latest failure, which stays after the analysis has recovered."""
         self.known_from = 0
@@ -44,24 +58,32 @@ class Panel:
         self.alerts: AlertLog | None = None
         """None unless a value has shown that the analysis is an alert."""
         self.series: dict[str, Series] = {}
+        self.captures: list[HeldCapture] = []
         self._after_gap = False
         self._run: str | None = None
-        self._resumes_at: int | None = None
-        """The first step of a new run from which no result has come yet."""
+        """The run that `step` belongs to."""
+
+    @property
+    def ended(self) -> bool:
+        """Its last result has been read. A recipe's analysis goes on if another run comes."""
+        return self.finished_run == self.latest_run
+
+    @property
+    def awaits_run(self) -> bool:
+        """All that it has read is of earlier runs, which say nothing of the latest."""
+        return self._run not in (None, self.latest_run)
 
     @property
     def latest(self) -> Frame | None:
         return self.reel.frames[-1] if self.reel.frames else None
 
-    def expect_run(self, run: str, first_step: int) -> None:
-        """A new run has begun. What the analysis found in the last one says nothing of it."""
-        if self._run not in (None, run):
-            self._resumes_at, self.interrupted = first_step, True
+    def expect_run(self, run: str, steps: Steps, backlog_end: int) -> None:
+        """The run's results before `backlog_end` were published before the dashboard learned of it."""
+        self.latest_run, self._steps, self._backlog_end = run, steps, backlog_end
 
     def next_step(self, first_step: int) -> int | None:
-        """The step whose result is due next, in a job that began at `first_step`."""
-        start = first_step if self.step is None else self.step + 1
-        due = self._steps.between(start if self._resumes_at is None else self._resumes_at)
+        """The step whose result is due next, if the job began at `first_step` in its latest run."""
+        due = self._steps.between(first_step if self.step is None or self.awaits_run else self.step + 1)
         return due[0] if due and not self.ended else None
 
     def is_catching_up(self, first_step: int) -> bool:
@@ -70,9 +92,8 @@ class Panel:
 
     def record(self, result: Result, drawing: plots.Drawing | None) -> None:
         """`drawing` is that of the result's value, if it has one."""
-        if self._run not in (None, result.run):
-            self._restart(result.step)
-        self.step, self._run = result.step, result.run
+        self._enter(result.run, result.step)
+        self.step = result.step
         self.statuses.append(result.status)
         if result.status in ("failed", "lost"):
             self.complain(f"Step {result.step} {result.status}: {result.reason}")
@@ -91,13 +112,19 @@ class Panel:
         self._plot_numbers(result.step, result.time, drawing.numbers, fired is not None)
         self.reel.append(Frame(result.step, result.time, drawing, fired))
 
-    def miss(self, steps: range) -> None:
+    def miss(self, run: str, steps: range) -> None:
         """Takes note of results that the cluster no longer retains."""
+        self._enter(run, steps[0])
         self.step, self.known_from, self._after_gap = steps[-1], steps[-1] + 1, True
         self._plot_numbers(steps[0], None, {})
 
     def complain(self, problem: str) -> None:
         self.problem, self.failing = problem[:REASON_CHARACTERS], True
+
+    def _enter(self, run: str, step: int) -> None:
+        if self._run not in (None, run):
+            self._restart(step)
+        self._run = run
 
     def _restart(self, step: int) -> None:
         """A new run has gone back to this step, so earlier runs' results from there on no longer count."""
@@ -106,7 +133,7 @@ class Panel:
         self.restarts.append(step)
         self.known_from = min(self.known_from, step)
         self.statuses.clear()
-        self._resumes_at, self.interrupted = None, True
+        self.interrupted = True
         self.reel.forget_from(step)
         for series in self.series.values():
             series.forget_from(step)

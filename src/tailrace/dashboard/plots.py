@@ -108,6 +108,11 @@ class Drawing(NamedTuple):
 
 @np.errstate(all="ignore")
 def draw(value: object, legend: Legend = NO_LEGEND) -> Drawing:
+    if legend.captures:
+        began = value is not None
+        return Drawing(
+            "a capture was triggered" if began else "no new capture", {"triggered": float(began)}, []
+        )
     if isinstance(value, Alert):
         return Drawing(summary(value), {"peak": float(value.peak)}, [])
     if isinstance(value, PCA):

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from tailrace.dashboard.alerts import AlertLog, FiringStretch
 from tailrace.dashboard.conditions import Condition
+from tailrace.dashboard.panel import HeldCapture
 from tailrace.protocol.status import JobStatus, Status
 
 STRIP_STEPS = 200
@@ -33,6 +34,8 @@ class PanelView(Struct, frozen=True):
     """Of the latest value, as are the next two."""
     fired: bool = False
     numbers: dict[str, float] = {}
+    captures: list[HeldCapture] | None = None
+    """None unless the analysis captures."""
 
 
 class JobView(Struct, frozen=True):

@@ -33,7 +33,9 @@ def submit(client: tailrace.Client) -> tailrace.Job:
         "modes": tailrace.incremental_pca(edge, n_components=6, feature_axes="y"),
     }
     job = client.submit(analyses, name="edge")
-    client.submit({"wall": tailrace.alert(density[:, WALL:], above=WALL_DENSITY)}, name="safety", priority=1)
+    wall = tailrace.alert(density[:, WALL:], above=WALL_DENSITY)
+    impacts = tailrace.capture(density[:, WALL:], when=wall["fired"], before=4, after=4)
+    client.submit({"wall": wall, "impacts": impacts}, name="safety", priority=1)
     return job
 
 

@@ -3,7 +3,7 @@
 import { ask, hasToken, rememberToken, TokenRefused } from "./api.js";
 import { showPanels } from "./cards.js";
 import { byId, write } from "./dom.js";
-import { showAlerts, showFlow, showJobs, showStates, showWorkers } from "./overview.js";
+import { showAlerts, showCaptures, showFlow, showJobs, showStates, showWorkers } from "./overview.js";
 import { Figure } from "./plots.js";
 import { showToolbar } from "./view.js";
 
@@ -23,7 +23,7 @@ function show(snapshot) {
   byId("room").hidden = false;
   document.body.classList.toggle("stale", !snapshot.up && !snapshot.recorded);
   document.body.classList.toggle("recorded", snapshot.recorded);
-  for (const part of [showStates, showFlow, showAlerts, showJobs, showWorkers]) part(snapshot);
+  for (const part of [showStates, showFlow, showAlerts, showCaptures, showJobs, showWorkers]) part(snapshot);
   showToolbar(snapshot.held);
   showPanels(snapshot.panels);
   if (!snapshot.recorded) stalls.refresh([snapshot.status?.run?.id, snapshot.status?.run?.step]);

@@ -13,6 +13,7 @@ const TONES = {
   silent: "warning",
   unreachable: "bad",
   gone: "bad",
+  refused: "bad",
 };
 const VERDICTS = { partly: "skipped for some jobs" };
 
@@ -20,6 +21,8 @@ const stateCell = (state, seconds) => ({
   text: seconds ? `${state} ${Math.round(seconds)} s` : state,
   className: `state ${TONES[state] ?? "neutral"}`,
 });
+
+const stepRange = (first, last) => (`${first}` === `${last}` ? `${first}` : `${first}–${last}`);
 
 export function showStates({ banner, cluster, run }) {
   showCondition(byId("alarm-state"), byId("alarm-detail"), banner);
@@ -50,14 +53,16 @@ export function showFlow({ status, counts, verdicts, skip_reason }) {
 export function showAlerts({ alerts, panels }) {
   const isFiring = (alert) =>
     alert.open && panels.some((panel) => named(panel) === named(alert) && panel.condition.state === "firing");
-  const rows = alerts.map((alert) => {
-    const [first, last] = [`${alert.maybe_earlier ? "≤" : ""}${alert.first_step}`, String(alert.latest.step)];
-    return {
-      className: `${isFiring(alert) ? "firing" : ""} ${alert.worst.step === view.step ? "chosen" : ""}`,
-      cells: [named(alert), first === last ? first : `${first}–${last}`, alert.worst.peak, alert.worst.place],
-      onclick: () => goTo(alert.worst.step),
-    };
-  });
+  const rows = alerts.map((alert) => ({
+    className: `leads ${isFiring(alert) ? "firing" : ""} ${alert.worst.step === view.step ? "chosen" : ""}`,
+    cells: [
+      named(alert),
+      stepRange(`${alert.maybe_earlier ? "≤" : ""}${alert.first_step}`, alert.latest.step),
+      alert.worst.peak,
+      alert.worst.place,
+    ],
+    onclick: () => goTo(alert.worst.step),
+  }));
   fillTable(byId("alerts"), rows);
   const watched = panels.filter((panel) => panel.fired_steps !== null);
   const fired = watched.reduce((sum, panel) => sum + panel.fired_steps, 0);
@@ -72,6 +77,27 @@ export function showAlerts({ alerts, panels }) {
   write(byId("alerts-note"), `${gap} ${rows.length ? "" : none}`.trim());
 }
 
+export function showCaptures({ panels, status }) {
+  const capturing = panels.filter((panel) => panel.captures);
+  const held = capturing.flatMap((panel) => panel.captures.map((capture) => ({ panel, ...capture })));
+  const isEarlier = (capture) => capture.run !== status.run?.id;
+  held.sort((a, b) => isEarlier(a) - isEarlier(b) || b.step - a.step);
+  // A later run may have gone over the steps of an earlier one, so only this run's captures lead to a step.
+  const rows = held.map((capture) => ({
+    className: isEarlier(capture) ? "neutral" : `leads ${capture.step === view.step ? "chosen" : ""}`,
+    cells: [
+      named(capture.panel),
+      `${capture.step}${isEarlier(capture) ? " (earlier run)" : ""}`,
+      stepRange(capture.first_step, capture.last_step),
+      size(capture.size_bytes),
+    ],
+    onclick: isEarlier(capture) ? null : () => goTo(capture.step),
+  }));
+  byId("captures-card").hidden = !capturing.length;
+  fillTable(byId("captures"), rows);
+  write(byId("captures-total"), `${rows.length || "none"} held on the workers`);
+}
+
 export function showJobs({ jobs, status }) {
   const rows = jobs.map(({ status: job, share, delay_s }) => ({
     cells: [
@@ -79,13 +105,20 @@ export function showJobs({ jobs, status }) {
       String(job.priority),
       share === null ? "" : { text: percent(share), share, className: share < 1 ? "warning" : "" },
       delay_s === null ? job.state : `${number(Math.round(delay_s * 10) / 10, 3)} s`,
-      { text: `${size(job.contract_bytes)} · ${percent(job.contract_share)}`, share: job.contract_share },
+      job.analyses.length
+        ? { text: `${size(job.contract_bytes)} · ${percent(job.contract_share)}`, share: job.contract_share }
+        : "",
     ],
   }));
   fillTable(byId("jobs"), rows);
   const bottleneck = status?.bottleneck.replace(/^overload: /, "");
   write(byId("bottleneck"), bottleneck ? `Bottleneck: ${bottleneck}` : "");
-  write(byId("jobs-note"), rows.length ? "" : "No job has been submitted.");
+  const explain = (state, words) =>
+    jobs.flatMap(({ status: job }) => (job.state === state ? [words(job)] : [])).join("\n");
+  const refusals = explain("refused", (job) => `${job.name} is refused: ${job.reason}`);
+  const waits = explain("waiting", (job) => `${job.name} is waiting for a run.`);
+  write(byId("refused"), refusals);
+  write(byId("jobs-note"), rows.length ? waits : "No job has been submitted.");
 }
 
 // Every worker is one square. The table names the troubled ones, and then the fullest.

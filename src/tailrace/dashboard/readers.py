@@ -1,0 +1,114 @@
+"""Reads one analysis' results and captures from the cluster, run after run."""
+
+import logging
+import threading
+import time
+from collections.abc import Callable
+
+from tailrace.client import Job
+from tailrace.client.campaign import RecipeJob
+from tailrace.dashboard import plots
+from tailrace.dashboard.axes import Legend
+from tailrace.dashboard.board import Board
+from tailrace.dashboard.panel import HeldCapture, Panel
+from tailrace.errors import CaptureLost, ClusterError, ResultsMissed
+
+POLL_S = 0.25
+RETRY_S = 1.0
+CAPTURES_POLL_S = 2.0
+TROUBLE = (ClusterError, OSError, LookupError, ValueError)
+
+log = logging.getLogger("tailrace")
+
+
+class PanelReader:
+    """Fills one panel. `lock` guards the board and its panels, and `closed` stops the reader."""
+
+    def __init__(
+        self, job: Job, panel: Panel, board: Board, lock: threading.Lock, closed: threading.Event
+    ) -> None:
+        self._job, self._panel = job, panel
+        self._board, self._lock, self._closed = board, lock, closed
+        self._runs: list[Job] = []
+        """The job of each retained run that has this analysis, oldest first."""
+        self._lists_captures = False
+
+    def follow(self) -> None:
+        """Between runs it waits for the status to name a new one, and so asks the scheduler nothing."""
+        panel, read = self._panel, set[str]()
+        while self._is_wanted():
+            if panel.ended:
+                self._closed.wait(POLL_S)
+                continue
+            try:
+                latest = panel.latest_run
+                runs = self._job.runs() if isinstance(self._job, RecipeJob) else [self._job]
+                self._runs = [job for job in runs if panel.analysis in job.analyses]
+                read &= {job.run for job in runs}
+                for job in (each for each in self._runs if each.run not in read):
+                    self._read_run(job)
+                    read.add(job.run)
+                panel.finished_run = latest
+            except TROUBLE as error:
+                log.debug("Cannot open job %r: %s", panel.job, error)
+                self._closed.wait(RETRY_S)
+
+    def _read_run(self, job: Job) -> None:
+        panel = self._panel
+        panel.legend = self._legend(job)
+        if panel.legend.captures and not self._lists_captures:
+            self._lists_captures = True
+            start(self._poll_captures)
+        results = job.results(panel.analysis, timeout=1)
+        while self._is_wanted():
+            try:
+                result = next(results)
+                drawing = plots.draw(result.value, panel.legend) if result.status == "ok" else None
+                with self._lock:
+                    self._board.record(panel, result, drawing, time.monotonic())
+            except StopIteration:
+                return
+            except TimeoutError:
+                continue
+            except ResultsMissed as missed:
+                with self._lock:
+                    panel.miss(job.run, missed.steps)
+            except Exception as error:  # Unpickling runs the analyst's code, which can raise anything.
+                with self._lock:
+                    panel.complain(f"Cannot read a result: {type(error).__name__}: {error}")
+                if isinstance(error, ClusterError) and job.run != panel.latest_run:
+                    return  # An earlier run that cannot be read must not hide the present one.
+                self._closed.wait(POLL_S)
+
+    def _legend(self, job: Job) -> Legend:
+        spec, status = job.spec.by_name()[self._panel.analysis], self._board.status
+        read = {each.array for reads in spec.reads.values() for each in reads}
+        arrays = status.run.arrays if status and status.run else []
+        grids = frozenset(array.shape for array in arrays if array.name in read)
+        return Legend(spec.labels, spec.origin, grids, captures=spec.portions is not None)
+
+    def _poll_captures(self) -> None:
+        """No result says that a capture has grown, or has made room for another job, so it asks."""
+        while self._is_wanted():
+            try:
+                self._panel.captures = [held for job in self._runs for held in self._captures_of(job)]
+            except TROUBLE as error:
+                log.debug("Cannot list the captures of job %r: %s", self._panel.job, error)
+            self._closed.wait(CAPTURES_POLL_S)
+
+    def _captures_of(self, job: Job) -> list[HeldCapture]:
+        found = []
+        try:
+            for capture in job.captures().get(self._panel.analysis, []):
+                steps = capture.steps
+                found.append(HeldCapture(job.run, capture.step, steps[0], steps[-1], capture.nbytes))
+        except CaptureLost:
+            return []
+        return found
+
+    def _is_wanted(self) -> bool:
+        return not (self._closed.is_set() or self._panel.dropped)
+
+
+def start(work: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=work, args=arguments, name="tailrace-monitor", daemon=True).start()
