@@ -31,7 +31,7 @@ WATCHED_STEPS = 5
 FIRST_PAUSE_TICKS = 1200
 """Ranks whose tasks cost more than others' fill any worker's cores. After a move that only passes them on,
 no ranks move because of cores for this long, and for longer each time."""
-LEAST_CREDITS = 2
+LEAST_CREDITS = 3
 """A move may leave the others memory for only this many steps, if the cluster is skipping steps anyway."""
 
 
