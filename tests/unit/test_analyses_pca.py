@@ -172,6 +172,13 @@ def test_a_long_pod_stays_close_to_the_batch():
     assert 0 < value.error < value.dropped < 1e-5
 
 
+def test_threads_and_tiles_leave_the_result_as_it_is(monkeypatch):
+    monkeypatch.setattr(basis, "THREADED_FEATURES", 1000)
+    phi = field(20, (150, 101), modes=12).astype("f4")
+    sim = Simulation({"phi": phi}, (1,))
+    assert_batch(sim.values(incremental_pca(sim["phi"], 8))[-1], phi, None, 1e-5)
+
+
 def test_a_wave_that_starts_late_is_found():
     rng = np.random.default_rng(1)
     amplitudes = rng.normal(size=(1000, 200)) / np.arange(1, 201)

@@ -206,7 +206,7 @@ def test_projection_equals_numpy(rng, features, dtype, weighted):
     units, shares = rng.random(features, "f4"), np.array([0.7, 0.2, 0.1])
     weights = rng.random(features) if weighted else np.ones(features)
     out, stack = np.empty(6), (units, basis[0][None], basis[1][None], *fields, sample)
-    _native.project(stack, shares, weights[: features * weighted], out)
+    _native.project(stack, 0, features, shares, weights[: features * weighted], out)
     offset = sample - shares @ fields
     rows = np.vstack([np.array(basis) * units, np.array(fields) - sample, offset])
     np.testing.assert_allclose(out, rows @ (weights * offset), rtol=1e-10)
@@ -239,7 +239,7 @@ def test_the_native_module_refuses_what_it_would_misread():
         (np.zeros(4, "f4"), np.zeros((1, 4)), np.zeros((1, 5)), np.zeros(4)),
     ):
         with pytest.raises(ValueError, match="rows of one length"):
-            _native.project(arrays, np.zeros(0), np.zeros(0), np.empty(3))
+            _native.project(arrays, 0, 4, np.zeros(0), np.zeros(0), np.empty(3))
 
 
 @pytest.mark.parametrize("limit", [1, 5, 7, 40, 1000])

@@ -8,8 +8,9 @@ stored as two: its real part, then its imaginary part.
 Every array is indexed by the field's own features, so it can be cut into other chunks at any step.
 """
 
-from collections.abc import Iterator
-from itertools import islice
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice, pairwise, starmap
 from typing import Any, NamedTuple, SupportsIndex
 
 import numpy as np
@@ -18,8 +19,11 @@ from numpy.typing import NDArray
 from tailrace.analyses.sketch import Tally
 from tailrace.simd import _native
 
-TILE_FEATURES = 1024
-"""This many features of every row fit the L2 cache in float64. It is the most that `_native.encode` takes."""
+TILE_FEATURES = 4096
+"""Smaller tiles would suit the cache better, but threads would then spend their time waiting for the GIL."""
+THREADS = 3
+THREADED_FEATURES = 1 << 20
+"""A smaller chunk is worked on by one thread."""
 
 _Points = slice | NDArray[np.intp]
 """Some of a chunk's features, counted in C order."""
@@ -85,7 +89,7 @@ def present_rows(stack: Stack, tally: Tally, wanted: slice, points: NDArray[np.i
     """Some rows of the present basis, or the mean, which follows them, at some of the features."""
     rows, flat_points = _Rows(stack, tally, wanted), points.ravel()
     values = np.empty((rows.recipes.shape[1], points.size), tally.gram.dtype)
-    for tile in _tiles(points.size):
+    for tile in _tiles(range(points.size)):
         values[:, tile] = rows.present(tile if points.size == stack.mean.size else flat_points[tile])
     return values.reshape(len(values), *points.shape)
 
@@ -154,8 +158,17 @@ def _read_only(array: NDArray[Any]) -> NDArray[Any]:
     return view
 
 
-def _tiles(count: int) -> Iterator[slice]:
-    return (slice(start, start + TILE_FEATURES) for start in range(0, count, TILE_FEATURES))
+def _tiles(features: range) -> Iterator[slice]:
+    return (slice(start, min(start + TILE_FEATURES, features.stop)) for start in features[::TILE_FEATURES])
+
+
+def _sum_in_threads(work: Callable[[range], NDArray[Any]], features: int) -> NDArray[Any]:
+    """The shares depend on the chunk's size alone, so the sum is the same on any number of cores."""
+    if features < THREADED_FEATURES:
+        return work(range(features))
+    edges = [features * share // THREADS // 64 * 64 for share in range(THREADS)]
+    with ThreadPoolExecutor(THREADS) as threads:
+        return np.asarray(sum(threads.map(work, starmap(range, pairwise([*edges, features])))))
 
 
 def _aligned(*arrays: NDArray[Any]) -> tuple[NDArray[Any], ...]:
@@ -179,13 +192,18 @@ def _freeze(stack: Stack, rows: _Rows, tally: Tally, weights: NDArray[Any]) -> t
     # The share of their range that entries use is drawn at random. On a fixed scale, the small changes late
     # in a run would all be rounded away.
     fill = np.random.default_rng(tally.steps).uniform(0.75, 0.99)
-    rounding = np.zeros((len(leading) + len(spare),) * 2)
-    for tile in _tiles(rows.features):
-        present = rows.present(tile)
-        exact, mean[tile] = _real_rows(present[:-1]), present[-1]
-        factors = np.empty((2, *exact.shape), np.float32)
-        _native.encode((unit, leading, spare), tile.start, exact.shape[1], exact, fill, weights, factors)
-        rounding += factors[0] @ factors[1].T
+
+    def store(features: range) -> NDArray[Any]:
+        rounding = np.zeros((len(leading) + len(spare),) * 2)
+        for tile in _tiles(features):
+            present = rows.present(tile)
+            exact, mean[tile] = _real_rows(present[:-1]), present[-1]
+            factors = np.empty((2, *exact.shape), np.float32)
+            _native.encode((unit, leading, spare), tile.start, exact.shape[1], exact, fill, weights, factors)
+            rounding += factors[0] @ factors[1].T
+        return rounding
+
+    rounding = _sum_in_threads(store, rows.features)
     rounding = (rounding + rounding.T) / 2
     if rows.is_complex:
         rounding = (
@@ -199,7 +217,7 @@ def _freeze(stack: Stack, rows: _Rows, tally: Tally, weights: NDArray[Any]) -> t
 def _project(rows: _Rows, samples: NDArray[Any], weights: NDArray[Any]) -> NDArray[Any]:
     """The overlaps of the present basis, and then of the step's offsets, with those offsets."""
     overlaps = np.zeros((rows.height + len(samples), len(samples)), rows.recipes.dtype)
-    for tile in _tiles(rows.features):
+    for tile in _tiles(range(rows.features)):
         offsets = samples[:, tile].astype(overlaps.dtype)
         decoded = rows.decoded(tile, origin=offsets[0])
         offsets[1:] -= offsets[0]
@@ -215,6 +233,15 @@ def _project(rows: _Rows, samples: NDArray[Any], weights: NDArray[Any]) -> NDArr
 def _project_natively(rows: _Rows, samples: NDArray[Any], weights: NDArray[Any]) -> NDArray[Any]:
     """`_project` for one real sample and one age. It reads each stored row once, and writes nothing."""
     (recipe,) = rows.recipes
-    shares, overlaps = recipe[-1, -len(rows.fields) :].copy(), np.empty(recipe.shape[1] + 1)
-    _native.project((*rows.basis, *rows.fields, *_aligned(samples[0])), shares, weights, overlaps)
+    shares, arrays = (
+        recipe[-1, -len(rows.fields) :].copy(),
+        (*rows.basis, *rows.fields, *_aligned(samples[0])),
+    )
+
+    def project(features: range) -> NDArray[Any]:
+        out = np.empty(recipe.shape[1] + 1)
+        _native.project(arrays, features.start, len(features), shares, weights, out)
+        return out
+
+    overlaps = _sum_in_threads(project, rows.features)
     return np.append(recipe[:-1] @ overlaps[:-1], overlaps[-1])[:, None]

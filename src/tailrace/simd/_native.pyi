@@ -29,9 +29,10 @@ _Stack: TypeAlias = tuple[_Array, ...]
 """Contiguous arrays with one length on their last axes: float32 units, two matrices with the rows of a basis
 (int16, int32 or float64, counted in those units), and any number of float32 or float64 fields."""
 
-def project(stack: _Stack, shares: _Array, weights: _Array, out: _Array, /) -> None:
+def project(stack: _Stack, first: int, count: int, shares: _Array, weights: _Array, out: _Array, /) -> None:
     """Put in `out` each row's overlap with the offset of the last field, a sample, from the mean.
 
+    It sums over `count` features from `first` on.
     The mean is the sum of the other fields by their `shares`. Those fields count less the sample, and the
     sample's place in `out` gets the offset's overlap with itself. `weights` are float64, or empty.
     """
@@ -42,7 +43,7 @@ def decode(stack: _Stack, first: int, count: int, out: _Array, /) -> None:
 def encode(
     stack: _Stack, first: int, count: int, rows: _Array, fill: float, weights: _Array, out: _Array, /
 ) -> None:
-    """Store float64 `rows` as the basis of up to 1,024 features. A unit is the largest value over `fill`.
+    """Store float64 `rows` as the basis at those features. A unit is the largest value over `fill`.
 
     `out` gets two float32 matrices like `rows`. The symmetric part of the first times the second's transpose
     is what the rounding adds to the rows' Gram matrix.

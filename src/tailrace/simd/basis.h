@@ -23,11 +23,12 @@ TARGET INLINE double VARIANT(dot)(Row row, const double *origin, const double *o
     return sum + sums[0];
 }
 
-TARGET static void VARIANT(project)(const Stack *stack, const double *shares, const double *weights, double *out) {
+TARGET static void VARIANT(project)(const Stack *stack, Py_ssize_t first, Py_ssize_t stop, const double *shares,
+                                    const double *weights, double *out) {
     Py_ssize_t rows = stack->basis_rows + stack->field_rows - 1;
     memset(out, 0, (rows + 1) * sizeof(double));
-    for (Py_ssize_t first = 0; first < stack->features; first += TILE_FEATURES) {
-        Py_ssize_t count = Py_MIN(TILE_FEATURES, stack->features - first);
+    for (; first < stop; first += TILE_FEATURES) {
+        Py_ssize_t count = Py_MIN(TILE_FEATURES, stop - first);
         _Alignas(CACHE_LINE_BYTES) double sample[TILE_FEATURES], offset[TILE_FEATURES], weighted[TILE_FEATURES];
         const float *units = (const float *)stack->units->buf + first;
         Row latest = row_of(stack, rows, first);
@@ -55,24 +56,24 @@ TARGET static void VARIANT(decode)(const Stack *stack, Py_ssize_t first, Py_ssiz
         Row row = row_of(stack, r, first);
         int in_units = r < stack->basis_rows;
         WITH_ENTRIES(row, for (Py_ssize_t i = 0; i < count; i++) out[i] = entries[i] * (in_units ? units[i] : 1.0))
-        fetch(row.entries + count * row.itemsize, count * row.itemsize);
     }
 }
 
 TARGET static void VARIANT(encode)(const Stack *stack, Py_ssize_t first, Py_ssize_t count, const double *rows,
-                                   double fill, const double *weights, float *restrict sums, float *restrict errors) {
+                                   Py_ssize_t stride, double fill, const double *weights, float *sums) {
+    float *errors = sums + stack->basis_rows * stride;
     _Alignas(CACHE_LINE_BYTES) double inverses[TILE_FEATURES] = {0}, scales[TILE_FEATURES];
     float *units = (float *)stack->units->buf + first;
     for (Py_ssize_t r = 0; r < stack->basis_rows; r++)
         for (Py_ssize_t i = 0; i < count; i++)
-            inverses[i] = Py_MAX(inverses[i], fabs(rows[r * count + i]));
+            inverses[i] = Py_MAX(inverses[i], fabs(rows[r * stride + i]));
     for (Py_ssize_t i = 0; i < count; i++) {
         double unit = units[i] = Py_MAX(inverses[i] / fill, FLT_MIN);
         double scale = unit * unit * (weights ? weights[first + i] : 1);
         inverses[i] = 1 / unit;
         scales[i] = scale < 1e-24 ? 0 : scale; /* Subnormal products would be slow, and add nothing. */
     }
-    for (Py_ssize_t r = 0; r < stack->basis_rows; r++, rows += count, sums += count, errors += count) {
+    for (Py_ssize_t r = 0; r < stack->basis_rows; r++, rows += stride, sums += stride, errors += stride) {
         Row row = row_of(stack, r, first);
         double range = row.format == 'h' ? INT16_MAX : row.format == 'i' ? INT32_MAX : 1, step = 1 / range;
         WITH_ENTRIES(row, for (Py_ssize_t i = 0; i < count; i++) {

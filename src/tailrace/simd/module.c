@@ -25,9 +25,9 @@ typedef struct {
     Survey (*survey64)(const void *, Py_ssize_t, double, double);
     int (*moments32)(const Samples *, double *);
     int (*moments64)(const Samples *, double *);
-    void (*project)(const Stack *, const double *, const double *, double *);
+    void (*project)(const Stack *, Py_ssize_t, Py_ssize_t, const double *, const double *, double *);
     void (*decode)(const Stack *, Py_ssize_t, Py_ssize_t, double *);
-    void (*encode)(const Stack *, Py_ssize_t, Py_ssize_t, const double *, double, const double *, float *, float *);
+    void (*encode)(const Stack *, Py_ssize_t, Py_ssize_t, const double *, Py_ssize_t, double, const double *, float *);
 } Loops;
 
 /* Each loop is compiled once for each instruction set, and the processor picks at import. */
@@ -182,8 +182,8 @@ static int has_rows(const Py_buffer *view, const char *formats, Py_ssize_t featu
     return strlen(view->format) == 1 && strchr(formats, *view->format) && view->shape[view->ndim - 1] == features;
 }
 
-/* Holds the buffers of a tuple of arrays, until `release`. Returns whether they make a stack. */
-static int hold(PyObject *arrays, int flags, Stack *stack) {
+/* Holds the buffers of a tuple of arrays, until `release`. Returns whether they are a stack with these features. */
+static int hold(PyObject *arrays, int flags, Py_ssize_t first, Py_ssize_t features, Stack *stack) {
     Py_ssize_t count = PyTuple_Size(arrays);
     Py_buffer *views = PyMem_Calloc(count + 4, sizeof(Py_buffer));
     *stack = (Stack){views, views + 1, views + 2, views + 3, .field_rows = count - 3};
@@ -195,7 +195,7 @@ static int hold(PyObject *arrays, int flags, Stack *stack) {
     }
     if (valid)
         stack->features = *views->shape, stack->basis_rows = *views[1].shape + *views[2].shape;
-    return valid;
+    return valid && first >= 0 && features >= 0 && features <= stack->features - first;
 }
 
 /* Releases the stack's buffers and those that follow it, up to NULL. Returns None if the work was `done`. */
@@ -217,15 +217,18 @@ static Py_ssize_t doubles(const Py_buffer *view) { return view->len / sizeof(dou
 
 static PyObject *project(PyObject *module, PyObject *args) {
     PyObject *arrays;
+    Py_ssize_t first, count;
     Py_buffer shares, weights, out;
     Stack stack;
-    if (!PyArg_ParseTuple(args, "O!y*y*w*", &PyTuple_Type, &arrays, &shares, &weights, &out))
+    if (!PyArg_ParseTuple(args, "O!nny*y*w*", &PyTuple_Type, &arrays, &first, &count, &shares, &weights, &out))
         return NULL;
-    int fits = hold(arrays, 0, &stack) && doubles(&shares) == stack.field_rows - 1 &&
+    int fits = hold(arrays, 0, first, count, &stack) && doubles(&shares) == stack.field_rows - 1 &&
                doubles(&out) == stack.basis_rows + stack.field_rows &&
                (!weights.len || doubles(&weights) == stack.features);
+    Py_BEGIN_ALLOW_THREADS
     if (fits)
-        loops->project(&stack, shares.buf, weights.len ? weights.buf : NULL, out.buf);
+        loops->project(&stack, first, first + count, shares.buf, weights.len ? weights.buf : NULL, out.buf);
+    Py_END_ALLOW_THREADS
     return release(fits, &stack, &shares, &weights, &out, NULL);
 }
 
@@ -236,10 +239,11 @@ static PyObject *decode(PyObject *module, PyObject *args) {
     Stack stack;
     if (!PyArg_ParseTuple(args, "O!nnw*", &PyTuple_Type, &arrays, &first, &count, &out))
         return NULL;
-    int fits = hold(arrays, 0, &stack) && first >= 0 && count >= 0 && count <= stack.features - first &&
-               doubles(&out) == (stack.basis_rows + stack.field_rows) * count;
+    int fits = hold(arrays, 0, first, count, &stack) && doubles(&out) == (stack.basis_rows + stack.field_rows) * count;
+    Py_BEGIN_ALLOW_THREADS
     if (fits)
         loops->decode(&stack, first, count, out.buf);
+    Py_END_ALLOW_THREADS
     return release(fits, &stack, &out, NULL);
 }
 
@@ -251,12 +255,13 @@ static PyObject *encode(PyObject *module, PyObject *args) {
     Stack stack;
     if (!PyArg_ParseTuple(args, "O!nny*dy*w*", &PyTuple_Type, &arrays, &first, &count, &rows, &fill, &weights, &out))
         return NULL;
-    int fits = hold(arrays, PyBUF_WRITABLE, &stack) && first >= 0 && count >= 0 &&
-               count <= Py_MIN(TILE_FEATURES, stack.features - first) && doubles(&rows) == stack.basis_rows * count &&
+    int fits = hold(arrays, PyBUF_WRITABLE, first, count, &stack) && doubles(&rows) == stack.basis_rows * count &&
                out.len == rows.len && (!weights.len || doubles(&weights) == stack.features);
-    if (fits)
-        loops->encode(&stack, first, count, rows.buf, fill, weights.len ? weights.buf : NULL, out.buf,
-                      (float *)out.buf + doubles(&rows));
+    Py_BEGIN_ALLOW_THREADS
+    for (Py_ssize_t done = 0; fits && done < count; done += TILE_FEATURES)
+        loops->encode(&stack, first + done, Py_MIN(TILE_FEATURES, count - done), (double *)rows.buf + done, count, fill,
+                      weights.len ? weights.buf : NULL, (float *)out.buf + done);
+    Py_END_ALLOW_THREADS
     return release(fits, &stack, &rows, &weights, &out, NULL);
 }
 
