@@ -26,6 +26,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [suspicion.md](suspicion.md) | Who is evicted when two processes cannot hear each other? |
 | [executors.md](executors.md) | What runs an analysis, and how is it kept from harming others? |
 | [stall.md](stall.md) | What does `put` cost beyond its copy? |
+| [rank-costs.md](rank-costs.md) | What does a rank pay, once `put` no longer waits? |
 | [reservations.md](reservations.md) | How does `put` keep its bound when the contract changes? |
 | [transport.md](transport.md) | How do 48 MB get from a rank to a worker? |
 | [links.md](links.md) | How do pieces go out while the solver holds the GIL, and what does a link's end prove? |

@@ -16,6 +16,6 @@ on a 32-core Xeon with a load average of 5 to 55 from other work. Times are medi
 | Steps a second without a skip | 39 | |
 | Scheduler's messages a step | 7.4 | 16.5, heartbeats for 3 s included |
 
-[docs/performance.md](../docs/performance.md) has it again on a quiet machine, alternating with today's code.
+[docs/performance.md](../docs/performance.md) has today's figures.
 
 The baseline is not safe to use: it has the defects listed in [recovery.md](recovery.md) as found by review.

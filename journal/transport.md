@@ -78,7 +78,7 @@ Both are whole and tested at 9d53b01. They buy a simulation 0.2 to 0.3% of its t
 - The test of *Contracted* traces writes, and cannot see lent pages.
 - Lending holds later frames back for a round trip, and was never measured on a real network.
 
-Lending alone is the first thing to take up again, once it is measured between machines and that test can follow it.
+Both [came back](rank-costs.md) in a smaller form, once the rank had a native sender.
 
 ## Receiving
 
