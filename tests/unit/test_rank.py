@@ -185,6 +185,19 @@ def test_a_rank_complains_to_its_standby_and_asks_the_scheduler_only_if_that_is_
     assert len(driven.sent(m.Join)) == 1
 
 
+@pytest.mark.parametrize("adrift", [False, True])
+def test_a_rank_rests_only_while_heartbeats_leave_it_nothing_else_to_do(driven, adrift):
+    driven.flush()
+    for _ in range(TIMEOUTS.stall):
+        if not driven.rank.may_rest():
+            break
+        assert driven.sent(m.Join | m.Complaint) == []
+        driven.tick(TIMEOUTS.beat)
+        driven.hear("old", m.Beat(adrift))
+    assert driven.rank.may_rest() != adrift
+    assert len(driven.sent(m.Join)) == adrift
+
+
 def test_a_rank_vouches_for_an_epoch_only_once_it_has_its_contract(driven):
     driven.hear("spare", m.Route(2, ["old", "spare"]))
     driven.put()

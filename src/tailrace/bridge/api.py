@@ -191,6 +191,7 @@ class Bridge:
                     wait_until = self._plan_wait(receipt, wait, began)
             except BaseException:
                 machine.interrupt(receipt.step)
+                shell.hand_on(0)
                 raise
         copied = reservation is not None
         del reservation, lent  # Their buffers may be wanted for another step while this thread waits.

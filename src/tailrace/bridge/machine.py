@@ -74,7 +74,8 @@ class Rank(Machine):
         if self.enrolment is None or self.closing or self._inquiry.link is not None:
             return False
         links = self.enrolment.links
-        return links.connected and links.silent_ticks <= TIMEOUTS.beat and heard_on in (None, links.primary)
+        is_well = links.connected and links.silent_ticks <= TIMEOUTS.beat and not links.lost
+        return is_well and heard_on in (None, links.primary)
 
     def is_closed(self, *, firm: bool) -> bool:
         """Whether `close` may return. A `firm` close waits for pending steps until its caller's timeout."""
