@@ -311,6 +311,7 @@ def test_a_campaign_with_captures_through_a_restart_and_a_refusal(live, page):
             expect(rows("captures").first.locator("td")).to_have_text(
                 ["edge / kept", "9", f"7{DASH}10", "3.07 kB"]
             )
+            expect(page.locator("#alerts-total")).to_have_text("fired on 2 steps")
             expect(page.locator("#panels .problem")).to_have_text([""] * 3)
             true = [
                 (each.Index, each.time, each.peak)

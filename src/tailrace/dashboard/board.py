@@ -228,5 +228,6 @@ def _panel_view(panel: Panel, condition: Condition) -> PanelView:
         fired=bool(panel.alerts and panel.alerts.firing),
         summary=latest.drawing.summary if latest else "",
         numbers=latest.drawing.numbers if latest else {},
+        superseded_firings=panel.superseded_firings,
         captures=panel.captures if panel.legend.captures else None,
     )

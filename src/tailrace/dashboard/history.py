@@ -56,6 +56,9 @@ class Series:
         self._room[self._count] = step, np.nan if time is None else time, value, fired
         self._count += 1
 
+    def count_fired_from(self, step: int) -> int:
+        return int(self._rows["fired"][self._rows["step"] >= step].sum())
+
     def forget_from(self, step: int) -> None:
         self._count = int(np.searchsorted(self._rows["step"], step))
 

@@ -57,6 +57,8 @@ class Panel:
         self.reel = Reel()
         self.alerts: AlertLog | None = None
         """None unless a value has shown that the analysis is an alert."""
+        self.superseded_firings = 0
+        """How many of the steps on which the alert fired a later run has gone back over."""
         self.series: dict[str, Series] = {}
         self.captures: list[HeldCapture] = []
         self._after_gap = False
@@ -136,6 +138,7 @@ class Panel:
         self.interrupted = True
         self.reel.forget_from(step)
         for series in self.series.values():
+            self.superseded_firings += series.count_fired_from(step)
             series.forget_from(step)
         if self.alerts:
             self.alerts.forget_from(

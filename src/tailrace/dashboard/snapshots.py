@@ -34,6 +34,8 @@ class PanelView(Struct, frozen=True):
     """Of the latest value, as are the next two."""
     fired: bool = False
     numbers: dict[str, float] = {}
+    superseded_firings: int = 0
+    """Of `fired_steps`, which is a counter for Prometheus and so never falls."""
     captures: list[HeldCapture] | None = None
     """None unless the analysis captures."""
 

@@ -36,7 +36,8 @@ export function showStates({ banner, cluster, run }) {
 export function showFlow({ status, counts, verdicts, skip_reason }) {
   const run = status?.run;
   const arrays = run?.arrays.map((array) => `${array.name} ${array.shape.join("×")}`).join(", ");
-  write(byId("run"), run ? `run of ${clock(run.started)} · ${counted(run.ranks, "rank")} · ${arrays}` : "");
+  const from = run?.first_step ? ` from step ${run.first_step}` : "";
+  write(byId("run"), run ? `run of ${clock(run.started)}${from} · ${counted(run.ranks, "rank")} · ${arrays}` : "");
   byId("run").title = run ? `run ${run.id}` : "";
   ["steps", "accepted", "skipped"].forEach((id, place) => write(byId(id), count(counts[place])));
   byId("skipped").className = counts.at(-1) ? "warning" : "";
@@ -65,7 +66,7 @@ export function showAlerts({ alerts, panels }) {
   }));
   fillTable(byId("alerts"), rows);
   const watched = panels.filter((panel) => panel.fired_steps !== null);
-  const fired = watched.reduce((sum, panel) => sum + panel.fired_steps, 0);
+  const fired = watched.reduce((sum, panel) => sum + panel.fired_steps - panel.superseded_firings, 0);
   write(byId("alerts-total"), fired ? `fired on ${counted(fired, "step")}` : "");
   const knownFrom = Math.max(0, ...watched.map((panel) => panel.known_from));
   const gap = knownFrom ? `Some results before step ${knownFrom} were no longer retained.` : "";
