@@ -6,7 +6,8 @@ from tailrace.protocol import snapshots
 from tailrace.worker.keeper import Keeper
 from tests.simulated.campaign import Campaign, Run
 
-SEEDS = range(4)
+SEEDS = [0, 1, 266, 269]
+"""The last two replace a recipe twice in a row, and between a checkpoint and the next step of an analysis."""
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -130,7 +130,7 @@ class Campaigns:
     def review(self) -> None:
         """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
         catalogue = self._catalogue
-        for job in [job for job in catalogue.jobs.values() if job.campaign and not job.is_over]:
+        for job in [job for job in catalogue.jobs.values() if job.campaign]:
             for lane in job.lanes:
                 self._settle_origin(job.id, lane)
         for job in [job for job in catalogue.jobs.values() if job.holds_states and job.is_over]:
@@ -284,7 +284,7 @@ def _states(job: JobEntry, lane: Lane, head: Head) -> Iterator[Snapshot]:
         *((*each, True) for each in head.checkpoints),
         (head.step, head.base, False),
     ]:
-        if base == RESUMED and past.origin:
+        if base == RESUMED and past.origin and (step > past.origin.base or not is_checkpoint):
             yield replace(past.origin, step=max(step, past.origin.base + 1), is_checkpoint=is_checkpoint)
         elif base is not None and base >= 0:
             yield Snapshot(

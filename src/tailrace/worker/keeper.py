@@ -157,7 +157,7 @@ class Keeper:
         past, base, noted = self._lane.past, head.base, head.checkpoints
         if past is None or base is None or base == FORFEIT:
             return head
-        since = max(base, self._view.ledger.tracks[self._lane.id].first, noted[-1][0] if noted else 0)
+        since = max(base, noted[-1][0] if noted else 0)
         marked = [(each + 1, base) for each in self._checkpoints.get(step, ()) if since <= each < head.step]
         return replace(head, checkpoints=(*noted, *marked)[-past.checkpoints :]) if marked else head
 
