@@ -220,3 +220,16 @@ def test_a_save_that_fails_leaves_the_one_before_and_one_that_loses_a_worker_goe
             simulation.put_until(13)
         check_tables(job, range(13))
     assert {state.step for state in files.read_history(tmp_path).snapshots} == {5, 10, 11}
+
+
+def test_a_large_program_stays_off_the_scheduler(cluster, client):
+    def analyses(arrays):
+        weights = np.random.default_rng(0).random((1000, *campaigns.SHAPE))
+        return {"sum": (arrays["phi"][:, None] * weights).sum(axis=(1, 2, 3))}
+
+    before, job = client.scheduler_statistics().bytes_in, client.submit(analyses)
+    with Simulation(cluster.address, (2, 2)) as simulation:
+        simulation.put_until(1)
+    (expected,) = tailrace.evaluate(analyses, {"phi": campaigns.history()[:1]})["sum"]
+    assert next(job.results("sum")).value == pytest.approx(expected.value)
+    assert client.scheduler_statistics().bytes_in - before < 1 << 20

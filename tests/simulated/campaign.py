@@ -10,13 +10,14 @@ import random
 import sys
 from functools import partial
 from itertools import count, pairwise
+from unittest import mock
 
 import numpy as np
 
 import tailrace
 from tailrace.bridge.machine import Rank
 from tailrace.campaign.errand import Errand
-from tailrace.protocol import errands
+from tailrace.protocol import errands, fragments
 from tailrace.protocol import messages as m
 from tailrace.protocol.machine import EXECUTOR, SCHEDULER, Machine
 from tests.simulated.scenario import Cluster, Faults
@@ -137,6 +138,8 @@ class Campaign:
         self.cluster = Cluster(self.world, rng.randint(2, 4))
         self.counted = {name: {} for name in NAMES}
         """By analysis and step: the weights in the history that has survived."""
+        self.inline_bytes = 0 if seed % 3 == 1 else fragments.INLINE_BYTES
+        """With 0, every program counts as large."""
         self._ids = count(1000, 1000)
 
     @property
@@ -144,6 +147,10 @@ class Campaign:
         return self.cluster.scheduler.machine.placement
 
     def play(self):
+        with mock.patch.object(fragments, "INLINE_BYTES", self.inline_bytes):
+            self._play()
+
+    def _play(self):
         self.propose()
         first_step, checkpoints = 0, []
         for number in range(4):
@@ -229,7 +236,7 @@ class Campaign:
 
 
 if __name__ == "__main__":
-    seeds = range(int(sys.argv[1]), int(sys.argv[2]))
+    seeds = range(*map(int, sys.argv[1:]))
     for each_seed in seeds:
         try:
             Campaign(each_seed, print if len(seeds) == 1 else None).play()

@@ -9,7 +9,7 @@ from tailrace.campaign import files, parcels
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.campaign.recipes import compile_recipe
 from tailrace.executor import failures
-from tailrace.protocol import documents
+from tailrace.protocol import documents, fragments
 from tailrace.protocol import errands as e
 from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import JobSpec, StateMap
@@ -35,7 +35,7 @@ class Errand:
         else:
             assert self._work
             output = self._work.send(payload)
-        while isinstance(output[0], e.Seed):
+        while isinstance(output[0], e.Seed | e.Fragment):
             yield output
             output = next(self._work)
         yield output
@@ -67,6 +67,10 @@ def _compile(order: e.Compile) -> _Work:
     run = documents.unpack((yield Fetch(order.run), b""), Run)
     job = compile_recipe(recipe, order.name, run, order.deadline_s, order.room_bytes)
     saved = files.read_history(Path(order.saved)) if order.saved else History()
+    job, apart = fragments.split(job)
+    for analysis, own in enumerate(apart):
+        for fragment in own:
+            yield e.Fragment(analysis), fragment
     yield e.Compiled(order.campaign, order.run, saved), documents.pack(job)
 
 

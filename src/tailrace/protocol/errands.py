@@ -74,6 +74,13 @@ class Compile(Message):
     """What all workers together have for the job's checkpoint states."""
 
 
+class Fragment(Message):
+    """Payload: the next fragment of a large program. The store passes it on once the job has keepers."""
+
+    analysis: int
+    """Its place in the job."""
+
+
 class Compiled(Message):
     """From the errand, and on to the scheduler. Payload: the job's document."""
 
@@ -130,5 +137,16 @@ class Done(Message):
 
 Order: TypeAlias = Compile | Resume | Dump
 Wire: TypeAlias = (
-    Propose | Pin | Pinned | Write | Written | Order | Compiled | AskState | GiveState | Seed | Done
+    Propose
+    | Pin
+    | Pinned
+    | Write
+    | Written
+    | Order
+    | Fragment
+    | Compiled
+    | AskState
+    | GiveState
+    | Seed
+    | Done
 )

@@ -160,6 +160,8 @@ class Attempt(Struct, frozen=True):
     job: int
     error: str = ""
     """Why there is no such job."""
+    compiler: str = ""
+    """The worker that compiled it, and so has its large programs until their keepers do."""
 
 
 class Campaign(Struct, frozen=True):

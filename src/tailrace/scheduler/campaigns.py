@@ -5,18 +5,19 @@ A worker's errand compiles the recipe. All that is known here is in the placemen
 
 import hashlib
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from msgspec.structs import replace
 
 from tailrace.protocol import documents, snapshots
 from tailrace.protocol.errands import Compiled, Pin, Pinned, Propose
-from tailrace.protocol.jobs import FOREVER, AnalysisSpec, JobSpec, Signature
+from tailrace.protocol.jobs import FOREVER, JobSpec
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.messages import Submit
 from tailrace.protocol.placement import RESUMED, Attempt, Campaign, Head, JobEntry, Lane, Placement
-from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, History, Lineage, Snapshot
+from tailrace.protocol.snapshots import History
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.scheduler import lineages
 
 if TYPE_CHECKING:
     from tailrace.scheduler.catalogue import Catalogue
@@ -27,11 +28,23 @@ PATIENCE_TICKS = TIMEOUTS.abandon
 """How long a run's first step waits for a recipe, and a recipe for a stuck analysis of the run before."""
 
 
+class _Offer(NamedTuple):
+    """A compiled recipe. Its worker offers it again in each epoch."""
+
+    compiled: Compiled
+    packed: Payload
+    worker: str
+    epoch: int
+
+    def is_for(self, run: str, epoch: int) -> bool:
+        return (self.compiled.run, self.epoch) == (run, epoch)
+
+
 class Campaigns:
     def __init__(self, catalogue: "Catalogue") -> None:
         self.entries: dict[int, Campaign] = {}
         self._catalogue = catalogue
-        self._compiled: dict[int, tuple[Compiled, Payload]] = {}
+        self._offers: dict[int, _Offer] = {}
         self._held_until: dict[int, int] = {}
         """By lane: the tick at which the states that were held for a save are let go."""
         self._wanted_since: dict[str, int] = {}
@@ -74,8 +87,8 @@ class Campaigns:
             self._catalogue.cancel(job_id)
         return ids[-1] if ids else campaign_id
 
-    def note_compiled(self, compiled: Compiled, packed: Payload) -> None:
-        self._compiled[compiled.campaign] = (compiled, packed)
+    def note_compiled(self, compiled: Compiled, packed: Payload, worker: str, epoch: int) -> None:
+        self._offers[compiled.campaign] = _Offer(compiled, packed, worker, epoch)
 
     def fail(self, job: JobEntry, reason: str) -> None:
         if campaign := self.entries.get(job.campaign):
@@ -110,15 +123,15 @@ class Campaigns:
         self._wanted_since = {run: self._wanted_since.get(run, ticks)}
         is_patient = ticks - self._wanted_since[run] < PATIENCE_TICKS
         self.review()  # A job that has just ended may have the state that the next one needs.
-        compiled, self._compiled = self._compiled, {}
-        for message, packed in compiled.values():
-            campaign = self.entries.get(message.campaign)
-            if campaign and campaign.awaits(message.run) and message.run == self._open_run():
+        for offer in list(self._offers.values()):
+            campaign = self.entries.get(offer.compiled.campaign)
+            if campaign and campaign.awaits(run) and offer.is_for(self._open_run(), placement.epoch):
                 if is_patient and self._is_held_up(campaign):
-                    self.note_compiled(message, packed)
-                else:
-                    self._pin_states(campaign, ticks)
-                    self._start(campaign, message, packed, placement)
+                    continue
+                self._pin_states(campaign, ticks)
+                self._start(campaign, offer, placement)
+            del self._offers[offer.compiled.campaign]
+        self._drop_orphans(placement)
         tracks = admission.ledger.tracks
         self._held_until = {lane: until for lane, until in self._held_until.items() if ticks < until}
         if free := {
@@ -138,7 +151,7 @@ class Campaigns:
             catalogue.jobs[job.id] = replace(job, holds_states=False)
             catalogue.revision += 1
             if campaign:
-                ended = [each for lane in job.lanes for each in _states(job, lane, lane.resume)]
+                ended = [each for lane in job.lanes for each in lineages.states_of(job, lane, lane.resume)]
                 history = History(campaign.history.legs, [*campaign.history.snapshots, *ended])
                 self._update(replace(campaign, history=history))
         for campaign in [each for each in self.entries.values() if each.state == "standing"]:
@@ -148,6 +161,16 @@ class Campaigns:
         retired = [c.id for c in self.entries.values() if c.state != "standing" and c.id not in in_use]
         for campaign_id in retired[:-RETAINED_CAMPAIGNS]:
             del self.entries[campaign_id]
+
+    def _drop_orphans(self, placement: Placement) -> None:
+        """A job is compiled again if the only worker that has its large programs is gone."""
+        for campaign in list(self.entries.values()):
+            for attempt in campaign.attempts[-1:]:
+                if self._catalogue.awaits_upload(attempt.job) and all(
+                    each.id != attempt.compiler for each in placement.members
+                ):
+                    self._catalogue.discard(attempt.job)
+                    self._update(replace(campaign, attempts=campaign.attempts[:-1]))
 
     def _update(self, campaign: Campaign) -> None:
         self._catalogue.revision += 1
@@ -189,7 +212,11 @@ class Campaigns:
             replace(leg, end=max(leg.end, reached)) if run and leg.run == run.id else leg
             for leg in history.legs
         ]
-        live = [s for job, lane in self._live_lanes(campaign) for s in _states(job, lane, self._head(lane))]
+        live = [
+            s
+            for job, lane in self._live_lanes(campaign)
+            for s in lineages.states_of(job, lane, self._head(lane))
+        ]
         return History(legs, [*history.snapshots, *live])
 
     def _pruned(self, campaign: Campaign) -> History:
@@ -220,7 +247,9 @@ class Campaigns:
                 head = self._head(old)
                 if (old.past and old.past.awaits) or head.step < catalogue.admission.ledger.end_of(old):
                     return
-                origin = next((each for each in _states(job, old, head) if not each.is_checkpoint), None)
+                origin = next(
+                    (each for each in lineages.states_of(job, old, head) if not each.is_checkpoint), None
+                )
         job, past = catalogue.jobs[job_id], replace(past, origin=origin, awaits=0)
         lanes = [replace(each, past=past) if each.id == lane.id else each for each in job.lanes]
         catalogue.jobs[job_id] = replace(job, lanes=lanes)
@@ -234,10 +263,11 @@ class Campaigns:
         starting = any(job.campaign and not catalogue.has_started(job) for job in catalogue.unfinished())
         return starting or any(c.awaits(run.id) and not self._is_held_up(c) for c in self.entries.values())
 
-    def _start(self, campaign: Campaign, compiled: Compiled, packed: Payload, placement: Placement) -> None:
+    def _start(self, campaign: Campaign, offer: _Offer, placement: Placement) -> None:
+        compiled, packed = offer.compiled, offer.packed
         catalogue, run = self._catalogue, self._catalogue.run
         assert run
-        known = _with_saved(self._with_live_states(campaign, 0), compiled.saved)
+        known = lineages.with_saved(self._with_live_states(campaign, 0), compiled.saved)
         history = snapshots.with_run(known, run.id, run.first_step)
         digest = hashlib.sha256(f"{campaign.id} {run.id}".encode()).digest()
         job_id, error, pasts = (int.from_bytes(digest[:8]) >> 4) + 1, compiled.error, []
@@ -251,7 +281,7 @@ class Campaigns:
             }
             try:
                 for lane, analysis in enumerate(documents.unpack(packed, JobSpec).analyses, job_id):
-                    pasts.append(_past(lane, analysis, history, replaced.get(analysis.name)))
+                    pasts.append(lineages.lineage_of(lane, analysis, history, replaced.get(analysis.name)))
             except ValueError as refusal:
                 error = f"{refusal} Restore that, or give the analysis another name to start it afresh."
         request = Submit(job_id, campaign.priority, replace=True)
@@ -272,77 +302,5 @@ class Campaigns:
             # The simulation has shown that it can restart here, and it may have to again.
             origins = [past.origin for past in pasts if past and past.origin and past.origin.run != run.id]
             kept = kept + [replace(s, step=min(s.step, run.first_step), is_checkpoint=True) for s in origins]
-        attempts = [*campaign.attempts, Attempt(run.id, job_id, error)][-RETAINED_ATTEMPTS:]
+        attempts = [*campaign.attempts, Attempt(run.id, job_id, error, offer.worker)][-RETAINED_ATTEMPTS:]
         self._update(replace(campaign, attempts=attempts, history=History(history.legs, kept)))
-
-
-def _states(job: JobEntry, lane: Lane, head: Head) -> Iterator[Snapshot]:
-    """A lane's states at its checkpoints, and its latest."""
-    if (past := lane.past) is None:
-        return
-    for step, base, is_checkpoint in [
-        *((*each, True) for each in head.checkpoints),
-        (head.step, head.base, False),
-    ]:
-        if base == RESUMED and past.origin and (step > past.origin.base or not is_checkpoint):
-            yield replace(past.origin, step=max(step, past.origin.base + 1), is_checkpoint=is_checkpoint)
-        elif base is not None and base >= 0:
-            yield Snapshot(
-                lane.name, past.signature, past.line, job.run, job.id, lane.id, base, step, is_checkpoint
-            )
-
-
-def _with_saved(history: History, saved: History) -> History:
-    """A state that is both in memory and in a file is taken from memory, with the file as its second copy."""
-    folders = {each.id: each.folder for each in saved.snapshots}
-    own = [replace(each, folder=folders.get(each.id, each.folder)) for each in history.snapshots]
-    held = {each.id for each in own if each.held}
-    others = [replace(each, held=each.id in held) for each in saved.snapshots]
-    return History(snapshots.merged_legs(saved.legs, history.legs), others + own)
-
-
-def _past(lane: int, analysis: AnalysisSpec, history: History, replaced: Lane | None) -> Lineage | None:
-    """Raises ValueError if the saved state that the analysis should go on from is that of something else."""
-    if (signature := analysis.states.signature) is None:
-        return None
-    name, leg = analysis.name, history.legs[-1]
-    checkpoints = KEPT_CHECKPOINTS if analysis.snapshots > 1 else 1
-    afresh = Lineage(signature, lane, checkpoints, "starts afresh")
-    if replaced and replaced.past:
-        if change := _change(replaced.past.signature, signature):
-            return replace(afresh, note=f"starts afresh, since {change}", is_whole=False)
-        return replace(
-            afresh, line=replaced.past.line, note="goes on from the job that it replaces", awaits=replaced.id
-        )
-    usable = snapshots.usable(history, name)
-    if fitting := [each for each in usable if not _change(each.signature, signature)]:
-        origin = fitting[-1]
-        note = f"goes on from its state after step {origin.base}"
-        is_whole = origin.run == leg.run or not analysis.steps.between(origin.step, leg.first_step)
-        if not is_whole:
-            note += f", since it has none after step {leg.first_step - 1}: the steps between are left out"
-        return Lineage(signature, origin.line, checkpoints, note, is_whole, origin)
-    own = [each for each in history.snapshots if each.analysis == name]
-    if usable:
-        change = _change(usable[-1].signature, signature)
-        if not usable[-1].held and all(_change(each.signature, signature) for each in own):
-            raise ValueError(f"the saved state of analysis {name!r} cannot be used, since {change}.")
-        return replace(afresh, note=f"starts afresh, since {change}", is_whole=False)
-    if leg.first_step or own:
-        note = f"starts afresh, since it has no state from before step {leg.first_step}"
-        if own:
-            note += f"; its latest is from after step {max(each.base for each in own)}, and is kept"
-        return replace(afresh, note=note, is_whole=False)
-    return afresh
-
-
-def _change(old: Signature, new: Signature) -> str:
-    """Why a state that was made under one signature does not serve the other. Empty if it does."""
-    if old.grid != new.grid:
-        return f"it was made from {old.grid}, and the run has {new.grid}"
-    if old.scans != new.scans or not (old.is_complete or old.whole == new.whole):
-        pythons = f", or Python has, from {old.python} to {new.python}" if old.python != new.python else ""
-        return f"its definition has changed{pythons}"
-    if old.shapes != new.shapes:
-        return f"the shape of its state depends on the ranks: it was {old.shapes}, and is {new.shapes}"
-    return ""

@@ -170,7 +170,7 @@ class Scheduler(Machine):
                 running.tallies.append(tally)
                 self._desk.revision = tally.revision
             case errands.Compiled() as compiled, _:
-                self.catalogue.campaigns.note_compiled(compiled, payload)
+                self.catalogue.campaigns.note_compiled(compiled, payload, name, self.placement.epoch)
             case m.Accuse(self._epoch, suspects), Running():
                 self.roster.accuse(name, suspects)
                 self.seal()

@@ -14,7 +14,7 @@ from tailrace.protocol import memory
 from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.machine import Link, Machine, Message, Payload
-from tailrace.protocol.placement import RESUMED
+from tailrace.protocol.placement import RESUMED, JobEntry
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.worker.replicas import Replicas
 from tailrace.worker.view import Analysis, View
@@ -32,6 +32,10 @@ class _Errand:
     outcome: tuple[e.Done | e.Compiled, Payload] | None = None
     states: dict[m.Key, list[Payload]] = field(default_factory=dict)
     """What it is to write, which stays in memory for as long as that takes."""
+    fragments: dict[int, list[Payload]] = field(default_factory=dict)
+    """Of the large programs that it has compiled, by analysis."""
+    uploaded_in: int = 0
+    """The epoch in which those were last sent to their keepers."""
     asked_at: int = 0
     """The tick at which an analyst last asked how the writing goes."""
     complete_in: int = 0
@@ -73,6 +77,8 @@ class Errands:
             if isinstance(errand.order, e.Dump):
                 if self._machine.ticks - errand.asked_at > TIMEOUTS.abandon:
                     self._end(key)
+            elif errand.fragments and (job := self._unstarted_job(errand)):
+                self._upload(errand, job)
             elif key not in orders:
                 self._end(key)
             elif errand.outcome and scheduler is not None and errand.told_on != (self._view.epoch, scheduler):
@@ -131,13 +137,15 @@ class Errands:
                 held_here = self._replicas.get(key := _key(borrow)) or key.lane not in self._view.lanes
                 holder = self._view.me if held_here else self._view.holders(key)[0]
                 self._tell(holder, replace(borrow, asker=self._view.me, errand=link), b"")
+            case e.Fragment(analysis), _:
+                errand.fragments.setdefault(analysis, []).append(payload)
             case e.Seed(home), e.Resume(lane=lane):
                 self._seed(lane, home, payload)
             case e.Done() | e.Compiled() as outcome, _:
                 self._finish(errand, outcome, payload)
             case m.Died(cause=cause), order if errand.tries < TRIES:
                 self._machine.hangup(link)
-                errand.link, errand.tries = self._launch(order), errand.tries + 1
+                errand.link, errand.tries, errand.fragments = self._launch(order), errand.tries + 1, {}
             case m.Died(cause=cause), e.Compile(campaign=campaign, run=run):
                 self._finish(errand, e.Compiled(campaign, run, error=f"compiling the recipe {cause}"), b"")
             case m.Died(cause=cause), _:
@@ -180,6 +188,26 @@ class Errands:
                     link,
                     e.Written(True, order.homes, order.file, errand.outcome[0].error, errand.complete_in),
                 )
+
+    def _unstarted_job(self, errand: _Errand) -> JobEntry | None:
+        """The job that was made of what the errand compiled, if that has yet to start."""
+        view, order = self._view, errand.order
+        assert isinstance(order, e.Compile)
+        attempts = (
+            a for each in view.placement.campaigns if each.id == order.campaign for a in each.attempts
+        )
+        ids = {a.job for a in attempts if a.run == order.run and a.compiler == view.workers[view.me].id}
+        jobs = (job for job in view.placement.running() if job.id in ids)
+        return next((job for job in jobs if job.lanes[0].id not in view.ledger.tracks), None)
+
+    def _upload(self, errand: _Errand, job: JobEntry) -> None:
+        """Once in each epoch, as soon as every worker knows the job."""
+        if errand.uploaded_in != self._view.epoch and self._view.ledger.revision >= job.revision:
+            errand.uploaded_in = self._view.epoch
+            for analysis, fragments in errand.fragments.items():
+                lane = job.lanes[analysis]
+                for number, fragment in enumerate(fragments):
+                    self._tell(lane.keepers[0], m.Upload(lane.id, number), fragment)
 
     def _has_lost_state(self, errand: _Errand) -> bool:
         """A file that cannot be read refuses a job that has yet to start. Any other failure is a loss."""

@@ -307,6 +307,8 @@ class Store(Machine):
                         feeder.turn(message)
             case m.Ended() | m.Saved() if message.lane in self._keepers:
                 self._keepers[message.lane].receive(message, payload)
+            case m.Upload():
+                self._programs.upload(message, payload, self.running)
             case errands.AskState() | errands.GiveState():
                 self._errands.lend(message, payload)
 
