@@ -233,3 +233,19 @@ def test_a_large_program_stays_off_the_scheduler(cluster, client):
     (expected,) = tailrace.evaluate(analyses, {"phi": campaigns.history()[:1]})["sum"]
     assert next(job.results("sum")).value == pytest.approx(expected.value)
     assert client.scheduler_statistics().bytes_in - before < 1 << 20
+
+
+def test_a_simulation_that_outlives_its_cluster_is_not_taken_for_a_rollback(tmp_path):
+    with tailrace.LocalCluster(workers=1) as cluster, Simulation(cluster.address, (2, 1)) as simulation:
+        with tailrace.Client(cluster.address) as client:
+            job = client.submit(recipe(), "edge")
+            simulation.put_until(7)
+            eventually(lambda: {each.committed for each in status_of(client, "edge").analyses} == {7})
+            job.save(tmp_path)
+        cluster.workers[0].kill()
+        cluster.restart_scheduler()
+        cluster.add_worker()
+        with tailrace.Client(cluster.address) as client:
+            job = client.submit(recipe(), "edge", resume=tmp_path)
+            job.latest()
+            assert notes(client, "edge")["pod"] == "goes on from its state after step 6"

@@ -32,6 +32,8 @@ class Run(Struct, frozen=True):
     first_step: int = 0
     started: float = 0.0
     """In Unix time."""
+    is_sequel: bool = False
+    """Its ranks have come from another run without a restart, so they may be well past `first_step`."""
 
     @property
     def size(self) -> int:

@@ -126,7 +126,7 @@ class Campaigns:
         for offer in list(self._offers.values()):
             campaign = self.entries.get(offer.compiled.campaign)
             if campaign and campaign.awaits(run) and offer.is_for(self._open_run(), placement.epoch):
-                if is_patient and self._is_held_up(campaign):
+                if self._first_step() is None or (is_patient and self._is_held_up(campaign)):
                     continue
                 self._pin_states(campaign, ticks)
                 self._start(campaign, offer, placement)
@@ -180,6 +180,13 @@ class Campaigns:
         catalogue = self._catalogue
         over = catalogue.ended or catalogue.admission.ledger.notice.aborted
         return "" if over or catalogue.run is None else catalogue.run.id
+
+    def _first_step(self) -> int | None:
+        """The present run supersedes earlier ones from here. None until a sequel's ranks have reported."""
+        run, admission = self._catalogue.run, self._catalogue.admission
+        if run and not run.is_sequel:
+            return run.first_step
+        return admission.ledger.notice.reached if admission.tally and admission.tally.present else None
 
     def _running(self, name: str) -> list[JobEntry]:
         jobs = (job for job in self._catalogue.jobs.values() if not job.lanes[0].leftover)
@@ -264,11 +271,12 @@ class Campaigns:
         return starting or any(c.awaits(run.id) and not self._is_held_up(c) for c in self.entries.values())
 
     def _start(self, campaign: Campaign, offer: _Offer, placement: Placement) -> None:
-        compiled, packed = offer.compiled, offer.packed
+        compiled, packed, first_step = offer.compiled, offer.packed, self._first_step()
         catalogue, run = self._catalogue, self._catalogue.run
         assert run
+        assert first_step is not None
         known = lineages.with_saved(self._with_live_states(campaign, 0), compiled.saved)
-        history = snapshots.with_run(known, run.id, run.first_step)
+        history = snapshots.with_run(known, run.id, first_step)
         digest = hashlib.sha256(f"{campaign.id} {run.id}".encode()).digest()
         job_id, error, pasts = (int.from_bytes(digest[:8]) >> 4) + 1, compiled.error, []
         if not error:
@@ -297,10 +305,10 @@ class Campaigns:
                 )
                 for lane, past in zip(job.lanes, pasts, strict=True)
             ]
-            due_from = None if campaign.joined == run.id else run.first_step
+            due_from = None if campaign.joined == run.id else first_step
             catalogue.jobs[job_id] = replace(job, lanes=lanes, holds_states=True, due_from=due_from)
             # The simulation has shown that it can restart here, and it may have to again.
             origins = [past.origin for past in pasts if past and past.origin and past.origin.run != run.id]
-            kept = kept + [replace(s, step=min(s.step, run.first_step), is_checkpoint=True) for s in origins]
+            kept = kept + [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins]
         attempts = [*campaign.attempts, Attempt(run.id, job_id, error, offer.worker)][-RETAINED_ATTEMPTS:]
         self._update(replace(campaign, attempts=attempts, history=History(history.legs, kept)))

@@ -128,7 +128,10 @@ class Scheduler(Machine):
                     obstacle = "the end of the run before it"
         if run := self._lobby.muster(f"{self._epoch:x}", obstacle):
             self._forsaking_until = 0
-            catalogue.open(replace(run, started=self.unix_time))
+            is_sequel = any(
+                each.cohort and each.instance == run.instances[0] for each in self._lobby.joins.values()
+            )
+            catalogue.open(replace(run, started=self.unix_time, is_sequel=is_sequel))
             self.seal()
 
     def advance(self, now: float) -> None:
