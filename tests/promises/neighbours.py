@@ -11,6 +11,7 @@ import tempfile
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -20,7 +21,9 @@ import tailrace
 from tests.checker import logs, report
 from tests.checker.field import THRESHOLD, Field
 from tests.promises.company import SMALL, Company, dawdling, gated
+from tests.promises.faults import FAULTS
 from tests.promises.processes import Python
+from tests.promises.run import is_whole
 from tests.promises.site import Site
 from tests.system import eventually
 
@@ -30,6 +33,8 @@ LARGE_PERIOD_S = 0.5
 MAIN_PERIOD_S = 5
 """That of the main job. The longer a step, the more heartbeats it has."""
 MEMORY_LIMIT_BYTES = 2_000_000_000
+FAULTS_IN_TURN = ["kill", "kill", "kill", "pause", "scheduler-restarted", "retire"]
+FAULT_S = 3
 READER = """
 import sys, tailrace
 results = tailrace.Client(sys.argv[1]).job("whole").results("whole", start=-1)
@@ -136,6 +141,46 @@ def outlasts_its_run(scene: Scene) -> str:
     return f"{scene.seen('slow')}; the next run's first result came after {waited_s:.1f} s"
 
 
+def strikes(site: Site, client: tailrace.Client, faults: list[str]) -> Iterator[None]:
+    """Each fault lasts `FAULT_S`, and has another victim. It yields after each repair."""
+    for number, fault in enumerate(faults):
+        with FAULTS[fault](site, number % 3):
+            time.sleep(FAULT_S)
+        eventually(lambda: is_whole(client.status(), 3), "a whole cluster")
+        yield
+
+
+def outlasts_faults(scene: Scene) -> str:
+    """While an analysis is left over from its run, every worker dies in turn, and so does the scheduler."""
+    scene.gate.touch()
+    scene.submit_total("slow", gated(scene.phi, scene.gate))
+    scene.play(5, PERIOD_S)
+    scene.ranks.close(None)
+    with Company(scene.site.address, scene.out.with_name("next"), Field(size=7, seed=1)) as following:
+        following.submit_total("total")
+        following.step("total")
+        for _ in strikes(scene.site, scene.client, FAULTS_IN_TURN):
+            following.step("total")
+        following.finish()
+    scene.gate.unlink()
+    scene.judge()
+    return f"{scene.seen('slow')}; the next run got {Counter(following.statuses('total'))}"
+
+
+def below_amid_faults(hang: bool, scene: Scene) -> str:
+    """The alert may skip steps for a fault, but never for the lower job's backlog."""
+    scene.gate.touch()
+    lower = gated(scene.phi, scene.gate) if hang else dawdling(scene.phi, 3 * PERIOD_S)
+    scene.submit_total("lower", lower, priority=-1)
+    with scene.meanwhile(partial(scene.play, 1, PERIOD_S), 0):
+        time.sleep(10)
+        for _ in strikes(scene.site, scene.client, FAULTS_IN_TURN):
+            time.sleep(FAULT_S)
+    scene.gate.unlink()
+    scene.finish()
+    return f"{scene.seen()}; {scene.seen('lower')}"
+
+
 def churn(scene: Scene) -> str:
     def visit() -> None:
         scene.client.submit({"sum": scene.phi.sum(axis=(1, 2))}).cancel()
@@ -232,6 +277,9 @@ CASES = {  # Each has its field, and the alert's priority.
     "at-70-percent": (partial(too_slow, 1 / 0.7, 0), SMALL, 0),
     "ten-times-over": (partial(too_slow, 10, 0, period_s=0.02), Field(4, 1 << 20, heavy=1), 0),
     "outlasts-its-run": (outlasts_its_run, SMALL, 0),
+    "outlasts-faults": (outlasts_faults, SMALL, 0),
+    "hangs-below-amid-faults": (partial(below_amid_faults, True), SMALL, 0),
+    "slow-below-amid-faults": (partial(below_amid_faults, False), SMALL, 0),
     "churn": (churn, SMALL, 0),
     "lags-an-element": (partial(lags, lambda scene: scene.corner.lag(40)), LARGE, 0),
     "lags-an-element-far": (partial(lags, lambda scene: scene.corner.lag(512)), LARGE, 0),

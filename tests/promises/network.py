@@ -1,9 +1,12 @@
 """A private network of namespaces round one switch, which can lose packets silently. It needs root."""
 
+import ctypes
 import secrets
 import subprocess
 from collections.abc import Iterable
 from contextlib import ExitStack, contextmanager
+
+CLONE_NEWNET = 0x40000000
 
 
 def _run(line: str) -> None:
@@ -43,6 +46,11 @@ class Network(ExitStack):
             _run(f"ip -n {name} link set eth0 up")
             _run(f"ip -n {name} link set lo up")
         return ["ip", "netns", "exec", name]
+
+    def move_to(self, host: str) -> None:
+        """Puts this thread, and those that it starts from now on, on `host` for good."""
+        with open(f"/run/netns/{self.on(host)[-1]}") as namespace:
+            assert ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET) == 0
 
     @contextmanager
     def capped(self, host: str, mbit_s: float, *, inward: bool = True):

@@ -30,6 +30,12 @@ def assert_kept(record: Record, models, **excuses) -> None:
     assert not violations, "\n".join([*report.verdicts(violations), *report.figures(record)])
 
 
+def is_whole(status, workers: int) -> bool:
+    """Whether this many workers serve, and nothing is being repaired."""
+    states = ("healthy", "overloaded") if workers > 1 else ("degraded",)
+    return status.state in states and sum(worker.state == "serving" for worker in status.workers) == workers
+
+
 def _with_missed_as_lost(reading: Reading, record: Record) -> Reading:
     """A live reader may miss what lost keepers could have published. Its later values must still be right.
 
@@ -107,13 +113,7 @@ class Run(ExitStack):
         return eventually(latest, f"the status to show {what}")
 
     def serving(self, workers: int) -> None:
-        states = ("healthy", "overloaded") if workers > 1 else ("degraded",)
-        self.shows(
-            lambda status: (
-                status.state in states and sum(w.state == "serving" for w in status.workers) == workers
-            ),
-            f"a {states[0]} cluster of {workers}",
-        )
+        self.shows(lambda status: is_whole(status, workers), f"a whole cluster of {workers}")
 
     def repaired(self, workers: int) -> None:
         self.serving(workers)

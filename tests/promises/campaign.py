@@ -1,0 +1,202 @@
+"""A recipe over a chain of runs, amid faults: python -m tests.promises.campaign DIRECTORY.
+
+One fault strikes in each run, and another as it is killed or closed. The next run restarts from one of the
+last two checkpoints with another decomposition, now and then on a new cluster that resumes the saved states.
+An analyst saves, peeks, captures and steers throughout. The cuts need root. A broken promise exits with 1.
+"""
+
+import argparse
+import itertools
+import random
+import signal
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+from msgspec import json
+
+import tailrace
+from tests.promises import chain
+from tests.promises.chain import Leg
+from tests.promises.endings import strike
+from tests.promises.faults import FAULTS, NETWORKED
+from tests.promises.network import Network
+from tests.promises.processes import Python, send
+from tests.promises.restarting import PROCESSES, Plan, field, weights
+from tests.promises.run import is_whole
+from tests.promises.site import Site
+from tests.promises.soak import FAULT_S
+from tests.system import PATIENCE_S, eventually
+
+MACHINES = ["a", "b", "b", "c"]
+SPLITS = [(2, 1), (1, 3), (2, 2), (7, 1), (3, 3), (4, 2)]
+KINDS = [kind for kind in FAULTS if not kind.startswith("executors-")]
+OFFSET_S = (-1.0, 2.5)
+"""From a run's end to the fault, which may thus strike while the next run resumes."""
+
+
+class Campaign(ExitStack):
+    """The part of a chain that one cluster serves."""
+
+    def __init__(self, directory: Path, legs: list[Leg], options: argparse.Namespace, chance) -> None:
+        super().__init__()
+        self.directory, self.legs, self.options, self.chance = directory, legs, options, chance
+        self.saved = options.directory / "saved"
+        self.broken: list[str] = []
+        self.peeks: list[tuple[Leg, np.ndarray, np.ndarray]] = []
+
+    def open(self, network: Network | None) -> None:
+        self.directory.mkdir()
+        self.site = self.enter_context(Site(self.directory, MACHINES, network))
+        self.client = self.enter_context(tailrace.Client(self.site.address))
+        resume = {"resume": self.saved} if self.legs else {}
+        self.job = self.client.submit(chain.make_recipe(), name="chain", **resume)
+
+    def start_run(self) -> None:
+        first_step = self.chance.choice(self.legs[-1].restarts()) if self.legs else 0
+        plan = Plan(len(self.legs), first_step, self.chance.choice(SPLITS), self.chance.random() < 0.4)
+        self.legs.append(leg := Leg(plan, self.directory / f"run{plan.number}"))
+        leg.directory.mkdir()
+        print(f"{time.time():.3f} {plan}")
+        start = ("-m", "tests.promises.restarting", self.site.address)
+        self.simulation = [
+            self.enter_context(
+                Python(
+                    *start,
+                    leg.directory / f"ranks-{n}",
+                    json.encode(plan).decode(),
+                    n,
+                    prefix=self.site.on("ranks"),
+                )
+            )
+            for n in range(PROCESSES)
+        ]
+
+    def repaired(self) -> None:
+        """Waits for a whole cluster, and for results of steps that this run has yet to put."""
+        leg = self.legs[-1]
+        eventually(lambda: min(leg.positions()) > leg.plan.first_step, "the run's first put")
+        eventually(lambda: is_whole(self.client.status(), len(MACHINES)), "a whole cluster")
+        first = max(leg.positions())
+        eventually(
+            lambda: any(each.step > first and each.status == "accepted" for each in leg.told().values()),
+            f"an accepted step after {first}",
+        )
+        leg.run = self.job.run
+
+    def fault(self, delay_s: float) -> None:
+        kind, victim = self.chance.choice(self.options.faults), self.chance.randrange(len(MACHINES))
+        print(f"{time.time() + delay_s:.3f} {kind}, worker {victim}\n", end="")
+        strike(self.site, kind, victim, delay_s, self.chance.uniform(*self.options.lasting))
+
+    def look(self, leg: Leg, until) -> None:
+        """Saves and peeks, again and again."""
+        phi = self.client.array("phi")
+        while not until.done():
+            self.job.save(self.saved)
+            mean = self.client.peek(tailrace.time_average(phi), PATIENCE_S)
+            self.peeks.append((leg, self.client.peek(phi, PATIENCE_S), mean))
+
+    def end_run(self) -> None:
+        is_killed = self.chance.random() < 0.7
+        print(f"{time.time():.3f} the run is {'killed' if is_killed else 'closed'}")
+        send(signal.SIGKILL if is_killed else signal.SIGTERM, [each.process.pid for each in self.simulation])
+        codes = [process.wait() for process in self.simulation]
+        assert is_killed or not any(codes), "a rank raised"
+
+    def judge(self, leg: Leg) -> None:
+        (job,) = (job for job in self.job.runs() if job.run == leg.run)
+        leg.results |= {name: list(job.results(name, timeout=PATIENCE_S)) for name in job.analyses}
+        legs, number = self.legs[: leg.plan.number + 1], leg.plan.number
+        found, peeks = list(chain.violations(legs)), [peek[1:] for peek in self.peeks if peek[0] is leg]
+        used = leg.used("mean")
+        for whole, mean in peeks:
+            if not any(
+                np.array_equal(whole, field(number, step))
+                for step in used
+                if weights(number, step)[0] == whole[0, 0]
+            ):
+                found.append(f"a peek gave no step of this run: {whole[0, :3]}")
+            if not any(
+                np.allclose(mean, chain.mean_of(chain.history(legs, "mean", step)), rtol=1e-9)
+                for step in used
+            ):
+                found.append(f"a peek gave no mean of this run: {mean[0, :3]}")
+        statuses = dict(Counter(result.status for result in leg.results["sum"]))
+        print(
+            f"run {number}: {statuses}, {len(peeks)} peeks",
+            *(f"  BROKEN: {each}" for each in found),
+            sep="\n",
+        )
+        self.broken += found
+
+    def check_tables(self, first_leg: Leg) -> None:
+        """A table shows only the history that survived."""
+        for name in chain.STATEFUL:
+            table = self.job.results(name, timeout=PATIENCE_S).to_pandas()
+            shown = list(table.index[table.status.isin(["ok", "warmup"])])
+            survived = [
+                s for n, s in chain.history(self.legs, name, sys.maxsize) if n >= first_leg.plan.number
+            ]
+            if shown != survived:
+                self.broken.append(f"the table of {name} has {shown}, and not {survived}")
+                print(f"  BROKEN: {self.broken[-1]}")
+
+    def play(self, runs: int) -> None:
+        self.start_run()
+        first_leg = self.legs[-1]
+        for is_last in [*[False] * (runs - 1), True]:
+            leg = self.legs[-1]
+            self.repaired()
+            with ThreadPoolExecutor(1) as pool:
+                self.look(leg, striking := pool.submit(self.fault, self.chance.uniform(0, 2)))
+                striking.result()
+                self.repaired()
+                eventually(lambda: len(self.legs[-1].restarts()) == 2, "two checkpoints")
+                time.sleep(self.chance.random())
+                offset_s = self.chance.uniform(*OFFSET_S)
+                striking = pool.submit(self.fault, max(0, offset_s))
+                time.sleep(max(0, -offset_s))
+                self.end_run()
+                if not is_last:
+                    self.start_run()
+                striking.result()
+            self.judge(leg)
+        self.check_tables(first_leg)
+        self.job.save(self.saved)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "directory", type=lambda text: Path(text).absolute(), help="a new one, for the records"
+    )
+    parser.add_argument("--seconds", type=float, default=300, help="no new cluster starts after this")
+    parser.add_argument("--runs", type=int, default=4, help="those that one cluster serves")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS)
+    parser.add_argument(
+        "--lasting", type=float, nargs=2, default=FAULT_S, help="a fault's least and most seconds"
+    )
+    options = parser.parse_args()
+    options.directory.mkdir(parents=True)
+    sys.stdout.reconfigure(line_buffering=True)
+    chance, until, legs, broken = random.Random(options.seed), time.time() + options.seconds, [], 0
+    with ExitStack() as stack:
+        if network := stack.enter_context(Network()) if NETWORKED & {*options.faults} else None:
+            network.move_to("analyst")
+        for number in itertools.takewhile(lambda _: time.time() < until, itertools.count()):
+            with Campaign(options.directory / f"cluster{number}", legs, options, chance) as campaign:
+                campaign.open(network)
+                campaign.play(options.runs)
+                broken += len(campaign.broken)
+    print(f"{len(legs)} runs, {broken} violations")
+    sys.exit(bool(broken))
+
+
+if __name__ == "__main__":
+    main()

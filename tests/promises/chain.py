@@ -1,0 +1,188 @@
+"""A recipe with every kind of state, what its users saw over a chain of runs, and what is wrong with that."""
+
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+import dask.array as da
+import numpy as np
+from msgspec import json
+
+import tailrace
+from tests.checker.field import time_of
+from tests.checker.ranks import PUT_TIMEOUT_S
+from tests.promises.restarting import (
+    CHECKPOINT_EVERY,
+    PATTERNS,
+    PERIOD_S,
+    Plan,
+    Told,
+    field,
+    patterns,
+    weights,
+)
+from tests.promises.run import TOLERANT
+
+THIN = 12
+BEFORE, AFTER = 2, 1
+"""The steps that a capture keeps around a burst."""
+STATEFUL = ("sum", "slow", "mean", "pod")
+
+
+def make_recipe():
+    """The functions are local, so that they travel by value."""
+
+    def add(state, step):
+        count, total = state[0] + 1, state[1] + step
+        return (count, total), {"count": count, "total": total[::THIN, ::THIN]}
+
+    def dawdle(step):
+        time.sleep(0.8 * PERIOD_S)
+        return step
+
+    def analyses(arrays):
+        phi = arrays["phi"]
+        corner = phi[:, :1, :1].map_blocks(dawdle, meta=np.empty((0, 0, 0))).sum(axis=(1, 2))
+        return {
+            "sum": tailrace.scan(add, lambda step: (0, da.zeros_like(step)), phi),
+            "slow": tailrace.scan(lambda state, now: (state + now,) * 2, 0.0, corner),
+            "mean": tailrace.time_average(phi)[:, ::THIN, ::THIN],
+            "pod": tailrace.incremental_pca(phi, PATTERNS, thin=THIN),
+            "mark": tailrace.steer("mark", phi[:, 0, 0]),
+            "burst": tailrace.capture(phi, when=phi[:, 0, 1] < 0, before=BEFORE, after=AFTER),
+        }
+
+    return analyses
+
+
+class Leg:
+    """One run of the chain."""
+
+    def __init__(self, plan: Plan, directory: Path) -> None:
+        self.plan, self.directory = plan, directory
+        self.results: dict[str, list] = defaultdict(list)
+        self.run = ""
+
+    def told(self) -> dict[tuple[int, int], Told]:
+        """By rank and step."""
+        lines = (
+            line for path in self.directory.glob("ranks-*") for line in path.read_bytes().split(b"\n")[:-1]
+        )
+        return {(each.rank, each.step): each for each in (json.decode(line, type=Told) for line in lines)}
+
+    def positions(self) -> list[int]:
+        """By rank, the step that it has yet to put."""
+        found = [self.plan.first_step] * self.plan.size
+        for rank, step in self.told():
+            found[rank] = max(found[rank], step + 1)
+        return found
+
+    def restarts(self) -> list[int]:
+        """The steps after the last two checkpoints, where every rank has passed them."""
+        positions = self.positions()
+        last = (max(positions) + 1) // CHECKPOINT_EVERY * CHECKPOINT_EVERY  # A log may lack its last put.
+        return [
+            step for step in (last - CHECKPOINT_EVERY, last) if self.plan.first_step < step <= min(positions)
+        ]
+
+    def used(self, analysis: str) -> list[int]:
+        return [result.step for result in self.results[analysis] if result.status in ("ok", "warmup")]
+
+
+def history(legs: list[Leg], analysis: str, last_step: int) -> list[tuple[int, int]]:
+    """The runs' numbers and the steps that count towards a result of the last leg."""
+    steps, stop = [], last_step + 1
+    for leg in reversed(legs):
+        steps[:0] = [(leg.plan.number, step) for step in leg.used(analysis) if step < stop]
+        stop = min(stop, leg.plan.first_step)
+    return steps
+
+
+def mean_of(steps: list[tuple[int, int]]) -> np.ndarray:
+    samples, times = np.array([weights(*each) for each in steps]), [time_of(step) for _, step in steps]
+    mixed = np.trapezoid(samples, times, axis=0) / (times[-1] - times[0]) if steps[1:] else samples[0]
+    return np.tensordot(mixed, patterns(), 1)
+
+
+def _is_right(analysis: str, value, steps: list[tuple[int, int]]) -> bool:
+    samples, thinned = np.array([weights(*each) for each in steps]), patterns()[:, ::THIN, ::THIN]
+    match analysis:
+        case "sum":
+            total = np.tensordot(samples.sum(axis=0), thinned, 1)
+            return value["count"] == len(steps) and np.array_equal(value["total"], total)
+        case "slow":
+            return value == samples[:, 0].sum()
+        case "mean":
+            return np.allclose(value, mean_of(steps)[::THIN, ::THIN], rtol=1e-9)
+        case "mark":
+            return value == samples[-1, 0]
+        case "pod" if len(steps) > PATTERNS:
+            root = np.linalg.qr(patterns().reshape(PATTERNS, -1).T, mode="r")
+            variances = np.linalg.eigvalsh(root @ np.cov(samples.T) @ root.T)[::-1]
+            return (
+                value.n_samples == len(steps)
+                and np.allclose(np.ravel(value.mean), np.tensordot(samples.mean(axis=0), thinned, 1).ravel())
+                and np.allclose(value.explained_variance, variances, atol=1e-7 * variances[0])
+            )
+    return True
+
+
+def _verdicts(leg: Leg) -> Iterator[str]:
+    told = defaultdict(Counter)
+    for each in leg.told().values():
+        told[each.step][each.status] += 1
+        if each.stall_s > PUT_TIMEOUT_S + TOLERANT.lateness_s:
+            yield f"rank {each.rank} spent {each.stall_s:.2f} s in the put of step {each.step}"
+    for analysis, results in leg.results.items():
+        statuses = {result.step: result.status for result in results}
+        if [result.step for result in results] != list(range(leg.plan.first_step, max(statuses) + 1)):
+            yield f"{analysis} published the steps {[result.step for result in results]}"
+        for step, counts in sorted(told.items()):
+            status = statuses.get(step)
+            if (
+                status == "failed"
+                or (counts["skipped"] and (counts["accepted"] or status not in ("skipped", None)))
+                or (counts["accepted"] and status in ("skipped", None))
+                or (counts["accepted"] == leg.plan.size and status == "lost")
+            ):
+                yield f"step {step} is {status} for {analysis}, but the ranks were told {dict(counts)}"
+
+
+def _steering(leg: Leg) -> Iterator[str]:
+    """Rank 0 sees only published values of its own run, and never an older one again."""
+    published = {result.value for result in leg.results["mark"] if result.status == "ok"}
+    seen = [each.steering.get("mark", -1) for (rank, _), each in sorted(leg.told().items()) if rank == 0]
+    if seen != sorted(seen) or {*seen} - {-1, *published}:
+        yield f"rank 0 was steered by {seen}"
+
+
+def _captures(leg: Leg) -> Iterator[str]:
+    used, number = leg.used("burst"), leg.plan.number
+    bursts = [step for step in used if weights(number, step)[1] < 0]
+    due = [step for step in bursts if step == used[0] or used[used.index(step) - 1] not in bursts]
+    made = [result for result in leg.results["burst"] if result.value is not None]
+    if [result.step for result in made] != due:
+        yield f"captures were made at {[result.step for result in made]}, and not at {due}"
+    dropped = {step for result in made for step in result.value.dropped}
+    for result in (result for result in made if result.step not in dropped):
+        place = used.index(result.step)
+        steps = used[max(0, place - BEFORE) : place + AFTER + 1]
+        try:
+            if not np.array_equal(result.value.read(timeout=60), [field(number, step) for step in steps]):
+                yield f"the capture at step {result.step} has {result.value.steps}, and not the data of {steps}"
+        except (tailrace.CaptureLost, TimeoutError) as error:
+            yield f"the capture at step {result.step} cannot be read: {error!r}"
+
+
+def violations(legs: list[Leg]) -> Iterator[str]:
+    """Those of the last leg."""
+    leg = legs[-1]
+    yield from (*_verdicts(leg), *_steering(leg), *_captures(leg))
+    for analysis, results in leg.results.items():
+        for result in results:
+            steps = history(legs, analysis, result.step)
+            if result.status == "ok" and not _is_right(analysis, result.value, steps):
+                shown = getattr(result.value, "n_samples", None) or str(result.value)[:60]
+                yield f"{analysis} at step {result.step} ({shown}) is not that of its {len(steps)} steps"
+                break

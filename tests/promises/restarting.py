@@ -1,0 +1,119 @@
+"""Some ranks of a simulation that restarts from checkpoints: ADDRESS LOG PLAN PROCESS, with a `Plan` in JSON.
+
+Each run draws its own values, so a step that a restart has superseded differs from the one that replaces it.
+The ranks keep their pace until SIGTERM closes them, and log their verdicts and rank 0's steering values.
+"""
+
+import itertools
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+from msgspec import Struct, json
+
+import tailrace
+from tests.checker.field import time_of
+from tests.checker.ranks import SCRIBBLE, hold_the_gil
+from tests.system import PATIENCE_S
+
+SHAPE = (360, 120)
+PATTERNS = 3
+"""Each step is a mix of this many patterns, so a PCA with as many components drops nothing."""
+CHECKPOINT_EVERY, BURST_EVERY = 10, 13
+PERIOD_S = 0.15
+PROCESSES = 2
+
+
+class Plan(Struct, frozen=True):
+    number: int
+    first_step: int
+    split: tuple[int, int]
+    holds_gil: bool = False
+
+    @property
+    def size(self) -> int:
+        return self.split[0] * self.split[1]
+
+    def box(self, rank: int) -> tuple[slice, ...]:
+        places = divmod(rank, self.split[1])
+        return tuple(
+            slice(length * place // parts, length * (place + 1) // parts)
+            for length, place, parts in zip(SHAPE, places, self.split, strict=True)
+        )
+
+
+class Told(Struct):
+    """A later entry for the same rank and step has a later status."""
+
+    rank: int
+    step: int
+    status: str
+    stall_s: float
+    steering: dict[str, float] = {}
+
+
+@cache
+def patterns() -> np.ndarray:
+    """The first three elements of a step are its weights."""
+    drawn = np.random.default_rng(0).integers(0, 9, (PATTERNS, *SHAPE)).astype(float)
+    drawn[:, 0, :PATTERNS] = np.eye(PATTERNS)
+    return drawn
+
+
+def weights(number: int, step: int) -> np.ndarray:
+    """The first tells the run and step apart from all others, and the second is negative in a burst."""
+    drawn = np.random.default_rng([number, step]).integers(1, 4000, PATTERNS).astype(float)
+    return np.array([step + number / 128, drawn[1] * (-1 if step % BURST_EVERY == 0 else 1), drawn[2]])
+
+
+def field(number: int, step: int) -> np.ndarray:
+    return np.tensordot(weights(number, step), patterns(), 1)
+
+
+def play(address: str, log: Path, plan: Plan, process: int) -> None:
+    ending = []
+    signal.signal(signal.SIGTERM, lambda *_: ending.append(True))
+    bridges, pending = {}, []
+    for rank in range(process, plan.size, PROCESSES):
+        box = plan.box(rank)
+        block = tailrace.Block(SHAPE, [s.start for s in box], [s.stop - s.start for s in box], "float64")
+        bridges[rank] = tailrace.Bridge(
+            address, rank=rank, size=plan.size, arrays={"phi": block}, first_step=plan.first_step
+        )
+
+    def write(entries: list[Told]) -> None:
+        with log.open("ab") as file:
+            file.write(b"".join(json.encode(entry) + b"\n" for entry in entries))
+
+    def log_verdicts() -> None:
+        for told, receipt in pending:
+            told.status = receipt.status
+        write([told for told, _ in pending if told.status != "pending"])
+        pending[:] = [entry for entry in pending if entry[0].status == "pending"]
+
+    for bridge in bridges.values():
+        bridge.wait_for_analysis(PATIENCE_S)
+    began_at = time.time()
+    for step in itertools.takewhile(lambda _: not ending, itertools.count(plan.first_step)):
+        whole = field(plan.number, step)
+        for rank, bridge in bridges.items():
+            piece, began = whole[plan.box(rank)].copy(), time.perf_counter()
+            receipt = bridge.put({"phi": piece}, time_of(step), checkpoint=(step + 1) % CHECKPOINT_EVERY == 0)
+            told = Told(rank, receipt.step, "pending", time.perf_counter() - began, bridge.steering())
+            piece.fill(SCRIBBLE)
+            pending.append((told, receipt))
+            write([told])
+        log_verdicts()
+        due_at = began_at + (step + 1 - plan.first_step) * PERIOD_S
+        (hold_the_gil if plan.holds_gil else time.sleep)(max(0.0, due_at - time.time()))
+    with ThreadPoolExecutor(len(bridges)) as pool:
+        list(pool.map(lambda bridge: bridge.close(), bridges.values()))
+    log_verdicts()
+
+
+if __name__ == "__main__":
+    play(sys.argv[1], Path(sys.argv[2]), json.decode(sys.argv[3], type=Plan), int(sys.argv[4]))
