@@ -170,7 +170,7 @@ def _captures(leg: Leg) -> Iterator[str]:
         steps = used[max(0, place - BEFORE) : place + AFTER + 1]
         try:
             if not np.array_equal(result.value.read(timeout=60), [field(number, step) for step in steps]):
-                yield f"the capture at step {result.step} has {result.value.steps}, and not the data of {steps}"
+                yield f"the capture at step {result.step} does not have the data of the steps {steps}"
         except (tailrace.CaptureLost, TimeoutError) as error:
             yield f"the capture at step {result.step} cannot be read: {error!r}"
 
