@@ -67,7 +67,7 @@ class Efforts(Struct, frozen=True, array_like=True):
     """A summary for some workers. The default stands for none."""
 
     slowest: list[Effort] = []
-    """Those that need the longest."""
+    """Those that need the longest, if that is long enough to matter."""
     relieved: list[Effort] = []
     """Of those that have been given a smaller share, the ones with the most capacity to spare."""
     latest: Effort | None = None
@@ -83,8 +83,9 @@ class Efforts(Struct, frozen=True, array_like=True):
     def of(effort: Effort | None) -> "Efforts":
         if effort is None:
             return Efforts()
+        slowest = [effort] if effort.is_full or effort.needed_s >= NOTICEABLE_S else []
         relieved, rate = [effort] if effort.speed < 1 else [], effort.log_rate
-        return Efforts([effort], relieved, effort, int(effort.is_full), int(rate is not None), rate or 0.0)
+        return Efforts(slowest, relieved, effort, int(effort.is_full), int(rate is not None), rate or 0.0)
 
     def merge(self, other: "Efforts") -> "Efforts":
         if self.latest is None or other.latest is None:
