@@ -32,3 +32,12 @@ stands still. A result now counts as a sign of its step.
 A ring buffer forgets the start. Halving the older half each time that the store fills would leave the first day of a month
 with a few points, since it is halved most often. So the older part is thinned evenly over its steps, keeping each stretch's
 extremes. After 518,400 steps, a month at 5 s, a series took 1.8 MB, its widest gap was 212 steps, and drawing it took 1.7 ms.
+
+## A job that lags
+
+An analysis that is behind publishes its skips only when it reaches them. With steps every 20 ms and an alert that takes 120 ms,
+the banner was green and the job's share 100% while the run had skipped 20 of its last 25 steps. An alert is now unknown as soon as
+the run's own count has a skip after the step that the alert is due to publish.
+
+For the share we tried counting overdue steps as not got. It fell sooner, but settled at 6% for a true 17%, since the accepted steps
+in the backlog counted too. So the share stays that of the published results, and the delay beside it says how old that is.

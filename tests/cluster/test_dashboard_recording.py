@@ -64,6 +64,18 @@ def test_a_recording_is_drawn_as_its_results_were(tmp_path):
     np.testing.assert_array_equal(top.lines[0].values, [*data[:7].max(axis=(1, 2)), np.nan])
 
 
+def test_a_recording_shows_the_steps_that_triggered_a_capture(tmp_path):
+    def recipe(arrays):
+        return {"kept": tailrace.capture(arrays["phi"], when=arrays["phi"].max(axis=1) > 0)}
+
+    with Recorder(tmp_path) as recorder:
+        recorder.record(Job("first", tailrace.evaluate(recipe, {"phi": np.array([[0.0], [1], [0]])})))
+    recording = Recording(tmp_path)
+    sheets = [recording.sheet("recorded kept", Viewpoint(step)) for step in (1, 2)]
+    assert [sheet.summary for sheet in sheets] == ["a capture was triggered", "no new capture"]
+    assert sheets[0].plots[0].lines[0].values.tolist() == [0, 1, 0]
+
+
 def test_the_page_shows_a_growing_campaign_in_physical_coordinates(tmp_path):
     first, second = np.random.default_rng(0).random((2, 6, 4, 3))
     first[[1, 5], 1, 2] = 3

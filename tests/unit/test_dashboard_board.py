@@ -151,12 +151,22 @@ def test_an_alert_that_falls_behind_is_unknown():
     assert room.snapshot.jobs[0].delay_s == 7
 
 
+def test_an_alert_is_unknown_before_it_has_reached_the_steps_that_were_skipped():
+    room = Room()
+    room.put(alert(1))
+    room.put(publish=False)
+    assert room.states == ("running", "No alert is firing")
+    room.put(status="skipped", publish=False)
+    assert room.states == ("skipping", "Alerts unknown")
+
+
 def test_a_silent_scheduler_is_reported_even_while_the_workers_answer():
     room = Room()
     room.put(alert(1), interval_s=5)
     room.wait(board.SCHEDULER_SILENT_S + 0.1, scheduler_answers=False)
     assert (room.snapshot.cluster.state, room.snapshot.banner.state) == ("no scheduler", "Alerts unknown")
     assert room.metric("up") == 0
+    assert room.snapshot.run.state == room.snapshot.panels[0].condition.state == "unknown"
 
 
 @pytest.mark.parametrize("sign", [1, -1])

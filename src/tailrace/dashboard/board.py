@@ -96,7 +96,7 @@ class Board:
         status, pace, workers_answer = self.status, self._pace, self._workers_answer(now)
         scheduler_answers = now - self.scheduler_heard_at <= SCHEDULER_SILENT_S
         cluster = conditions.of_cluster(status, workers_answer, scheduler_answers)
-        run = conditions.of_run(status, pace, workers_answer, now)
+        run = conditions.of_run(status, pace, workers_answer and scheduler_answers, now)
         # A job whose name has been used again is replaced, and so no longer counts for the banner.
         current = {job.status.name: job for job in self._jobs.values()}
         jobs, views, watches = [], [], []
@@ -104,9 +104,7 @@ class Board:
             waits_s = [self._waited_s(panel, job, now) for panel in job.panels]
             jobs.append(_job_view(job, waits_s))
             for panel, waited_s in zip(job.panels, waits_s, strict=True):
-                condition = conditions.of_analysis(
-                    panel, job.status, run, waited_s, pace.patience_s if pace else 0
-                )
+                condition = conditions.of_analysis(panel, job.status, run, waited_s, pace)
                 views.append(_panel_view(panel, condition))
                 if current[panel.job] is job and (panel.alerts or not panel.latest):
                     watches.append(WatchedAlert(panel, condition))

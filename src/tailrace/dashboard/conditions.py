@@ -53,7 +53,7 @@ def of_cluster(status: Status | None, workers_answer: bool, scheduler_answers: b
     return Condition(status.state, "good" if status.state == "healthy" else "warning", detail)
 
 
-def of_run(status: Status | None, pace: RunPace | None, workers_answer: bool, now: float) -> Condition:
+def of_run(status: Status | None, pace: RunPace | None, cluster_answers: bool, now: float) -> Condition:
     if not (status and status.run and pace):
         return Condition("none yet", "neutral", f"Waiting for {status.waiting_for}" if status else "")
     run, age = status.run, duration(pace.age_s(now))
@@ -61,7 +61,7 @@ def of_run(status: Status | None, pace: RunPace | None, workers_answer: bool, no
         return Condition("aborted", "bad", run.reason)
     if run.state == "ended":
         return Condition("ended", "neutral", f"Last step {age} ago" if pace.has_stepped else "")
-    if not workers_answer:
+    if not cluster_answers:
         return Condition("unknown", "warning", f"No step seen for {age}")
     if not pace.has_stepped and not run.accepted + run.skipped:
         return Condition("starting", "neutral", f"No step yet after {age}")
@@ -77,7 +77,7 @@ def of_run(status: Status | None, pace: RunPace | None, workers_answer: bool, no
 
 
 def of_analysis(
-    panel: Panel, job: JobStatus, run: Condition, waited_s: float, patience_s: float
+    panel: Panel, job: JobStatus, run: Condition, waited_s: float, pace: RunPace | None
 ) -> Condition:
     """`waited_s` is the time since the put of the step whose result is due."""
     firing = panel.alerts and panel.alerts.firing
@@ -92,7 +92,7 @@ def of_analysis(
         return Condition(state, "neutral", detail + " while firing" * bool(firing))
     if panel.is_catching_up(job.first_step or 0):
         return Condition("unknown", "warning", "reading earlier results")
-    impairment = _impairment(panel, job, run, waited_s, patience_s)
+    impairment = _impairment(panel, job, run, waited_s, pace)
     if firing:
         since = f"since step {firing.first_step}{' or earlier' * firing.maybe_earlier}"
         found = firing.latest
@@ -154,7 +154,7 @@ def _silent(status: Status, role: str) -> str:
 
 
 def _impairment(
-    panel: Panel, job: JobStatus, run: Condition, waited_s: float, patience_s: float
+    panel: Panel, job: JobStatus, run: Condition, waited_s: float, pace: RunPace | None
 ) -> Condition | None:
     """Why the analysis may not know what the simulation is doing now. None if it does."""
     if any(each.suspended for each in job.analyses if each.name == panel.analysis):
@@ -163,8 +163,11 @@ def _impairment(
         return Condition("failing", "warning", "it is failing")
     if run.state in ("stalled", "unknown"):
         return Condition("no steps", "warning", run.detail[0].lower() + run.detail[1:])
-    if waited_s > patience_s:
+    if pace and waited_s > pace.patience_s:
         return Condition("behind", "warning", f"it is {duration(waited_s)} behind")
+    # An analysis that lags publishes a skip only when it reaches that step, but the run's count has it now.
+    if pace and waited_s and pace.has_skipped_after(panel.next_step(job.first_step or 0) or 0):
+        return Condition("with gaps", "warning", "steps are being skipped")
     recent = list(panel.statuses)[-WATCHED_RESULTS:]
     if missed := sum(status not in ("ok", "warmup") for status in recent):
         return Condition(

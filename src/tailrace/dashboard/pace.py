@@ -44,8 +44,12 @@ class RunPace:
 
     def waited_s(self, step: int, now: float) -> float:
         """The time since the step was put, or 0 if it is still to come."""
-        place = bisect_right(self._samples, step, key=attrgetter("step"))
-        return now - self._samples[place].seen_at if place < len(self._samples) else 0.0
+        sample = self._sample_after(step)
+        return now - sample.seen_at if sample else 0.0
+
+    def has_skipped_after(self, step: int) -> bool:
+        sample = self._sample_after(step)
+        return sample is not None and self._counts[1] > sample.skipped
 
     @property
     def patience_s(self) -> float:
@@ -64,3 +68,8 @@ class RunPace:
         )
         accepted, skipped = self._counts[0] - start.accepted, self._counts[1] - start.skipped
         return skipped, accepted + skipped
+
+    def _sample_after(self, step: int) -> _Sample | None:
+        """The first that was taken once the step had been put."""
+        place = bisect_right(self._samples, step, key=attrgetter("step"))
+        return self._samples[place] if place < len(self._samples) else None

@@ -23,6 +23,8 @@ MOST_BARS = 32
 MOST_MODES = 8
 LOG_DECADES = 3
 NO_LEGEND = Legend()
+TRIGGERED = "triggered"
+"""The series of an analysis that captures."""
 
 
 class Line(Struct, frozen=True):
@@ -111,7 +113,7 @@ def draw(value: object, legend: Legend = NO_LEGEND) -> Drawing:
     if legend.captures:
         began = value is not None
         return Drawing(
-            "a capture was triggered" if began else "no new capture", {"triggered": float(began)}, []
+            "a capture was triggered" if began else "no new capture", {TRIGGERED: float(began)}, []
         )
     if isinstance(value, Alert):
         return Drawing(summary(value), {"peak": float(value.peak)}, [])

@@ -67,6 +67,8 @@ class _DiskReel:
             zip(data["step"].values.tolist(), data["time"].values.tolist(), strict=True)
         ):
             value = _rebuilt({name: column[row] for name, column in columns.items()})
+            if self._legend.captures:
+                value = value[""] or None
             fired = value if isinstance(value, Alert) and value.fired else None
             frames.append(Frame(step, moment, plots.draw(value, self._legend), fired))
         return frames
@@ -80,7 +82,8 @@ class _Analysis:
             if variable.ndim == 1 or _holds(Alert, data.data_vars):
                 data.variables[name].load()
         self.data = data
-        self.legend = Legend({_member(str(name)): _labels(data[name]) for name in data.data_vars})
+        labels = {_member(str(name)): _labels(data[name]) for name in data.data_vars}
+        self.legend = Legend(labels, captures=_holds_captures(data))
         self.reel = _DiskReel(data, self.legend)
         runs = data["run"].values
         self.restarts: list[int] = data["step"].values[1:][runs[1:] != runs[:-1]].tolist()
@@ -115,6 +118,9 @@ class _Analysis:
         shown = (statuses != "skipped") & (statuses != "warmup")
         steps, times = self.data["step"].values[shown], self.data["time"].values[shown]
         fired = self.data["fired"].values[shown] if self.alerts else np.zeros(len(steps))
+        if self.legend.captures:
+            triggered = np.where(statuses == "ok", self.data["value"].values != "", np.nan)
+            return {plots.TRIGGERED: Series.of(steps, times, triggered[shown], fired)}
         series: dict[str, Series] = {}
         for name in ["peak"] if self.alerts else map(str, self.data.data_vars):
             variable = self.data[name]
@@ -239,6 +245,13 @@ def _holds(kind: type[Alert] | type[PCA], names: Any) -> bool:
     """Whether variables of these names came from a value of that type. A PCA may lack its arrays."""
     required = {field.name for field in dataclasses.fields(kind) if field.default is dataclasses.MISSING}
     return required - {"components", "mean", "coords"} <= set(names)
+
+
+def _holds_captures(data: "xr.Dataset") -> bool:
+    """A recording has a capture as the text of its handle, and no text on the other steps."""
+    if list(data.data_vars) != ["value"] or data["value"].dtype.kind != "T":
+        return False
+    return bool(np.char.startswith(data["value"].values, "Capture(step=").any())
 
 
 def _rebuilt(cells: dict[str, Any]) -> Any:
