@@ -4,7 +4,7 @@
 
 In 0.3.0 every change was a new epoch ([recovery.md](recovery.md)), which voids all work in progress. We had judged that by a kill that cost 0.1 s.
 But with a submit or a cancel every 2 s, an analysis that needed 3 s a step published nothing for 50 s. The job's document also went
-through the scheduler to every worker: 680 MB for one constant of 252 MB on three workers, and a worker was evicted.
+through the scheduler to every worker. With one constant of 252 MB we measured 680 MB there, and healthy workers were benched.
 
 ## Changing the jobs
 

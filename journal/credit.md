@@ -18,7 +18,7 @@ a higher one skipped. A lane whose task has stood for 20 s leaves its level, but
 | Beside the alert, a job that | The alert's steps, with real processes |
 |---|---|
 | hangs, at a lower priority | 451 of 451 |
-| hangs, at the same | 308 of 451: those after the suspension |
+| hangs, at the same | 308 of 451, and all from 25 s on |
 | is five times too slow, lower | 301 of 301 |
 | is five times too slow, the same | 60 of 301, as that job has |
 

@@ -35,7 +35,7 @@ any more; `tailrace give-up` takes its place. The price is that two machines tha
 
 0.3.0 evicted the worker on its ranks' word, and [suspicion.md](suspicion.md) tells how many rules that took. The fault lies between one
 machine and one worker, so now only that machine's ranks move: they take a *detour*, for a term that grows on each occasion.
-The first version refilled the emptied worker with other ranks, which moved far more data than the detour had. It now stays as it is.
+The first version then refilled the emptied worker with other ranks, which moved data for no gain. It is now left as it is.
 
 ## Slow analyses
 

@@ -259,6 +259,8 @@ class Ranks:
 
     def _secure(self, seat: Seat) -> None:
         """Passes on to the standby what the rank is waiting for, as it comes, and says when it is there."""
+        if self._sealed and len(self._view.placement.members) == 1:
+            return  # One copy is enough for a lone worker, but the seal may be for another that has come.
         if keys := sorted(seat.to_secure):
             for key in keys:
                 self._replicas.share(key)
