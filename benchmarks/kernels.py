@@ -11,7 +11,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from tailrace.analyses.moments import piece_moments
-from tailrace.analyses.peaks import Watch
+from tailrace.analyses.peaks import Levels
 from tailrace.executor.chains import Chain
 from tailrace.executor.tiles import TILE_ELEMENTS, tiles
 from tailrace.simd import _native
@@ -87,7 +87,7 @@ GROWTHS = {
     "tiled NumPy": tiled_growth,
     "native": lambda pair: GROWTH.extremes(*pair, INTERVAL)[1],
 }
-WATCH = Watch.over(np.dtype(np.float32), LEVEL, None)
+WATCH = Levels.over(np.dtype(np.float32), LEVEL, None)
 ALERTS = {
     "whole NumPy": whole_alert,
     "tiled NumPy": tiled_alert,

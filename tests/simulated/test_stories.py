@@ -15,7 +15,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.scheduler.admission import RECOVERY
 from tailrace.scheduler.catalogue import RETAINED_JOBS
 from tailrace.scheduler.pace import Pace
-from tailrace.worker import machine
+from tailrace.worker import voiding
 from tailrace.worker.keeper import Keeper
 from tests.checker.judge import judge
 from tests.checker.records import Record
@@ -233,7 +233,7 @@ def test_work_that_a_later_epoch_did_again_is_never_published():
 
 def test_the_checker_sees_such_work_if_it_is_not_voided():
     """Only about 1 seed in 250 shows this planted bug."""
-    with mock.patch.object(machine, "_voider", lambda *_: lambda _: False):
+    with mock.patch.object(voiding, "rule", lambda *_: lambda _: False):
         assert any("changed to" in violation.what for violation in unpublished_result_returns())
 
 

@@ -354,5 +354,5 @@ class Reader(Analyst):
                 self.reading.results.append(got)
             self.step, used = record.head.step, used + size
         self.done = self.reading.ended = answer.ended
-        if answer.doubt:
+        if answer.ask_elsewhere:
             self.start_over()

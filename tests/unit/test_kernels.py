@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tailrace.analyses.moments import merge_moments, piece_moments
-from tailrace.analyses.peaks import Watch
+from tailrace.analyses.peaks import Levels
 from tailrace.executor.chains import IDENTITY, Chain
 from tailrace.executor.tiles import tiles
 from tailrace.simd import _native
@@ -110,19 +110,19 @@ def test_search_equals_numpy(rng, layout, dtype):
         piece = (rng.normal(size=shape) * 2).round(rng.integers(4))
         piece = (abs(piece) if dtype == "u1" else piece).astype(dtype)
         piece.flat[rng.integers(piece.size, size=len(special))] = special
-        found = Watch.over(piece.dtype, above, below).search(layout(piece), (0,) * piece.ndim)
+        found = Levels.over(piece.dtype, above, below).search(layout(piece), (0,) * piece.ndim)
         np.testing.assert_equal(tuple(found), naive_search(piece, above, below))
 
 
 def test_search_adds_the_start_across_tiles():
     piece = np.zeros((3, 300, 400), np.int32)
     piece[2, 299, 5] = piece[1, 200, 7] = 9
-    assert Watch.over(piece.dtype, 1, None).search(piece, (10, 20, 30)) == (2, 9, (11, 220, 37))
+    assert Levels.over(piece.dtype, 1, None).search(piece, (10, 20, 30)) == (2, 9, (11, 220, 37))
 
 
 def test_a_level_beyond_the_type_still_catches_infinity():
     piece = np.array([1, np.inf, 3e38], np.float32)
-    assert Watch.over(piece.dtype, 1e300, None).search(piece, (0,)) == (1, np.inf, (1,))
+    assert Levels.over(piece.dtype, 1e300, None).search(piece, (0,)) == (1, np.inf, (1,))
 
 
 def assert_moments(found, rows, tolerance):

@@ -15,7 +15,7 @@ from tailrace.net.progress import IDLE, MOST_DEMOTION, Progress
 from tailrace.protocol.placement import Member
 from tailrace.scheduler.placing import with_limits
 from tailrace.worker.executors import Executor
-from tailrace.worker.precedence import HUNG_S, Claim, demotions
+from tailrace.worker.precedence import HUNG_S, Contender, demotions
 from tests.system import eventually
 
 
@@ -85,7 +85,7 @@ def test_the_ipv6_wildcard_serves_ipv4_too():
     ids=["alike", "cheap first", "priority first", "three levels", "both", "a long first task", "hung"],
 )
 def test_the_core_goes_by_priority_and_then_by_cost(claims, expected):
-    assert demotions([Claim(*each) for each in claims]) == expected
+    assert demotions([Contender(*each) for each in claims]) == expected
 
 
 def test_a_new_thread_undoes_a_demotion_without_any_privilege():

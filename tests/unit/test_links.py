@@ -203,7 +203,7 @@ def test_only_the_latest_message_of_a_kind_waits_for_a_paused_peer():
         on_loop(link.connection.send_latest, Wait(str(number)))
         on_loop(link.connection.drain)
     got = []
-    reader = frames.Reader(frames.parse(lambda message, _: got.append(message)))
+    reader = frames.FrameReader(frames.parse(lambda message, _: got.append(message)))
     while Wait("99") not in got:
         reader.filled(link.peer.recv_into(reader.room()))
     assert got == [Beat(), Wait("99")]

@@ -22,7 +22,6 @@ def local_class():
 )
 def test_another_python_refuses_bytecode_and_names_both_versions(monkeypatch, value):
     pickled, mine = bytecode.dumps(value), pythons.VERSION
-    assert pythons.holds_bytecode(pickled)
     monkeypatch.setattr(pythons, "VERSION", "3.99")
     with pytest.raises(pythons.WrongPythonError, match=f"Python {mine}, which Python 3.99 cannot"):
         pickle.loads(pickled)
@@ -34,6 +33,5 @@ def test_the_same_python_runs_it():
 
 def test_importable_functions_and_data_suit_any_python(monkeypatch):
     pickled = bytecode.dumps((np.mean, local_class, 1.5))
-    assert not pythons.holds_bytecode(pickled)
     monkeypatch.setattr(pythons, "VERSION", "3.99")
     assert pickle.loads(pickled) == (np.mean, local_class, 1.5)

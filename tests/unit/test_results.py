@@ -16,14 +16,14 @@ from tailrace.protocol.ledger import Ledger, Track
 from tailrace.protocol.placement import Head, Lane
 from tailrace.worker.readers import LARGE_ANSWERS, SLICE_BYTES
 from tailrace.worker.replicas import Item
-from tailrace.worker.results import STOPPED_SHARE, Results
+from tailrace.worker.results import STOPPED_SHARE, ResultStore
 
 NUMBER = pickle.dumps(np.float64(1))
 MIB = 1 << 20
 
 
 class Worker:
-    """Stands for the machine, the replicas and the view around `Results`. Every item is confirmed at once."""
+    """Stands for everything around a `ResultStore`. Every item is confirmed at once."""
 
     def __init__(self, lanes, room_bytes, me=0):
         self.me, self.ticks, self.sent, self.results = me, 0, [], {}
@@ -33,7 +33,7 @@ class Worker:
         self.analyses = set(lanes)
         self.ledger = Ledger(tracks={lane: Track(0, Head()) for lane in lanes}, complete=True)
         self.placement = SimpleNamespace(jobs=[])
-        self.subject = Results(self, self, self)
+        self.subject = ResultStore(self, self, self)
         self.subject.install(self)
 
     def get(self, key):

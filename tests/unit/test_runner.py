@@ -144,14 +144,14 @@ def test_a_piece_is_read_in_place_unless_it_is_in_several_parts():
     for fragment in (False, True):
         parts, payload = SIM.piece([read], 1, fragment)
         memory = bytearray(payload)
-        leaf = pieces.Reader("x", "float64", ((4, 6, 1),)).read([parts], [memoryview(memory)])
+        leaf = pieces.BoxReader("x", "float64", ((4, 6, 1),)).read([parts], [memoryview(memory)])
         assert leaf.tolist() == DATA[1, 4:].tolist()
         assert not leaf.flags.writeable
         assert np.shares_memory(leaf, np.frombuffer(memory, "uint8")) != fragment
 
 
 def test_a_reader_follows_a_change_of_the_contract():
-    reader = pieces.Reader("x", "float64", ((4, 6, 1),))
+    reader = pieces.BoxReader("x", "float64", ((4, 6, 1),))
     narrow, wide, apart = ([Read("x", (span,))] for span in ((4, 6, 1), (0, 6, 1), (0, 5, 1)))
     for reads, fragment in ((narrow, False), (wide, False), (wide, True), (narrow, False)):
         parts, payload = SIM.piece(reads, 1, fragment)

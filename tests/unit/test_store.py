@@ -219,3 +219,19 @@ def test_a_benched_store_may_leave_only_once_it_has_handed_everything_over(store
     assert not store.machine.may_leave
     assert piece(0, 1) in store.confirm()
     assert (store.machine.may_leave, store.take(SCHEDULER, m.Drained)) == (True, [m.Drained(2)])
+
+
+def test_a_lone_worker_secures_a_piece_by_itself_but_not_while_another_may_be_joining(store):
+    (entry,) = store.placement.jobs
+    alone = replace(entry, lanes=[replace(entry.lanes[0], keepers=[0], fences=[(1, 0), (2, 0)])])
+    placement = replace(store.placement, epoch=2, members=[member("a")], standbys=[0], jobs=[alone])
+    store.hear(SCHEDULER, m.Seal(2), m.Install(placement, Ledger(Notice(epoch=2))))
+    store.placement = placement
+    store.follow([0, 1], reached=2)
+    store.put(0)
+    store.hear("bulk1", m.Secure([piece(0, 1)]))
+    assert m.Secured([piece(0, 1)]) in store.take("rank1", m.Secured)
+    store.hear(SCHEDULER, m.Seal(3))
+    store.put(1)
+    store.hear("bulk1", m.Secure([piece(1, 1)]))
+    assert store.take("rank1", m.Secured) == []

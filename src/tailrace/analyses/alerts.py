@@ -8,7 +8,7 @@ import dask.array as da
 from dask.delayed import Delayed, delayed
 
 from tailrace.analyses.arguments import require_numbers
-from tailrace.analyses.peaks import Finding, Watch
+from tailrace.analyses.peaks import Finding, Levels
 from tailrace.analyses.values import Alert
 from tailrace.graph import VirtualArray, chunk_starts, reduce_chunks, without_copies
 
@@ -34,7 +34,7 @@ def alert(x: VirtualArray, above: float | None = None, below: float | None = Non
             f"every number is above {above} or below {below}: swap the levels, or for the values between "
             f"them write alert((x > {above}) & (x < {below}), above=0)"
         )
-    return x.map(partial(_watch_step, Watch.over(x.dtype, above, below), _Locator(x)))
+    return x.map(partial(_watch_step, Levels.over(x.dtype, above, below), _Locator(x)))
 
 
 class _Locator:
@@ -63,14 +63,14 @@ class _Locator:
         }
 
 
-def _watch_step(watch: Watch, locator: _Locator, step: da.Array) -> Delayed:
+def _watch_step(watch: Levels, locator: _Locator, step: da.Array) -> Delayed:
     search, merge = without_copies(watch.search), without_copies(watch.merge)
     finding = reduce_chunks(search, merge, step, labels=chunk_starts(step), nbytes=_FINDING_BYTES)
     announced: Delayed = delayed(without_copies(partial(_announce, watch, locator)))(finding)
     return announced
 
 
-def _announce(watch: Watch, locator: _Locator, finding: Finding) -> Alert:
+def _announce(watch: Levels, locator: _Locator, finding: Finding) -> Alert:
     count, peak, position = finding
     return Alert(
         count > 0, count, float(peak), *locator.index(position), watch.excess(peak), locator.coords(position)

@@ -24,7 +24,7 @@ class Finding(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Watch:
+class Levels:
     """An alert's levels, in the type that the elements are compared in."""
 
     dtype: np.dtype[Any]
@@ -35,7 +35,7 @@ class Watch:
     seeks_highest: bool
 
     @classmethod
-    def over(cls, dtype: np.dtype[Any], above: float | None, below: float | None) -> "Watch":
+    def over(cls, dtype: np.dtype[Any], above: float | None, below: float | None) -> "Levels":
         """Levels are rounded as NumPy does it, so the count equals that of `x > above`."""
         compared: np.dtype[Any] = np.dtype(
             np.float32 if dtype.kind == "f" and dtype.itemsize <= 4 else np.float64

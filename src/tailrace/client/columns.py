@@ -23,7 +23,7 @@ class ValueField(NamedTuple):
     labels: Labels | None
 
 
-class Axis(NamedTuple):
+class ColumnAxis(NamedTuple):
     size: int
     coords: Coordinates = ()
     units: str | None = None
@@ -37,7 +37,7 @@ class Axes:
     """The dimensions of one dataset. Variables share a dimension only if its size and coordinates agree."""
 
     def __init__(self) -> None:
-        self.known: dict[str, Axis] = {}
+        self.known: dict[str, ColumnAxis] = {}
 
     def name(
         self, variable: str, shape: tuple[int, ...], labels: Labels | None, reserved: Container[str]
@@ -48,7 +48,7 @@ class Axes:
         names = []
         for number, (dim, size) in enumerate(zip(labels.dims, shape, strict=True)):
             name = dim or f"{variable}_dim_{number}"
-            axis = Axis(size, labels.coords.get(name, ()), labels.coord_units.get(name))
+            axis = ColumnAxis(size, labels.coords.get(name, ()), labels.coord_units.get(name))
             while name in reserved or self.known.setdefault(name, axis) != axis:
                 name = f"{variable}_{name}"
             names.append(name)

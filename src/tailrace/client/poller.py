@@ -72,9 +72,9 @@ class Poller:
 
     async def _ask(self, poll: m.Poll, suffices: Callable[[m.Records], bool]) -> tuple[m.Records, Payload]:
         """Follows the analysis from worker to worker, until an answer suffices."""
-        doubt = False
+        ask_elsewhere = False
         while True:
-            keepers, patience_s, doubt = self._keepers(), TICK_S if doubt else OVERDUE_S, True
+            keepers, patience_s, ask_elsewhere = self._keepers(), TICK_S if ask_elsewhere else OVERDUE_S, True
             self._asked = keepers[-1] if keepers[0] == self._avoided else keepers[0]
             asking = asyncio.create_task(self._directory.caller.ask(self._asked, poll, m.Records))
             try:
@@ -83,8 +83,8 @@ class Poller:
                     await self._relocate()
                 if asking.done() and not isinstance(asking.exception(), ClusterError):
                     answer, values = asking.result()
-                    self._last_contact, doubt = time.monotonic(), answer.doubt
-                    if not doubt:
+                    self._last_contact, ask_elsewhere = time.monotonic(), answer.ask_elsewhere
+                    if not ask_elsewhere:
                         self._waiting.note("")
                     elif self._asked != keepers[0]:
                         self._avoided = ""
@@ -94,7 +94,7 @@ class Poller:
                     self._avoided = self._asked
             finally:
                 asking.cancel()
-            if doubt and self._asked in self._keepers():
+            if ask_elsewhere and self._asked in self._keepers():
                 await self._relocate()
             if self._timeout_s is not None and time.monotonic() - self._began >= self._timeout_s:
                 raise TimeoutError(f"{self._lane.name!r} had no result within {self._timeout_s:g} s")

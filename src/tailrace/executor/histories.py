@@ -14,7 +14,7 @@ from tailrace.executor.parcels import APART_BYTES
 from tailrace.executor.program import ABSENT
 
 
-class Past(NamedTuple):
+class LagState(NamedTuple):
     """The state of a lag."""
 
     last: int
@@ -35,7 +35,7 @@ def _frozen(value: Any) -> Any:
     return frozen
 
 
-def _earlier(stride: int, past: Past | None, steps: tuple[int, ...]) -> tuple[Any, ...]:
+def _earlier(stride: int, past: LagState | None, steps: tuple[int, ...]) -> tuple[Any, ...]:
     """The values of the accepted steps before this one, as far back as their order is certain."""
     if past is None or len(steps) < 2 or steps[1] < past.last:
         return ()
@@ -45,17 +45,17 @@ def _earlier(stride: int, past: Past | None, steps: tuple[int, ...]) -> tuple[An
     return (ABSENT,) * len(missed) + past.values
 
 
-def look_back(lag: int, stride: int, past: Past | None, steps: tuple[int, ...]) -> Any:
+def look_back(lag: int, stride: int, past: LagState | None, steps: tuple[int, ...]) -> Any:
     values = _earlier(stride, past, steps)
     value: Any = values[lag - 1] if lag <= len(values) else ABSENT
     return value.copy("K") if _is_large(value) else value
 
 
-def remember(length: int, stride: int, past: Past | None, steps: tuple[int, ...], value: Any) -> Past:
-    return Past(steps[0], (_frozen(value), *_earlier(stride, past, steps))[:length])
+def remember(length: int, stride: int, past: LagState | None, steps: tuple[int, ...], value: Any) -> LagState:
+    return LagState(steps[0], (_frozen(value), *_earlier(stride, past, steps))[:length])
 
 
-class Stretch(NamedTuple):
+class WindowState(NamedTuple):
     """The state of a window."""
 
     last: int
@@ -65,17 +65,19 @@ class Stretch(NamedTuple):
     """Of as many of those as the window holds, oldest first. Large ones are kept apart."""
 
 
-def extend(n: int, stride: int, stretch: Stretch | None, steps: tuple[int, ...], value: Any) -> Stretch:
+def extend(
+    n: int, stride: int, stretch: WindowState | None, steps: tuple[int, ...], value: Any
+) -> WindowState:
     latest = np.asarray(value)
     newest = (_frozen(latest),) if _is_large(latest) else latest[None]
     if stretch is None or steps[0] != stretch.last + stride:
-        return Stretch(steps[0], 1, newest)
+        return WindowState(steps[0], 1, newest)
     kept = stretch.values[1:] if len(stretch.values) == n else stretch.values
     values = (*kept, *newest) if _is_large(latest) else np.concatenate([kept, newest])
-    return Stretch(steps[0], stretch.length + 1, values)
+    return WindowState(steps[0], stretch.length + 1, values)
 
 
-def when_due(n: int, hop: int, stretch: Stretch) -> Any:
+def when_due(n: int, hop: int, stretch: WindowState) -> Any:
     return np.asarray(stretch.values) if stretch.length >= n and (stretch.length - n) % hop == 0 else ABSENT
 
 

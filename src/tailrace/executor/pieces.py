@@ -23,7 +23,7 @@ class _Overlap(NamedTuple):
     """None for the whole part."""
 
 
-class Reader:
+class BoxReader:
     """Reads one box, step after step. The parts change only with the contract, so their overlaps are kept."""
 
     def __init__(self, array: str, dtype: str, box: Box) -> None:

@@ -91,7 +91,7 @@ class _Inbox:
         parser = frames.parse(
             lambda *frame: self._frames.append(frame), shared=lambda at, size: arena[at : at + size]
         )
-        self._reader = frames.Reader(parser, INBOX_BYTES)
+        self._reader = frames.FrameReader(parser, INBOX_BYTES)
 
     def take(self, *, wait: bool) -> list[tuple[tasks.Input, Payload]]:
         """The frames that have arrived. With `wait`, there is at least one."""

@@ -73,7 +73,7 @@ class Connection(asyncio.BufferedProtocol):
         self._dialled, self._lifeline = dialled, lifeline
         self._allocate = allocate
         self._transport: asyncio.Transport | None = None
-        self._reader: frames.Reader | None = None
+        self._reader: frames.FrameReader | None = None
         self._backed_up = False
         self._queue: list[Payload] = []
         self._latest: dict[type[Message], Message] = {}
@@ -171,7 +171,7 @@ class Connection(asyncio.BufferedProtocol):
             return
         self._transport.set_write_buffer_limits(WRITE_BYTES)
         self._own(self._socket.fileno())
-        self._reader = frames.Reader(self._parse(self._transport))
+        self._reader = frames.FrameReader(self._parse(self._transport))
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._end(sockets.ending_of_error(exc.errno if isinstance(exc, OSError) else None))

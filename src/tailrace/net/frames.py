@@ -96,7 +96,7 @@ def _parse_one(
     deliver(message, payload)
 
 
-class Reader:
+class FrameReader:
     """Feeds a stream to a parser: receive into `room()`, and then call `filled`.
 
     Small frames are read many at a time. A large payload is received straight into its final place.

@@ -106,7 +106,7 @@ class Shell(Generic[M]):
     def lost(self, link: Link, reason: str, ending: Ending) -> None:
         if link in self._unproven:
             reason = self._locator.explain(reason)
-        self._doubt_contact(link)
+        self._reread_contact(link)
         if link == self._scheduler_link and reason != self.trouble:
             self.trouble = reason
             logger.info("waiting for the scheduler at %s: %s", self._scheduler, reason)
@@ -132,7 +132,7 @@ class Shell(Generic[M]):
         to.drain()
 
     def hangup(self, link: Link) -> None:
-        self._doubt_contact(link)
+        self._reread_contact(link)
         if link in self.connections:
             self.connections.pop(link).close()
 
@@ -196,7 +196,7 @@ class Shell(Generic[M]):
             self.token = made.token = found.token
             await made.open(found.address)
 
-    def _doubt_contact(self, link: Link) -> None:
+    def _reread_contact(self, link: Link) -> None:
         """A dial that never reached the scheduler may mean that the scheduler has moved."""
         if link in self._unproven:
             self._unproven.remove(link)

@@ -12,6 +12,8 @@ from tailrace.protocol.arrays import Layout
 from tailrace.protocol.jobs import AnalysisSpec, JobSpec, Read
 from tailrace.protocol.machine import Payload
 
+MOST_STEPS = 64
+"""No rank holds more steps than this, and no priority level has more credits."""
 LEAST_SLOTS = 4
 """By default a rank has room for this many pieces: two offers, the current step and one lag."""
 COPY_BYTES_PER_S = 1e9
@@ -84,4 +86,4 @@ def buffer_slots(piece_bytes: int, buffer_bytes: int | None) -> int:
     """How many pieces a rank holds at most."""
     if buffer_bytes is None:
         buffer_bytes = max(LEAST_SLOTS * piece_bytes, 32 << 20)
-    return min(64, buffer_bytes // max(1, piece_bytes))
+    return min(MOST_STEPS, buffer_bytes // max(1, piece_bytes))

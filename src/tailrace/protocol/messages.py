@@ -466,7 +466,8 @@ class Records(Message):
     """Of their values, which follow one another in the payload. A large value comes alone, and in slices."""
     oldest: int = 0
     ended: bool = False
-    doubt: bool = False
+    ask_elsewhere: bool = False
+    """This worker may be out of date, so the reader should ask the scheduler who keeps the results now."""
     latest: int | None = None
     """The results before this step are written. None from a worker that cannot tell at the moment."""
     end: int = FOREVER

@@ -23,11 +23,6 @@ def load_code(version: str, marshalled: bytes) -> CodeType:
     return code
 
 
-def holds_bytecode(pickled: bytes) -> bool:
-    """Whether a pickle from `executor.bytecode` needs the Python that made it. The pickle is not opened."""
-    return __name__.encode() in pickled
-
-
 def mismatch(made_by: str, run_by: str) -> str:
     return (
         f"a function was sent as bytecode of Python {made_by}, which Python {run_by} cannot run. Use the "

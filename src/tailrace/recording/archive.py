@@ -20,7 +20,7 @@ import zarr
 from numpy.typing import NDArray
 
 from tailrace.client import Result
-from tailrace.client.columns import ROW_LABELS, Axes, Axis, ValueField, fields_of, row_labels
+from tailrace.client.columns import ROW_LABELS, Axes, ColumnAxis, ValueField, fields_of, row_labels
 from tailrace.protocol.labels import Labels
 from tailrace.recording import manifest
 from tailrace.recording.manifest import ROW, SUPERSEDED, RecordedRun
@@ -60,7 +60,7 @@ class Archive:
         for array in self._arrays.values():
             for dim, size in zip(_dims(array), array.shape, strict=True):
                 coords = self._arrays.get(dim)
-                self._axes.known[dim] = Axis(size) if coords is None else _axis(coords)
+                self._axes.known[dim] = ColumnAxis(size) if coords is None else _axis(coords)
 
     def next_step(self, run: str) -> int:
         """The step after the last that is recorded of this run, which must be the latest run."""
@@ -212,6 +212,6 @@ def _dims(array: _Array) -> list[str]:
     return [str(dim) for dim in array.metadata.dimension_names or ()]
 
 
-def _axis(coords: _Array) -> Axis:
+def _axis(coords: _Array) -> ColumnAxis:
     units = coords.attrs.get("units")
-    return Axis(coords.shape[0], tuple(np.asarray(coords[:]).tolist()), str(units) if units else None)
+    return ColumnAxis(coords.shape[0], tuple(np.asarray(coords[:]).tolist()), str(units) if units else None)

@@ -25,7 +25,7 @@ class RecordedRun(Struct, frozen=True):
     """The run that it restarted from, if that is known. Any runs in between are superseded whole."""
 
 
-class Manifest(formats.Versioned, frozen=True):
+class Contents(formats.Versioned, frozen=True):
     runs: list[RecordedRun] = []
     """Oldest first."""
     job: str = ""
@@ -46,16 +46,16 @@ def surviving(runs: Sequence[RecordedRun]) -> dict[str, int]:
     )
 
 
-def read(directory: Path) -> Manifest:
+def read(directory: Path) -> Contents:
     path = directory / FILE_NAME
     if not path.exists():
         raise FileNotFoundError(
             f"{directory} has no {FILE_NAME}: name a directory that was given to `tailrace submit --keep`"
         )
-    return formats.decode(path.read_bytes(), Manifest, FORMAT, path)
+    return formats.decode(path.read_bytes(), Contents, FORMAT, path)
 
 
-def write(directory: Path, manifest: Manifest) -> None:
+def write(directory: Path, manifest: Contents) -> None:
     draft = directory / f"{FILE_NAME}.partial"
     draft.write_bytes(formats.encode(manifest))
     draft.replace(directory / FILE_NAME)

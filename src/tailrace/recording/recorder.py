@@ -18,7 +18,7 @@ from tailrace.errors import ResultsMissed
 from tailrace.protocol.jobs import ResultStatus
 from tailrace.recording import manifest
 from tailrace.recording.archive import Archive
-from tailrace.recording.manifest import Manifest, RecordedRun
+from tailrace.recording.manifest import Contents, RecordedRun
 
 logger = logging.getLogger("tailrace")
 
@@ -81,13 +81,13 @@ class Recorder:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _open_manifest(self) -> Manifest:
+    def _open_manifest(self) -> Contents:
         if not (self._directory / manifest.FILE_NAME).exists():
             if foreign := [path.name for path in manifest.stores(self._directory).values()]:
                 raise ValueError(
                     f"{self._directory} has {foreign[0]}, but is no recording: use another directory"
                 )
-            manifest.write(self._directory, Manifest(manifest.FORMAT))
+            manifest.write(self._directory, Contents(manifest.FORMAT))
         return manifest.read(self._directory)
 
 

@@ -59,11 +59,11 @@ class Admission:
         self._inherited_offers: set[int] = set()
 
     @property
-    def outdated(self) -> bool:
+    def verdicts_unknown(self) -> bool:
         """Whether other workers may have decided more steps under an earlier scheduler, and are gone."""
         return self.ledger.notice.unknown_before == FOREVER
 
-    def outdate(self) -> None:
+    def forget_verdicts(self) -> None:
         """Treats every verdict as unknown, until every rank has said how far it has come."""
         self.ledger = replace(self.ledger, notice=replace(self.ledger.notice, unknown_before=FOREVER))
 
@@ -120,7 +120,7 @@ class Admission:
         late = [step for step in old.offers if step in tally.no and step not in won]
         undecided = [step for step in old.offers if step not in won and step not in late]
         unknown_before = old.unknown_before
-        if self.outdated:
+        if self.verdicts_unknown:
             unknown_before = reached if tally.present else FOREVER
         elif ranks.left:
             unknown_before = max(

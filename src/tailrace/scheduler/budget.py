@@ -11,12 +11,12 @@ from statistics import median_high
 import numpy as np
 
 from tailrace.protocol import memory
-from tailrace.protocol.documents import COPY_BYTES_PER_S, LEAST_SLOTS, buffer_slots
+from tailrace.protocol.documents import COPY_BYTES_PER_S, LEAST_SLOTS, MOST_STEPS, buffer_slots
 from tailrace.protocol.jobs import KEEPER, AnalysisSpec
 from tailrace.protocol.placement import Member, Placement
 from tailrace.scheduler.demand import Bytes, Demand
 
-MAX_CREDITS = 64
+MAX_CREDITS = MOST_STEPS
 AMPLE_CREDITS = 8
 """A worker with room for this many steps of an equal share gets an equal share, whatever the others have."""
 ALIKE = 0.95

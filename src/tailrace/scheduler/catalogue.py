@@ -238,11 +238,11 @@ class Catalogue:
         everyone = placing.with_limits([*workers[0], *workers[1]])
         placement = placing.arrange(before, everyone[:serving], self._demand() if self.run else None, barred)
         placement = replace(placement, epoch=epoch, benched=everyone[serving:])
-        ledger, outdated = self.admission.ledger, self.admission.outdated
+        ledger, verdicts_unknown = self.admission.ledger, self.admission.verdicts_unknown
         for job in list(self.jobs.values()):
             if job.run == before.run and job.lanes[0].leftover:
                 job = leftovers.with_stamps(job, reports)
-            lanes = [recovery.resumed(lane, before, reports, ledger, outdated) for lane in job.lanes]
+            lanes = [recovery.resumed(lane, before, reports, ledger, verdicts_unknown) for lane in job.lanes]
             lanes = [replace(n, fences=[*n.fences, (epoch, n.resume.step)][-RETAINED_FENCES:]) for n in lanes]
             job = self.jobs[job.id] = replace(job, lanes=lanes)
             if job.state == "cancelling":

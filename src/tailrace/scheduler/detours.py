@@ -6,12 +6,12 @@ Nobody is evicted on a rank's word. The ranks that complain are moved, and come 
 from collections.abc import Sequence
 
 from tailrace.protocol.placement import Member, Placement
-from tailrace.scheduler.terms import Terms
+from tailrace.scheduler.penalties import Penalties
 
 
 class Detours:
     def __init__(self) -> None:
-        self._terms = Terms[tuple[str, str]]()
+        self._terms = Penalties[tuple[str, str]]()
         """By the ranks' machine and the worker's id."""
         self._applied: set[tuple[str, str]] = set()
 

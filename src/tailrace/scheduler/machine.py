@@ -269,7 +269,8 @@ class Scheduler(Machine):
             self.seal()
 
     def _should_regroup(self, phase: Running) -> bool:
-        if self.phase is not phase or self._detours.have_begun(self.ticks):
+        is_sealed = self.phase is not phase  # The root's silence may just have caused that.
+        if is_sealed or self._detours.have_begun(self.ticks):
             return True
         moving = self._balance.wants_move(self.placement, self.ticks)
         planned = (
@@ -345,7 +346,7 @@ class Scheduler(Machine):
         if isinstance(self.phase, Running):
             return self.custody.awaited(self.placement)
         reported = self.roster.reports().keys()
-        if not recovery.lacks_witnesses(self.placement, reported, inherited=self._takeover.inherited):
+        if not recovery.may_miss_decisions(self.placement, reported, inherited=self._takeover.inherited):
             return []
         missing = {member.id for member in self.placement.members} - reported
         return [member for member in self.custody.absent if member.id in missing]

@@ -28,7 +28,7 @@ def newest(reports: Mapping[str, Report]) -> tuple[str, Placement, Ledger]:
     return worker, placement, max(ledgers, key=lambda ledger: ledger.notice.serial)
 
 
-def lacks_witnesses(placement: Placement, reported: Set[str], *, inherited: bool) -> bool:
+def may_miss_decisions(placement: Placement, reported: Set[str], *, inherited: bool) -> bool:
     """Whether there may be results or verdicts that no reporting worker knows of."""
     members = placement.members
     lanes = [lane for job in placement.jobs if not job.is_over for lane in job.lanes]
@@ -43,7 +43,7 @@ def lacks_witnesses(placement: Placement, reported: Set[str], *, inherited: bool
 
 
 def resumed(
-    lane: Lane, before: Placement, reports: Mapping[str, Report], ledger: Ledger, outdated: bool
+    lane: Lane, before: Placement, reports: Mapping[str, Report], ledger: Ledger, verdicts_unknown: bool
 ) -> Lane:
     """Resumes after the last record that every surviving keeper holds, as an analyst may have seen it.
 
@@ -59,7 +59,7 @@ def resumed(
         if (report := reports.get(before.members[keeper].id))
     ]
     resume = max(committed, min(held, key=_step, default=committed), key=_step)
-    if held and not outdated:
+    if held and not verdicts_unknown:
         return replace(lane, resume=resume)
     if track is None:
         return lane

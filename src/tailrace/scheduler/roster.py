@@ -14,7 +14,7 @@ from tailrace.protocol.placement import Member, Placement
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.scheduler.blame import Blame, Dispute
 from tailrace.scheduler.patience import Patience
-from tailrace.scheduler.terms import Terms
+from tailrace.scheduler.penalties import Penalties
 
 NAMED = 3
 
@@ -48,7 +48,7 @@ class Roster:
         """Evictions in words, for the shell to log and clear."""
         self._charges: set[Dispute] = set()
         self._history: dict[Dispute, int] = {}
-        self._bench = Terms[str]()
+        self._bench = Penalties[str]()
         self._serving: list[str] = []
         self._newcomers: set[str] = set()
 

@@ -59,8 +59,8 @@ class Takeover:
 
     def conclude(self, placement: Placement, reported: Set[str]) -> None:
         """Tells admission what the earlier scheduler may have decided with the workers that are missing."""
-        if self.inherited and recovery.lacks_witnesses(placement, reported, inherited=True):
-            self._catalogue.admission.outdate()
+        if self.inherited and recovery.may_miss_decisions(placement, reported, inherited=True):
+            self._catalogue.admission.forget_verdicts()
         elif self.inherited and placement.run and placement.members[placement.root].id not in reported:
             self._catalogue.admission.inherit_offers()
         self.inherited = False

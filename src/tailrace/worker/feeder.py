@@ -20,6 +20,7 @@ from tailrace.worker.errands import Errands
 from tailrace.worker.programs import Programs
 from tailrace.worker.ranks import Ranks
 from tailrace.worker.replicas import Item, Replicas
+from tailrace.worker.stamps import Stamps
 from tailrace.worker.view import Analysis, View
 
 TRIES = 2
@@ -31,9 +32,7 @@ class Surroundings(NamedTuple):
     ranks: Ranks
     programs: Programs
     errands: Errands
-    stamps: dict[int, float]
-    checkpoints: dict[int, tuple[int, ...]]
-    """By step, as its stamp has them."""
+    stamps: Stamps
     tell: Callable[[int, Message, Payload], None]
     """Sends to a worker, which may be this one."""
 
@@ -52,16 +51,8 @@ class Feeder:
     """By step: the states that it starts from. The executor reads their blobs in this process' memory."""
 
     def __init__(self, around: Surroundings, view: View, analysis: Analysis) -> None:
-        (
-            self._machine,
-            self._replicas,
-            self._ranks,
-            self._programs,
-            self._errands,
-            self._stamps,
-            _,
-            self._tell,
-        ) = around
+        self._machine, self._replicas, self._ranks, self._programs, self._errands = around[:5]
+        self._all_stamps, self._tell = around.stamps, around.tell
         self.link: Link = self._machine.dial(EXECUTOR)
         self.loaded = False
         self.error = ""
@@ -89,8 +80,7 @@ class Feeder:
         self._lane = lane
         reads = analysis.spec.reads
         self._reads = {rank: reads[rank] for rank in view.ranks_of(lane) if rank in reads}
-        if lane.leftover:
-            self._stamps = {stamp.step: stamp.time for stamp in lane.leftover.stamps}
+        self._stamps = self._all_stamps.of(lane)
         loan = analysis.spec.loan
         self.state_lane = loan.lane if loan else lane.id
         """The lane whose state its steps start from."""
@@ -111,8 +101,8 @@ class Feeder:
             return
         if self._first is None:
             self._first = track.first
-            for step, time in self._stamps.items():
-                self._send_stamp(step, time)
+            for stamp in self._stamps.values():
+                self.stamped(stamp)
             for item in self._replicas.items.values():
                 self.added(item)
         start = max(track.head.step, lane.resume.step)
@@ -149,13 +139,9 @@ class Feeder:
         elif key.kind is m.Kind.STATE and key.lane == self.state_lane:
             self._carry()
 
-    def stamped(self, step: int, time: float) -> None:
-        if not self._lane.leftover:
-            self._send_stamp(step, time)
-
-    def _send_stamp(self, step: int, time: float) -> None:
-        if self._uses(step):
-            self._machine.send(self.link, tasks.Stamped(step, time))
+    def stamped(self, stamp: tasks.Stamped) -> None:
+        if self._stamps.get(stamp.step) is stamp and self._uses(stamp.step):  # It may be another run's.
+            self._machine.send(self.link, stamp)
 
     def value(self, step: int, payload: Payload) -> None:
         if step >= self._retained.first and step not in self._finished:

@@ -14,12 +14,12 @@ from tailrace.protocol.machine import Payload
 from tailrace.protocol.placement import FORFEIT, Head
 from tailrace.protocol.steering import Numbers, Setting
 from tailrace.worker.feeder import Surroundings
-from tailrace.worker.results import Results
+from tailrace.worker.results import ResultStore
 from tailrace.worker.view import Analysis, View
 
 
 class Keeper:
-    def __init__(self, around: Surroundings, results: Results, view: View, analysis: Analysis) -> None:
+    def __init__(self, around: Surroundings, results: ResultStore, view: View, analysis: Analysis) -> None:
         self.committed: Head | None = None
         self.setting: Setting | None = None
         """Its latest committed steering value, until the ledger has that."""
@@ -28,11 +28,9 @@ class Keeper:
         """Why every step fails, if the analysis can no longer run at all."""
         self._around, self._results, self._view = around, results, view
         self._lane = analysis.lane
-        self._stamps, self._checkpoints = around.stamps, around.checkpoints
-        if leftover := self._lane.leftover:  # It must not steer a run that it has never seen.
+        self._stamps = around.stamps.of(self._lane)
+        if self._lane.leftover:  # It must not steer a run that it has never seen.
             self._steers = ""
-            self._stamps = {stamp.step: stamp.time for stamp in leftover.stamps}
-            self._checkpoints = {stamp.step: stamp.checkpoints for stamp in leftover.stamps}
         self._state_homes = set(analysis.spec.state_bytes)
         self._state_workers = sorted({view.primary(home, self._lane) for home in self._state_homes})
         self._written = self._lane.resume
@@ -105,7 +103,7 @@ class Keeper:
         return True
 
     def _settle(self, step: int) -> bool:
-        base, time = self._written.base, self._stamps.get(step)
+        base, time = self._written.base, self._stamps[step].time if step in self._stamps else None
         ended, payload = self._outcomes.get(step, (None, b""))
         unsure = False
         if ended and time is not None and ended.status == "failed":
@@ -158,7 +156,8 @@ class Keeper:
         if past is None or base is None or base == FORFEIT:
             return head
         since = max(base, noted[-1][0] if noted else 0)
-        marked = [(each + 1, base) for each in self._checkpoints.get(step, ()) if since <= each < head.step]
+        named = self._stamps[step].checkpoints if step in self._stamps else ()
+        marked = [(each + 1, base) for each in named if since <= each < head.step]
         return replace(head, checkpoints=(*noted, *marked)[-past.checkpoints :]) if marked else head
 
     def _write(

@@ -6,7 +6,7 @@ committed state. A job comes or goes by `Amend`, which touches nothing of the ot
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Set
+from collections.abc import Set
 
 from msgspec.structs import replace
 
@@ -20,6 +20,7 @@ from tailrace.protocol.machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.placement import Member, Placement
 from tailrace.protocol.tally import Tally
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.worker import voiding
 from tailrace.worker.borrower import Borrower
 from tailrace.worker.errands import Errands
 from tailrace.worker.feeder import Feeder, Surroundings
@@ -31,7 +32,8 @@ from tailrace.worker.ranks import Ranks
 from tailrace.worker.readers import slice_of
 from tailrace.worker.relay import Relay
 from tailrace.worker.replicas import Item, Replicas
-from tailrace.worker.results import Results
+from tailrace.worker.results import ResultStore
+from tailrace.worker.stamps import Stamps, stamp_of
 from tailrace.worker.uplink import Uplink
 from tailrace.worker.view import View
 
@@ -52,25 +54,16 @@ class Store(Machine):
         self._documents: dict[str, Payload] = {}
         self._specs: dict[int, JobSpec] = {}
         self._uplink = Uplink(self)
-        self._stamps: dict[int, float] = {}
-        self._checkpoints: dict[int, tuple[int, ...]] = {}
-        self._latest_checkpoint: int | None = None
+        self._stamps = Stamps()
         self._peers = Peers(self)
         self._replicas = Replicas(self, self._peers, self.view, added=self._added, secured=self._secured)
         self._lifelines = Lifelines(self, self._peers, self.view)
         self._ranks = Ranks(self, self._lifelines, self._replicas, self.view)
-        self._results = Results(self, self._replicas, self.view)
+        self._results = ResultStore(self, self._replicas, self.view)
         self._programs = Programs(self._replicas, self.view, self._tell)
         self._errands = Errands(self, self._replicas, self.view, self._tell)
         self._around = Surroundings(
-            self,
-            self._replicas,
-            self._ranks,
-            self._programs,
-            self._errands,
-            self._stamps,
-            self._checkpoints,
-            self._tell,
+            self, self._replicas, self._ranks, self._programs, self._errands, self._stamps, self._tell
         )
         self._relay: Relay | None = None
         self._keepers: dict[int, Keeper] = {}
@@ -291,7 +284,7 @@ class Store(Machine):
             version=self.view.placement.version,
             adrift=self._uplink.adrift_ticks > TIMEOUTS.retry,
             silent_ranks=self._ranks.silent(),
-            checkpoint=self._latest_checkpoint,
+            checkpoint=self._stamps.latest_checkpoint,
         )
 
     def _tell(self, worker: int, message: Message, payload: Payload) -> None:
@@ -327,15 +320,12 @@ class Store(Machine):
             name: before.runs.get(name) or documents.unpack(self._documents[name], Run)
             for name in {placement.run, *(job.run for job in placement.running())} - {""}
         }
-        if placement.run != before.placement.run:
-            self._latest_checkpoint = None
         view = self.view = View(placement, install.ledger, self.member.id, runs, self._specs)
         self.effort = None
-        self._stamps.clear()
-        self._checkpoints.clear()
+        self._stamps.clear(new_run=placement.run != before.placement.run)
         self._peers.install(view, before)
         self._relay = Relay(self, self._peers, view) if view.serving else None
-        self._replicas.install(view, _voider(before, view))
+        self._replicas.install(view, voiding.rule(before, view))
         self._results.install(view)
         self._ranks.install(view)
         self._start_analyses(afresh=True)
@@ -397,21 +387,17 @@ class Store(Machine):
         for feeder in self.feeders.values():
             feeder.follow_ledger()
         self._replicas.collect()
-        for step in [step for step in self._stamps if ledger.notice.is_spent(step)]:
-            del self._stamps[step], self._checkpoints[step]
+        self._stamps.drop_spent(ledger.notice)
 
     def _stamp(self, stamped: tasks.Stamped) -> None:
         assert self._relay
-        self._stamps[stamped.step], self._checkpoints[stamped.step] = stamped.time, stamped.checkpoints
-        if stamped.checkpoints:
-            self._latest_checkpoint = max(stamped.checkpoints[-1], self._latest_checkpoint or 0)
+        self._stamps.add(stamped)
         self._relay.pass_down(stamped)
         for feeder in self.feeders.values():
-            feeder.stamped(stamped.step, stamped.time)
+            feeder.stamped(stamped)
 
     def _held_stamps(self) -> list[tasks.Stamped]:
-        copies = (item.copy for key, item in self._replicas.items.items() if key.kind is m.Kind.STAMP)
-        return [tasks.Stamped(copy.key.step, copy.time, copy.checkpoints) for copy in copies]
+        return [stamp_of(item.copy) for key, item in self._replicas.items.items() if key.kind is m.Kind.STAMP]
 
     def _added(self, item: Item) -> None:
         key = item.copy.key
@@ -421,7 +407,7 @@ class Store(Machine):
             self._results.added(item)
         elif key.kind is m.Kind.STAMP:
             if self._relay and self.view.me == self.view.placement.root:
-                self._stamp(tasks.Stamped(key.step, item.copy.time, item.copy.checkpoints))
+                self._stamp(stamp_of(item.copy))
         elif self.running:
             for feeder in self.feeders.values():
                 feeder.added(item)
@@ -458,24 +444,3 @@ class Store(Machine):
             settings={lane: keeper.setting for lane, keeper in keepers if keeper.setting},
         )
         return own.merge(self._ranks.tally())
-
-
-def _voider(before: View, view: View) -> Callable[[m.Key], bool]:
-    """Tells the items of another run, and the work that a later epoch has done or will do again."""
-    limits = {}
-    for lane in view.lanes.values():
-        if lane.fences[0][0] <= before.epoch or lane.id not in before.lanes:
-            limits[lane.id] = next(step for epoch, step in lane.fences if epoch > before.epoch)
-        else:  # This worker was away for longer than the fences go back.
-            track = before.ledger.tracks.get(lane.id)
-            limits[lane.id] = max(before.lanes[lane.id].resume.step, track.head.step if track else 0)
-
-    def is_void(key: m.Key) -> bool:
-        if key.kind is m.Kind.PROGRAM:
-            return False
-        if key.lane:
-            return key.step >= limits.get(key.lane, 0)
-        outlives_run = key.kind is m.Kind.PIECE and (key.step < 0 or view.is_leftover(key))
-        return view.placement.run != before.placement.run and not outlives_run
-
-    return is_void

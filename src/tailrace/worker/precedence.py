@@ -9,6 +9,8 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from tailrace.net.progress import MOST_DEMOTION
+from tailrace.protocol.machine import TICK_S
+from tailrace.protocol.timeouts import TIMEOUTS
 
 COSTLY_FACTOR = 1.25
 """An analysis is costly if a step takes this many times the CPU of the cheapest at its priority."""
@@ -18,10 +20,10 @@ COSTLY_DEMOTION = 10
 """The most by which costly analyses stand behind cheap ones. They keep a tenth of the core."""
 LEVEL_GAPS = 3
 """The gap between two priorities is this many times that between cheap and costly."""
-HUNG_S = 20.0
+HUNG_S = TIMEOUTS.stuck * TICK_S
 
 
-class Claim(NamedTuple):
+class Contender(NamedTuple):
     priority: int
     cost_s: float
     """The CPU time of a step, or 0 until it is known."""
@@ -29,11 +31,11 @@ class Claim(NamedTuple):
     is_demoted: bool = False
 
 
-def demotions(claims: Sequence[Claim]) -> list[int]:
+def demotions(claims: Sequence[Contender]) -> list[int]:
     """A task that seems to hang goes last whatever its priority, or it would starve all below it."""
     moving = [claim for claim in claims if claim.stuck_s < HUNG_S]
 
-    def class_of(claim: Claim) -> tuple[int, bool]:
+    def class_of(claim: Contender) -> tuple[int, bool]:
         costs_s = [each.cost_s for each in moving if each.priority == claim.priority and each.cost_s]
         cheapest_s = min(costs_s, default=float("inf"))
         factor = STILL_COSTLY_FACTOR if claim.is_demoted else COSTLY_FACTOR

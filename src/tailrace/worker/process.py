@@ -292,7 +292,7 @@ class _StoreShell(Shell[Store]):
 
     def _share_cpu(self) -> None:
         claims = {
-            executor: precedence.Claim(
+            executor: precedence.Contender(
                 feeder.analysis.priority, executor.cost_s(), executor.stuck_s(), executor.is_demoted
             )
             for feeder in self.machine.feeders.values()

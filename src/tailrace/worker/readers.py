@@ -68,7 +68,7 @@ class Readers:
         self._polls.pop(link, None)
         self._queued.discard(link)
 
-    def answer(self, running: bool, doubt: bool) -> None:
+    def answer(self, running: bool, ask_elsewhere: bool) -> None:
         """Readers who are furthest into a value go first, so that some finish if not all can."""
         self._end_transfers()
         turns = LARGE_ANSWERS
@@ -84,9 +84,9 @@ class Readers:
                 else:
                     turns -= is_large
                     answer, payload = found, values[0] if len(values) == 1 else b"".join(values)
-                    is_due = is_due or answer.is_news(poll.step) or answer.doubt or not poll.wait
+                    is_due = is_due or answer.is_news(poll.step) or answer.ask_elsewhere or not poll.wait
             if is_due:
-                answer.doubt = answer.doubt or doubt
+                answer.ask_elsewhere = answer.ask_elsewhere or ask_elsewhere
                 self.closed(link)
                 self._machine.send(link, answer, payload)
 

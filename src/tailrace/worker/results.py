@@ -23,7 +23,7 @@ STOPPED_SHARE = 0.1
 """Stopped jobs keep this much of the room when it is full, so that their readers can finish."""
 
 
-class Results:
+class ResultStore:
     def __init__(self, machine: Machine, replicas: Replicas, view: View) -> None:
         self._replicas, self._view = replicas, view
         self._logs: dict[int, ResultLog] = {}
@@ -66,9 +66,9 @@ class Results:
     def closed(self, link: Link) -> None:
         self._readers.closed(link)
 
-    def answer(self, running: bool, doubt: bool) -> None:
+    def answer(self, running: bool, ask_elsewhere: bool) -> None:
         """Runs after each batch of events. It answers the readers, and then tidies the logs."""
-        self._readers.answer(running, doubt)
+        self._readers.answer(running, ask_elsewhere)
         if running and self._grown:
             grown, self._grown = self._grown, set()
             for lane in sorted(grown):
@@ -91,7 +91,7 @@ class Results:
         """An answer that says where the reader stands, and the records that it may see from there."""
         nothing: Iterator[tuple[m.Record, Payload]] = iter(())
         if poll.lane not in self._logs:
-            return m.Records(poll.step, doubt=True), nothing
+            return m.Records(poll.step, ask_elsewhere=True), nothing
         lane, log = self._view.lanes[poll.lane], self._logs[poll.lane]
         if (first := self._first(lane)) is None:
             return m.Records(poll.step, latest=0), nothing
@@ -103,7 +103,7 @@ class Results:
         if not log.oldest <= step < end:
             return answer, nothing
         # Only the keeper can say that a result is gone for good.
-        answer.doubt = lane.keepers[0] != self._view.me and bool(log.gap_at(step, committed))
+        answer.ask_elsewhere = lane.keepers[0] != self._view.me and bool(log.gap_at(step, committed))
         return answer, takewhile(lambda found: found[0].start < end, self._visible_from(lane, step))
 
     def _is_dropped(self, lane: int, step: int) -> bool:

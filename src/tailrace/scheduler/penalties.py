@@ -9,7 +9,7 @@ GROWTH = 3
 K = TypeVar("K", bound=Hashable)
 
 
-class Terms(Generic[K]):
+class Penalties(Generic[K]):
     def __init__(self) -> None:
         self._terms: dict[K, tuple[int, int]] = {}
         """The tick at which each term ends, and its length."""
