@@ -35,6 +35,9 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [task-batching.md](task-batching.md) | A task for each piece, or one batch for each worker? |
 | [kernels.md](kernels.md) | Tiled NumPy or native kernels? |
 | [tiled-kernels.md](tiled-kernels.md) | How are elementwise chains run without large temporaries? |
+| [intake-cost.md](intake-cost.md) | What does a store spend on taking pieces in, and under a flood? |
+| [sharing.md](sharing.md) | How do analyses share work without sharing a PCA's fate? |
+| [wide-graphs.md](wide-graphs.md) | What makes a wide PCA, a halo and a 3-D FFT cheaper? |
 | [pca.md](pca.md) | How is the PCA kept exact, and how does POD stay spread out? |
 | [embedding.md](embedding.md) | How do C and Fortran reach the Python bridge? |
 | [fortran-arrays.md](fortran-arrays.md) | How do Fortran's axes appear to the analyst? |

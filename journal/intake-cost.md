@@ -1,0 +1,50 @@
+# What a store spends on taking pieces in
+
+## Problem
+
+An alert waits for its store's last piece, and the store is one thread. The targets were 1.6 GB/s a worker core on shape L with a
+fifth of SST's delay, twice SST's rate on S with half its delay, and 90% of the capacity when ten times as much is offered.
+
+On S a profile gave a store 11.5 ms a step on a Zen 5, of which 4.3 were the kernel's. A third of the rest went into tallies, a dozen
+of them a step. The three executors took 15 ms, and about 60% of that was in the native loops.
+
+## What was tried
+
+Each row compares two settings of one build, in two pairs of runs on a Zen 3. The host was busy during the second pair.
+
+| Change | With | Without |
+|---|---|---|
+| Large pieces are received in up to three threads: the alert on L, in ms | 195, 243 | 254, 363 |
+| Demoted executors get small pieces in batches: GB/s a core on S | 0.57, 0.42 | 0.40, 0.40 |
+| The same: the alert on S, in ms | 17.2, 19.6 | 20.7, 20.2 |
+
+Both were [once dropped](transport.md#receiving). The threads were then judged by waiting puts, and the batches also held back the alert. Two
+smaller changes were not measured apart: `Got` now rides on the next message to the rank, and only the first rank to put a step and the last
+to vote for one cause a tally. Batches make an executor look cheaper, so its demotion flapped until the threshold got a hysteresis.
+
+## Result
+
+One run each on a Zen 3, pinned, with `wait=False`, and all answers right. L has a step every 2.5 s, and S every 80 ms. The host kept
+the second column's run waiting three times as long as the first's, and SST's on S nearly five times.
+
+| | 0.3.0 | 0fe2adf | SST |
+|---|---|---|---|
+| L: GB/s a worker core | 1.08 | 1.04 | |
+| L: alert, ms | 267 | 237 | 936 |
+| S: steps a second | 56 | 52 | 50 |
+| S: alert, ms | 16.3 | 19.2 | 19.1 |
+| S: last result, ms | 22.4 | 30.4 | |
+
+So every target for S and L is missed, and S may be somewhat slower than it was. On a Zen 5, L gave 1.6 to 1.95 GB/s with or without the
+threads. Over 80% of L's time is the kernel's copy and three native passes over memory. On S those alone take about half of the time, so
+twice the rate would leave nothing for Python. It needs a native receiver, and one pass for all three analyses.
+
+## A flood
+
+At 330 steps a second, a worker that could analyse about 50 managed 23. Each skipped step sent a ledger, and for each ledger the store
+tested every piece of its backlog. It now tests each step once, and a flooded scheduler sends a ledger every 25 ms at most. That
+gave 42 on the same busy Zen 5.
+
+`benchmarks.overload flood` on a quiet Zen 3, where the capacity was 35.6 steps a second, gave 96% of it at three times that rate, and
+60% at ten times. What remains grows with the offered rate: every rank reports each skipped step, and the first report causes a tally.
+We would next have a rank hold back a standing whose only news is a skipped step.
