@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from tailrace.net.connection import Traffic
+from tailrace.protocol.efforts import Efforts
 from tailrace.protocol.ledger import Ledger, Notice
 from tailrace.protocol.messages import Key, Kind
 from tailrace.protocol.placement import Member, Placement
@@ -93,6 +94,18 @@ def test_one_bad_step_counts_for_nothing_and_two_do():
         worker.step()
         needed_s.append(worker.gauge.effort.needed_s)
     assert needed_s == pytest.approx([0.5, 0.5, 4], rel=0.05)
+
+
+def test_the_first_to_report_a_general_slowdown_does_not_seem_slow():
+    early, late = workers = Worker(link=200e6), Worker(link=200e6)
+    for worker, steps in zip(workers, (3, 2), strict=True):
+        worker.settle()
+        worker.link = 25e6
+        for _ in range(steps):
+            worker.step()
+    efforts = Efforts.of(early.gauge.effort).merge(Efforts.of(late.gauge.effort))
+    assert early.gauge.effort.took_s > 4 * late.gauge.effort.took_s
+    assert efforts.speed_of(early.gauge.effort) == pytest.approx(1, rel=0.05)
 
 
 def test_a_relieved_worker_sees_its_link_recover_although_its_ranks_send_no_faster():

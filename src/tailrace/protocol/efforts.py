@@ -29,6 +29,8 @@ class Effort(Struct, frozen=True, array_like=True):
     tasks_s: float
     """For how long the busiest executor of the highest priority has a core, or waits for one."""
     slowest_rank: int
+    latest_s: float = 0.0
+    """The same as `took_s`, for its latest step or few alone."""
 
     @property
     def took_s(self) -> float:
@@ -58,9 +60,12 @@ class Effort(Struct, frozen=True, array_like=True):
 
     @property
     def log_rate(self) -> float | None:
-        """The logarithm of the bytes a second that it gets through. None unless it has an ordinary share."""
+        """The logarithm of the bytes a second that it gets through. None unless it has an ordinary share.
+
+        It falls with the first bad step, so when all workers slow down, none seems slower than the rest.
+        """
         ordinary = self.speed == 1 and self.step_bytes and self.took_s
-        return log(self.step_bytes / self.took_s) if ordinary else None
+        return log(self.step_bytes / max(self.took_s, self.latest_s)) if ordinary else None
 
 
 class Efforts(Struct, frozen=True, array_like=True):

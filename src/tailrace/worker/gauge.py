@@ -17,7 +17,7 @@ from tailrace.worker.linktest import LinkTest
 from tailrace.worker.view import View
 
 WINDOW_S = 3.7
-"""The least. No usual period divides it, so all workers end their windows at the same step."""
+"""The least. No usual period divides it, so the workers mostly end their windows at the same step."""
 WINDOWS = 3
 OVERDUE = 1.3
 """Pieces that take this many times as long as they used to call for a test of the link."""
@@ -133,4 +133,5 @@ class Gauge:
                 median_high(links_bytes_per_s),
                 median_low(all_tasks_s),
                 self._intake.take_slowest_rank(),
+                max(transfers_s[-1], all_tasks_s[-1]),
             )
