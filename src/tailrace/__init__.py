@@ -27,6 +27,7 @@ if TYPE_CHECKING:
     from tailrace.graph import chunk_starts as chunk_starts
     from tailrace.graph import map_chunks as map_chunks
     from tailrace.graph import reduce_chunks as reduce_chunks
+    from tailrace.graph import reduce_groups as reduce_groups
     from tailrace.graph import scan as scan
     from tailrace.graph import steer as steer
     from tailrace.graph import with_turnover as with_turnover
@@ -56,6 +57,7 @@ _MODULES = {
     "chunk_starts": "graph",
     "map_chunks": "graph",
     "reduce_chunks": "graph",
+    "reduce_groups": "graph",
     "with_turnover": "graph",
     "without_copies": "graph",
     "time_average": "analyses.averages",

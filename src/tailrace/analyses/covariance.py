@@ -17,8 +17,7 @@ from tailrace.analyses.request import Counts, Request
 from tailrace.analyses.spectrum import orientation, pivots
 from tailrace.analyses.values import PCA
 from tailrace.analyses.weighting import Inputs, checked
-from tailrace.graph import VirtualArray, map_chunks, without_copies
-from tailrace.graph.chunks import reduce_groups
+from tailrace.graph import VirtualArray, map_chunks, reduce_groups, without_copies
 
 State: TypeAlias = tuple[Any, Any]
 """The fields of `Counts` as an array, and the table of the moments."""

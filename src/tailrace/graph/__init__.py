@@ -2,7 +2,7 @@
 
 from tailrace.graph import functions
 from tailrace.graph.array import VirtualArray, scan, source
-from tailrace.graph.chunks import chunk_starts, map_chunks, reduce_chunks
+from tailrace.graph.chunks import chunk_starts, map_chunks, reduce_chunks, reduce_groups
 from tailrace.graph.compiler import compile_job
 from tailrace.graph.contract import Contract
 from tailrace.graph.foreign import without_copies
@@ -21,6 +21,7 @@ __all__ = [
     "functions",
     "map_chunks",
     "reduce_chunks",
+    "reduce_groups",
     "scan",
     "source",
     "steer",
