@@ -12,6 +12,7 @@ from tailrace.protocol.ledger import Ledger
 from tailrace.protocol.machine import TICK_S
 from tailrace.protocol.messages import Died, Got, Hello, Key, Kind
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.scheduler import placing
 from tailrace.scheduler.admission import RECOVERY
 from tailrace.scheduler.catalogue import RETAINED_JOBS
 from tailrace.scheduler.pace import Pace
@@ -272,8 +273,13 @@ def test_steps_accepted_everywhere_are_published_though_the_simulation_dies_betw
 
 
 def test_steps_admitted_behind_the_backs_of_workers_without_ranks_are_not_called_skipped():
-    story = Story(workers=SIZE + 2)
-    world, cluster, reader = story.world, story.cluster, story.submit(200, "corner")
+    def on_the_last_workers(before, running, placement, usual=placing.keepers):
+        """The story needs both jobs' keepers on the two workers without ranks."""
+        return usual(before, [False] * len(running), placement)
+
+    with mock.patch.object(placing, "keepers", on_the_last_workers):
+        story = Story(workers=SIZE + 2)
+        world, cluster, reader = story.world, story.cluster, story.submit(200, "corner")
     world.run(1)
     primaries = [story.primary(rank) for rank in range(SIZE)]
     placement = story.scheduler.placement

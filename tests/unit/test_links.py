@@ -139,6 +139,12 @@ def test_an_idle_link_outlives_many_lost_probes():
     on_loop(link.connection.close)
 
 
+def test_the_kernel_gives_a_silent_scheduler_up_within_a_minute():
+    own = (link := Link(Use.UPLINK)).connection._socket
+    assert 0 < own.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) < 60_000
+    on_loop(link.connection.close)
+
+
 def test_the_kernel_does_not_give_a_lifeline_up():
     own = (link := Link(Use.LIFELINE)).connection._socket
     assert own.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) > 21 * 86_400_000

@@ -89,7 +89,14 @@ def test_second_copies_move_to_a_second_machine_when_one_comes():
 
 
 def test_results_stay_with_a_worker_that_has_them_and_new_ones_go_elsewhere():
-    assert placing.keepers([[2, 0], [None, 1], []], Placement(weights=[1, 1, 1])) == [2, 1, 0]
+    placement = Placement(weights=[1, 1, 1], standbys=[1, 2, 0])
+    assert placing.keepers([[2, 0], [None, 1], []], [True] * 3, placement) == [2, 1, 0]
+
+
+def test_new_lanes_get_pairs_of_keepers_with_no_worker_in_common_whatever_finished_jobs_have_left():
+    placement, finished = Placement(weights=[1] * 4, standbys=[3, 0, 1, 2]), [[1], [2], [3]] * 4
+    *_, one, other = placing.keepers([*finished, [], []], [False] * 12 + [True] * 2, placement)
+    assert set(placement.pair(one)).isdisjoint(placement.pair(other))
 
 
 def test_workers_without_a_limit_split_what_is_left_of_their_machine():

@@ -35,6 +35,12 @@ def test_workers_that_start_together_get_one_epoch_and_a_whole_simulation_the_ne
     assert cluster.machine.waiting_for == "a job"
 
 
+def test_a_new_scheduler_does_not_deny_a_document_before_the_workers_have_come_back():
+    fresh = Driver(Scheduler(1, None, RANK_TIMEOUT_TICKS))
+    fresh.hear("analyst", m.Fetch("1"))
+    assert (fresh.take("analyst", m.Fetched), fresh.hung_up("analyst")) == ([], True)
+
+
 def test_a_worker_that_the_scheduler_cannot_call_back_is_refused(cluster):
     cluster.hear("worker d", m.Enlist(member("d"), 0, False))
     cluster.lose("d", Ending.REFUSED)

@@ -56,7 +56,7 @@ class Connection(asyncio.BufferedProtocol):
         token: str | None,
         *,
         dialled: bool,
-        lifeline: bool = False,
+        use: Use = Use.PLAIN,
         allocate: frames.Allocate = frames.allocate,
     ) -> None:
         self.token = token
@@ -70,7 +70,7 @@ class Connection(asyncio.BufferedProtocol):
         """Set it to have large payloads received in threads."""
         self._held = self._filling = False
         self._listener: Listener | None = listener
-        self._dialled, self._lifeline = dialled, lifeline
+        self._dialled, self._use = dialled, use
         self._allocate = allocate
         self._transport: asyncio.Transport | None = None
         self._reader: frames.FrameReader | None = None
@@ -249,8 +249,10 @@ class Connection(asyncio.BufferedProtocol):
             self._await_handshake(round(HANDSHAKE_TIMEOUT_S / LOOK_S))
             yield from handshake.shake(self.token.encode(), transport.write, dialled=self._dialled)
             self._cancel_timer()
-        if self._lifeline:
+        if self._use is Use.LIFELINE:
             sockets.make_lifeline(self._socket)
+        elif self._use is Use.UPLINK:
+            sockets.limit_retries(self._socket)
         self.proven = True
         self._start_writing()
         if self._listener:
@@ -368,4 +370,4 @@ def dial(listener: Listener, token: str, use: Use, allocate: frames.Allocate) ->
     """The kind of connection that suits the use. It is not open yet."""
     if use is Use.BULK:
         return BulkConnection(listener, token, allocate=allocate)
-    return Connection(listener, token, dialled=True, lifeline=use is Use.LIFELINE, allocate=allocate)
+    return Connection(listener, token, dialled=True, use=use, allocate=allocate)

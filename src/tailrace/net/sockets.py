@@ -36,6 +36,11 @@ def tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, DEAD_PEER_S // 2)
 
 
+def limit_retries(sock: socket.socket) -> None:
+    """Without this, the kernel would retry unanswered bytes for 15 minutes, up to two minutes apart."""
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * DEAD_PEER_S)
+
+
 def make_lifeline(sock: socket.socket) -> None:
     """Keeps the kernel from giving the connection up, however long the peer is silent.
 

@@ -33,6 +33,8 @@ class Use(Enum):
     PLAIN = auto()
     LIFELINE = auto()
     """The dialler never closes it once it is open, so a close proves that its process has ended."""
+    UPLINK = auto()
+    """A worker's link to the scheduler. It ends during a long cut, so that a new one is dialled."""
     BULK = auto()
     """It carries a rank's pieces, which go out even while the solver holds the GIL."""
 

@@ -285,7 +285,8 @@ class Catalogue:
         for job_id in set(over) - {snapshot.job for snapshot in placement.snapshots()}:
             del self.jobs[job_id]
         lanes = [lane for job in self.jobs.values() for lane in job.lanes]
-        chosen = placing.keepers([[moved[k] for k in lane.keepers] for lane in lanes], placement)
+        before = [[moved[k] for k in lane.keepers] for lane in lanes]
+        chosen = placing.keepers(before, [lane.span is None for lane in lanes], placement)
         keepers = {lane.id: keeper for lane, keeper in zip(lanes, chosen, strict=True)}
         keepers |= {lane.id: keepers[lane.lender] for lane in lanes if lane.lender in keepers}
         at_once = budget.steps_at_once(placement, self._demand()) if self._specs else {}

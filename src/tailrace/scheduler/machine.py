@@ -203,6 +203,8 @@ class Scheduler(Machine):
                 self.send(
                     link, m.Counted(SchedulerStatistics(0, 0, 0, 0, self.epochs, self.roster.evictions))
                 )
+            case m.Fetch() if not self.epochs and message.name not in self.catalogue.documents:
+                self.hangup(link)  # The workers may yet bring it, so the client should ask again.
             case m.Fetch():
                 self.send(link, m.Fetched(message.name), self.catalogue.documents.get(message.name, b""))
             case m.Submit() | errands.Propose() | errands.Pin() | m.Cancel() | m.Hold() | m.Steer():

@@ -159,17 +159,26 @@ def standbys(
     return [chosen[worker] for worker in range(count)]
 
 
-def keepers(before: Sequence[Sequence[int | None]], placement: Placement) -> list[int]:
-    """A lane stays with a worker that has its results. A new one goes where there are the fewest."""
+def keepers(
+    before: Sequence[Sequence[int | None]], running: Sequence[bool], placement: Placement
+) -> list[int]:
+    """A lane stays with a worker that has its results. A new one goes to the pair with the fewest running.
+
+    If one worker were a keeper of every running lane, its loss together with the scheduler would cost state.
+    """
     kept = [next((worker for worker in pair if worker is not None), None) for pair in before]
     counts = Counter(kept)
+    first = Counter(worker for worker, runs in zip(kept, running, strict=True) if runs and worker is not None)
+    either = Counter(each for worker in first.elements() for each in placement.pair(worker))
     able = [
         worker for worker, weight in enumerate(placement.weights) if weight >= min(1, max(placement.weights))
     ]
-    chosen = []
-    for worker in kept:
+    chosen, standbys = [], placement.standbys
+    for worker, runs in zip(kept, running, strict=True):
         if worker is None:
-            worker = min(reversed(able), key=counts.__getitem__)
+            worker = min(reversed(able), key=lambda w: (first[w], either[w] + either[standbys[w]], counts[w]))
             counts[worker] += 1
+            first[worker] += runs
+            either.update(placement.pair(worker) * runs)
         chosen.append(worker)
     return chosen

@@ -1,6 +1,6 @@
 """A worker's link to the scheduler."""
 
-from tailrace.protocol.machine import SCHEDULER, Link, Machine, Message
+from tailrace.protocol.machine import SCHEDULER, Link, Machine, Message, Use
 from tailrace.protocol.messages import Enlist
 from tailrace.protocol.timeouts import TIMEOUTS
 
@@ -17,7 +17,7 @@ class Uplink:
 
     def dial_if_due(self, enlist: Enlist) -> None:
         if self.link is None and self._machine.ticks >= self._dial_at:
-            self.link = self._machine.dial(SCHEDULER)
+            self.link = self._machine.dial(SCHEDULER, Use.UPLINK)
             self.tell(enlist)
 
     def heard(self) -> None:
