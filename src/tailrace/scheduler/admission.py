@@ -21,14 +21,20 @@ MAX_LISTED = 512
 MAX_REASONS, MAX_LANE_REASONS = 64, 4
 AHEAD_S = 2.0
 MIN_AHEAD = 8
-"""A slow simulation gets fewer offers than there is room for, so that a large new job starts soon."""
+"""Offers cover about `AHEAD_S` of the simulation's time, and at least `MIN_AHEAD` steps if there is room.
+
+Offering more would delay a large new job, which has to wait for the steps already promised.
+"""
 BACKLOG_S = 30.0
 MIN_BACKLOG = 8
 """A slow analysis falls no further behind than this, though memory may allow it: results should be live."""
 BATCH_S = 0.05
 """While the verdicts are far enough ahead of the ranks, changes of the ledger are gathered for this long."""
 FLOODED_BATCH_S = 0.025
-"""The same under overload, where a ledger for each skipped step would take the workers' time."""
+"""The least time between two ledgers under overload.
+
+One ledger for each skipped step would take up the workers' time.
+"""
 RECOVERY = "recovery: the cluster was changing its placement"
 
 
@@ -37,7 +43,7 @@ class Admission:
         self.ledger = ledger
         """The present state, which may be newer than what has been sent."""
         self.tally: Tally | None = None
-        """The latest of this epoch."""
+        """The latest tally of this epoch, or None before the first."""
         self.awaited = ""
         """The workers without which the cluster may be unable to go on, in words."""
         self.bottleneck = ""
@@ -47,7 +53,7 @@ class Admission:
         self._sent, self._sent_at = ledger, 0.0
         self._jobs: Sequence[JobEntry] = []
         self._running: list[JobEntry] = []
-        """Those that get this run's steps."""
+        """The running jobs that receive this run's steps."""
         self._budgets: dict[int, Budget] = {}
         """By leased step: the budget under which ranks cut it into tiles, where that is an earlier one."""
         self.budget = Budget()
@@ -55,7 +61,7 @@ class Admission:
         self._refusal = Skip(0, 0, "")
         """The latest steps that could be offered to no lane, and why."""
         self._first_severed = frozenset[int]()
-        """Of the ranks whose lifelines are closed now, those that were first."""
+        """The ranks whose lifelines closed first, which are blamed if the run is aborted."""
         self._inherited_offers: set[int] = set()
 
     @property
@@ -68,7 +74,10 @@ class Admission:
         self.ledger = replace(self.ledger, notice=replace(self.ledger.notice, unknown_before=FOREVER))
 
     def inherit_offers(self) -> None:
-        """An earlier scheduler may have admitted the open offers, and told only workers that are gone."""
+        """Notes the offers that were open at a takeover.
+
+        The earlier scheduler may have admitted them, and told only workers that are now gone.
+        """
         self._inherited_offers = set(self.ledger.notice.offers)
 
     @property
@@ -108,12 +117,13 @@ class Admission:
         return self.ledger
 
     def first_step_within(self, budget: Budget) -> int:
-        """From where on a larger contract fits the steps that have been promised already."""
+        """Returns the first step from which the steps already offered or admitted fit in the new budget."""
         notice, room = self.ledger.notice, min(budget.slots, budget.credits)
         future = sorted(step for step in (*notice.offers, *notice.admitted) if step >= notice.reached)
         return future[-room - 1] + 1 if len(future) > room else notice.reached
 
     def absorb(self, tally: Tally, now: float) -> None:
+        """Applies a tally: admits the offers that all ranks voted for, and moves the leases on."""
         before, old, ranks = self.ledger, self.ledger.notice, tally.ranks
         reached = max(old.reached, tally.reached) if before.end == FOREVER else old.reached
         won = [step for step in old.offers if step in (tally.yes or ())]
@@ -197,7 +207,10 @@ class Admission:
         return backlog >= MIN_BACKLOG and self._refusal.stop > notice.reached
 
     def _urgent(self, ledger: Ledger) -> tuple[object, ...]:
-        """What goes out as soon as it changes. A large capture's next step waits for its head to move."""
+        """Returns the parts of a ledger whose changes are sent at once, without batching.
+
+        These include the heads of large captures, whose next step cannot start until the head moves.
+        """
         lanes = (lane for job in self._running for lane in job.lanes if lane.room and lane.at_once < 3)
         heads = [track.head.step for lane in lanes if (track := ledger.tracks.get(lane.id))]
         return ledger.tracks.keys(), ledger.notice.steering, heads
@@ -224,7 +237,10 @@ class Admission:
         self._suspend(credit.full, tally)
 
     def _record(self, step: int, grant: Grant) -> bool:
-        """Returns whether the step is offered. One that no lane asks for is, and costs nothing."""
+        """Writes a grant into the ledger, and returns whether the step is offered.
+
+        A step that no lane asks for is still offered, and costs nothing.
+        """
         ledger, notice = self.ledger, self.ledger.notice
         if grant.withheld and not grant.lanes:
             reason = min(grant.withheld.values(), key=lambda reason: reason == SUSPENDED)

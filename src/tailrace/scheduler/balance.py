@@ -13,11 +13,11 @@ from tailrace.protocol.placement import Placement
 from tailrace.scheduler.catalogue import Catalogue
 
 SLOWER = 0.75
-"""A speed is lowered only to this share of what it is, or less."""
+"""A worker's speed is lowered only if the measured speed is at most this fraction of the present one."""
 SLOWER_IF_BEHIND = 0.85
-"""The same for a worker that cannot keep up."""
+"""Replaces `SLOWER` for a worker that cannot keep up with the simulation."""
 FASTER = 1.4
-"""A speed is raised only by this factor, or back to 1."""
+"""A worker's speed is raised only if it grows by at least this factor, or returns to 1."""
 RECOVERED = 0.9
 """A speed that has risen to this counts as 1."""
 LEAST_SPEED = 0.01
@@ -38,7 +38,7 @@ LEAST_CREDITS = 3
 class Balance:
     def __init__(self, catalogue: Catalogue) -> None:
         self._efforts = Efforts()
-        """The latest of this epoch."""
+        """The workers' latest measurements in this epoch."""
         self._catalogue = catalogue
         self._balanced_at = 0
         """The latest tick at which no speed called for a change."""
@@ -116,7 +116,7 @@ class Balance:
         return "the ranks' links are too slow" if most else f"the ranks on {machine} send too slowly"
 
     def _measured(self, placement: Placement, ticks: int) -> dict[int, float]:
-        """By worker: the speeds that differ enough from the placement's."""
+        """Returns, by worker, the measured speeds that differ enough from the placement's to act on."""
         speeds = {}
         for effort in self._efforts.relieved:
             speed = self._efforts.speed_of(effort)
@@ -142,7 +142,10 @@ class Balance:
         return ticks < self._pause[0]
 
     def _affordable(self, placement: Placement, speeds: dict[int, float]) -> dict[int, float]:
-        """The largest part of the changes that the other workers have memory for. None unless ranks move."""
+        """Returns as much of the speed changes as the other workers have memory for.
+
+        The result is empty if no rank would move.
+        """
         credits = self._catalogue.preview(placement)[1].credits
         for share in (1, 0.5, 0.25):
             milder = {w: max(to, share * to + (1 - share) * placement.speeds[w]) for w, to in speeds.items()}

@@ -22,7 +22,11 @@ AMPLE_CREDITS = 8
 ALIKE = 0.95
 """Machines of one kind differ a little in their memory. A worker with this share of the usual is ordinary."""
 RUN_AHEAD_SHARE = 1 / 32
-"""Of the room for data. Each step under way makes a version of the state, so only small ones run ahead."""
+"""The fraction of a worker's data memory that may hold the states of steps in progress.
+
+Each such step makes a new version of the state, so only analyses with a small state run several steps at
+once.
+"""
 MAX_LAG = 512
 WAY_OUT = "Add workers, raise their --memory-limit, or read less."
 
@@ -42,7 +46,7 @@ class Budget:
     shortfall: str = ""
     """Why these analyses should not be taken on, with the figures."""
     step_bytes: float = 1.0
-    """Of a whole step."""
+    """The bytes that all ranks together send for one whole step."""
 
     def cost(self, lanes: Collection[int]) -> float:
         return min(1.0, sum(self.costs.get(lane, 0.0) for lane in lanes))
@@ -89,7 +93,10 @@ class _Loads:
         return np.minimum(whole, self.of_homes(spec.renewed_bytes, copies) + one_more)
 
     def steps_at_once(self, spec: AnalysisSpec) -> int:
-        """A value that waits is held three times: by the store, in transit, and by the executor."""
+        """Returns how many steps of an analysis may be in progress at once.
+
+        An intermediate value counts three times: in the store, in transit, and in the executor.
+        """
         lanes = max(1, len(self._demand.claims))
         by_scratch = self.tasks / lanes / (3 * self.of_homes(spec.scratch_bytes, copies=1) + 1)
         by_state = RUN_AHEAD_SHARE * self.data / lanes / (self.of_homes(spec.state_bytes, copies=2) + 1)

@@ -25,7 +25,10 @@ if TYPE_CHECKING:
 RETAINED_CAMPAIGNS = 32
 RETAINED_ATTEMPTS = 32
 PATIENCE_TICKS = TIMEOUTS.abandon
-"""How long a run's first step waits for a recipe, and a recipe for a stuck analysis of the run before."""
+"""The longest that a run's first step waits for a recipe to be compiled.
+
+A recipe waits equally long for a stuck analysis of the previous run.
+"""
 
 
 class _Offer(NamedTuple):
@@ -48,7 +51,7 @@ class Campaigns:
         self._held_until: dict[int, int] = {}
         """By lane: the tick at which the states that were held for a save are let go."""
         self._wanted_since: dict[str, int] = {}
-        """For the present run alone: the tick at which a recipe was first wanted for it."""
+        """By run id, the tick at which the run first needed a recipe. Only the present run has an entry."""
 
     def standing(self, name: str) -> Campaign | None:
         return next((c for c in self.entries.values() if c.name == name and c.state == "standing"), None)
@@ -106,7 +109,9 @@ class Campaigns:
         return Pinned(self._with_live_states(campaign, self._catalogue.admission.ledger.notice.reached))
 
     def _pin_states(self, campaign: Campaign, ticks: int) -> None:
-        """Its running lanes' present states stay for a moment, even if those lanes move on."""
+        """Keeps the present states of the campaign's running lanes for a short time, even if the lanes move
+        on.
+        """
         admission = self._catalogue.admission
         tracks = dict(admission.ledger.tracks)
         for lane in {lane.id for _, lane in self._live_lanes(campaign)} & tracks.keys():
@@ -182,7 +187,10 @@ class Campaigns:
         return "" if over or catalogue.run is None else catalogue.run.id
 
     def _first_step(self) -> int | None:
-        """The present run supersedes earlier ones from here. None until a sequel's ranks have reported."""
+        """Returns the step from which the present run supersedes earlier runs.
+
+        For a run with `is_sequel`, it returns None until the ranks have reported their positions.
+        """
         run, admission = self._catalogue.run, self._catalogue.admission
         if run and not run.is_sequel:
             return run.first_step
@@ -213,7 +221,9 @@ class Campaigns:
         return track.head if track and not lane.span else lane.resume
 
     def _with_live_states(self, campaign: Campaign, reached: int) -> History:
-        """Its history up to now. The present run counts as having come to the step `reached`."""
+        """Returns the campaign's history with its running lanes' states, as if the run were at step
+        `reached`.
+        """
         run, history = self._catalogue.run, campaign.history
         legs = [
             replace(leg, end=max(leg.end, reached)) if run and leg.run == run.id else leg
@@ -263,7 +273,7 @@ class Campaigns:
         catalogue.revision += 1
 
     def _delays_first_step(self) -> bool:
-        """A simulation that waits for its analyses should wait for every recipe."""
+        """Whether offers should pause because the run has not begun and a recipe's job has yet to start."""
         catalogue, run = self._catalogue, self._catalogue.run
         if run is None or catalogue.admission.ledger.notice.reached > run.first_step:
             return False

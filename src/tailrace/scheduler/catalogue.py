@@ -39,7 +39,7 @@ class Catalogue:
         self.admission = Admission(Ledger())
         self.campaigns = Campaigns(self)
         self._specs: dict[int, JobSpec] = {}
-        """Of the running jobs that get this run's steps."""
+        """By job id, the specification of each running job that receives this run's steps."""
         self._barred: Mapping[str, Set[int]] = {}
         self._latest_demand: quotas.DemandWithCaptures | None = None
         self._quotas = quotas.Quotas()
@@ -169,7 +169,7 @@ class Catalogue:
         return steering.why_too_many({*names, *taken, *self.admission.ledger.notice.steering} - {""})
 
     def cancel(self, job_id: int) -> None:
-        """The job is over once its keepers have said where its results end."""
+        """Begins to cancel a job. It ends once its keepers have reported where its results stop."""
         self._specs.pop(job_id, None)
         if job_id in self.jobs and self.jobs[job_id].state == "running":
             self.revision += 1
@@ -182,7 +182,7 @@ class Catalogue:
         self.revision += 1
 
     def end_jobs(self) -> None:
-        """Ends those whose every result is committed."""
+        """Ends the jobs whose results are all committed, and the cancelled jobs that have stopped."""
         ledger, tally = self.admission.ledger, self.admission.tally
         for job in self.unfinished():
             tracks = [ledger.tracks.get(lane.id) for lane in job.lanes]
@@ -331,7 +331,10 @@ class Catalogue:
         return granted
 
     def _demand(self, more: Sequence[Claim] = ()) -> quotas.DemandWithCaptures:
-        """Remembered, because a failover should not wait for thousands of sums."""
+        """Returns the memory demand of the running lanes and of `more`.
+
+        It is cached, because adding it up for thousands of ranks would delay a failover.
+        """
         assert self.run
         claims = [
             Claim(lane.id, self.jobs[job_id].priority, analysis)

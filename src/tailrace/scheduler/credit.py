@@ -27,7 +27,7 @@ class Grant(NamedTuple):
 class Level(NamedTuple):
     priority: int
     lanes: list[Lane]
-    """Those that are not suspended."""
+    """The lanes of this priority that are neither suspended nor at their end."""
     window: set[int]
     limit: int
     """The most steps in the window."""

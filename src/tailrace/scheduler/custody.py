@@ -18,14 +18,14 @@ REMEMBERED = 64
 
 class Custody:
     def __init__(self, machine: Machine, lost_timeout_ticks: int | None) -> None:
-        """`lost_timeout_ticks` is an operator's standing word to give up workers that stay away that long."""
+        """If `lost_timeout_ticks` is set, a worker that is absent for that long is given up."""
         self.pairs: set[tuple[str, str]] = set()
-        """From the epochs since the copies were last all in their places."""
+        """The pairs of primary and standby of every epoch since all copies were last in their places."""
         self.dead: set[str] = set()
         """Members of the present placement that are known to be dead, or were given up."""
         self._machine, self._lost_timeout_ticks = machine, lost_timeout_ticks
         self._absent: dict[str, tuple[Member, int]] = {}
-        """Each with the tick at which it was missed."""
+        """By member id, each absent worker and the tick at which it was first missed."""
         self._probes: dict[Link, str] = {}
 
     @property
@@ -51,11 +51,11 @@ class Custody:
             self.dead.add(member_id)
 
     def drained(self, member_id: str) -> None:
-        """It has handed over all that it held, and so all that it shared with any other worker."""
+        """Forgets the pairs of a worker that has handed over all of its data."""
         self.pairs = {pair for pair in self.pairs if member_id not in pair}
 
     def regroup(self, before: Placement, present: Set[str]) -> None:
-        """Takes note of who has not made it from one placement to the next."""
+        """Records the old placement's pairs, and which of its workers are missing from the new one."""
         if before.jobs:
             ids = [member.id for member in before.members]
             self.pairs |= {(ids[worker], ids[standby]) for worker, standby in enumerate(before.standbys)}
@@ -72,7 +72,10 @@ class Custody:
         return [member for member in self.absent + placement.benched if member.id in needed]
 
     def settle(self, placement: Placement) -> None:
-        """The serving workers have put everything that they hold in its place."""
+        """Forgets the pairs that are no longer waited for.
+
+        Call it once the serving workers have moved all of their data to its new holders.
+        """
         awaited = {member.id for member in self.awaited(placement)}
         serving = {member.id for member in placement.members}
         self.pairs = {

@@ -32,7 +32,7 @@ class Demand:
         self.piece: Bytes = self._union([claim.spec for claim in claims])
         """What each rank sends on a step that all lanes ask for, with each element counted once."""
         self.whole: Bytes = self.piece.copy()
-        """The same with the second copies that some lanes get."""
+        """By rank, `piece` plus the separate copies that some lanes get."""
         self.pinned: dict[int, Bytes] = {}
         """By lane: the tiles of a step that stay alive while that lane alone leases it."""
         largest = np.max([np.zeros(run.size), *self._read.values()], axis=0)
@@ -47,7 +47,7 @@ class Demand:
         return [(n, p, id(spec)) for n, p, spec in claims] == [(n, p, id(spec)) for n, p, spec in self.claims]
 
     def by_rank(self, by_home: Mapping[int, int]) -> Bytes:
-        """Leaves out what lives at the keeper."""
+        """Turns sizes by home into an array by rank, leaving out the keeper's."""
         sizes = np.zeros(self.run.size)
         for home, size_bytes in by_home.items():
             if home != KEEPER:

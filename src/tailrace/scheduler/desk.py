@@ -22,7 +22,7 @@ class Desk:
         self._peeks = Peeks(machine, catalogue)
         self._requests: dict[Link, tuple[Request, Payload]] = {}
         self.revision = 0
-        """Every serving worker knows this revision of the placement."""
+        """The latest revision of the placement that every serving worker knows."""
         self._steered: dict[Link, tuple[int, int]] = {}
         """For each steering request: the epoch and the serial of the first ledger that has its value."""
         self._refusals: dict[int, str] = {}
@@ -35,7 +35,11 @@ class Desk:
             self._peeks.hold(request)
 
     def leave(self, link: Link) -> None:
-        """A job whose analyst has gone before its program was uploaded would never start."""
+        """Forgets a link's request.
+
+        If it submitted a job whose program has yet to be uploaded, that job could never start and is
+        discarded.
+        """
         self._steered.pop(link, None)
         request, _ = self._requests.pop(link, (None, b""))
         asked = {other.job for other, _ in self._requests.values() if isinstance(other, m.Submit)}

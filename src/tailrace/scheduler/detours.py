@@ -12,11 +12,15 @@ from tailrace.scheduler.penalties import Penalties
 class Detours:
     def __init__(self) -> None:
         self._terms = Penalties[tuple[str, str]]()
-        """By the ranks' machine and the worker's id."""
+        """The detours that have been imposed, keyed by the ranks' machine and the id of the avoided worker.
+        """
         self._applied: set[tuple[str, str]] = set()
 
     def bar(self, placement: Placement, machine: str, primary: int, witness: int | None, ticks: int) -> None:
-        """If the ranks reach a `witness` on another machine, they avoid the primary's whole machine."""
+        """Keeps a machine's ranks away from a primary that they cannot reach.
+
+        If they do reach a `witness` on another machine, they avoid the primary's whole machine.
+        """
         members, home = placement.members, placement.members[primary].machine
         whole = witness is not None and members[witness].machine != home
         workers = {each.id for each in members if each.machine == home} if whole else {members[primary].id}

@@ -85,7 +85,10 @@ def summarise(ledger: Ledger, running: Sequence[JobEntry], budget: Budget, heard
 
 
 def with_skip(skips: Sequence[Skip], new: Skip, most: int) -> list[Skip]:
-    """Beyond the `most` reasons, the oldest steps share the next one's."""
+    """Appends a skip.
+
+    If that would make more than `most` entries, the two oldest merge under the later one's reason.
+    """
     if skips and skips[-1].reason == new.reason:
         return [*skips[:-1], Skip(min(skips[-1].start, new.start), max(skips[-1].stop, new.stop), new.reason)]
     if len(skips) >= most:
@@ -122,7 +125,11 @@ def _lease(track: Track, lane: Lane, ledger: Ledger, admitted: Sequence[int]) ->
 
 
 def _kept(ledger: Ledger, running: Sequence[JobEntry], budget: Budget) -> list[int]:
-    """The top level's steps in progress, and its latest lags. A time window's backlog is too long."""
+    """Returns the steps whose second copy stays on the ranks.
+
+    These are the highest priority's steps in progress and its latest lags. None stay if a lane has a time
+    window, because its backlog would not fit in a rank's buffers.
+    """
     lanes = next(iter(active_lanes(ledger, running).values()), [])
     if any(lane.stretch > 1 for lane in lanes):
         return []

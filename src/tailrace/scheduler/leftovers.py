@@ -37,7 +37,10 @@ def leave_over(job: JobEntry, ledger: Ledger, demand: Demand) -> tuple[JobEntry,
 
 
 def with_stamps(job: JobEntry, reports: Mapping[str, Report]) -> JobEntry:
-    """The next run's time labels will take the places of these, which only the workers know."""
+    """Copies the time labels from the workers' reports into a leftover job.
+
+    Only the workers know them, and the next run's labels will overwrite them there.
+    """
     theirs = (report for report in reports.values() if report.placement.run == job.run)
     stamps = list({stamp.step: stamp for report in theirs for stamp in report.stamps}.values())
     return replace(
@@ -46,5 +49,5 @@ def with_stamps(job: JobEntry, reports: Mapping[str, Report]) -> JobEntry:
 
 
 def held_bytes(jobs: Iterable[JobEntry]) -> int:
-    """Of one copy of their steps and states."""
+    """Returns the size of one copy of the steps and states that leftover jobs hold."""
     return sum(lane.leftover.size_bytes for job in jobs for lane in job.lanes if lane.leftover)

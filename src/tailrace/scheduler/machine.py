@@ -42,9 +42,9 @@ class Sealing:
 class Running:
     root: Link
     silent_ticks: int = 0
-    """Since the root last sent anything."""
+    """The ticks since the root last sent anything."""
     deaf_ticks: int = 0
-    """Since it last showed that it hears the scheduler."""
+    """The ticks since the root last showed that it hears the scheduler."""
     tallies: list[Tally] = field(default_factory=list)
     regroup_at: int | None = None
     """The tick at which newcomers get work. Workers come in groups, and one epoch serves them all."""
@@ -66,7 +66,7 @@ class Scheduler(Machine):
         """Set by the shell, if the workers of an earlier scheduler have to find this one through a file."""
         self._epoch, self._rank_timeout_ticks = incarnation, rank_timeout_ticks
         self._ledger = Ledger()
-        """The latest that went out under the placement."""
+        """The latest ledger that was sent under the present placement."""
         self._lobby, self._desk = Lobby(self), Desk(self, self.catalogue)
         self._takeover = Takeover(self, self.roster, self.catalogue)
         self._detours, self._balance, self._borders = Detours(), Balance(self.catalogue), Borders()

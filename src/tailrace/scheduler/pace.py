@@ -15,7 +15,8 @@ class Pace:
         self._samples: deque[tuple[float, int]] = deque(maxlen=16)
         """Recent times, each with the step that had been reached."""
         self._marks: deque[tuple[float, int]] = deque(maxlen=3)
-        """The same, a second or more apart, so that news which comes in a burst does not look like speed."""
+        """Like `_samples`, but at least a second apart, so that a burst of messages does not look like speed.
+        """
         self._margin_s = 0.0
         """How long before a rank reaches a step its offer should go out. Late offers lengthen it."""
 

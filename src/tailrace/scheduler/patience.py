@@ -1,4 +1,4 @@
-"""How much longer than usual a silence is borne.
+"""The factor by which timeouts are lengthened after several evictions in a row.
 
 On a congested network every eviction moves data, which silences the next worker, and each new epoch breaks
 off the transfers of the last. Nothing but longer timeouts ends that.
@@ -7,7 +7,10 @@ off the transfers of the last. Nothing but longer timeouts ends that.
 from tailrace.protocol.timeouts import TIMEOUTS
 
 STORM_EVICTIONS = 3
-"""In a row, with no result between them. After a true fault, results come again."""
+"""Timeouts double after this many evictions in a row with no result between them.
+
+After a real fault, results resume and the count starts again.
+"""
 MAX_FACTOR = 8
 
 
@@ -23,7 +26,7 @@ class Patience:
         self._in_a_row = 0
 
     def evicted(self, ticks: int) -> None:
-        """For a worker that is alive, and was only at odds with others."""
+        """Counts the eviction of a worker that is alive, but could not reach other workers."""
         factor = self.factor(ticks)
         stormy = ticks - self._evicted_at < factor * TIMEOUTS.storm
         self._in_a_row, self._evicted_at = 1 + (self._in_a_row if stormy else 0), ticks

@@ -14,7 +14,9 @@ MACHINE_SHARE = 0.8
 LEAST_SHARE = 0.5
 """Whatever the others claim, a worker without a limit gets this much of an equal share."""
 STANDBY_WEIGHT = 0.25
-"""A worker with less memory than this would hold its ward back more than it would protect it."""
+"""A worker with a lower weight than this is not made a standby, because its small memory would limit the
+worker that it stands by for.
+"""
 TOLERANCE = 0.05
 """Loads that differ by less than this share of the mean are even enough."""
 
@@ -89,7 +91,7 @@ def primaries(
     mean = sum(sizes) / sum(weights)
     held: dict[int, list[int]] = {worker: [] for worker in workers}
     loads = dict.fromkeys(workers, 0.0)
-    """Bytes over weight."""
+    """By worker, the bytes of its ranks divided by its weight."""
 
     def give(rank: int, worker: int) -> None:
         held[worker].append(rank)

@@ -19,7 +19,7 @@ from tailrace.scheduler.budget import AMPLE_CREDITS, Budget
 from tailrace.scheduler.demand import Bytes, Claim, Demand
 
 SPARED_SHARE = 1 / 3
-"""Of the workers' free room: the most that a job gets for captures beyond its first."""
+"""The largest fraction of the workers' free memory that a job gets for captures beyond its first."""
 RUN_AHEAD_BYTES = 8 << 20
 """Several steps may be under way while their portions take no more than this together."""
 NEEDED_CREDITS = 3
