@@ -43,3 +43,16 @@ run therefore records the run that it follows, and both results and states are c
 
 One bug came from matching by name: `--keep` took an earlier, unrelated job of the same name for its own, and recorded its runs. The
 directory now holds the job's id.
+
+## What the first version got wrong
+
+Sixty seeded campaigns passed at once, and the next hundred and sixty found two faults, both in replacement. A job that was replaced
+before it had used a step never handed its origin on. And a checkpoint between the old job's last step and the new one's first was noted
+by neither, so a rollback to it left steps out. A new lane now notes every checkpoint that its first stamp names.
+
+A run's `first_step` seemed to say where it restarts. But ranks that outlive their cluster form a new run under their old `first_step`,
+which read as a rollback over the whole run. Such a run now counts from the step that it has come to.
+
+Compiled programs first stayed in the job's document. For a POD, an exact PCA and an alert on 4,096 ranks they took 20 MB, or 3.9 MB
+compressed, for each of 256 workers. The compiling worker now sends them to the keepers, as a client does. Tracing a second time and
+naming the state added 1.6 s to that job's 13.5 s of compiling.
