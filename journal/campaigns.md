@@ -56,3 +56,7 @@ which read as a rollback over the whole run. Such a run now counts from the step
 Compiled programs first stayed in the job's document. For a POD, an exact PCA and an alert on 4,096 ranks they took 20 MB, or 3.9 MB
 compressed, for each of 256 workers. The compiling worker now sends them to the keepers, as a client does. Tracing a second time and
 naming the state added 1.6 s to that job's 13.5 s of compiling.
+
+A batch job that is killed just after a checkpoint can have saved the states, and not yet recorded the rows. That left a silent hole. Having
+the save wait for the recorder would not close it, since the simulation restarts at its checkpoint anyway, and the states would be lost
+as well. So the save goes first, and the next recorder marks the rows as `missed`.

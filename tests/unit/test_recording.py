@@ -15,6 +15,7 @@ import tailrace
 from tailrace import Result, ResultsMissed
 from tailrace.analyses.values import Alert
 from tailrace.client.tables import to_xarray
+from tailrace.protocol.jobs import Steps
 from tailrace.protocol.labels import Labels
 from tailrace.recording import archive
 from tailrace.recording.recorder import Recorder
@@ -193,3 +194,18 @@ def test_what_is_not_this_recorders_is_refused(tmp_path):
     (tmp_path / "recording.json").write_text('{"format": 2, "runs": 0}')
     with pytest.raises(ValueError, match="has format 2"):
         tailrace.open_results(tmp_path)
+
+
+def test_steps_that_a_killed_recorder_left_out_before_a_restart_are_marked(tmp_path):
+    record(tmp_path, Job("a", {"x": ok([0, 1]), "rare": ok([0])}))
+    for _ in range(2):
+        with Recorder(tmp_path) as recorder:
+            second = Job("b", {"x": ok([5], 5), "rare": ok([6], 6), "added": ok([5], 5)})
+            recorder.record(second, 5, "a", {"rare": Steps(stride=3)})
+    found = {
+        name: dict(zip(data.step.values.tolist(), data.status.values.tolist(), strict=True))
+        for name, data in tailrace.open_results(tmp_path).items()
+    }
+    assert found["x"] == {0: "ok", 1: "ok", 2: "missed", 3: "missed", 4: "missed", 5: "ok"}
+    assert (found["rare"], found["added"]) == ({0: "ok", 3: "missed", 6: "ok"}, {5: "ok"})
+    assert len(tailrace.open_results(tmp_path, superseded=True)["x"].row) == 6

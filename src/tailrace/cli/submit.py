@@ -132,7 +132,8 @@ def _keep(job: RecipeJob, recorder: "Recorder", states: Path, until: Until, over
 
 def _record(recorder: "Recorder", job: RecipeJob, of_run: Job) -> None:
     leg = job.leg(of_run.run)
-    recorder.record(of_run, leg.first_step, leg.follows)
+    asked = {name: analysis.steps for name, analysis in of_run.spec.by_name().items()}
+    recorder.record(of_run, leg.first_step, leg.follows, asked)
 
 
 @contextmanager

@@ -68,6 +68,10 @@ class Archive:
             return int(self._read("step", self.rows - 1)[0]) + 1
         return 0
 
+    def last_surviving_step(self) -> int | None:
+        steps = self._read("step")[~self._read(SUPERSEDED)]
+        return int(steps[-1]) if len(steps) else None
+
     def supersede(self, runs: Sequence[RecordedRun]) -> None:
         """Flags each row that a later run has gone back over."""
         limits = manifest.surviving(runs)

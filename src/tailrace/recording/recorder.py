@@ -3,7 +3,7 @@
 import fcntl
 import logging
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import chain
 from pathlib import Path
 from typing import Any, Self, cast
@@ -15,7 +15,8 @@ from tailrace.client.columns import fields_of
 from tailrace.client.job import Results
 from tailrace.client.streams import merged, with_gaps
 from tailrace.errors import ResultsMissed
-from tailrace.protocol.jobs import ResultStatus
+from tailrace.protocol.jobs import ResultStatus, Steps
+from tailrace.protocol.labels import Labels
 from tailrace.recording import manifest
 from tailrace.recording.archive import Archive
 from tailrace.recording.manifest import Contents, RecordedRun
@@ -26,6 +27,9 @@ BATCH_ROWS = 4096
 BATCH_BYTES = 16 << 20
 MISSED = cast(ResultStatus, "missed")
 """The status of a step whose result the cluster had dropped before the recorder came for it."""
+UNRECORDED = "the run before the restart ended before this result was recorded"
+MOST_GAP_ROWS = 100_000
+"""A longer gap comes from a wrong `first_step`, and only its beginning is marked."""
 
 
 class Recorder:
@@ -50,11 +54,14 @@ class Recorder:
         self.manifest = replace(self.manifest, **changes)
         manifest.write(self._directory, self.manifest)
 
-    def record(self, job: Job, first_step: int = 0, follows: str = "") -> None:
+    def record(
+        self, job: Job, first_step: int = 0, follows: str = "", asked: Mapping[str, Steps] = {}
+    ) -> None:
         """Appends what is not yet recorded of the job's run, and returns once the job's results end.
 
         `first_step` is the number of the run's first put. Earlier runs are superseded from that step on.
         `follows` is the run that it restarted from, by default the latest that is recorded.
+        `asked` has the steps of each analysis that does not ask for all.
         """
         if all(run.id != job.run for run in self.manifest.runs):
             self.note(runs=[*self.manifest.runs, RecordedRun(job.run, first_step, follows)])
@@ -65,6 +72,8 @@ class Recorder:
         for archive in archives.values():
             archive.supersede(self.manifest.runs)
         labels = {name: job.labels(name) for name in job.analyses}
+        for name in job.analyses:
+            self._fill_gap(archives[name], asked.get(name, Steps()), labels[name])
         streams = {
             name: _batches(job.results(name, start=archives[name].next_step(job.run)), job.run)
             for name in job.analyses
@@ -80,6 +89,17 @@ class Recorder:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _fill_gap(self, archive: Archive, asked: Steps, labels: Mapping[str, Labels]) -> None:
+        """Marks the steps before the latest run's first that the run before it left unrecorded."""
+        runs, last = self.manifest.runs, archive.last_surviving_step()
+        earlier = list(manifest.surviving(runs))[1:]
+        if last is None or not earlier:
+            return
+        gap = asked.between(last + 1, runs[-1].first_step)[:MOST_GAP_ROWS]
+        if gap:
+            logger.warning("steps %d to %d are recorded as missed: %s", gap[0], gap[-1], UNRECORDED)
+            archive.append([Result(step, None, MISSED, None, UNRECORDED, earlier[0]) for step in gap], labels)
 
     def _open_manifest(self) -> Contents:
         if not (self._directory / manifest.FILE_NAME).exists():
