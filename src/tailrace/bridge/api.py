@@ -29,12 +29,18 @@ from tailrace.protocol.messages import MAX_RANKS, MAX_STEP, Join
 from tailrace.protocol.steering import SteeringValue
 
 WAIT_SHARE = 0.75
-"""Of `put_timeout`. The rest is for the thread to get a core again, which has taken 30 ms on a busy node."""
+"""The fraction of `put_timeout` that `put` may spend waiting.
+
+The rest allows for the thread getting a core again, which can take tens of milliseconds on a busy node.
+"""
 DEFAULT_WAIT_S = 0.009
 """The most that a default `put` waits. It leaves a millisecond of the promised ten for waking up."""
 MIN_QUIET_S = 0.002
 MAX_QUIET_S = 0.05
-"""Sending competes with the ranks that are still copying, so it holds back for as long as the copy took."""
+"""Bounds on the pause between a put's copy and its sending.
+
+The pause lasts as long as the copy took, because sending would compete with the ranks that are still copying.
+"""
 TURN_S = 0.05
 """The most that the background thread is given in a put, if the solver holds the GIL between puts."""
 FIRST_TURN_S = 0.005
@@ -262,7 +268,10 @@ class Bridge:
             self.close(failure=_describe(error))
 
     def _leave_at_exit(self) -> None:
-        """Python keeps the exception that ended a script. An interactive prompt outlives its exceptions."""
+        """Closes the bridge at exit, reporting the exception that ended the script if there was one.
+
+        At an interactive prompt the last exception did not end the process, so it is ignored.
+        """
         self.__exit__(None, None if hasattr(sys, "ps1") else getattr(sys, "last_value", None), None)
 
     def _plan_wait(self, receipt: Receipt, wait: bool | None, began: float) -> float | None:
@@ -281,7 +290,10 @@ class Bridge:
         return deadline if feasible and promptness.is_prompt else None
 
     def _turn_s(self, began: float) -> float:
-        """A first put cannot know whether the solver holds the GIL, so its turn is a short one."""
+        """Returns how long `put` may wait for the background thread to catch up.
+
+        The first put cannot know whether the solver holds the GIL, so it waits only briefly.
+        """
         is_first = self._machine.position <= self._machine.join.first_step + 1
         left_s = began + WAIT_SHARE * self.put_timeout - perf_counter()
         return _clamp(left_s, 0, FIRST_TURN_S if is_first else TURN_S)

@@ -48,11 +48,11 @@ class Promise:
 class Buffers:
     def __init__(self, blocks: Mapping[str, Block], budget_bytes: int | None) -> None:
         self.terms: list[Term] = []
-        """The latest that the rank has heard of. `contract` follows after a chore."""
+        """The latest terms that the rank has received. A chore then works `contract` out from them."""
         self.contract = Contract(self.terms, blocks)
         self.pool = Pool(0, touched)
         self.reserved: dict[int, Reservation] = {}
-        """For each future step that the rank has voted for."""
+        """The reservation of each future step that the rank has voted for."""
         self.chore: Callable[[], object] | None = None
         """The slow work that has to be done before a reservation which has just failed can succeed."""
         self._blocks, self._budget_bytes = blocks, budget_bytes
@@ -134,7 +134,7 @@ class Buffers:
 
 
 def touched(size_bytes: int) -> Buffer:
-    """Has its pages faulted in now, so that `put` does not pay for them."""
+    """Allocates a buffer and faults its pages in now, so that `put` does not have to."""
     buffer = pages.allocate(size_bytes)
     buffer.fill(0)
     return buffer

@@ -18,7 +18,7 @@ from tailrace.protocol.messages import Copy, Key, Kind
 from tailrace.protocol.tiles import Term, Tile
 
 ALIGN_BYTES = 64
-"""Of each array's first part in a tile. Its other parts follow without a gap."""
+"""The alignment of each array's first part in a tile. Its other parts follow without a gap."""
 
 Arrays: TypeAlias = Mapping[str, NDArray[Any]]
 Orders: TypeAlias = dict[int, bool]
@@ -56,7 +56,7 @@ class Cut:
         self.nbytes = tiles.read_bytes(distinct, blocks)
         """The contracted bytes, each counted once."""
         self.sent_bytes = tiles.read_bytes(reads, blocks)
-        """The same with the second copies that some lanes get."""
+        """`nbytes` plus the separate copies that some lanes get."""
         self.size_bytes = 0
         """The room that the piece takes, with padding."""
         self.wholes: dict[str, int] = {}
@@ -139,7 +139,7 @@ class Contract:
         return self._cut(self._asking(step, withheld))
 
     def known(self, step: int, withheld: Collection[int]) -> Cut | None:
-        """The same, unless it has yet to be worked out."""
+        """Like `at`, but returns None if the cut has yet to be worked out."""
         return self._cuts.get(self._asking(step, withheld))
 
     def _asking(self, step: int, withheld: Collection[int]) -> tuple[bool, ...]:

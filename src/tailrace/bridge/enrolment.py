@@ -42,7 +42,10 @@ class Enrolment:
         self._adopted = (NO_REVISION, 0)
         """The latest revision whose contract it has taken up in this epoch, and from which step."""
         self._static_pieces: dict[int, tuple[m.Copy, Payload]] = {}
-        """By static step. The rank keeps them, so that a job outlives the loss of both of their holders."""
+        """By static step, each job's piece of the static arrays.
+
+        The rank keeps them, so that a job survives the loss of both workers that hold them.
+        """
         self._offered_on: tuple[int, Link | None] = (0, None)
         """The epoch and the bulk link for which the primary knows what the outbox holds."""
         self._told: m.Standing | None = None
@@ -128,7 +131,10 @@ class Enrolment:
         return [copy for parcel in parcels for copy, _ in (parcel.copies or {}).values()]
 
     def _is_long_lease(self, step: int) -> bool:
-        """The notice knows nothing yet of a step that it has not seen admitted."""
+        """Whether a lane leases the step for too long for the rank to keep its second copy.
+
+        It is false for a step that the notice does not yet list as leased.
+        """
         return step in self.notice.leased and step not in self.notice.kept
 
     def _vote(self, now: Situation) -> int:
@@ -186,7 +192,10 @@ class Enrolment:
         return self.buffers.contract.static.keys() <= self._static_pieces.keys()
 
     def _say_farewell(self, now: Situation) -> None:
-        """With no step pending, nothing that the outbox still holds can be needed."""
+        """Empties the outbox and puts the farewell in it.
+
+        Once no step is pending, no worker needs the rest.
+        """
         self.said_farewell = True
         self._outbox.abandon()
         self._static_pieces.clear()

@@ -37,7 +37,10 @@ class Inquiry:
         self._heard_at, self._answered, self.failed = self._machine.ticks, True, False
 
     def watch(self) -> None:
-        """A scheduler reminds the ranks that it keeps waiting, so a long silence means a dead link."""
+        """Hangs up after a long silence.
+
+        A scheduler sends reminders to waiting ranks, so silence means that the link is dead.
+        """
         if self.link is not None and self._machine.ticks - self._heard_at > TIMEOUTS.farewell:
             self.end()
 

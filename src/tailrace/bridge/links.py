@@ -26,7 +26,10 @@ class Links:
         """The lifeline on which the primary has given this rank its assignment."""
         self.bulk: Link | None = None
         self.silent_ticks = 0
-        """Since the primary's last heartbeat. It sends them while it hears the rank, so both ways work."""
+        """The ticks since the primary's last heartbeat.
+
+        The primary sends them only while it hears the rank, so a heartbeat shows that both directions work.
+        """
         self._machine, self._run, self._rank = machine, run, rank
         self._lifelines: dict[Link, Lifeline] = {}
         self._bulk_is_open = False
@@ -35,7 +38,7 @@ class Links:
         """The lifeline to the primary has broken, and no other has taken its place."""
         self._refusing: set[str] = set()
         self._unheard_ticks = self._unvouched_ticks = 0
-        """Since any holder's heartbeat, and since one from a holder that is in touch with the cluster."""
+        """The ticks since any holder's heartbeat, and since one from a holder in touch with the cluster."""
 
     @property
     def connected(self) -> bool:
@@ -116,7 +119,11 @@ class Links:
             self._dial_missing()
 
     def watch(self, farewell: list[m.Copy]) -> None:
-        """The standby gets the `farewell` if the primary is silent, so that the rank is not seen to crash."""
+        """Sends heartbeats, redials, and complains to the standby about a silent primary.
+
+        The standby then also gets the `farewell`, so that a rank which has closed is not taken for a crashed
+        one.
+        """
         self.silent_ticks += 1
         self._unheard_ticks += 1
         self._unvouched_ticks += 1
@@ -148,7 +155,7 @@ class Links:
             self._machine.send(self.bulk, message, payload)
 
     def hang_up(self) -> None:
-        """The rank has left the run, so its holders may take it for dead."""
+        """Closes all links. The rank has left the run, so it is harmless if its holders take it for dead."""
         self._drop_bulk()
         for link in self._lifelines:
             self._machine.hangup(link)

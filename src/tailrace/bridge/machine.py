@@ -24,7 +24,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 @dataclass(frozen=True)
 class Closing:
     began_at: int
-    """The tick."""
+    """The tick at which `close` was called."""
     failure: str
     """The error that made the simulation close, if one did."""
 
@@ -60,7 +60,7 @@ class Rank(Machine):
 
     @property
     def admitted(self) -> bool:
-        """Whether the next step is."""
+        """Whether the next step is admitted."""
         notice = self.enrolment.notice if self.enrolment else Notice()
         return self.position in notice.admitted and not (self.closing or notice.aborted)
 
@@ -70,7 +70,10 @@ class Rank(Machine):
         return self.enrolment is not None and self.position in self.enrolment.buffers.reserved
 
     def may_rest(self, heard_on: Link | None = None) -> bool:
-        """Whether all that it has to time is the primary's next heartbeat. One came on `heard_on`."""
+        """Whether the shell may stop its clock, because only the primary's next heartbeat is awaited.
+
+        `heard_on` is the link on which a heartbeat has just come, if one has.
+        """
         if self.enrolment is None or self.closing or self._inquiry.link is not None:
             return False
         links = self.enrolment.links
@@ -91,7 +94,7 @@ class Rank(Machine):
         return not firm and (cluster_gone or ticks > (TIMEOUTS.drain if draining else TIMEOUTS.abandon))
 
     def wants(self, name: str) -> bool:
-        """Whether the next step may read the array. A no is a promise."""
+        """Whether the next step may read the array. A no is final: no later contract can change it."""
         step, enrolment = self.position, self.enrolment
         if self.join.blocks[name].static:
             return step == self.join.first_step
@@ -109,7 +112,7 @@ class Rank(Machine):
         return wanted
 
     def lend(self, name: str) -> memoryview | None:
-        """The next step's piece from the place of the block on, if the block lies there as one part."""
+        """Returns the next step's piece from the block's offset on, if the block lies there as one part."""
         reservation = self.enrolment.buffers.reserved.get(self.position) if self.enrolment else None
         if reservation is None or name not in reservation.cut.wholes:
             return None

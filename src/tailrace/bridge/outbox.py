@@ -23,10 +23,10 @@ class Parcel:
 
     receipt: Receipt | None = None
     copies: dict[Key, tuple[Copy, Payload]] | None = None
-    """Those that two workers are not yet known to hold. None while `put` is still copying."""
+    """The copies that two workers are not yet known to hold. None while `put` is still copying."""
     has_piece: bool = False
     unconfirmed: set[Key] = field(default_factory=set)
-    """Those that the primary is not yet known to hold."""
+    """The keys of the copies that the primary is not yet known to hold."""
     admitted: bool = False
     sent: bool = False
     securing: bool = False
@@ -109,7 +109,10 @@ class Outbox:
                 self._ship(Lack([key]), b"")
 
     def offer_again(self) -> None:
-        """In a new epoch, or on a new bulk link, the primary says which copies it lacks."""
+        """Tells the primary which copies were sent, so that it can ask for those that it lacks.
+
+        Call it in a new epoch, and on a new bulk link.
+        """
         for parcel in self.parcels.values():
             parcel.securing = False
         if keys := [key for parcel in self.parcels.values() if parcel.sent for key in parcel.copies or ()]:
@@ -127,7 +130,11 @@ class Outbox:
                 self._ship(Secure(list(parcel.copies)), b"")
 
     def hand_over(self) -> None:
-        """Newest first: the older steps are mostly spent before their turn, and so never have to travel."""
+        """Has the workers take over the steps of a rank that is leaving.
+
+        The newest go first, since the older ones are mostly spent before their turn and then need no second
+        copy.
+        """
         moving_bytes = 0
         for step, parcel in sorted(self.parcels.items(), reverse=True):
             if parcel.sent and moving_bytes < HANDOVER_BYTES:
@@ -154,7 +161,7 @@ class Outbox:
         self._settle(self.parcels.pop(step), status)
 
     def _settle(self, parcel: Parcel, status: PutStatus | None) -> None:
-        """None leaves the step pending for good."""
+        """Gives the step's receipt its final status. None leaves the step pending for good."""
         if parcel.receipt and parcel.is_pending:
             if status:
                 self.totals[status] += 1

@@ -37,7 +37,10 @@ class RankShell(Shell[Rank]):
         """Runs in the background thread, with the lock held."""
         self._changed = threading.Condition(lock)
         self.postponed: deque[tuple[int, float, Reservation, Orders, Arrays]] = deque()
-        """The arguments of `_finish`. A put leaves it all that can wait, which is all but its copy."""
+        """The arguments of the calls of `_finish` that are due.
+
+        `put` only copies, and leaves the rest of its work to the background thread.
+        """
         self._punctuality = Punctuality()
         self._tick_due = 0.0
         self._is_resting = False

@@ -15,9 +15,9 @@ from tailrace.protocol.messages import Copy
 class Statics:
     def __init__(self, blocks: Mapping[str, Block]) -> None:
         self.arrays: Arrays | None = None
-        """None until the first step."""
+        """The rank's own copy of its static arrays, or None until the first step."""
         self.pieces: dict[int, tuple[Copy, memoryview]] = {}
-        """Cut, and waiting to be sent."""
+        """By static step, the pieces that have been cut and are waiting to be sent."""
         self._room = {
             name: touched(prod(block.shape) * np.dtype(block.dtype).itemsize)
             for name, block in blocks.items()
@@ -34,7 +34,7 @@ class Statics:
         self.arrays = kept
 
     def cut(self, step: int, rank: int, cut: Cut) -> None:
-        """A chore. It lets go of the GIL, which a `put` may need meanwhile."""
+        """Cuts one job's piece. It runs as a chore and releases the GIL, which a `put` may need meanwhile."""
         assert self.arrays is not None
         piece = np.empty(cut.size_bytes, np.uint8).data
         (self.pieces[step],) = cut.copy(self.arrays, piece, step, rank, hold_gil=False)

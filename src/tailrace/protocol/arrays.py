@@ -16,7 +16,7 @@ from tailrace.protocol.labels import Coordinates, Labels
 
 MOST_AXES = 32
 MOST_BYTES = 2**63 - 1
-"""Of an array at one step. NumPy and the wire both count in 64 bits."""
+"""The largest size of an array at one step. NumPy and the wire format both count in 64 bits."""
 MOST_NAME_BYTES = 1024
 QUICK_CELLS = 1 << 20
 """A grid up to this size is the quickest way to check that blocks fit together."""
@@ -193,7 +193,7 @@ def _senders(blocks: dict[int, Block]) -> dict[int, Box]:
 
 
 def _labels(name: str, blocks: dict[int, Block]) -> Labels | None:
-    """The blocks are known to tile the array."""
+    """Joins the labels of blocks that tile the array. Raises ValueError if the ranks disagree."""
     _require_agreement(name, "dims", {rank: block.dims for rank, block in blocks.items()})
     _require_agreement(name, "units", {rank: _units(name, block) for rank, block in blocks.items()})
     _require_agreement(name, "axes with coords", {rank: tuple(b.digests or ()) for rank, b in blocks.items()})
@@ -211,7 +211,10 @@ def _labels(name: str, blocks: dict[int, Block]) -> Labels | None:
 
 
 def _units(name: str, block: Block) -> tuple[tuple[str, str], ...]:
-    """That of the values is under "", unless the array is named after one of its axes."""
+    """Returns the block's units as sorted pairs.
+
+    The values' unit is under "", unless the array is named after one of its axes.
+    """
     own = name if name not in (block.dims or ()) else ""
     return tuple(sorted(("" if key == own else key, unit) for key, unit in (block.units or {}).items()))
 

@@ -23,7 +23,7 @@ class Blob(Message):
 
 
 def messages(blobs: Blobs, *, first_saved: int | None = None) -> Iterator[tuple[Blob, Payload]]:
-    """For all the blobs, or only for those that one step has added."""
+    """Returns a message for each blob, or only for those that the step `first_saved` has added."""
     return ((Blob(name), blob) for name, blob in blobs.items() if first_saved in (None, name[0]))
 
 

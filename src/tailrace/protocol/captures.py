@@ -95,7 +95,7 @@ class Shelf(Struct, frozen=True, array_like=True):
 
 
 def count_steps(events: Iterable[Event]) -> int:
-    """Events that overlap share their portions."""
+    """Counts the distinct steps of the events, since events that overlap share their portions."""
     return len({step for event in events for step in event.steps})
 
 

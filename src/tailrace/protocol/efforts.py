@@ -17,7 +17,7 @@ class Effort(Struct, frozen=True, array_like=True):
 
     worker: int
     speed: float
-    """The one that the placement gives it."""
+    """The speed that the placement gives the worker."""
     step_bytes: int
     """What its ranks send for a step."""
     period_s: float
@@ -30,7 +30,7 @@ class Effort(Struct, frozen=True, array_like=True):
     """For how long the busiest executor of the highest priority has a core, or waits for one."""
     slowest_rank: int
     latest_s: float = 0.0
-    """The same as `took_s`, for its latest step or few alone."""
+    """Like `took_s`, but for the latest window alone and not the median of several."""
 
     @property
     def took_s(self) -> float:
@@ -72,11 +72,11 @@ class Efforts(Struct, frozen=True, array_like=True):
     """A summary for some workers. The default stands for none."""
 
     slowest: list[Effort] = []
-    """Those that need the longest, if that is long enough to matter."""
+    """The workers that need the longest for a step, if that is long enough to matter."""
     relieved: list[Effort] = []
-    """Of those that have been given a smaller share, the ones with the most capacity to spare."""
+    """Among the workers with a reduced share, those with the most capacity to spare."""
     latest: Effort | None = None
-    """The one that takes the longest, whether or not that is its own doing."""
+    """The worker that takes the longest over a step, even if slow ranks are the cause."""
     full: int = 0
     """How many have no headroom."""
     ordinary: int = 0

@@ -33,7 +33,7 @@ class Pin(Message):
 
     campaign: int
     saved: str = ""
-    """Says instead that a save has ended, and that later runs can find states in this directory."""
+    """If set, nothing is pinned: a save has ended, and later runs can find states in this directory."""
 
 
 class Pinned(Message):
@@ -112,9 +112,9 @@ class AskState(Message):
     base: int
     home: int
     asker: int = 0
-    """The worker."""
+    """The worker whose errand is asking."""
     errand: int = 0
-    """The errand's link there."""
+    """The errand's link on that worker."""
     part: int = 0
     """0 for the state's parcel, and from 1 on for its blobs."""
 

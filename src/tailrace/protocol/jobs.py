@@ -161,7 +161,7 @@ class AnalysisSpec(Struct, frozen=True):
     """What it captures whenever its value turns true, if it does."""
     loan: Loan | None = None
     manifest: Manifest | None = None
-    """If there is one, `program` is empty."""
+    """Describes a program that is too large for the job's document. If it is set, `program` is empty."""
     states: StateMap = StateMap()
     snapshots: int = 0
     """How many more versions of its state are retained, for later runs."""
@@ -175,7 +175,7 @@ class JobSpec(Struct, frozen=True):
     deadline_s: float | None
     analyses: list[AnalysisSpec]
     read_bytes: int
-    """By all of them together, each element counted once."""
+    """The bytes that all the analyses read on one step, with each element counted once."""
     order: list[str] = []
     """The analyses' names as they were submitted, if some share a lane."""
 

@@ -61,7 +61,7 @@ class Notice(Message):
     """The next step of the fastest rank."""
     offers: list[int] = []
     admitted: list[int] = []
-    """Each stays here until every rank has heard, and no lane leases it."""
+    """The admitted steps. Each is listed until every rank has heard its verdict and no lane leases it."""
     withheld: dict[int, list[int]] = {}
     """For some offered and admitted steps: the lanes that ask for the step, and will not get it."""
     leased: list[int] = []
@@ -73,7 +73,10 @@ class Notice(Message):
     aborted: str = ""
     """Which rank failed first, and how."""
     unknown_before: int = 0
-    """All who knew the verdicts before this step are gone, so an unlisted one may have been admitted."""
+    """The verdicts before this step were lost with the workers that knew them.
+
+    A step there that is not listed may therefore have been admitted.
+    """
     steering: dict[str, Numbers] = {}
     """The run's latest steering values. Of the ranks, only the first is sent them."""
 
@@ -108,18 +111,25 @@ class Ledger(Message):
     tracks: dict[int, Track] = {}
     skips: list[Skip] = []
     latest_skip: Skip | None = None
-    """The latest that any running lane suffered, for the status."""
+    """The latest skip of any running lane, which the status shows."""
     accepted: int = 0
     """How many steps before `reached` were admitted."""
     skipped: int = 0
     end: int = FOREVER
-    """Known as soon as no rank will put any more, so that the last steps are not kept for a later one."""
+    """The step at which the run ends.
+
+    It is set as soon as no rank will put any more, so that the last steps are not kept as lags for a step
+    that never comes.
+    """
     vacated: bool = False
     """Every rank has left too, so another run may take this one's place."""
     complete: bool = False
     """Every copy that still exists is in its place, so a missing one is lost."""
     rerouted: int = FOREVER
-    """Every rank came to this epoch's primary before this step, so no lost worker has published it."""
+    """Every rank had reached its primary of this epoch before this step.
+
+    No lost worker can therefore have published this step or a later one.
+    """
     forsaken: bool = False
     """Silent ranks are no longer waited for: another simulation is ready to run, or an operator said so."""
 
@@ -143,7 +153,10 @@ class Ledger(Message):
         return min(self.end, lane.steps.stop, track.end if track else FOREVER)
 
     def seen_by(self, lane: Lane) -> "Ledger":
-        """For a lane that is left over from an earlier run, that run stands still at its end."""
+        """Returns the ledger as the lane should read it.
+
+        A lane that is left over from an earlier run sees that run, standing still at its end.
+        """
         if (leftover := lane.leftover) is None:
             return self
         notice = Notice(reached=leftover.end, unknown_before=leftover.unknown_before)

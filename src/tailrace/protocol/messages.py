@@ -143,7 +143,7 @@ class Directions(Message):
 class Wait(Message):
     reason: str
     fatal: bool = False
-    """The declarations are wrong, so waiting will not help."""
+    """Whether the cause is a mistake, such as clashing declarations, so that waiting will not help."""
 
     @property
     def awaited(self) -> str:
@@ -189,7 +189,7 @@ class Complaint(Message):
 
     primary: str
     firm: bool
-    """Congestion cannot explain it: the link has closed, or the silence is too long."""
+    """Whether congestion is ruled out, because the link has closed or the silence is too long."""
 
 
 class RankPhase(IntEnum):
@@ -217,7 +217,10 @@ class Standing(Message):
     stall_s: float = 0.0
 
     def is_news_after(self, told: "Standing") -> bool:
-        """Votes that have had their verdicts drop out of the sets, and that is no news."""
+        """Whether this standing is worth sending after `told`.
+
+        A vote that drops out of the sets after its verdict does not count as a change.
+        """
         if self.yes - told.yes or self.no - told.no:
             return True
         return any(
@@ -380,7 +383,7 @@ class Fetched(Message):
 
 class Describe(Message):
     version: tuple[int, int] | None = None
-    """Of the placement that the asker has."""
+    """The version of the placement that the asker already has."""
 
 
 class Overview(Message):
@@ -463,7 +466,10 @@ class Records(Message):
     """Where the reader stands, now that its step is resolved and the job's start is taken into account."""
     records: list[Record] = []
     sizes: list[int] = []
-    """Of their values, which follow one another in the payload. A large value comes alone, and in slices."""
+    """The sizes of the records' values, which follow one another in the payload.
+
+    A large value comes alone, and in slices.
+    """
     oldest: int = 0
     ended: bool = False
     ask_elsewhere: bool = False
@@ -519,7 +525,7 @@ class Vitals(Message):
     cpu_s: float
     member: str = ""
     version: tuple[int, int] = (0, 0)
-    """Of its placement."""
+    """The version of the worker's placement."""
     adrift: bool = False
     """It has no link to the scheduler."""
     silent_ranks: dict[int, float] = {}

@@ -39,7 +39,7 @@ class Member(Struct, frozen=True):
 
 
 PEEK_PRIORITY = -(1 << 31)
-"""It lies below every priority that an analyst can give a job."""
+"""The priority of a peek, which is below every priority that an analyst can give a job."""
 FORFEIT = -1
 """The base of an analysis whose state must not be built on. No worker holds it."""
 RESUMED = -2
@@ -58,7 +58,7 @@ class Head(Struct, frozen=True, array_like=True):
 
     @property
     def bases(self) -> set[int]:
-        """Of the states that it needs."""
+        """The bases of the states that the analysis still needs."""
         return {base for base in (self.base, *(base for _, base in self.checkpoints)) if base is not None}
 
 
@@ -69,7 +69,7 @@ class Leftover(Struct, frozen=True):
     unknown_before: int
     """As in the run's last notice."""
     size_bytes: int
-    """Of one copy of the steps and the state that it holds."""
+    """The size of one copy of the steps and the state that the lane holds."""
     stamps: list[Stamped] = []
 
 
@@ -98,7 +98,7 @@ class Lane(Struct, frozen=True):
     error: str = ""
     """Why no worker can load its program any more, so that its steps fail."""
     room: Room | None = None
-    """For its captures, if it makes any."""
+    """The room that was granted for its captures, if it makes any."""
     past: Lineage | None = None
     leftover: Leftover | None = None
     lender: int | None = None
@@ -179,7 +179,7 @@ class Campaign(Struct, frozen=True):
     revision: int = 0
     attempts: list[Attempt] = []
     history: History = History()
-    """Without the states of the running jobs."""
+    """Its earlier runs and their states. The states of running jobs are not included."""
 
     @property
     def document(self) -> str:
@@ -204,7 +204,7 @@ class Placement(Struct, frozen=True):
     jobs: list[JobEntry] = []
     rank_timeout_ticks: int = 0
     patience: int = 1
-    """Every silence of a worker is borne this many times longer."""
+    """The factor by which the timeouts for a silent worker are lengthened."""
     closing: bool = False
     """Every worker wants to leave, and none is expected back, so there is nobody to hand over to."""
     revision: int = 0
@@ -225,7 +225,7 @@ class Placement(Struct, frozen=True):
 
     @property
     def root(self) -> int:
-        """The relay tree starts where rank 0's time labels arrive, so they travel only downwards."""
+        """The root of the relay tree. It is rank 0's primary, so that time labels travel only downwards."""
         return self.primaries[0] if self.primaries else 0
 
     def running(self) -> list[JobEntry]:
@@ -272,7 +272,10 @@ class Placement(Struct, frozen=True):
         return self.pair(self.primaries[home % len(self.primaries)])
 
     def portion_holders(self, home: int, lane: Lane) -> list[int]:
-        """Captures outlive their run. If a later one has another size, they are dealt out to the workers."""
+        """Returns the workers that hold a home's portions of a capture.
+
+        Captures outlive their run, so under a run of another size the homes are spread over the workers.
+        """
         if home == KEEPER or lane.leftover or (lane.room and lane.room.ranks == len(self.primaries)):
             return self.holders(home, lane)
         working = [worker for worker, weight in enumerate(self.weights) if weight > 0]

@@ -17,9 +17,9 @@ class WorkerStatus(Struct, frozen=True):
     """The store, its pieces and its executors together."""
     memory_limit_bytes: int = 0
     received_bytes: int = 0
-    """Of pieces, since the worker started."""
+    """The bytes of pieces that the worker has received since it started."""
     cpu_s: float = 0.0
-    """Used by the store and its executors since the worker started."""
+    """The CPU time of the store and its executors since the worker started."""
 
 
 class AnalysisStatus(Struct, frozen=True):

@@ -46,7 +46,7 @@ class Tally(Message):
 
     epoch: int = 0
     serial: int = 0
-    """Of the sender's ledger, which shows the scheduler that it is being heard."""
+    """The serial of the sender's latest ledger, which shows the scheduler that it is being heard."""
     reached: int = 0
     low: int = FOREVER
     """Every rank has put the steps before this one, and has heard their verdicts."""
@@ -70,10 +70,10 @@ class Tally(Message):
     stopped: frozenset[int] = frozenset()
     """The lanes of cancelled jobs whose keepers will publish nothing beyond their heads."""
     settled: bool = True
-    """All that had to move in this epoch has moved."""
+    """Whether every copy that had to move in this epoch has reached its holders."""
     stall_s: float = 0.0
     efforts: Efforts = Efforts()
-    """The root leaves them out while they are unchanged."""
+    """The workers' measured step times. The root leaves them out while they are unchanged."""
     settings: dict[int, Setting] = {}
     """By lane: the latest committed steering value, until the ledger has it."""
 

@@ -17,7 +17,7 @@ from tailrace.protocol.jobs import Read, Steps
 MINOR_SHARE = 1 / 64
 """A lane that reads no more than this share of what the largest one does gets its own copy."""
 LAGGING_SHARE = 1 / 2
-"""The same for a lane that keeps several earlier steps."""
+"""Replaces `MINOR_SHARE` for a lane that keeps several earlier steps."""
 
 
 class Term(Struct, frozen=True, array_like=True):

@@ -37,7 +37,10 @@ class DemandWithCaptures(Demand):
 class Quotas:
     def __init__(self) -> None:
         self._portions: dict[int, tuple[str, Portions | None]] = {}
-        """By lane, with the name of its job's document, which is slow to open."""
+        """By lane, the name of its job's document and what it captures.
+
+        It is cached, as documents are slow to open.
+        """
 
     def reserved(self, run: Run, jobs: Iterable[JobEntry], packed: Mapping[str, Payload]) -> Bytes:
         """By rank: the room of the running jobs' quotas, and of what the other jobs have captured."""

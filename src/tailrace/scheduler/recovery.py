@@ -13,7 +13,7 @@ _step = attrgetter("step")
 
 
 def age(placement: Placement, ledger: Ledger) -> tuple[bool, int, int, int]:
-    """Orders what workers know, oldest first."""
+    """Returns a sort key by which newer placements and ledgers come later."""
     return bool(placement.run), placement.epoch, placement.revision, ledger.notice.serial
 
 

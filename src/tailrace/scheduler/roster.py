@@ -34,14 +34,14 @@ class Worker:
     errors: dict[int, str] = field(default_factory=dict)
     """By lane: why it cannot load the program."""
     is_veteran: bool = False
-    """It was already serving before the epoch in which it last failed to load one."""
+    """Whether it was already serving before the epoch in which it last failed to load a program."""
 
 
 class Roster:
     def __init__(self) -> None:
         self.workers: dict[Link, Worker] = {}
         self.departed: set[str] = set()
-        """Their links closed, so there is no point in waiting for them."""
+        """The ids of the workers whose links have closed. A seal does not wait for their reports."""
         self.evictions = 0
         self.patience = Patience()
         self.news: list[str] = []
@@ -59,7 +59,7 @@ class Roster:
         return {worker.member.id: worker.report for worker in self.workers.values() if worker.report}
 
     def accuse(self, accuser: str, suspects: Iterable[str]) -> None:
-        """A benched worker's word counts for nothing. An empty accuser is the scheduler itself."""
+        """Records accusations, ignoring those of benched workers. An empty `accuser` is the scheduler."""
         if not accuser or accuser in self._serving:
             self._charges.update((accuser, suspect) for suspect in suspects)
 
@@ -69,7 +69,10 @@ class Roster:
             self.news.append(f"worker {worker.member.name} cannot run a job, and gets no work: {error}")
 
     def errors(self, serving: Iterable[Worker]) -> dict[int, str]:
-        """By lane: why some of these cannot load it. They serve if it is not their fault, or none is fit."""
+        """Returns, by lane, why one of the serving workers cannot load its program.
+
+        Such a worker still serves if the job is at fault, or if no other worker is fit.
+        """
         return {lane: error for worker in serving for lane, error in worker.errors.items()}
 
     def expects_reports(self, members: Iterable[Member], *, even_suspects: bool) -> bool:
@@ -115,7 +118,10 @@ class Roster:
         return serving, [worker for name, worker in here.items() if name not in chosen]
 
     def _fit(self, workers: list[Worker], ticks: int, lanes: Set[int]) -> list[Worker]:
-        """Each test is waived if nobody passes it."""
+        """Returns the workers that can load the lanes, are not leaving, and are not benched.
+
+        A condition that no worker meets is ignored, so that some worker always serves.
+        """
         benched = self._bench.in_force(ticks)
         for worker in workers:
             if not worker.errors.keys() <= lanes:

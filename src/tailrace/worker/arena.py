@@ -19,9 +19,12 @@ RELEASE_BYTES = 64 << 20
 """About the most that one tick gives back. A gigabyte would hold the event loop up for half a second."""
 RESERVE_STEPS = 6
 RESERVE_BYTES = 96 << 20
-"""Short steps outlast their analysis by several more, until the ledger says that they are spent. A store
-that had to find fresh pages for those would fall behind, and so need still more. However large
-the pieces, one step is kept in reserve for a result that comes late."""
+"""Bounds on the spare buffers that are faulted in ahead of need.
+
+When steps are short, a piece stays for several steps after its analysis, until the ledger releases it. A
+store that had to fault in fresh pages meanwhile would fall behind, and then need still more. At least one
+step is kept in reserve, however large the pieces are.
+"""
 
 
 async def fault_in(buffer: memoryview) -> None:
@@ -50,7 +53,7 @@ class Arena:
         """The stretches of the span that no buffer has, as sorted starts and ends."""
         self._pools: dict[int, Pool] = {}
         self._spare: dict[int, int] = {}
-        """By size: the fewest idle buffers that there have been lately, which nobody needs."""
+        """By buffer size, the lowest recent number of idle buffers. That many were never needed."""
         self._wanted: Counter[Pool] = Counter()
         self._needless: Counter[Pool] = Counter()
         """How many idle buffers are still to be given back."""
@@ -81,7 +84,7 @@ class Arena:
                 pool.idle.appendleft(buffer)
 
     def offset(self, piece: memoryview) -> int:
-        """Its place in the shared memory, or INLINE if it lies elsewhere."""
+        """Returns the piece's offset in the shared memory, or INLINE if it lies elsewhere."""
         offset = 0 if piece.readonly or not piece else addressof(c_char.from_buffer(piece))
         offset -= self._origin
         return offset if 0 <= offset < len(self._all) else INLINE

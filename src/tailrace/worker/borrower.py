@@ -10,7 +10,7 @@ from tailrace.worker.feeder import Feeder
 
 class Borrower(Feeder):
     def _due(self) -> int | None:
-        """Also ends the steps whose state it can no longer get."""
+        """Returns the step that may start now, and ends the steps whose starting state is gone."""
         lender, ledger = self.state_lane, self._view.ledger
         if (track := ledger.tracks.get(lender)) and track.head.step > self._turn.step:
             self._turn = track.head

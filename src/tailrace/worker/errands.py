@@ -31,15 +31,15 @@ class _Errand:
     tries: int = 1
     outcome: tuple[e.Done | e.Compiled, Payload] | None = None
     states: dict[m.Key, list[Payload]] = field(default_factory=dict)
-    """What it is to write, which stays in memory for as long as that takes."""
+    """The states that it is to save. This reference keeps them in memory until they are written."""
     fragments: dict[int, list[Payload]] = field(default_factory=dict)
-    """Of the large programs that it has compiled, by analysis."""
+    """By analysis, the fragments of the large programs that it has compiled."""
     uploaded_in: int = 0
     """The epoch in which those were last sent to their keepers."""
     asked_at: int = 0
     """The tick at which an analyst last asked how the writing goes."""
     complete_in: int = 0
-    """As in `Written`."""
+    """The value for `Written.complete_in`."""
     told_on: tuple[int, Link | None] = (0, None)
     """The epoch and the link on which the scheduler was told its outcome."""
 
@@ -66,12 +66,19 @@ class Errands:
         return bool(analysis and self._unseeded(analysis)) and not (errand and self._has_lost_state(errand))
 
     def delays_start(self, lane: int) -> bool:
-        """A replacement gets its state only after it has started, since that ends the job before it."""
+        """Whether the lane must wait for its earlier state before it starts.
+
+        A lane that replaces another does not wait, because the old lane ends, and yields its state, only once
+        the new one has started.
+        """
         past = self._view.lanes[lane].past
         return past is not None and not past.awaits and self.is_resuming(lane)
 
     def advance(self, scheduler: Link | None) -> None:
-        """Call it while the epoch runs."""
+        """Starts and ends errands to match the placement, and reports their outcomes.
+
+        Call it only while the epoch runs.
+        """
         orders = dict([*self._compilations(), *self._resumptions()])
         for key, errand in list(self._errands.items()):
             if isinstance(errand.order, e.Dump):
@@ -125,7 +132,7 @@ class Errands:
         self._answer_askers()
 
     def receive(self, link: Link, message: Message, payload: Payload, running: bool) -> None:
-        """From an errand."""
+        """Handles a message from an errand process."""
         errand = self._find(link)
         assert errand
         match message, errand.order:
@@ -152,7 +159,7 @@ class Errands:
                 self._finish(errand, e.Done(f"the process that had the state {cause}"), b"")
 
     def lend(self, message: e.AskState | e.GiveState, payload: Payload) -> None:
-        """From another worker, or from this one."""
+        """Handles a request for a saved state, or its answer, from this worker or another."""
         if isinstance(message, e.AskState):
             item = self._replicas.get(_key(message))
             self._tell(message.asker, e.GiveState(message.errand), item.parts[message.part] if item else b"")
@@ -201,7 +208,7 @@ class Errands:
         return next((job for job in jobs if job.lanes[0].id not in view.ledger.tracks), None)
 
     def _upload(self, errand: _Errand, job: JobEntry) -> None:
-        """Once in each epoch, as soon as every worker knows the job."""
+        """Sends the fragments to their keepers, once per epoch and as soon as all workers know the job."""
         if errand.uploaded_in != self._view.epoch and self._view.ledger.revision >= job.revision:
             errand.uploaded_in = self._view.epoch
             for analysis, fragments in errand.fragments.items():
@@ -228,7 +235,11 @@ class Errands:
                 yield (campaign.document, placement.run), e.Compile(campaign.id, *details)
 
     def _resumptions(self) -> Iterator[tuple[Hashable, e.Order]]:
-        """They wait until every copy is in its place, so that a state which its holder lacks is lost."""
+        """Yields an order for each lane that has to resume from an earlier state.
+
+        The orders wait until every copy is in its place, so that a state which its holder lacks is known to
+        be lost.
+        """
         view = self._view
         for lane, analysis in view.analyses.items():
             past = analysis.lane.past
@@ -249,7 +260,10 @@ class Errands:
         return [home for home in own if not self._replicas.get(m.Key(m.Kind.STATE, RESUMED, home, lane.id))]
 
     def _seed(self, lane: int, home: int, state: Payload) -> None:
-        """It needs no second copy, since any worker can cut it from the snapshot again."""
+        """Stores a home's starting state.
+
+        It needs no second copy, because any worker can cut it from the snapshot again.
+        """
         self._replicas.add(m.Copy(m.Key(m.Kind.STATE, RESUMED, home, lane)), state, shared=False)
 
 

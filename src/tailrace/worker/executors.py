@@ -18,7 +18,7 @@ from tailrace.protocol.memory import EXECUTOR_BASE_BYTES
 from tailrace.protocol.messages import Died
 
 CHECK_TICKS = 5
-"""A task that has lasted this long is looked at, this often."""
+"""The interval at which a long task is checked for being stopped or stuck."""
 EXIT_TICKS = 3
 """How long an executor's exit status is waited for, once its socket has closed."""
 LOAD_DEADLINE_S = 120.0
@@ -28,10 +28,14 @@ KEEP_FREED_MEMORY = {
     "MALLOC_TRIM_THRESHOLD_": str(64 << 20),
     "MALLOC_ARENA_MAX": "1",
 }
-"""Otherwise glibc gives each task's temporaries back, and faulting them in again takes most of the time."""
+"""Settings that make glibc keep freed memory.
+
+Without them it returns each task's temporaries to the system, and faulting them in again takes most of the
+task's time.
+"""
 SIGNALS = {each.value: each.name for each in signal.Signals}
 MODULE = "tailrace.executor.process"
-"""Named, and not imported, because the store itself never loads Dask."""
+"""The executor's module. It is given by name, because importing it would load Dask into the store."""
 ERRAND_MODULE = "tailrace.campaign.process"
 PRELOADED = ["tailrace.analyses.alerts", "tailrace.analyses.derivatives", "tailrace.analyses.pca"]
 
@@ -55,7 +59,7 @@ def prepare() -> None:
 
 
 def _wake_helpers() -> None:
-    """No executor starts while the process that it is forked from is stopped."""
+    """Resumes the fork server in case a signal has stopped it, since no executor can start without it."""
     for helper in psutil.Process().children():
         with suppress(psutil.Error):
             helper.resume()
@@ -89,7 +93,7 @@ class Executor:
         self._death: Died | None = None
 
     async def start(self) -> None:
-        """In a thread, because it takes a second if the process to fork from has to be started again."""
+        """Starts the process from a thread, since that takes a second if the fork server must restart."""
         with suppress(OSError, EOFError, psutil.Error):  # Its socket closes, which reports the death.
             await asyncio.to_thread(self._process.start)
             self._gauge = psutil.Process(self._process.pid)
@@ -101,7 +105,10 @@ class Executor:
 
     @property
     def is_dead(self) -> bool:
-        """Its socket does not show this while a child of the analysis has it open."""
+        """Whether the process has ended.
+
+        The socket alone cannot tell, because a child of the analysis may keep it open.
+        """
         if (self._disconnected_ticks or 0) >= EXIT_TICKS:
             return True
         return self._gauge is not None and self._process.exitcode is not None
@@ -142,7 +149,7 @@ class Executor:
         self._disconnected_ticks = 0
 
     def watch(self) -> None:
-        """Call it on each tick."""
+        """Watches for a stuck task, and kills the process if it overruns its deadline. Runs on each tick."""
         if self._disconnected_ticks is not None:
             self._disconnected_ticks += 1
             return
@@ -172,7 +179,7 @@ class Executor:
         return self._death
 
     def death(self) -> Died:
-        """Why it is dead."""
+        """Returns the cause of death, and kills whatever is left of the process."""
         code = self._process.exitcode if self._gauge else None
         if code and code < 0:
             return self.kill(f"was killed by {SIGNALS.get(-code, 'a signal')} ({signal.strsignal(-code)})")

@@ -66,7 +66,10 @@ class Feeder:
 
     @property
     def is_unfit(self) -> bool:
-        """A worker that has never loaded the program gets no work. If another fails to, the steps fail."""
+        """Whether this worker has never managed to load the program, so that it should get no work.
+
+        If it has loaded it before, a later failure fails the steps instead.
+        """
         return bool(self.error) and not self.loaded
 
     @property
@@ -149,7 +152,7 @@ class Feeder:
             self._machine.send(self.link, tasks.Value(self._view.epoch, step, self._view.me), payload)
 
     def secured(self) -> None:
-        """Some state has reached its second worker."""
+        """Tries to start the next step, now that some state has reached its second worker."""
         self._carry()
 
     def turn(self, turn: m.Turn) -> None:
@@ -182,7 +185,7 @@ class Feeder:
                 self._crashes.pop(None, None)
 
     def died(self, death: m.Died) -> None:
-        """A step gets a second try, in case the cause lay elsewhere."""
+        """Handles the executor's death. A step gets a second try, in case the cause lay elsewhere."""
         self._crashes[death.step] += 1
         between_tasks = death.step is None and self.loaded
         if not death.final and self._crashes[death.step] < TRIES + between_tasks:
@@ -289,7 +292,10 @@ class Feeder:
         return started and step in self._lane.steps and self._lane.id not in withheld
 
     def _due(self) -> int | None:
-        """The one step whose starting state is known. The ledger and the keeper's turns race to say."""
+        """Returns the next step whose starting state is known.
+
+        That news comes from the ledger or from the keeper's `Turn`, whichever arrives first.
+        """
         track = self._ledger.tracks.get(self._lane.id)
         if track and track.head.step > self._turn.step:
             self._turn = track.head
@@ -317,7 +323,11 @@ class Feeder:
                 self._machine.send(self.link, tasks.Carry(step, home, again, [*parts]), parcel)
 
     def _can_build_on(self, key: m.Key) -> bool:
-        """The next state is sent without the blobs that it shares with this one, so those go first."""
+        """Whether a step may start from this state.
+
+        A state with blobs must be on both of its workers first, because the next state is sent without the
+        blobs that the two share.
+        """
         item = self._replicas.get(key)
         return item is not None and (not item.blobs or self._replicas.is_secure(key))
 

@@ -17,7 +17,10 @@ from tailrace.worker.linktest import LinkTest
 from tailrace.worker.view import View
 
 WINDOW_S = 3.7
-"""The least. No usual period divides it, so the workers mostly end their windows at the same step."""
+"""The least length of a window.
+
+No usual step period divides it, so the workers mostly end their windows at the same step.
+"""
 WINDOWS = 3
 OVERDUE = 1.3
 """Pieces that take this many times as long as they used to call for a test of the link."""
@@ -53,7 +56,7 @@ class Gauge:
         self.install(view, 0)
 
     def install(self, view: View, step_bytes: int) -> None:
-        """Other ranks or other jobs make the earlier windows void."""
+        """Discards the earlier windows, which were measured with other ranks or other jobs."""
         self.effort: Effort | None = None
         self._view, self._step_bytes = view, step_bytes
         self._windows: deque[_Window] = deque(maxlen=WINDOWS)
@@ -87,7 +90,10 @@ class Gauge:
         return matters and busy_s > OVERDUE * max(size_bytes, self._step_bytes) / self._usual_bytes_per_s
 
     def _begin_test(self) -> None:
-        """The peers take turns, in case one of them is slow itself. A neighbour would bypass the link."""
+        """Starts a link test against the next peer in turn, in case one peer is itself slow.
+
+        It prefers peers on other machines, since local traffic would bypass the link.
+        """
         members, me = self._view.placement.members, self._view.me
         others = members[me + 1 :] + members[:me]
         if peers := [each for each in others if each.machine != members[me].machine] or others:

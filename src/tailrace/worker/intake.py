@@ -69,7 +69,7 @@ class Intake:
         return self._slowest[1]
 
     def expect(self, sizes: list[int]) -> None:
-        """A new placement brings other pieces. Times are kept for two steps' worth of them."""
+        """Resets the transfer times for a new placement's pieces. Two steps' worth of times are kept."""
         self._took_s = deque(maxlen=2 * len(sizes))
         self._least_s = sum(size for size in sizes if size >= LARGE_BYTES) / BEST_BYTES_PER_S
 
@@ -99,7 +99,10 @@ class Intake:
             self._take_turns()
 
     def tick(self, link_bytes_per_s: float) -> None:
-        """Where the link's capacity is unknown, it counts as filled while pieces are being completed."""
+        """Adjusts how many large pieces are read at once, so that they fill the link.
+
+        A link of unknown capacity counts as filled while pieces are being completed.
+        """
         for link in self._arrivals.keys() - self._connections.keys():
             self._forget(link, self._arrivals[link].read_bytes)
         before, self._at_last_tick = self._at_last_tick, self.totals()

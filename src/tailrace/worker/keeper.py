@@ -38,7 +38,7 @@ class Keeper:
         self._losses: dict[int, m.Ended] = {}
         self._saved: dict[int, set[int]] = {}
         self._portioned: dict[int, set[int]] = {}
-        """By step: the homes whose state, and those whose portion, is on two workers."""
+        """By step, the homes whose portion is on two workers. `_saved` has the same for their state."""
 
     def receive(self, message: m.Ended | m.Saved, payload: Payload) -> None:
         if message.step < self._written.step:
@@ -151,7 +151,10 @@ class Keeper:
         return shelf, explain_drops(shelf.events[-1], room.quota)
 
     def _noting_checkpoints(self, head: Head, step: int) -> Head:
-        """Notes the head's state for each checkpoint that it is the state at. The step's stamp names them."""
+        """Records the head's state for each checkpoint at which it is current.
+
+        The step's stamp lists the checkpoints.
+        """
         past, base, noted = self._lane.past, head.base, head.checkpoints
         if past is None or base is None or base == FORFEIT:
             return head

@@ -19,12 +19,12 @@ class Lifelines:
         self.attached: dict[Link, m.Attach] = {}
         self._machine, self._peers, self._view = machine, peers, view
         self._latest: dict[tuple[str, int], Link] = {}
-        """By run and rank."""
+        """By run and rank, the rank's latest lifeline."""
         self._closed: set[tuple[str, int]] = set()
         self._complaints: dict[int, tuple[int, m.Complaint]] = {}
         """By rank: its latest complaint, and the tick at which that came."""
         self._told: dict[int, m.Sightings] = {}
-        """By primary."""
+        """By primary, the sightings that were last sent to it."""
         self._changed = False
 
     def of(self, rank: int) -> Link | None:
@@ -64,7 +64,10 @@ class Lifelines:
         self._machine.send(self._peers.link(witness), m.Alive(ranks))
 
     def forget_closed(self, ranks: frozenset[int]) -> None:
-        """Their primary has heard them since, so it was a reset that closed their lifelines."""
+        """Forgets that these ranks' lifelines closed.
+
+        Their primary has heard them since, so the cause was a connection reset.
+        """
         self._closed -= {(self._view.placement.run, rank) for rank in ranks}
         self._changed = True
 
@@ -85,7 +88,11 @@ class Lifelines:
             self._complaints[rank] = (self._machine.ticks, complaint)
 
     def upheld_complaints(self) -> list[m.Unreachable]:
-        """On a full link one TCP flow can back off for seconds, so a machine's ranks must mostly agree."""
+        """Returns the ranks' complaints about their primaries that the scheduler should hear.
+
+        Unless a complaint is firm, most of a machine's ranks must agree, because a single TCP flow on a full
+        link can back off for seconds.
+        """
         view, ticks = self._view, self._machine.ticks
         primaries = view.placement.primaries
         self._complaints = {
@@ -109,7 +116,11 @@ class Lifelines:
         return [m.Unreachable(view.epoch, primary, names) for primary, names in machines.items()]
 
     def report_sightings(self) -> None:
-        """A standby always reports, so that its primary knows when no worker has a rank's lifeline."""
+        """Tells each primary which of its ranks have lifelines here.
+
+        A standby reports even if there are none, so that its primary knows when no worker has a rank's
+        lifeline.
+        """
         if not self._changed:
             return
         self._changed, view = False, self._view

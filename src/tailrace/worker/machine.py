@@ -46,7 +46,7 @@ class Store(Machine):
         self.feeders: dict[int, Feeder] = {}
         self.leaving = False
         self.effort: Effort | None = None
-        """Set by the shell, which measures it."""
+        """How long this worker takes over a step. The shell measures and sets it."""
         self.refusal = ""
         """Why the scheduler will not have this worker."""
         self._sealed = 0
@@ -271,7 +271,7 @@ class Store(Machine):
                 self.send(link, self._vitals())
 
     def _vitals(self) -> m.Vitals:
-        """The shell adds the memory and the CPU time."""
+        """Returns the answer to a `Probe`. The shell fills in the memory and the CPU time."""
         merged = self._relay.merged if self._relay else None
         return m.Vitals(
             running=self.running,

@@ -49,12 +49,12 @@ class Peers:
             self._unheard[name] = min(ticks, TIMEOUTS.uneasy + self._grace_ticks(name))
 
     def early(self) -> Iterator[tuple[Link, Message, Payload]]:
-        """What arrived ahead of the placement."""
+        """Returns and forgets the messages that arrived before this worker had their epoch's placement."""
         early, self._early = self._early, {}
         return ((link, *each) for link, (_, held) in early.items() for each in held)
 
     def link(self, worker: int, payload: Payload = b"") -> Link:
-        """The one that suits the payload."""
+        """Returns the link to a worker, dialling it if need be. A large payload gets the bulk link."""
         if (worker, bulk := len(payload) >= BULK_BYTES) not in self._links:
             assert self._view
             if bulk:

@@ -15,7 +15,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 COSTLY_FACTOR = 1.25
 """An analysis is costly if a step takes this many times the CPU of the cheapest at its priority."""
 STILL_COSTLY_FACTOR = 1.05
-"""The same for one that is demoted already. It gets its pieces in batches, which makes it look cheaper."""
+"""Replaces `COSTLY_FACTOR` for a demoted analysis, which looks cheaper as it gets its pieces in batches."""
 COSTLY_DEMOTION = 10
 """The most by which costly analyses stand behind cheap ones. They keep a tenth of the core."""
 LEVEL_GAPS = 3
@@ -32,7 +32,10 @@ class Contender(NamedTuple):
 
 
 def demotions(claims: Sequence[Contender]) -> list[int]:
-    """A task that seems to hang goes last whatever its priority, or it would starve all below it."""
+    """Returns each executor's demotion.
+
+    One that seems to hang goes last whatever its priority, or it would starve all below it.
+    """
     moving = [claim for claim in claims if claim.stuck_s < HUNG_S]
 
     def class_of(claim: Contender) -> tuple[int, bool]:

@@ -25,7 +25,7 @@ class Programs:
         self._asked: set[m.Key] = set()
 
     def install(self, view: View) -> None:
-        """For a new epoch, and for a change of the jobs."""
+        """Drops the fetched fragments that a new epoch or a change of the jobs has made needless."""
         self._asked = self._asked if view is self._view else set()
         self._view = view
         needed = {key for analysis in view.analyses.values() for key in self._needs(analysis)}
@@ -78,7 +78,7 @@ class Programs:
         return all(map(self._replicas.is_secure, keys))
 
     def is_lost(self, analysis: Analysis) -> bool:
-        """At the keeper of a lane that has started."""
+        """Whether a fragment has no copy left. Only the keeper of a lane that has started may ask this."""
         return self._view.ledger.complete and not all(map(self._replicas.is_coming, self._all(analysis)))
 
     def _find(self, key: m.Key) -> Payload | None:

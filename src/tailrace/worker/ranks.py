@@ -18,7 +18,10 @@ from tailrace.worker.view import View
 
 SMALL_RANKS = 32
 SMALL_BYTES = 4 << 20
-"""A larger run cannot expect its slowest rank to be accepted within a default `put`'s wait."""
+"""The most ranks, and bytes per step, with which a default `put` waits for its verdict.
+
+In a larger run, the slowest rank would not be accepted within that wait.
+"""
 
 
 class Ranks:
@@ -30,7 +33,7 @@ class Ranks:
         self._seats: dict[int, Seat] = {}
         self._bulk: dict[Link, m.Attach] = {}
         self._sightings: dict[int, m.Sightings] = {}
-        """By worker, in this epoch."""
+        """By worker, the lifelines that it has reported in this epoch."""
         self._sealed = True
         self._heard: set[int] = set()
         """The ranks that were heard since the last heartbeat."""
@@ -180,7 +183,10 @@ class Ranks:
         return count_votes(self._seats, frozenset(self._view.ledger.notice.offers))
 
     def _beat(self, adrift: bool) -> None:
-        """A rank whose machine is heard may only be waiting for its turn on a full link, so it gets one."""
+        """Sends a heartbeat to each rank that was heard, or whose machine was.
+
+        A silent rank on such a machine may only be waiting for its turn on a full link.
+        """
         machines = self._view.run.machines if self._view.run else []
         reachable = {machines[rank] for rank in self._heard & self._seats.keys()}
         for rank, seat in self._seats.items():

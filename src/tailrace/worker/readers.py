@@ -21,7 +21,10 @@ SLICE_BYTES = 512 << 10
 SMALL_BYTES = 16 << 10
 """An answer of up to this size never waits for its turn."""
 LARGE_ANSWERS = 2
-"""How many leave after one batch of events. The polls that follow them start the next batch."""
+"""The most large answers that are sent after one batch of events.
+
+The readers' next polls start the next batch.
+"""
 
 Found = Iterator[tuple[m.Record, Payload]]
 
@@ -51,11 +54,11 @@ class Readers:
     ) -> None:
         self._machine, self._find, self._is_dropped = machine, find, is_dropped
         self._polls: dict[Link, tuple[m.Poll, int]] = {}
-        """Each with the tick on which it came."""
+        """By link, the open poll and the tick on which it came."""
         self._queued: set[Link] = set()
         """The readers whose answer is known to be large, and waits for its turn."""
         self._transfers: dict[tuple[int, int], _Transfer] = {}
-        """By lane and step, oldest first."""
+        """The large values that are being read in slices, by lane and step, oldest first."""
 
     def poll(self, link: Link, poll: m.Poll) -> None:
         self.closed(link)
@@ -69,7 +72,10 @@ class Readers:
         self._queued.discard(link)
 
     def answer(self, running: bool, ask_elsewhere: bool) -> None:
-        """Readers who are furthest into a value go first, so that some finish if not all can."""
+        """Answers the polls that are due.
+
+        Readers who are furthest into a value go first, so that some finish if not all can.
+        """
         self._end_transfers()
         turns = LARGE_ANSWERS
         for link, (poll, asked_at) in sorted(self._polls.items(), key=lambda each: -each[1][0].offset):
@@ -112,7 +118,11 @@ class Readers:
         return answer, values
 
     def _end_transfers(self) -> None:
-        """A value outlives its record while it is being read, but all such values have one result's room."""
+        """Drops the transfers that are abandoned or take too much memory.
+
+        A value that is being read stays after its record is dropped, but all such values together get only
+        `MAX_RESULT_BYTES`.
+        """
         spare_bytes = MAX_RESULT_BYTES
         for place, transfer in list(self._transfers.items()):
             size_bytes = len(transfer.value) if self._is_dropped(*place) else 0

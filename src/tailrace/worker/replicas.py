@@ -49,14 +49,17 @@ class Replicas:
         secured: Callable[[Key], None],
     ) -> None:
         self.items: dict[Key, Item] = {}
-        """All but the results, which are many and long-lived."""
+        """Every item except the results, which are kept apart because they are many and long-lived."""
         self.results: dict[Key, Item] = {}
         self._machine, self._peers, self._view = machine, peers, view
         self._added, self._secured = added, secured
         self._sealed = True
         self._sources: dict[Key, list[Link]] = {}
+        """For each item on its way, the links that have offered it. The first has been asked to send it."""
         self._moving: set[Key] = set()
+        """The items that were announced in this epoch, and that some holder has yet to confirm."""
         self._backlog: list[Key] = []
+        """The older results that have yet to be announced in this epoch."""
 
     @property
     def settled(self) -> bool:
@@ -78,7 +81,7 @@ class Replicas:
         return whole | {(key.step, key.home) for key in self._sources if lane in key.readers}
 
     def blobs_beside(self, key: Key) -> Iterator[Blobs]:
-        """Those of each state that is held here of this key's home and lane."""
+        """Returns the blobs of each state held here that has the key's home and lane."""
         family = (key.home, key.lane)
         return (item.blobs for other, item in self.items.items() if (other.home, other.lane) == family)
 
@@ -109,7 +112,10 @@ class Replicas:
         self._announce([item for item in self.items.values() if item.shared] + unconfirmed)
 
     def announce_more(self) -> None:
-        """Results that were confirmed before go a batch at a time, so that new ones pass between them."""
+        """Announces more of the older results to their holders.
+
+        They go in batches, so that new results can pass between them.
+        """
         while self._backlog and len(self._moving) < BATCH_KEYS and not self._sealed:
             batch = map(self.results.get, self._backlog[-BATCH_KEYS:])
             self._announce([item for item in batch if item])
@@ -118,7 +124,10 @@ class Replicas:
     def add(
         self, copy: Copy, payload: Payload, *, shared: bool, fresh: bool = False, blobs: Blobs | None = None
     ) -> None:
-        """A `fresh` item was made here, so the other holder cannot have it yet. The first copy counts."""
+        """Stores an item, unless it is already here or obsolete.
+
+        A `fresh` item was made on this worker, so it is sent to the other holder without asking first.
+        """
         key = copy.key
         for link in self._sources.pop(key, ()):
             self._machine.send(link, Got([key]))
@@ -185,7 +194,7 @@ class Replicas:
         self.ask_elsewhere(link, list(self._sources))
 
     def ask_elsewhere(self, link: Link, keys: Iterable[Key]) -> None:
-        """These will not come from `link`, so the next source is asked for those that it was to send."""
+        """Removes `link` as a source of these keys, and asks the next source for what it was to send."""
         for key in keys:
             if link in (links := self._sources.get(key, [])):
                 asked = links[0] == link

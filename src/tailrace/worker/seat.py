@@ -16,16 +16,19 @@ class Seat:
     """The lifeline on which the rank has its assignment."""
     silent_ticks: int = 0
     severed: bool = False
-    """It has no lifeline here, and its machine has closed one."""
+    """Whether the rank has no lifeline here, and its machine has closed one."""
     dead_ticks: int = 0
-    """For how long the standby has borne that out."""
+    """For how many ticks the rank has been severed while no other worker has reported a lifeline to it."""
     standing: m.Standing | None = None
-    """From this epoch."""
+    """The rank's latest standing in this epoch."""
     farewell: m.Copy | None = None
     gone: bool = False
     """The run is being ended without it, so whatever it brings now comes too late."""
     reached: int = 0
-    """How many steps its copies here bear witness to. They outlive an epoch, and the rank."""
+    """The number of steps that the rank must have put, judging by its copies here.
+
+    This is known even after a new epoch or the rank's death.
+    """
     to_secure: set[m.Key] = field(default_factory=set)
     received: list[m.Key] = field(default_factory=list)
     """The copies that it has yet to be told of. That goes with the next message, to spare it a wake-up."""

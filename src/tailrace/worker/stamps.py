@@ -16,7 +16,7 @@ class Stamps:
         self._by_step: dict[int, Stamped] = {}
 
     def of(self, lane: Lane) -> dict[int, Stamped]:
-        """By step. For a lane of the present run, the answer stays up to date."""
+        """Returns the lane's time labels by step. For a lane of the present run, the dict stays current."""
         return {stamp.step: stamp for stamp in lane.leftover.stamps} if lane.leftover else self._by_step
 
     def add(self, stamp: Stamped) -> None:
@@ -25,7 +25,7 @@ class Stamps:
             self.latest_checkpoint = max(stamp.checkpoints[-1], self.latest_checkpoint or 0)
 
     def clear(self, *, new_run: bool) -> None:
-        """The root sends them again in each epoch."""
+        """Forgets the time labels, which the root sends again in each epoch."""
         self._by_step.clear()
         if new_run:
             self.latest_checkpoint = None

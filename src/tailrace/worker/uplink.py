@@ -9,7 +9,7 @@ class Uplink:
     def __init__(self, machine: Machine) -> None:
         self.link: Link | None = None
         self.adrift_ticks = 0
-        """Since the worker last ran an epoch with a scheduler that had answered it."""
+        """The ticks since the worker last ran an epoch with a scheduler that had answered it."""
         self._machine = machine
         self._answered = False
         self._dial_at = 0

@@ -80,22 +80,29 @@ class View:
 
     @property
     def steps_kept(self) -> int:
-        """How many are here at once while the analyses keep up."""
+        """How many steps this worker holds at once while the analyses keep up."""
         return 1 + min(1, max((analysis.spec.depth for analysis in self.fed), default=0))
 
     def piece_sizes(self) -> list[int]:
-        """Of a step that every analysis asks for."""
+        """Returns the size of each of this worker's pieces, on a step that every analysis asks for."""
         specs = [analysis.spec for analysis in self.fed]
         return list(filter(None, bytes_by_rank(specs, self.run.layouts, self.ranks))) if self.run else []
 
     def may_share(self, key: Key) -> bool:
-        """A worker that has yet to hear of a job would take its static piece or its program for obsolete."""
+        """Whether the item may be sent to another worker yet.
+
+        A job's static piece or program must wait until all workers know the job, or the receiver would drop
+        it as obsolete.
+        """
         if key.kind is Kind.PROGRAM:
             return self._revisions.get(key.lane, 0) <= self.ledger.revision
         return key.step >= 0 or self._static_revisions.get(key.step, 0) <= self.ledger.revision
 
     def obsolete(self, keys: list[Key]) -> list[Key]:
-        """Those that no lease covers. A backlog has many pieces, and those of a step share their fate."""
+        """Returns the keys that no lease covers.
+
+        A backlog has many pieces, so it checks only one for each step and set of readers.
+        """
         piece = Kind.PIECE
         samples = {(key.step, key.readers): key for key in keys if key.kind is piece}
         spent = {alike for alike, key in samples.items() if self.is_obsolete(key)}
