@@ -22,7 +22,7 @@ from threadpoolctl import threadpool_limits
 import tailrace
 
 COMPONENTS, MODES, STEPS = 8, 200, 144
-SETTINGS = (8, 8), (12, 12), (16, 16), (16, 48), (24, 24), (24, 48)
+SETTINGS = (8, 8), (16, 48), (24, 24), (24, 48)
 """The kept modes and the batch."""
 
 
