@@ -124,8 +124,46 @@ The native turn first wrote to a new array. It decodes a tile before it writes i
 place too (82089bc). I expected a fifth, since zeroing fresh pages was the largest entry in the profile. Over six alternate runs on the 81 MB
 field the CPU fell by 26, 14, 9, 3, 2 and 1%, the larger gains on a busier machine, and on the 8 MB field not at all.
 
-What remains is mostly the copy of all state on every step. Turning the basis only on every few steps, with the lagged pieces as a log in between,
-would avoid it. That needs state that a worker can keep unsent and lags without warm-up, and is not built.
+What remained was mostly the copy of all state on every step.
+
+## Freezing the basis
+
+For a Halden worker, 16 pieces of 48 MB, the design above took 38 CPU seconds and 17 GB of traffic for each 5 s step, and a limit of 111 GB.
+
+The usual remedy updates the basis once in a batch. That would have changed the method, and the trials would have needed new tuning.
+Instead the method is the same on every step, but its mixes are multiplied into a small *recipe* and not into the basis. The true basis
+is the recipe times the frozen rows and the raw snapshots since. The accuracy table did not move, except that the two steep spectra
+improved about fivefold in angle, since the basis is rounded 17 times less often.
+
+| Question | Choice | Why |
+|---|---|---|
+| When do chunks renew? | In turn, by their number | All at once would be a step of over 30 s, and two versions of every basis. There is one recipe for each age. |
+| How long is a batch? | 17 | 13 (bfd9e31) holds less, and meets the traffic target. But a step lasts as long as its slowest worker, and some worker then always has two renewals. I had planned by the average. |
+| What is kept of a step? | The raw snapshot | Its offset from the mean would need float64, or lose what steep spectra need. |
+| Whose unit do the integers count? | Each feature's | A tile's unit depends on the chunks, so a restart on other ranks could not use it. It costs 2 more bytes a feature. |
+| Is the basis' own Gram matrix assumed? | It is carried, and each renewal adds what its rounding changed | That correction is small, so float32 products are enough for it. |
+| Which entry fixes a sign? | The largest published one | The largest overall needs the whole of every component on each step, which is most of a renewal. |
+
+The times below are ns of CPU for each feature, on a busy EPYC (Zen 5) whose OpenBLAS was held to its AVX2 kernels.
+
+| Version | Projection | Renewal | Renewal, wall time |
+|---|---|---|---|
+| The earlier kernels, on every step | 25 | 43 | |
+| NumPy and BLAS for the renewal (bfd9e31) | 15 to 22 | 500 | |
+| Native decoding and encoding around BLAS, and prefetching (062274b) | 8 to 13 | 240 | 240 |
+| The same in three threads, tiles of 512 features | | 760 | 490 |
+| Three threads, tiles of 4,096 (6bcb33f) | 16 with 17 snapshots | 220 | 86 |
+
+BLAS took 75 ns for the renewal's product with AVX2, and 43 with AVX-512. Our own loop took 86 and 43 for a stack that was two
+thirds as high, its decoding included. So the products went to BLAS. The projection stays native: with NumPy's casts and `dgemv` it took
+18 to 25 ns for the basis alone. Float32 `sgemv` took 6, but a snapshot's own square must resolve 5e-8 of itself on a steep spectrum.
+
+With one thread a step took about 8 s, and fell behind. I expected small tiles to win in threads too, as they suit the cache. They lost
+to the hand-overs of the GIL.
+
+One worker now keeps up, but two that copy to each other do not. A renewed basis goes whole to the store, and only then to the standby,
+while the step waits. I have not measured how that time divides between the two copies and fresh pages. Renewing a seventeenth of
+every chunk on each step, or passing each blob on as it arrives, would let the copies overlap the arithmetic. Neither is built.
 
 ## Ranks that divide a feature axis
 

@@ -1,4 +1,4 @@
-# Carried state is copied on every step
+# Carried state is copied on every step, but for what has not changed
 
 A published result must survive a worker, and so must the state that the next result builds on. There are two ways.
 
@@ -78,3 +78,25 @@ the POD, and from 0.53 to 0.34 s for the running mean.
 
 Saving straight into the store's shared memory would avoid two more copies, but add one back, since a task may overwrite its state.
 It would also give analysts' code a writable view of the store. We did not build it.
+
+## Leaving out what has not changed
+
+A POD of Halden's field sent 21.5 times the field to the second workers on every step. Once its basis stays frozen for a batch
+([pca.md](pca.md)), nearly all of that is the same bytes again. So are the older values of a window or a lag.
+
+| Option | Why, or why not |
+|---|---|
+| Replay, as above | It needs an update that gives the same bits twice, and 17 steps of leased pieces. |
+| Finding unchanged arrays by a hash or a comparison | It reads all state on every step, which costs as much as the POD's own pass. |
+| Each large array is an item of its own, named by a manifest | An array is obsolete once no live manifest names it. A worker cannot tell that before it has those manifests, and each lease (checkpoints, peeks) would have to reach the arrays too. A retried step could mix two attempts' arrays. Not built. |
+| **Large read-only arrays are parts of the one state item** (7d2436d) | The rules for keeping, voiding and securing an item stay as they were. A part lives while some item refers to it. |
+
+A read-only array cannot have changed, so its address is enough to recognise it. Writable arrays stay in the parcel, so code that
+updates its state in place works as before. The executor reads the parts, called blobs, in the store's shared memory and keeps none.
+
+A new state is pushed with its new blobs only, and the receiver finds the others in the states that it holds. After a failover the
+new standby holds none, and the next state could overtake the whole copy of its base, and then be sent whole as well. So a step waits
+until a base with blobs is on both workers. If a blob is missing all the same, the receiver asks for the whole item.
+
+Memory is reserved for a second version of only the share that `with_turnover` declares. The first step after a resume renews all
+of the state, and can briefly exceed that reserve. A running mean changes every element on every step, and gains nothing here.
