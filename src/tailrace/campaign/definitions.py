@@ -28,7 +28,7 @@ _LITERALS = (type(None), bool, int, float, complex, str, bytes, range, type(...)
 class Digests:
     def __init__(self) -> None:
         self._known: dict[int, tuple[Any, str]] = {}
-        """By id. Each object is kept alive, so that no other takes its id."""
+        """By `id`, each object and its digest. The object is kept alive, so that no other takes its id."""
 
     def of(self, value: Any) -> str:
         if type(value) in _LITERALS:
@@ -126,7 +126,10 @@ def _parts_of_code(value: Any) -> Iterable[Any]:
 
 
 def _is_written(name: str, item: Any) -> bool:
-    """Python adds a class's module, line and text to it, which say nothing about what it does."""
+    """Whether a class attribute is its author's own.
+
+    Python adds others, such as the module and the line number, which say nothing about what the class does.
+    """
     return isinstance(item, FunctionType) or not name.startswith("__")
 
 

@@ -112,7 +112,7 @@ def _dump(order: e.Dump) -> _Work:
 
 
 def _borrow(snapshot: Snapshot, home: int) -> Generator[Output, Payload, dict[int, Any] | None]:
-    """None if no copy is left."""
+    """Fetches a home's part of a state from the workers. Returns its slots, or None if no copy is left."""
     parts: list[Payload] = []
     while not parts or len(parts) <= parcels.count_blobs(parts[0]):
         parts.append((yield e.AskState(snapshot.lane, snapshot.base, home, part=len(parts)), b""))

@@ -36,11 +36,11 @@ class Parts(Struct):
 
     map: StateMap
     files: dict[int, str]
-    """By home."""
+    """By home, the name of the file that holds its slots."""
 
 
 def read_history(directory: Path) -> History:
-    """It is empty if nothing has been saved there."""
+    """Returns the history that is saved in a directory. It is empty if nothing has been saved there."""
     path = directory / MANIFEST
     if not path.exists():
         return History()
@@ -50,7 +50,10 @@ def read_history(directory: Path) -> History:
 
 
 def write_history(directory: Path, history: History) -> None:
-    """Folders are stored by their names alone, so that the directory can be moved."""
+    """Replaces the directory's manifest in one step.
+
+    Folders are stored by their names alone, so that the directory can be moved.
+    """
     states = [replace(each, held=False, folder=Path(each.folder).name) for each in history.snapshots]
     draft = directory / f"{MANIFEST}.partial"
     with _durable(draft) as file:
@@ -88,7 +91,7 @@ def write_slot(archive: zipfile.ZipFile, number: int, value: Any) -> None:
 
 
 def read_slots(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
-    """Those of the slots that have a value. The archive's checksums reveal a damaged file."""
+    """Returns those of the slots that the file holds. The archive's checksums reveal a damaged file."""
     slots = {}
     with zipfile.ZipFile(path) as archive:
         members = {int(Path(name).stem): name for name in archive.namelist()}

@@ -11,7 +11,7 @@ from tailrace.campaign.errand import Errand
 from tailrace.executor.process import NICENESS, _die_with_store, _Inbox, _send
 
 RECURSION_LIMIT = 50_000
-"""A digest follows an analysis from its result back to the simulation's arrays."""
+"""Digests recurse from an analysis' result back to the simulation's arrays, which can go this deep."""
 
 
 def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int) -> None:

@@ -14,7 +14,7 @@ class Rechunk:
 
     def __init__(self, old: StateMap, new: StateMap, homes: Iterable[int]) -> None:
         self.states: dict[int, dict[int, Any]] = {home: {} for home in homes}
-        """By new home and slot number."""
+        """The new state so far, by new home and slot number."""
         self._overlaps: dict[int, list[tuple[StateSlot, StateSlot]]] = defaultdict(list)
         by_array: dict[str, list[StateSlot]] = defaultdict(list)
         for slot in old.slots:

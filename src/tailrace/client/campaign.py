@@ -56,7 +56,10 @@ def propose(
 
 
 class RecipeJob(Job):
-    """Its `run`, `analyses`, `contract` and `labels` are those of the latest run that it was compiled for."""
+    """A submitted recipe, which has one job for each run.
+
+    Its `run`, `analyses`, `contract` and `labels` are those of the latest run that it was compiled for.
+    """
 
     def __init__(self, directory: Directory, campaign: Campaign) -> None:
         self.name, self.id, self._directory = campaign.name, campaign.id, directory
@@ -121,7 +124,7 @@ class RecipeJob(Job):
         return f"Job({self.name!r}, a recipe)"
 
     def campaign(self) -> Campaign:
-        """As the scheduler has it now."""
+        """Returns the campaign's present entry in the scheduler's placement."""
         deadline = time.monotonic() + self._directory.timeout_s
         while not (placement := self._placement()).epoch and time.monotonic() < deadline:
             time.sleep(TICK_S)
@@ -138,7 +141,7 @@ class RecipeJob(Job):
         return next(leg for leg in self.campaign().history.legs if leg.run == run)
 
     def job_of(self, attempt: Attempt) -> Job | None:
-        """None if the recipe was refused, or if the job is no longer retained."""
+        """Returns the attempt's job, or None if the recipe was refused or the job is no longer retained."""
         entry = next((job for job in self._directory.placement.jobs if job.id == attempt.job), None)
         if entry and attempt.job not in self._jobs:
             self._jobs[attempt.job] = Job(self._directory, entry)
@@ -151,7 +154,7 @@ class RecipeJob(Job):
         return ClusterError(f"the cluster no longer retains run {attempt.run} of job {self.name!r}")
 
     def late_refusal(self, attempt: Attempt) -> ClusterError | None:
-        """A job that fails to load is dropped after it has been listed, and its attempt then says why."""
+        """Returns the refusal of a job that was listed at first and then failed to load, or None."""
         failed = (each for each in self.campaign().attempts if each.run == attempt.run and each.error)
         return next(map(self.refusal, failed), None)
 
@@ -171,7 +174,10 @@ class RecipeJob(Job):
     def next_attempt(
         self, after: Attempt | None, timeout_s: float | None, wait: bool = True
     ) -> Attempt | None:
-        """The first, or the one that follows. None if there will be no more, or without `wait` none yet."""
+        """Returns the attempt that follows `after`, or the first if that is None.
+
+        It returns None if there will be no more, or, without `wait`, if there is none yet.
+        """
         began, waiting = time.monotonic(), Waiting()
         while True:
             campaign = self.campaign()
@@ -212,7 +218,10 @@ class RecipeResults(Results):
         return self._up_to_latest_run(wait=False)
 
     def _rows(self, wait: bool) -> Iterator[Result]:
-        """With `wait`, it reads to the end of the latest run. Superseded results are left out."""
+        """Yields a table's rows, leaving out the results that a later run has superseded.
+
+        With `wait`, it reads to the end of the latest run.
+        """
         self._tabulated.extend(self._up_to_latest_run(wait))
         legs = self._recipe.campaign().history.legs
         served = [place for place, leg in enumerate(legs) if self._attempt and leg.run == self._attempt.run]
@@ -223,7 +232,10 @@ class RecipeResults(Results):
         return self._recipe.labels(self._analysis)
 
     def _up_to_latest_run(self, wait: bool) -> Iterator[Result]:
-        """A refusal is passed over if a later run has followed."""
+        """Yields the unread results up to the latest run.
+
+        A run's refusal is raised only if no later run has followed it.
+        """
         while True:
             if self._current:
                 is_latest = self._recipe.next_attempt(self._attempt, None, wait=False) is None

@@ -27,7 +27,10 @@ CHUNK_BYTES = 8 << 20
 
 @contextmanager
 def writing(path: Path, portions: Portions, event_step: int, steps: Sequence[int]) -> Iterator[Sink]:
-    """The store gets its name only once it is whole, and never replaces anything."""
+    """Yields a sink that writes a capture's portions to a new Zarr store.
+
+    The store appears at `path` only once it is complete, and never replaces existing files.
+    """
     path = path.expanduser()
     if path.exists() and not (path.is_dir() and not any(path.iterdir())):
         raise FileExistsError(f"{path} exists: remove it, or save the capture under another name")
@@ -54,7 +57,10 @@ def writing(path: Path, portions: Portions, event_step: int, steps: Sequence[int
 
 
 def _chunk_shape(portions: Portions) -> list[int]:
-    """A rank's block, halved until it is small. A chunk that several blocks share is rewritten for each."""
+    """Returns the store's chunk shape: a rank's block, halved until it is small enough.
+
+    Chunks follow the blocks because a chunk that several blocks share is rewritten for each of them.
+    """
     shape = list(portions.cell)
     while prod(shape) * np.dtype(portions.dtype).itemsize > CHUNK_BYTES:
         longest = shape.index(max(shape))
@@ -63,7 +69,10 @@ def _chunk_shape(portions: Portions) -> list[int]:
 
 
 def _lay_out(path: Path, portions: Portions, event_step: int, steps: Sequence[int]) -> None:
-    """Writes everything but the values and the times. Turbulence hardly compresses, so nothing tries to."""
+    """Writes everything but the values and the times.
+
+    Compression is off, because turbulent fields hardly compress.
+    """
     axes, shape = Axes(), (len(steps), *portions.shape)
     dims = axes.name("value", portions.shape, portions.labels, reserved={"value", "step", "time"})
     coords: dict[str, Any] = {"step": list(steps), "time": ("step", np.zeros(len(steps)))}

@@ -32,7 +32,10 @@ if TYPE_CHECKING:
 
 
 class Client:
-    """Safe to share between threads. Closing it leaves its jobs running."""
+    """A connection to an analysis cluster, for building and submitting analyses.
+
+    It is safe to share between threads, and closing it leaves its jobs running.
+    """
 
     def __init__(self, address: contact.Address, timeout: float = 60) -> None:
         """`timeout` is how long any call goes on trying while the scheduler is out of reach."""
@@ -182,7 +185,7 @@ class Client:
         return Job(self._directory, next(job for job in self._placement().jobs if job.id == request.job))
 
     def _placement(self) -> Placement:
-        """A scheduler that has just started knows of no job until its workers have reported."""
+        """Returns the placement, waiting if a new scheduler has yet to learn the jobs from its workers."""
         deadline, waiting = time.monotonic() + self._directory.timeout_s, Waiting()
         while (overview := loops.call(self._directory.describe())).placement and not overview.placement.epoch:
             if time.monotonic() >= deadline:

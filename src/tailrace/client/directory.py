@@ -57,7 +57,10 @@ class Directory:
         return documents.unpack(packed, kind)
 
     async def run(self, run_id: str) -> Run:
-        """The latest is kept, since it has a block for every rank."""
+        """Returns a run's document.
+
+        The latest is cached, because it is large: it has a block for every rank.
+        """
         if self._run is None or self._run.id != run_id:
             self._run = await self.fetch(run_id, Run)
         return self._run

@@ -17,7 +17,10 @@ class ItemReader:
         """The addresses of workers that have failed to answer, which are asked last."""
 
     async def read(self, key: m.Key, holders: list[int]) -> tuple[m.Copy, memoryview] | None:
-        """None if no holder has it at the moment. The holders are those of the directory's placement."""
+        """Returns the item and its payload, or None if no holder has it at the moment.
+
+        `holders` are indices into the members of the directory's placement.
+        """
         placement, lacking = self._directory.placement, 0
         addresses = [placement.members[holder].address for holder in holders]
         for address in sorted(addresses, key=self._silent.__contains__):

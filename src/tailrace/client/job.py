@@ -35,7 +35,7 @@ if TYPE_CHECKING:
 class Result:
     step: int
     time: float | None
-    """Rank 0's label. A skipped step sends nothing, so it has none."""
+    """The simulation time that rank 0 gave the step. A skipped step sends nothing, so it has none."""
     status: ResultStatus
     value: Any = None
     reason: str = ""
@@ -116,7 +116,10 @@ class Job:
         return analysis
 
     async def _explain_end(self, keeper: str, end: int) -> None:
-        """The results of a simulation that crashed would otherwise pass for those of a whole run."""
+        """Sets `aborted` and logs a warning if the run was aborted.
+
+        Its results would otherwise look like those of a complete run.
+        """
         with suppress(ClusterError):
             ledger = (await self._directory.caller.ask(keeper, m.Probe(), m.Vitals))[0].ledger
             await self._directory.describe_once()

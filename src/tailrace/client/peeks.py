@@ -54,7 +54,7 @@ def with_state_of_job(directory: Directory, placement: Placement, spec: JobSpec,
 
 
 async def _with_program(directory: Directory, lane: Lane, spec: AnalysisSpec) -> AnalysisSpec:
-    """A large program is not in its job's document, but lies at its keepers."""
+    """Returns the spec with its program filled in, fetching a large one from the lane's keepers."""
     if spec.manifest is None:
         return spec
     reader, payloads = ItemReader(directory), []
@@ -69,7 +69,10 @@ async def _with_program(directory: Directory, lane: Lane, spec: AnalysisSpec) ->
 
 @contextmanager
 def holding(directory: Directory, job_id: int) -> Iterator[None]:
-    """Keeps the job alive, and then has it forgotten. Without this client, the scheduler soon does that."""
+    """Keeps the peek's job alive during the block, and has the scheduler forget it afterwards.
+
+    If this client dies, the scheduler forgets the job after a few seconds.
+    """
 
     async def renew() -> None:
         while True:
@@ -87,7 +90,7 @@ def holding(directory: Directory, job_id: int) -> Iterator[None]:
 
 
 def first_value(job: Job, timeout_s: float | None) -> Any:
-    """Passes over the steps that are skipped, lost or in warm-up."""
+    """Returns the job's first value, passing over the steps that are skipped, lost or in warm-up."""
     began, reason = time.monotonic(), "no step has come"
     with suppress(TimeoutError):
         for result in job.results(job.analyses[0], timeout=timeout_s):

@@ -71,7 +71,7 @@ class Poller:
                 return replace(answer, records=[], sizes=[], ended=False), b""
 
     async def _ask(self, poll: m.Poll, suffices: Callable[[m.Records], bool]) -> tuple[m.Records, Payload]:
-        """Follows the analysis from worker to worker, until an answer suffices."""
+        """Polls the lane's keepers, through any failover, until an answer satisfies `suffices`."""
         ask_elsewhere = False
         while True:
             keepers, patience_s, ask_elsewhere = self._keepers(), TICK_S if ask_elsewhere else OVERDUE_S, True

@@ -24,7 +24,10 @@ from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, History, Snapshot
 
 LOCK = "states.lock"
 MISSES_OF_A_LOST_STATE = 2
-"""The first may only mean that a later state has just taken its place. A lost one is left out of the save."""
+"""A state that is missing this many times counts as lost, and is left out of the save.
+
+A single miss may only mean that a later state has just replaced it.
+"""
 _FOLDER = re.compile(r"step-\d+-[0-9a-f]{12}")
 
 
@@ -76,7 +79,7 @@ async def progress(directory: Directory, job_id: int) -> tuple[int | None, int]:
 async def _try_to_save(
     directory: Directory, campaign: int, path: Path, misses: Counter[tuple[int, int]]
 ) -> None:
-    """`misses` counts how often each state was not with its holders."""
+    """Makes one attempt at a save. `misses` counts how often each state was not with its holders."""
     before = files.read_history(path)
     await directory.describe()
     source = next((each.saved for each in directory.placement.campaigns if each.id == campaign), "")
@@ -161,7 +164,7 @@ async def _ask(directory: Directory, address: str, order: Write) -> Written:
 
 
 def _remove_unnamed_folders(path: Path) -> None:
-    """These are states that later ones have replaced, and what is left of saves that failed."""
+    """Removes the folders that the manifest does not name: replaced states and failed saves."""
     named = {Path(each.folder).name for each in files.read_history(path).snapshots}
     for folder in path.iterdir():
         if _FOLDER.fullmatch(folder.name) and folder.name not in named:

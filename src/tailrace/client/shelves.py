@@ -33,7 +33,7 @@ class RemoteShelf:
         return self._find_portions()
 
     def events(self) -> list[Event]:
-        """Those that the cluster holds now."""
+        """Returns the events whose captures the cluster holds now."""
         loops.call(self._catch_up())
         return list(self._head.shelf.events) if self._head.shelf else []
 
@@ -64,7 +64,7 @@ class RemoteShelf:
         return (self._head.shelf and self._head.shelf.event_at(event.step)) or event
 
     def _is_held(self, event: Event) -> bool:
-        """As far as it knows."""
+        """Whether the cluster still holds the event, judging by the latest head that has been seen."""
         shelf = self._head.shelf
         return self._head.step <= event.step or bool(shelf and shelf.event_at(event.step))
 
@@ -131,7 +131,7 @@ class RemoteShelf:
                 reader.cancel()
 
     async def _read(self, event: Event, key: m.Key) -> tuple[m.Copy, memoryview]:
-        """Follows the portion from worker to worker."""
+        """Reads one portion, trying its new holders after a failover."""
         directory, began = self._directory, time.monotonic()
         while time.monotonic() - began < directory.timeout_s:
             try:

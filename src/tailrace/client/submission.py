@@ -12,7 +12,10 @@ from tailrace.protocol.machine import TICK_S
 async def submit(
     directory: Directory, request: m.Submit, packed: bytes, fragments: list[list[bytes]]
 ) -> m.Answer:
-    """`fragments` has those of each analysis. The scheduler answers once the job runs, which needs them."""
+    """Submits a job and uploads each analysis' `fragments`, and returns the scheduler's answer.
+
+    The two go on together, because the scheduler answers only once the job runs, which needs the fragments.
+    """
     asking = asyncio.create_task(directory.ask(request, m.Answer, packed, directory.timeout_s))
     try:
         while any(fragments) and not (await asyncio.wait([asking], timeout=TICK_S))[0]:

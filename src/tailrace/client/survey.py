@@ -96,7 +96,11 @@ def _bottleneck(ledger: Ledger) -> str:
 
 
 def _silent(absent: list[Silence], workers: list[WorkerStatus], vitals: list[m.Vitals]) -> list[Silence]:
-    """A worker that has only just failed to answer this client is not yet among the scheduler's `absent`."""
+    """Lists the silent workers and ranks.
+
+    That includes a worker which has just failed to answer this client, and is not yet among the scheduler's
+    `absent`.
+    """
     unreachable = {each.name for each in workers if each.state == "unreachable"} - {a.name for a in absent}
     ranks = {rank: seconds for each in vitals for rank, seconds in each.silent_ranks.items()}
     return [
@@ -143,7 +147,7 @@ def _job(job: JobEntry, ledger: Ledger) -> JobStatus:
 
 
 def _campaign(campaign: Campaign, placement: Placement, ledger: Ledger) -> JobStatus:
-    """That of its latest job, under the campaign's own id."""
+    """Returns the status of the campaign's latest job, under the campaign's own id."""
     status = JobStatus(campaign.name, "", "waiting", None, 0, 0.0, [], campaign.priority, campaign.id)
     for attempt in campaign.attempts[-1:]:
         if attempt.error:

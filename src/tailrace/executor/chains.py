@@ -11,7 +11,7 @@ from tailrace.executor.reducers import Array
 from tailrace.simd import _native
 
 UFUNCS = (np.add, np.subtract, np.multiply, np.divide, np.square, np.negative, np.absolute)
-"""In the order of the native loop's codes."""
+"""The operations that a chain can hold, in the order of the native loop's codes."""
 DTYPES = (np.dtype(np.float32), np.dtype(np.float64))
 SLOTS = 24
 """The most operands and steps that the native loop takes together."""
@@ -40,7 +40,7 @@ class Chain:
         return np.asarray(slots[-1])
 
     def natively(self, *operands: Any) -> Array | None:
-        """None where NumPy would take over, or is as quick."""
+        """Runs the chain in the native loop. Returns None if NumPy has to run it, or would be as fast."""
         first = operands[self.numbers.index(False)]
         if len(self.steps) < 2 or not first.flags.forc:
             return None

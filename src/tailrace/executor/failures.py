@@ -5,11 +5,14 @@ import sys
 import traceback
 
 _LIBRARIES = {"cloudpickle", "dask", "numpy", "scipy", "tailrace", "toolz", *sys.stdlib_module_names}
-"""A failure is put down to the innermost line outside these."""
+"""A failure is reported at the innermost line of code that lies outside these packages."""
 
 
 def explain(error: BaseException) -> str:
-    """Text that any message can carry: a file name that is not UTF-8 holds surrogates, which are escaped."""
+    """Describes an exception in text that any message can carry.
+
+    Surrogates, as in a file name that is not UTF-8, are escaped.
+    """
     return _describe(error).encode(errors="backslashreplace").decode()
 
 

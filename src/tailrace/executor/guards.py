@@ -44,7 +44,10 @@ def _private(value: Any) -> Any:
 
 
 def evaluate_on_copies(formula: Formula, *inputs: Any) -> Any:
-    """A read-only array, such as a rank's piece, is safe as it is."""
+    """Evaluates a formula on copies of its inputs.
+
+    A read-only array, such as a rank's piece, needs no copy.
+    """
     return evaluate(
         formula, *(x if isinstance(x, np.ndarray) and not x.flags.writeable else _private(x) for x in inputs)
     )

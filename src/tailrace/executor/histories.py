@@ -19,7 +19,7 @@ class LagState(NamedTuple):
 
     last: int
     values: tuple[Any, ...]
-    """Of the accepted steps up to `last`, latest first. ABSENT stands for one that had no value."""
+    """The values of the accepted steps up to `last`, latest first. ABSENT stands for a step without one."""
 
 
 def _is_large(value: Any) -> bool:
@@ -62,7 +62,7 @@ class WindowState(NamedTuple):
     length: int
     """How many steps have come without a gap, up to `last`."""
     values: NDArray[Any] | tuple[NDArray[Any], ...]
-    """Of as many of those as the window holds, oldest first. Large ones are kept apart."""
+    """The values of as many of those steps as the window holds, oldest first. Large ones are not stacked."""
 
 
 def extend(

@@ -51,7 +51,7 @@ def pickled_after(value: Any, *gates: Any) -> bytes:
 
 
 def bundle(*values: bytes | Failure | program.Absent) -> list[SharedOutcome]:
-    """Values whose size was not known in advance may not fit together. Then the largest fail."""
+    """Returns each analysis' outcome. If the values are too large together, the largest ones fail."""
     room_bytes, fitting = MAX_RESULT_BYTES - FRAME_BYTES, list(values)
     for size_bytes, place in sorted((len(x), n) for n, x in enumerate(values) if isinstance(x, bytes)):
         room_bytes -= size_bytes

@@ -46,7 +46,10 @@ def pack(value: Any, what: str, old: Payload = b"") -> Payload:
 
 
 def pack_state(value: Any, old: State, step: int) -> State:
-    """An array that still is one of the old state's blobs keeps its name, and so is not sent again."""
+    """Packs a home's state.
+
+    An array that is still one of the old state's blobs keeps its id, and so is not sent again.
+    """
     names = {(_address(blob), len(blob)): name for name, blob in old.blobs.items()}
     blobs: Blobs = {}
 
@@ -108,13 +111,13 @@ def _pack(value: Any, what: str, old: Payload, make_blob: Callable[[memoryview],
 
 
 def _sizes(parcel: memoryview) -> tuple[int, ...]:
-    """Of the pickle and of each large array."""
+    """Returns the sizes in a parcel's header: that of the pickle, and that of each large array."""
     (count,) = _NUMBER.unpack_from(parcel)
     return struct.unpack_from(f"<{count + 1}q", parcel, _NUMBER.size)
 
 
 def _places(parcel: memoryview) -> list[memoryview]:
-    """Of the pickle and of each large array that is not a blob."""
+    """Returns views of the pickle and of each large array that is not a blob."""
     listed = _sizes(parcel)
     sizes = [size for size in listed if size >= 0]
     starts = accumulate(size + -size % ALIGNMENT for size in (_NUMBER.size * (len(listed) + 1), *sizes))

@@ -20,7 +20,7 @@ class _Overlap(NamedTuple):
     part_shape: tuple[int, ...]
     box: Box
     key: tuple[slice, ...] | None
-    """None for the whole part."""
+    """The index of `box` within the part, or None if it is the whole part."""
 
 
 class BoxReader:
@@ -41,7 +41,7 @@ class BoxReader:
         return None
 
     def read(self, parts: Parts, payloads: list[Payload]) -> NDArray[Any]:
-        """That view, or else a read-only copy."""
+        """Returns the box as a read-only view if one part holds all of it, or else as a read-only copy."""
         if (whole := self.view(parts, payloads)) is not None:
             return whole
         if sum(boxes.size(overlap.box) for overlap in self._overlaps) != boxes.size(self._box):

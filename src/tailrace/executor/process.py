@@ -25,9 +25,12 @@ from tailrace.protocol import tasks
 from tailrace.protocol.machine import Message, Payload
 
 UNTOUCHED_BYTES = 104 << 20
-"""The kernel's limit is on address space, of which BLAS and a thread's stack reserve more than they use."""
+"""The margin added to an executor's memory limit.
+
+The kernel limits address space, of which BLAS and thread stacks reserve more than they use.
+"""
 NICENESS = 2
-"""Stores come first: they acknowledge pushes, and their silence is taken for a failure."""
+"""Executors run at a lower priority than their store, since a silent store is taken for a failed one."""
 BATCH_S = 0.05
 """No more tasks join a batch after this long, so a batch that lasts much longer is one long task."""
 INBOX_BYTES = 256 << 10

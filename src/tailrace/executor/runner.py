@@ -64,7 +64,7 @@ class _Task:
     details: tuple[Any, ...]
     inputs: tuple[int, ...]
     nbytes: int
-    """Of its value, and of the pieces that it reads."""
+    """The estimated size of its value, and of the pieces that it reads."""
     leaves_home: bool
     workers: set[int]
 
@@ -273,7 +273,7 @@ class Runner:
             self._runnable.add(step.number)
 
     def _needs(self, step: _Step, task: _Task) -> _Arrival | None:
-        """None for a lag that reaches back too far."""
+        """Returns the arrival that the task waits for, or None for a lag that reaches back too far."""
         if task.kind in (RECALL, SAVE):
             return RECALL, step.number, task.home
         lag = task.details[-1]
@@ -389,5 +389,8 @@ def _count_down(step: _Step, task: _Task) -> None:
 
 
 def _as_if_sent(value: Any) -> Any:
-    """Sums round differently in different memory layouts, so two homes on one worker get no shortcut."""
+    """Gives an array the memory layout that it would have after being sent to another worker.
+
+    Sums round differently in different layouts, and a result must not depend on which homes share a worker.
+    """
     return value.copy() if isinstance(value, np.ndarray) and not value.flags.forc else value

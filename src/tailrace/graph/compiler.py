@@ -32,7 +32,7 @@ _RECURSION_LOCK = Lock()
 def compile_job(
     name: str, analyses: Mapping[str, Analysis], deadline_s: float | None, share: bool = True
 ) -> JobSpec:
-    """Without `share`, each analysis has a lane of its own."""
+    """Compiles named analyses into a job. Without `share`, each analysis has a lane of its own."""
     if not isinstance(analyses, Mapping) or not analyses:
         raise TypeError('a job needs a dict of named analyses, such as {"peak": x.max(axis=(1, 2))}')
     for label, array in analyses.items():
@@ -135,7 +135,10 @@ def _origin(array: VirtualArray) -> tuple[tuple[int, int, int, int] | None, ...]
 
 @contextmanager
 def _room_to_recurse() -> Iterator[None]:
-    """Each field asks the one before it for its tasks. Such calls use none of the C stack."""
+    """Raises the recursion limit, because each field asks the one before it for its tasks.
+
+    That is safe, since such calls use none of the C stack.
+    """
     with _RECURSION_LOCK:
         limit = sys.getrecursionlimit()
         sys.setrecursionlimit(limit + MOST_STAGES * FRAMES_A_STAGE)
@@ -146,7 +149,10 @@ def _room_to_recurse() -> Iterator[None]:
 
 
 def _published(x: Expression) -> Expression:
-    """A lag keeps its field, whose carried values other expressions may share."""
+    """Returns the expression to compute for a value that goes straight to the analyst.
+
+    A lagged view keeps its field, because other expressions may share that field's carried values.
+    """
     if isinstance(x, View) and x.plain and not x.lag:
         return replace(x, field=x.field.published())
     return x
@@ -214,7 +220,10 @@ def _union(read: set[Box]) -> list[Box]:
 
 
 def _scratch(tasks: list[Task]) -> dict[int, int]:
-    """Values wait for others that take more exchanges between homes to make. The rest are used at once.
+    """Estimates, by home, the memory of the intermediate values that wait during a step.
+
+    A value waits if it is combined with one that takes more exchanges between homes to make. The rest are
+    used at once.
 
     A join is held beside the chunks that it is made of, so a large one needs room for twice its size.
     """

@@ -27,7 +27,10 @@ if QUERY_PLANNING:
     from dask.array._array_expr._io import IO
 
     class _FromTasks(IO):
-        """Dask's own `FromGraph` would pickle all the tasks to make up a name."""
+        """An array expression made of ready tasks.
+
+        Dask's own `FromGraph` would pickle them all to name it.
+        """
 
         _parameters = ["tasks", "_meta", "chunks", "own_name"]
 
@@ -50,13 +53,15 @@ class Slicing(NamedTuple):
 
 class ChunkSize(NamedTuple):
     shape: tuple[int, ...]
-    """Of an array's largest chunk."""
+    """The shape of the array's largest chunk."""
     itemsize: int
 
 
 @contextmanager
 def explaining_gaps() -> Iterator[None]:
-    """Much of `dask.array` is still missing under query planning, and often raises without a word."""
+    """Adds advice to the NotImplementedError, often empty, that much of `dask.array` raises under query
+    planning.
+    """
     try:
         yield
     except NotImplementedError as error:

@@ -88,7 +88,7 @@ def _nth(function: Callable[..., Any], n: int, *args: Any) -> Any:
 
 
 def _with_units(function: Any, operands: Sequence[VirtualArray], result: Any) -> Any:
-    """Conditions and masks have no say in the result's unit."""
+    """Gives the result its operands' common unit, if the function keeps units. Booleans are ignored."""
     if not isinstance(result, VirtualArray):
         return result
     units = {x.units for x in operands if x.dtype != bool}
@@ -131,7 +131,10 @@ def _stands_for_every_step(x: Any, ndim: int) -> bool:
 
 
 def _lined_up(x: Any, dims: Sequence[Any], lead: VirtualArray) -> Any:
-    """`dims` are the names that came with `x`, which may have been an xarray."""
+    """Arranges an operand's axes to match those of `lead` by name.
+
+    `dims` are the names that came with `x`, which may have been an xarray.
+    """
     own, wanted = list(dims[_has_time(x) :]), [axis.name for axis in lead.axes]
     if not own or None in own or not set(own) <= set(wanted):
         return x

@@ -34,9 +34,12 @@ Places: TypeAlias = tuple[range | None, ...]
 """For each axis, its elements' indices on an axis of the simulation's array, or None if they have none."""
 
 LONGEST_CHAIN = 300
-"""Expressions are rewritten recursively, within Python's limit of 1,000 frames."""
+"""The most elementwise operations in a row.
+
+Expressions are rewritten recursively, within Python's limit of 1,000 frames.
+"""
 SLIVER = 0.25
-"""A share of a cell's width."""
+"""When grids are merged, an edge within this fraction of a cell's width from another is dropped."""
 CARRY_RATIO = 8
 """A lagged value is carried as state if it is this many times smaller than what a lease would keep."""
 LEAST_LEASE_BYTES = 512
@@ -98,7 +101,7 @@ class Field(ABC):
     """Whether the regions that it asks of other fields can be shifted against its own."""
     origin: Origin | None = None
     places: Places | None = None
-    """None if no axis has a place."""
+    """The indices of its elements in the simulation's array, or None if no axis has any."""
     definition: tuple[Any, ...] = ()
     """For the output of traced code: what was traced. A campaign recognises the field by it."""
 
@@ -205,7 +208,10 @@ class Expression(Leaf, ABC):
 
     @property
     def read_bytes(self) -> float:
-        """A slice of a field is taken to read a like share of what the whole field does."""
+        """Estimates the simulation's bytes behind it.
+
+        A slice is taken to read its share of what the field does.
+        """
         return max(
             view.field.read_bytes * count(view.ranges) / prod(edges[-1] for edges in view.field.edges)
             for view in self.views
@@ -217,7 +223,11 @@ class Expression(Leaf, ABC):
 
     @property
     def origin(self) -> Origin | None:
-        """Of maths between different slices, that of the first. A changing array comes before a mesh."""
+        """Where its elements lie in the simulation's array.
+
+        If it combines different slices, this is the origin of the first, and a changing array comes before a
+        static one.
+        """
         for view in self._by_precedence():
             if view.field.origin and view.shape == self.shape:
                 return view.field.origin.part([*map(as_slice, view.ranges)], view.axes)
@@ -225,7 +235,10 @@ class Expression(Leaf, ABC):
 
     @property
     def places(self) -> Places:
-        """Unlike the origin, the place along an axis outlives a reduction or a transform of other axes."""
+        """Each axis' indices in the simulation's array.
+
+        Unlike the origin, these survive a reduction or a transform of other axes.
+        """
         views = self._by_precedence()
         return tuple(
             next(filter(None, (view.place(n) for view in views if view.shape[n] == length)), None)
@@ -281,7 +294,10 @@ class View(Expression):
         return whole and _within(whole, self.ranges[axis])
 
     def ranges_of(self, region: Region) -> Region:
-        """An axis of length 1 is broadcast, so the region has no say there."""
+        """Maps a region of the view to the field's indices.
+
+        On an axis of length 1, which is broadcast, the region is ignored.
+        """
         if self._is_whole:
             return region
         ranges = list(self.ranges)
@@ -294,7 +310,7 @@ class View(Expression):
         return [*map(call, self.field.cutters, self.ranges_of(region))]
 
     def chunk(self, graph: Graph, part: Region, lag: int) -> Task:
-        """`part` is a region of the field, within one of its cells."""
+        """Returns the task for `part`, which is a region of the field within one of its cells."""
         lag = 0 if self.field.static else self.lag + lag
         field: Field = graph.substitutes.get(self.field, self.field)
         if lag and self.is_carried(graph, lag):
@@ -334,7 +350,7 @@ def _edges_along(indices: range, edges: Sequence[int]) -> tuple[int, ...]:
 
 
 class Elementwise(Expression):
-    """The operands are scalars, and expressions with equal numbers of axes."""
+    """An elementwise function of scalars, and of expressions that all have the same number of axes."""
 
     def __init__(
         self, function: Callable[..., Any], operands: Sequence[Any], dtype: np.dtype[Any], weak: bool = False

@@ -39,7 +39,10 @@ from tailrace.protocol.arrays import Layout, tiling
 MOST_STAGES = 2000
 JOIN_BYTES = 32 << 20
 JOIN_CHUNKS = 64
-"""Sharing out a join takes a task for each pair of its chunks."""
+"""The most chunks that are joined along several axes in one exchange.
+
+Sharing out a join takes a task for each pair of its chunks.
+"""
 OUTER_RATIO = 4
 """A product that is this much larger than its factors is summed by BLAS."""
 
@@ -153,7 +156,10 @@ class Stored(Derived):
 
 
 class Reduction(Derived):
-    """The reduced axes stay, with length 1. `wide` is the argument in float64, for chunks that overflow."""
+    """A reduction, whose reduced axes stay with length 1.
+
+    `wide` is the argument in float64, which is used for chunks that overflow.
+    """
 
     def __init__(
         self, argument: Expression, reducer: Reducer, dtype: np.dtype[Any], wide: Expression | None = None
@@ -198,7 +204,10 @@ class Reduction(Derived):
 
 
 def _common_lag(x: Expression) -> int:
-    """A scan's lag counts other steps than a reduction's does, so it stays where it is."""
+    """Returns the lag that all changing views share, which can be moved to a reduction's result.
+
+    A scan's lag counts that scan's outputs and not steps, so it cannot be moved.
+    """
     return min(
         (0 if view.field.stateful else view.lag for view in x.views if not view.field.static), default=0
     )
@@ -209,7 +218,10 @@ def _places_except(argument: Expression, axes: Sequence[int]) -> Places:
 
 
 def _is_outer(x: Expression, factors: Sequence[Expression]) -> bool:
-    """Such a product, as in `x @ matrix`, is summed without ever being made."""
+    """Whether the product is far larger than its factors, as in `x @ matrix`.
+
+    Such a product is summed without ever being made.
+    """
     return prod(x.shape) >= OUTER_RATIO * max(prod(factor.shape) for factor in factors)
 
 

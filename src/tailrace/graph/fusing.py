@@ -14,7 +14,9 @@ from tailrace.graph.expressions import Elementwise, Expression, View, in_order
 
 
 def kernel(root: Expression) -> Kernel:
-    """It takes one array for each of the expression's views, laid out as the view's field is."""
+    """Compiles an expression into a kernel, which takes one array for each of its views, laid out as the
+    view's field is.
+    """
     order = in_order(output := _fused(root))
     users = _users(order)
     numbers: dict[Expression, int] = {view: number for number, view in enumerate(root.views)}

@@ -24,7 +24,7 @@ LONGEST_LEASED_WINDOW = 512
 
 
 def gates(graph: Graph, warmup: Warmup) -> list[Task]:
-    """The tasks that are all other than ABSENT exactly when a value exists."""
+    """Returns the gates' tasks. A value exists exactly when none of them gives ABSENT."""
     leased = max((lag for field, lag in warmup.gates if field is None and lag <= graph.leased_lag), default=0)
     tasks = []
     for field, lag in warmup.gates:

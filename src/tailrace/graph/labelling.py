@@ -86,7 +86,7 @@ def end_to_end(axes: Sequence[Axis]) -> Axis:
 
 
 def distinct(axes: Iterable[Axis]) -> tuple[Axis, ...]:
-    """A name on two axes, as in an outer product, would identify neither."""
+    """Drops the labels of axes that share a name, as in an outer product, since it would identify neither."""
     axes = tuple(axes)
     counts = Counter(axis.name for axis in axes)
     return tuple(axis if axis.name is None or counts[axis.name] == 1 else Axis() for axis in axes)
@@ -101,7 +101,7 @@ def broadcast(operands: Sequence[tuple[Sequence[Axis], Sequence[int]]], shape: S
 
 
 def refuse_crossed(operands: Sequence[tuple[Sequence[Axis], Sequence[int]]]) -> None:
-    """NumPy pairs axes by position and xarray by name, so neither is assumed where the two would differ."""
+    """Raises if pairing the axes by position, as NumPy does, and by name, as xarray does, would differ."""
     named = [
         {n - len(axes): axis.name for n, axis in enumerate(axes) if axis.name and lengths[n] > 1}
         for axes, lengths in operands

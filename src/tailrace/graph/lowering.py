@@ -38,7 +38,7 @@ class KernelCall:
 
 
 def compute(graph: Graph, x: Expression, region: Region, lag: int) -> Task:
-    """For an ascending region within one cell."""
+    """Returns the task that computes an ascending region of an expression, within one of its cells."""
     if isinstance(x, View) and x.plain:
         return x.chunk(graph, x.ranges_of(region), lag)
     if (x, region, lag) not in graph.known:

@@ -50,7 +50,10 @@ def elementwise(function: Callable[..., Any], operands: Sequence[Any]) -> Expres
 
 
 def samples(operands: Sequence[Any], values: Callable[[Expression], Any]) -> list[Any]:
-    """Times differ from each other, or the trial of a function that divides by a time step would raise."""
+    """Replaces each expression among the operands with sample values, for a trial call.
+
+    The sample times differ from each other, or a function that divides by a time step would raise.
+    """
 
     def sample(n: int, x: Expression) -> Any:
         return x.dtype.type(n + 1).item() if is_item(x) else values(x)
@@ -59,7 +62,7 @@ def samples(operands: Sequence[Any], values: Callable[[Expression], Any]) -> lis
 
 
 def require_inexact(name: str, given: np.dtype[Any], asked: Any) -> None:
-    """In another type NumPy would measure from a mean that has lost its fraction or its imaginary part."""
+    """Refuses a `dtype` for a variance in which the mean would lose its fraction or its imaginary part."""
     if asked is not None and np.dtype(asked).kind not in ("c" if given.kind == "c" else "fc"):
         raise TypeError(
             f"np.{name} of {given} in {np.dtype(asked)} would round its mean on the way: leave `dtype` out "

@@ -24,7 +24,7 @@ class Origin:
         return tuple(indices[along.get(axis, 0)] for axis, indices in enumerate(self.ranges))
 
     def part(self, key: Sequence[slice], axes: Sequence[int | None]) -> "Origin":
-        """That of a slice of the virtual array, whose own axes are `axes` of it."""
+        """Returns the origin of the slice `key` of the virtual array, with its axes arranged as in `axes`."""
         along = dict(zip(self.axes, key, strict=True))
         return Origin(
             tuple(indices[along.get(axis, slice(None))] for axis, indices in enumerate(self.ranges)),

@@ -23,7 +23,7 @@ class Portioning:
         self._chunks = {cell: compute(graph, x, cell, 0) for cell in product(*map(cells, x.edges))}
 
     def finish(self) -> tuple[Portions, list[Task]]:
-        """Also returns a few tasks that follow from every portion, for the result to wait for."""
+        """Returns what is captured, and a few tasks by which the result can wait for every portion."""
         graph, (array, before, after) = self._graph, self._capturing
         x, time = array.expression, TIME.chunk(graph, (), 0)
         by_home: dict[int, list[Region]] = defaultdict(list)

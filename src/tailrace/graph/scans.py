@@ -93,7 +93,10 @@ class Scanned(Traced):
 
 
 def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
-    """Traces again while the state widens, as it does from `0` to an array of floats."""
+    """Traces a scan's function, and returns its outputs as expressions.
+
+    It traces again while the state widens, as it does from `0` to an array of floats.
+    """
     _, arguments = nested.split(value, Expression)
     ticks, definition = Ticks(arguments), (f, initial)
     with tracing(arguments):
@@ -134,7 +137,7 @@ def fields_behind(expressions: Sequence[Expression]) -> set[Field]:
 
 
 def scans_behind(expressions: Sequence[Expression]) -> list[Scan]:
-    """In the order in which they were written."""
+    """Returns the scans that the expressions depend on, in the order in which they were written."""
     found = {each.scan for each in fields_behind(expressions) if isinstance(each, Scanned)}
     return sorted(found, key=lambda scan: scan.order)
 

@@ -42,7 +42,7 @@ class _Candidate:
 
     @property
     def may_share(self) -> bool:
-        """A lag of more than one step may be carried as state."""
+        """Whether it neither acts nor carries state. A lag of more than one step may be carried as state."""
         warmup = together(x.warmup for x in self.expressions)
         has_state = warmup.windowed or warmup.first > 1 or any(field.stateful for field in self.fields)
         return not (has_state or self.reaction.acts)
@@ -91,7 +91,7 @@ def lanes(analyses: Mapping[str, Reaction]) -> list[list[str]]:
 
 
 def _divide(sharers: Sequence[_Candidate]) -> Iterable[list[_Candidate]]:
-    """Parts those that run code of their own from the rest, and keeps each lane's results small."""
+    """Separates the analyses with code of their own from the rest, and keeps each lane's results small."""
     common = set.intersection(*(each.analysts_code for each in sharers)) if sharers else set()
     for has_own_code in (False, True):
         group: list[_Candidate] = []
@@ -105,7 +105,7 @@ def _divide(sharers: Sequence[_Candidate]) -> Iterable[list[_Candidate]]:
 
 
 class _Kept(Stored):
-    """It computes no more than it is asked for, so that the contract stays as it was."""
+    """A stored result that computes only the regions asked for, so that the job reads no more than before."""
 
     in_whole_cells = False
 
@@ -133,7 +133,10 @@ def substitutes(expressions: Sequence[Expression]) -> dict[Field, Field]:
 
 
 def _is_slow(x: Elementwise) -> bool:
-    """An operation that has a float32 product behind it is left alone, as it may have to run in float64."""
+    """Whether the operation is slow enough for its result to be stored and shared.
+
+    One with a float32 product behind it is left alone, as it may have to run in float64.
+    """
     is_magnitude = x.function is np.absolute and x.operands[0].dtype.kind == "c"
     is_current = not x.warmup.first and not any(view.field.stateful for view in x.views)
     return (is_magnitude or x.function in _SLOW_UFUNCS) and is_current and precision.widen_products(x) is x

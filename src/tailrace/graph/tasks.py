@@ -22,7 +22,7 @@ NEAR_TIE = 0.75
 
 @contextmanager
 def without_collecting() -> Iterator[None]:
-    """The collector would walk a growing graph again and again, and find nothing to free."""
+    """Turns the garbage collector off, which would walk a growing graph again and again and free nothing."""
     enabled = gc.isenabled()
     gc.disable()
     try:
@@ -33,7 +33,9 @@ def without_collecting() -> Iterator[None]:
 
 
 class Task:
-    """`pull` is how strongly the value draws the tasks that use it to its home.
+    """One task of a step.
+
+    `pull` is how strongly its value draws the tasks that use it to its home.
 
     It is the size of the simulation's data behind the value, but no more than the value's own size, and
     it thins out where several homes' values merge. So a piece outweighs a global mean of any size.
@@ -199,7 +201,9 @@ class Graph:
             recall.pin(homes.get(recall, KEEPER))
 
     def end_trees_at_keeper(self) -> None:
-        """Saves a hop: a task that first brings every rank's share together has its users at the keeper."""
+        """Moves to the keeper each small task that first brings every rank's share together, which saves a
+        hop.
+        """
         everyone = sum(
             {1 << task.home for task in self.tasks if task.kind == PIECE and task.home is not None}
         )
@@ -226,7 +230,10 @@ class Graph:
             behind[task.number] = ranks
 
     def needed_by(self, last: Task) -> list[Task]:
-        """Culls. A task that no data drew anywhere, such as an array of zeros, joins one that uses it."""
+        """Returns the tasks that `last` depends on.
+
+        A task without a home, such as an array of zeros, gets the home of one that uses it.
+        """
         needed = {last}
         for task in reversed(self.tasks):
             if task in needed:

@@ -157,7 +157,10 @@ class Trace:
         return known[wanted]
 
     def _call(self, key: Hashable) -> _Call | _StandIn:
-        """A slice of a constant becomes a constant, so that a worker is sent only the parts it uses."""
+        """Returns the call for a key.
+
+        A slice of a constant becomes a constant, so that a worker is sent only the parts that it uses.
+        """
         if key not in self._calls:
             raise ValueError(
                 f"Dask's graph lacks the chunk {key}. This happens with da.linalg.qr of a wide matrix in "
@@ -188,7 +191,11 @@ class Trace:
         return self._chunk_sizes.get(key[0]) if isinstance(key, tuple) else None
 
     def _nbytes(self, key: Hashable, call: _Call) -> int | None:
-        """An estimate. Halos and the first stage of a reduction are far smaller than their layers say."""
+        """Estimates the size of a task's value.
+
+        Halos and the first stage of a reduction are far smaller than the chunks that their Dask layers
+        declare.
+        """
         size = self._size_of(key)
         if (index := call.cut) and (source := self._size_of(call.sources[0])):
             return prod(map(len, map(operator.getitem, map(range, source[0]), index))) * source[1]

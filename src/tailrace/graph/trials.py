@@ -13,11 +13,15 @@ from tailrace.graph.operations import samples
 
 TRIAL_LENGTH = 4
 REPEATS = 20
-"""A difference that does not come back this often is put down to random draws."""
+"""A difference counts only if it recurs this many times. Otherwise the function is taken to be random."""
 
 
 def checked(x: Expression) -> Expression:
-    """The same call of an analyst's function, whose type may depend on the data as no trial can show."""
+    """Raises if a trial shows that an analyst's function is not elementwise.
+
+    It returns the same call with a check of the result's type, which may depend on the data in ways that no
+    trial can show.
+    """
     assert isinstance(x, Elementwise)
     if isinstance(x.function, np.ufunc):
         return x

@@ -50,7 +50,7 @@ def state_sizes(tasks: list[Task]) -> tuple[dict[int, int], dict[int, int]]:
 
 
 def _mark(update: Task) -> _Turnover | None:
-    """The mark counts only on a function that runs without copies."""
+    """Returns an update's `with_turnover` mark, if it has one and runs without copying its arguments."""
     match update.details:
         case (run, (kind, _Turnover() as mark, *_)) if (update.kind, run, kind) == (CALL, evaluate, APPLY):
             return mark

@@ -26,7 +26,7 @@ def inputs_of(field: Field) -> list[Field]:
 
 
 def fields_behind(expressions: Iterable[Expression]) -> list[Field]:
-    """Each comes after the fields that it is computed from."""
+    """Returns every field that the expressions depend on, each after the fields that it is computed from."""
     found: dict[Field, None] = {}
     stack = [view.field for x in expressions for view in x.views]
     while stack:

@@ -39,7 +39,7 @@ class Warmup:
 
 
 def together(warmups: Iterable[Warmup]) -> Warmup:
-    """That of a value which is computed from several others."""
+    """Returns the warm-up of a value that is computed from several others."""
     each = list(warmups)
     first, period = 0, 1
     for other in each:
