@@ -26,17 +26,28 @@ from tests.promises.endings import strike
 from tests.promises.faults import FAULTS, NETWORKED
 from tests.promises.network import Network
 from tests.promises.processes import Python, send
-from tests.promises.restarting import PROCESSES, Plan, field, weights
+from tests.promises.restarting import CHECKPOINT_EVERY, PROCESSES, Plan, field, weights
 from tests.promises.run import is_whole
 from tests.promises.site import Site
 from tests.promises.soak import FAULT_S
 from tests.system import PATIENCE_S, eventually
 
 MACHINES = ["a", "b", "b", "c"]
-SPLITS = [(2, 1), (1, 3), (2, 2), (7, 1), (3, 3), (4, 2)]
+SPLITS = [(2, 1), (1, 3), (2, 2), (7, 1), (3, 3), (4, 2), (5, 4)]
+FALSE_START = 127
+"""The number from which false starts draw their values."""
 KINDS = [kind for kind in FAULTS if not kind.startswith("executors-")]
+NOTEWORTHY_S = 8
 OFFSET_S = (-1.0, 2.5)
 """From a run's end to the fault, which may thus strike while the next run resumes."""
+
+
+def timed(what: str, call, *arguments):
+    began = time.monotonic()
+    outcome = call(*arguments)
+    if (took_s := time.monotonic() - began) > NOTEWORTHY_S:
+        print(f"{time.time():.3f} {what} took {took_s:.1f} s")
+    return outcome
 
 
 class Campaign(ExitStack):
@@ -56,25 +67,33 @@ class Campaign(ExitStack):
         resume = {"resume": self.saved} if self.legs else {}
         self.job = self.client.submit(chain.make_recipe(), name="chain", **resume)
 
-    def start_run(self) -> None:
-        first_step = self.chance.choice(self.legs[-1].restarts()) if self.legs else 0
-        plan = Plan(len(self.legs), first_step, self.chance.choice(SPLITS), self.chance.random() < 0.4)
-        self.legs.append(leg := Leg(plan, self.directory / f"run{plan.number}"))
+    def launch(self, number: int, first_step: int, name: str) -> Leg:
+        plan = Plan(number, first_step, self.chance.choice(SPLITS), self.chance.random() < 0.4)
+        leg = Leg(plan, self.directory / name)
         leg.directory.mkdir()
-        print(f"{time.time():.3f} {plan}")
-        start = ("-m", "tests.promises.restarting", self.site.address)
+        print(f"{time.time():.3f} {name}: {plan}")
+        start, packed = ("-m", "tests.promises.restarting", self.site.address), json.encode(plan).decode()
         self.simulation = [
             self.enter_context(
-                Python(
-                    *start,
-                    leg.directory / f"ranks-{n}",
-                    json.encode(plan).decode(),
-                    n,
-                    prefix=self.site.on("ranks"),
-                )
+                Python(*start, leg.directory / f"ranks-{n}", packed, n, prefix=self.site.on("ranks"))
             )
             for n in range(PROCESSES)
         ]
+        return leg
+
+    def false_start(self, first_step: int) -> None:
+        """A run that dies before its first checkpoint, or that has forgotten its `first_step`."""
+        first_step, most_steps = self.chance.choice([(first_step, 5), (0, 3 * CHECKPOINT_EVERY)])
+        leg = self.launch(FALSE_START, first_step, f"false{len(self.legs)}")
+        stop = first_step + self.chance.randrange(1, most_steps)
+        eventually(lambda: max(leg.positions()) >= stop, "the false start's steps")
+        self.end_run(is_killed=True)
+
+    def start_run(self) -> None:
+        first_step = self.chance.choice(self.legs[-1].restarts()) if self.legs else 0
+        if self.legs and self.chance.random() < 0.4:
+            self.false_start(first_step)
+        self.legs.append(self.launch(len(self.legs), first_step, f"run{len(self.legs)}"))
 
     def repaired(self) -> None:
         """Waits for a whole cluster, and for results of steps that this run has yet to put."""
@@ -97,12 +116,11 @@ class Campaign(ExitStack):
         """Saves and peeks, again and again."""
         phi = self.client.array("phi")
         while not until.done():
-            self.job.save(self.saved)
-            mean = self.client.peek(tailrace.time_average(phi), PATIENCE_S)
-            self.peeks.append((leg, self.client.peek(phi, PATIENCE_S), mean))
+            timed("a save", self.job.save, self.saved)
+            mean = timed("a peek at the mean", self.client.peek, tailrace.time_average(phi), PATIENCE_S)
+            self.peeks.append((leg, timed("a peek", self.client.peek, phi, PATIENCE_S), mean))
 
-    def end_run(self) -> None:
-        is_killed = self.chance.random() < 0.7
+    def end_run(self, is_killed: bool) -> None:
         print(f"{time.time():.3f} the run is {'killed' if is_killed else 'closed'}")
         send(signal.SIGKILL if is_killed else signal.SIGTERM, [each.process.pid for each in self.simulation])
         codes = [process.wait() for process in self.simulation]
@@ -161,7 +179,7 @@ class Campaign(ExitStack):
                 offset_s = self.chance.uniform(*OFFSET_S)
                 striking = pool.submit(self.fault, max(0, offset_s))
                 time.sleep(max(0, -offset_s))
-                self.end_run()
+                self.end_run(is_killed=self.chance.random() < 0.7)
                 if not is_last:
                     self.start_run()
                 striking.result()

@@ -105,7 +105,7 @@ def mean_of(steps: list[tuple[int, int]]) -> np.ndarray:
     return np.tensordot(mixed, patterns(), 1)
 
 
-def _is_right(analysis: str, value, steps: list[tuple[int, int]]) -> bool:
+def is_right(analysis: str, value, steps: list[tuple[int, int]]) -> bool:
     samples, thinned = np.array([weights(*each) for each in steps]), patterns()[:, ::THIN, ::THIN]
     match analysis:
         case "sum":
@@ -182,7 +182,7 @@ def violations(legs: list[Leg]) -> Iterator[str]:
     for analysis, results in leg.results.items():
         for result in results:
             steps = history(legs, analysis, result.step)
-            if result.status == "ok" and not _is_right(analysis, result.value, steps):
+            if result.status == "ok" and not is_right(analysis, result.value, steps):
                 shown = getattr(result.value, "n_samples", None) or str(result.value)[:60]
                 yield f"{analysis} at step {result.step} ({shown}) is not that of its {len(steps)} steps"
                 break

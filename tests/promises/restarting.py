@@ -64,6 +64,7 @@ def patterns() -> np.ndarray:
     return drawn
 
 
+@cache
 def weights(number: int, step: int) -> np.ndarray:
     """The first tells the run and step apart from all others, and the second is negative in a burst."""
     drawn = np.random.default_rng([number, step]).integers(1, 4000, PATTERNS).astype(float)

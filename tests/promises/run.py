@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tests.checker import logs, report
 from tests.checker.field import Field
-from tests.checker.judge import judge
+from tests.checker.judge import USED, judge
 from tests.checker.models import models_of
 from tests.checker.records import Excuses, Got, Reading, Record
 from tests.promises.processes import Python, send
@@ -20,7 +20,7 @@ from tests.system import eventually
 
 FIELD = Field(size=12, chunk_bytes=32 << 10)
 PERIOD_S = 0.05
-STATEFUL = ("total", "carried", "modes")
+STATEFUL = ("total", "carried", "modes", "pod", "slow")
 TOLERANT = Excuses(lateness_s=0.25)
 """A test shares its two cores with a whole cluster. A put that waits for a fault to pass takes far longer."""
 
@@ -46,7 +46,8 @@ def _with_missed_as_lost(reading: Reading, record: Record) -> Reading:
     results.sort(key=lambda got: got.step)
     statuses = [got.status for got in results if got.step not in skipped]
     if reading.analysis in STATEFUL:
-        assert ("missed", "ok") not in pairwise(statuses), f"{reading.analysis} started again unannounced"
+        following = {after for before, after in pairwise(statuses) if before == "missed"}
+        assert following.isdisjoint(USED), f"{reading.analysis} started again unannounced"
     for got in results:
         if got.status == "missed":
             got.status = "skipped" if got.step in skipped else "lost"

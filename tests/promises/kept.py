@@ -1,0 +1,100 @@
+"""A chain of batch jobs under `tailrace submit --keep`: python -m tests.promises.kept DIRECTORY.
+
+Each has a new cluster, one fault, and another decomposition, and is killed whole at a random moment.
+The recording must have a row for every step, and its states must count each step once.
+"""
+
+import argparse
+import random
+import signal
+import time
+from pathlib import Path
+
+import numpy as np
+from msgspec import json
+
+import tailrace
+from tests.promises.campaign import SPLITS
+from tests.promises.chain import Leg
+from tests.promises.faults import FAULTS
+from tests.promises.processes import Python, send
+from tests.promises.restarting import CHECKPOINT_EVERY, PROCESSES, Plan, weights
+from tests.promises.site import Site
+from tests.system import BIN, eventually
+
+RECIPE = """
+from tests.promises.chain import make_recipe
+
+def analyses(arrays):
+    return make_recipe()(arrays)
+"""
+KINDS = ["kill", "pause", "scheduler-restarted", "recorder-killed"]
+FAULT_S = 2
+
+
+def batch_job(leg: Leg, kind: str, chance: random.Random) -> None:
+    top = leg.directory.parent
+    with Site(leg.directory, "abcd"[: chance.choice([3, 4])]) as site:
+
+        def start(*arguments) -> Python:
+            return site.enter_context(Python(*arguments))
+
+        def pass_steps(count: int) -> None:
+            stop = max(leg.positions()) + count
+            eventually(lambda: min(leg.positions()) >= stop, f"step {stop}")
+
+        submit = (BIN / "tailrace", "submit", site.address, top / "edge.py", "--keep", top / "kept")
+        recorder, plan = start(*submit), json.encode(leg.plan).decode()
+        simulation = [
+            start("-m", "tests.promises.restarting", site.address, leg.directory / f"ranks-{n}", plan, n)
+            for n in range(PROCESSES)
+        ]
+        pass_steps(CHECKPOINT_EVERY)
+        if kind == "recorder-killed":
+            recorder.kill()
+            recorder = start(*submit)
+        else:
+            with FAULTS[kind](site, chance.randrange(len(site.workers))):
+                time.sleep(FAULT_S)
+        pass_steps(4 * CHECKPOINT_EVERY + chance.randrange(CHECKPOINT_EVERY))
+        assert recorder.pids, "the recorder has ended"
+        everybody = (*simulation, recorder, site.scheduler, *site.workers)
+        send(signal.SIGKILL, [pid for process in everybody for pid in process.pids])
+
+
+def check(kept: Path, legs: list[Leg]) -> str:
+    """A step that the recorder missed may be in the state. A step that it recorded is there exactly once."""
+    rows = tailrace.open_results(kept)["slow"].load()
+    assert list(rows.step.values) == list(range(rows.sizes["step"])), f"rows are missing: {rows.step.values}"
+    totals = {0.0}
+    for step, status, value in zip(
+        rows.step.values.tolist(), rows.status.values, rows.value.values, strict=True
+    ):
+        number = max(leg.plan.number for leg in legs if leg.plan.first_step <= step)
+        with_it = {total + weights(number, step)[0] for total in totals}
+        assert status in ("skipped", "missed") or value in with_it, f"step {step} is {status}, with {value}"
+        totals = {"ok": {value}, "missed": totals | with_it, "skipped": totals}[status]
+    return str(
+        dict(zip(*(each.tolist() for each in np.unique(rows.status, return_counts=True)), strict=True))
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="a new one, for the records")
+    parser.add_argument("--runs", type=int, default=8)
+    parser.add_argument("--seed", type=int, default=0)
+    options = parser.parse_args()
+    top, chance, legs = options.directory.absolute(), random.Random(options.seed), []
+    top.mkdir(parents=True)
+    (top / "edge.py").write_text(RECIPE)
+    for number in range(options.runs):
+        plan = Plan(number, legs[-1].restarts()[0] if legs else 0, chance.choice(SPLITS))
+        legs.append(leg := Leg(plan, top / f"run{number}"))
+        leg.directory.mkdir()
+        batch_job(leg, kind := chance.choice(KINDS), chance)
+        print(f"{plan}, {kind}: {check(top / 'kept', legs)}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
