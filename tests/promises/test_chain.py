@@ -21,5 +21,5 @@ def results():
 def test_a_state_fits_its_own_history_alone(results, analysis):
     value = results[analysis][-1].value
     assert chain.is_right(analysis, value, STEPS)
-    for wrong in ([*STEPS[:2], *STEPS[3:]], [*STEPS[:4], *STEPS[2:]], [*STEPS[:2], (1, 2), *STEPS[3:]]):
-        assert not chain.is_right(analysis, value, wrong)
+    for in_place_of_step_2 in ([], [(1, 2), (0, 2)], [(1, 2)]):
+        assert not chain.is_right(analysis, value, [*STEPS[:2], *in_place_of_step_2, *STEPS[3:]])
