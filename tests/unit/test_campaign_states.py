@@ -10,10 +10,11 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.campaign import files, parcels
+from tailrace.campaign import files
 from tailrace.campaign.errand import Errand
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.campaign.recipes import compile_recipe
+from tailrace.executor import parcels
 from tailrace.protocol import documents, errands, snapshots
 from tailrace.protocol.arrays import assemble
 from tailrace.protocol.documents import Run
@@ -174,7 +175,7 @@ def test_the_sample_of_format_1_resumes():
     ((fetch, _),) = errand.receive(errands.Resume(7, 7, homes, origin), b"")
     *seeds, (done, _) = errand.receive(fetch, documents.pack(job))
     assert done == errands.Done()
-    slots = {number: value for _, state in seeds for number, value in parcels.slots_of(state, []).items()}
+    slots = {number: value for _, state in seeds for number, value in parcels.unpack(state).items()}
     mean = np.vstack([slots[slot.number] for slot in states.slots if slot.array == "0.1"])
     np.testing.assert_allclose(mean, 2 + np.arange(24).reshape(6, 4))
 

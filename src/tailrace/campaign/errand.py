@@ -5,10 +5,10 @@ from collections.abc import Generator
 from pathlib import Path
 from typing import Any, TypeAlias
 
-from tailrace.campaign import files, parcels
+from tailrace.campaign import files
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.campaign.recipes import compile_recipe
-from tailrace.executor import failures
+from tailrace.executor import failures, parcels
 from tailrace.protocol import documents, fragments
 from tailrace.protocol import errands as e
 from tailrace.protocol.documents import Run
@@ -93,7 +93,7 @@ def _resume(order: e.Resume) -> _Work:
             raise LookupError("no copy is left")
     while rechunk.states:
         home, state = rechunk.states.popitem()
-        yield e.Seed(home), parcels.pack(state)
+        yield e.Seed(home), parcels.pack(state, "the state of a scan")
     yield e.Done(), b""
 
 
@@ -118,4 +118,5 @@ def _borrow(snapshot: Snapshot, home: int) -> Generator[Output, Payload, dict[in
         parts.append((yield e.AskState(snapshot.lane, snapshot.base, home, part=len(parts)), b""))
         if not len(parts[-1]):
             return None
-    return parcels.slots_of(parts[0], parts[1:])
+    slots: dict[int, Any] = parcels.unpack(parts[0], parts[1:])
+    return slots

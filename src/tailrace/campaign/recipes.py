@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tailrace.campaign.definitions import Digests
 from tailrace.executor import nested
-from tailrace.graph import Analysis, VirtualArray, compile_job, scans, source
+from tailrace.graph import Analysis, VirtualArray, compile_job, scans, source, twins
 from tailrace.graph.expressions import Expression
 from tailrace.graph.fields import Source
 from tailrace.protocol.arrays import Layout, check_name
@@ -62,7 +62,7 @@ def _as_on_one_rank(recipe: Recipe, run: Run) -> Mapping[str, Analysis]:
 def _signature(written: Analysis, analysis: AnalysisSpec, digests: Digests) -> Signature:
     array = written if isinstance(written, VirtualArray) else written.array
     found = scans.scans_behind(nested.split(array.step, Expression)[1])
-    fields = scans.fields_behind([x for scan in found for x in scan.arguments])
+    fields = twins.fields_behind([x for scan in found for x in scan.arguments])
     layouts = sorted((each.layout for each in fields if isinstance(each, Source)), key=lambda each: each.name)
     steps, states = (analysis.steps.start, analysis.steps.stride), analysis.states
     return Signature(

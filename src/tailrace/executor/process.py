@@ -39,10 +39,7 @@ JOIN_BYTES = 64 << 10
 
 
 def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int) -> None:
-    _die_with_store()
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    os.nice(NICENESS)
-    np.random.seed()  # Forked from one process, all executors would draw the same numbers.
+    set_up_after_fork()
     arena = memoryview(mmap.mmap(arena_fd, 0, prot=mmap.PROT_READ))
     allowed = psutil.Process().memory_info().data + limit_bytes + UNTOUCHED_BYTES
     if (site_limit := resource.getrlimit(resource.RLIMIT_DATA)[0]) != resource.RLIM_INFINITY:
@@ -54,6 +51,14 @@ def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int
     while True:
         with ThreadPoolExecutor(1, "tailrace-tasks") as thread:
             thread.submit(_run_tasks, store, inbox, runner, progress).result()
+
+
+def set_up_after_fork() -> None:
+    """Prepares a process that a store has started, which is an executor or an errand."""
+    _die_with_store()
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    os.nice(NICENESS)
+    np.random.seed()  # Forked from one process, all executors would draw the same numbers.
 
 
 def _run_tasks(store: socket.socket, inbox: "_Inbox", runner: Runner, progress: Progress) -> None:

@@ -12,11 +12,11 @@ from dask.delayed import Delayed, delayed
 from tailrace.executor import nested
 from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula
 from tailrace.graph.chunks import map_chunks
-from tailrace.graph.expressions import Expression, Field, Region, cells
-from tailrace.graph.fields import Derived
+from tailrace.graph.expressions import Expression, Region, cells
 from tailrace.graph.history import Ticks, earlier_output, gates
 from tailrace.graph.tasks import Graph, Task
 from tailrace.graph.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
+from tailrace.graph.twins import fields_behind
 from tailrace.graph.warmup import Gate, Warmup
 from tailrace.protocol.jobs import StateMap, StateSlot
 
@@ -124,16 +124,6 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     numbers = range(len(updates), len(trace.collections))
     scan = Scan(definition, arguments, states)
     return nested.fill(skeleton, *(Scanned(scan, ticks, trace, number).view() for number in numbers))
-
-
-def fields_behind(expressions: Sequence[Expression]) -> set[Field]:
-    found: set[Field] = set()
-    stack = list(expressions)
-    while stack:
-        fresh = {view.field for view in stack.pop().views} - found
-        found |= fresh
-        stack += [x for each in fresh if isinstance(each, Derived) for x in each.arguments]
-    return found
 
 
 def scans_behind(expressions: Sequence[Expression]) -> list[Scan]:

@@ -22,6 +22,9 @@ from tailrace.scheduler import lineages
 if TYPE_CHECKING:
     from tailrace.scheduler.catalogue import Catalogue
 
+NUMBER_TAKEN = "its number is taken. Submit it again."
+NAME_TAKEN = "a job of that name is running. Cancel it, choose another name, or pass replace=True."
+"""The refusals that recipes and plain jobs have in common."""
 RETAINED_CAMPAIGNS = 32
 RETAINED_ATTEMPTS = 32
 PATIENCE_TICKS = TIMEOUTS.abandon
@@ -60,9 +63,9 @@ class Campaigns:
         """Takes a recipe on, or returns why not."""
         catalogue, old = self._catalogue, self.standing(request.name)
         if str(request.campaign) in catalogue.documents:
-            return "its number is taken. Submit it again."
+            return NUMBER_TAKEN
         if (old or self._running(request.name)) and not request.replace:
-            return "a job of that name is running. Cancel it, choose another name, or pass replace=True."
+            return NAME_TAKEN
         new = Campaign(request.campaign, request.name, request.priority, request.deadline_s, request.resume)
         if catalogue.run and catalogue.admission.ledger.notice.reached > catalogue.run.first_step:
             new = replace(new, joined=catalogue.run.id)

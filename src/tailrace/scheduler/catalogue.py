@@ -17,7 +17,7 @@ from tailrace.protocol.messages import Report, Submit
 from tailrace.protocol.placement import PEEK_PRIORITY, Head, JobEntry, Lane, Member, Placement
 from tailrace.scheduler import budget, leftovers, placing, quotas, recovery, vetting
 from tailrace.scheduler.admission import Admission
-from tailrace.scheduler.campaigns import Campaigns
+from tailrace.scheduler.campaigns import NAME_TAKEN, NUMBER_TAKEN, Campaigns
 from tailrace.scheduler.demand import Bytes, Claim
 
 RETAINED_JOBS = 32
@@ -104,10 +104,10 @@ class Catalogue:
         if str(request.job) in self.documents or any(
             lane.id in ids for j in self.jobs.values() for lane in j.lanes
         ):
-            return "its number is taken. Submit it again."
+            return NUMBER_TAKEN
         namesake = [job for job in self._own() if job.state == "running" and job.name == spec.name][-1:]
         if (namesake or self.campaigns.standing(spec.name)) and not request.replace:
-            return "a job of that name is running. Cancel it, choose another name, or pass replace=True."
+            return NAME_TAKEN
         if refusal := self.why_not_steer([each.steers for each in spec.analyses]):
             return refusal
         claims = [Claim(lane, request.priority, each) for lane, each in zip(ids, spec.analyses, strict=True)]

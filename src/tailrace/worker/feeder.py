@@ -51,7 +51,8 @@ class Feeder:
     """By step: the states that it starts from. The executor reads their blobs in this process' memory."""
 
     def __init__(self, around: Surroundings, view: View, analysis: Analysis) -> None:
-        self._machine, self._replicas, self._ranks, self._programs, self._errands = around[:5]
+        self._machine, self._replicas, self._ranks = around.machine, around.replicas, around.ranks
+        self._programs, self._errands = around.programs, around.errands
         self._all_stamps, self._tell = around.stamps, around.tell
         self.link: Link = self._machine.dial(EXECUTOR)
         self.loaded = False
