@@ -89,10 +89,14 @@ class Copy(Message):
 
 
 class Have(Message):
+    """The sender holds these items. The receiver answers with `Want` or `Got`."""
+
     keys: list[Key]
 
 
 class Want(Message):
+    """Asks for a `Copy` of each of these items."""
+
     keys: list[Key]
 
 
@@ -109,6 +113,8 @@ class Got(Message):
 
 
 class Beat(Message):
+    """A heartbeat."""
+
     adrift: bool = False
     """From a worker that may have been replaced without knowing it."""
     intake_s: float = 0.0
@@ -134,6 +140,8 @@ class Join(Message):
 
 
 class Directions(Message):
+    """Answers `Join`: the rank's run, and the workers that it should connect to."""
+
     run: str
     epoch: int
     holders: list[str]
@@ -141,6 +149,8 @@ class Directions(Message):
 
 
 class Wait(Message):
+    """From the scheduler: why a rank or a worker cannot be taken on yet."""
+
     reason: str
     fatal: bool = False
     """Whether the cause is a mistake, such as clashing declarations, so that waiting will not help."""
@@ -155,6 +165,8 @@ class Wait(Message):
 
 
 class Attach(Message):
+    """A rank's first message on a lifeline or a bulk link."""
+
     run: str
     epoch: int
     rank: RankNumber
@@ -244,6 +256,8 @@ class Secured(Message):
 
 
 class Hello(Message):
+    """A worker's first message on a link to another worker."""
+
     epoch: int
     worker: int
     bulk: bool
@@ -306,12 +320,16 @@ class Turn(Message):
 
 
 class Enlist(Message):
+    """A worker introduces itself to the scheduler, or says that it wants to leave."""
+
     member: Member
     epoch: int
     leaving: bool
 
 
 class Seal(Message):
+    """Has a worker stop work under its placement and send a `Report`, to prepare for this epoch."""
+
     epoch: int
 
 
@@ -329,6 +347,8 @@ class Report(Message):
 
 
 class Install(Message):
+    """Starts a new epoch on a worker."""
+
     placement: Placement
     ledger: Ledger
 
@@ -343,6 +363,8 @@ class Amend(Message):
 
 
 class Accuse(Message):
+    """The sender has lost touch with these workers."""
+
     epoch: int
     suspects: list[str]
 
@@ -369,6 +391,8 @@ class Drained(Message):
 
 
 class Fetch(Message):
+    """Asks for a document by its name."""
+
     name: str
 
 
@@ -382,6 +406,8 @@ class Fetched(Message):
 
 
 class Describe(Message):
+    """Asks the scheduler for an `Overview`."""
+
     version: tuple[int, int] | None = None
     """The version of the placement that the asker already has."""
 
@@ -399,7 +425,7 @@ class Overview(Message):
 
 
 class Count(Message):
-    pass
+    """Asks for the scheduler's statistics. The answer is `Counted`."""
 
 
 class Counted(Message):
@@ -440,6 +466,8 @@ class GiveUp(Message):
 
 
 class Answer(Message):
+    """The scheduler's answer to a request. An empty `refusal` means that it was granted."""
+
     refusal: str = ""
     last_step: int | None = None
     """For `Cancel`: the last step that may include the job."""
@@ -513,7 +541,7 @@ class Slice(Message):
 
 
 class Probe(Message):
-    pass
+    """Asks a worker for its `Vitals`. Any answer also shows that the worker can be reached."""
 
 
 class Vitals(Message):

@@ -16,6 +16,8 @@ ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_
 
 
 class Member(Struct, frozen=True):
+    """One worker, as the scheduler and the other workers know it."""
+
     id: str
     """Names one process: a worker that restarts at the same address is another member."""
     address: str
@@ -106,6 +108,8 @@ class Lane(Struct, frozen=True):
 
 
 class JobEntry(Struct, frozen=True):
+    """A job as the placement lists it. Its programs and reads are in its document, a `JobSpec`."""
+
     id: int
     name: str
     run: str

@@ -98,11 +98,13 @@ class Admission:
         )
 
     def amend(self, placement: Placement, budget: Budget) -> None:
+        """Adopts a placement's jobs and budget, without changing the epoch."""
         cut = [step for step in self.ledger.notice.leased if step < self.ledger.notice.reached]
         self._budgets = {step: self._budgets.get(step, self.budget) for step in cut if self._running}
         self._jobs, self._running, self.budget = placement.jobs, placement.fed(), budget
 
     def install(self, placement: Placement, budget: Budget) -> Ledger:
+        """Starts a new epoch, and returns its first ledger."""
         self.amend(placement, budget)
         before, running = self.ledger, {lane.id for job in placement.running() for lane in job.lanes}
         self._sent = self.ledger = replace(
@@ -216,6 +218,7 @@ class Admission:
         return ledger.tracks.keys(), ledger.notice.steering, heads
 
     def _offer(self, now: float) -> None:
+        """Offers as many of the coming steps as the credit windows have room for."""
         notice, tally, running = self.ledger.notice, self.tally, self._running
         started = any(job.lanes[0].id in self.ledger.tracks for job in running)
         if tally is None or tally.ranks.left or notice.aborted or not started or self.paused:

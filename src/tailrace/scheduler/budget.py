@@ -110,6 +110,10 @@ def steps_at_once(placement: Placement, demand: Demand) -> dict[int, int]:
 
 
 def plan(placement: Placement, demand: Demand) -> Budget:
+    """Works out how many steps fit in the workers' memory and the ranks' buffers.
+
+    If the analyses do not fit at all, the budget's `shortfall` says why.
+    """
     loads, run, specs = _Loads(placement, demand), demand.run, [claim.spec for claim in demand.claims]
     step, lagged = loads.of_ranks(demand.whole, copies=2), loads.of_ranks(demand.lagged(), copies=2)
     state, tasks, scratch = (np.zeros_like(step) for _ in range(3))

@@ -81,6 +81,10 @@ class Catalogue:
         )
 
     def open(self, run: Run) -> None:
+        """Starts a new run.
+
+        Unfinished jobs of the old run become leftovers, or end if they are peeks or cancelled.
+        """
         ledger = self.admission.ledger
         tracks = {lane: track for lane, track in ledger.tracks.items() if track.is_leftover}
         for job in self._own():

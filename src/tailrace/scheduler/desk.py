@@ -62,6 +62,7 @@ class Desk:
         self._refusals = dict([*self._refusals.items(), (job.id, reason)][-REMEMBERED_REFUSALS:])
 
     def serve(self, placement: Placement) -> None:
+        """Acts on each open request, and answers those that have taken effect."""
         self._peeks.sweep()
         for link, (request, packed) in list(self._requests.items()):
             answer: m.Answer | Pinned | None

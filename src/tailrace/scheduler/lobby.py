@@ -52,6 +52,7 @@ class Lobby:
 
 
 def _judge(run_id: str, joins: list[Join]) -> Run | Wait:
+    """Returns the run that these ranks form, or why they form none yet."""
     by_rank: dict[int, Join] = {}
     for join in joins:
         if by_rank.setdefault(join.rank, join).instance != join.instance:

@@ -258,6 +258,7 @@ class Scheduler(Machine):
         self.send(link, m.Directions(run.id, placement.epoch, holders))
 
     def _watch_root(self, phase: Running, heard: Set[Link]) -> None:
+        """Accuses the root of the relay tree and seals, if it is silent or does not hear the scheduler."""
         admission = self.catalogue.admission
         phase.silent_ticks = 0 if phase.root in heard else phase.silent_ticks + 1
         if admission.tally is None or admission.tally.serial == admission.serial:
@@ -271,6 +272,7 @@ class Scheduler(Machine):
             self.seal()
 
     def _should_regroup(self, phase: Running) -> bool:
+        """Whether to start a new epoch now. A planned change normally waits for a border between steps."""
         is_sealed = self.phase is not phase  # The root's silence may just have caused that.
         if is_sealed or self._detours.have_begun(self.ticks):
             return True
@@ -285,6 +287,7 @@ class Scheduler(Machine):
         return planned and (at_border or bool(self._awaited()) or (moving and self._balance.is_behind))
 
     def _run(self, phase: Running, now: float) -> None:
+        """Applies the root's tallies and the analysts' requests, and sends the next ledger if it is due."""
         catalogue, admission = self.catalogue, self.catalogue.admission
         tracks, awaited = admission.ledger.tracks, self._awaited()
         admission.awaited = name_workers(awaited) if awaited else ""
@@ -354,6 +357,7 @@ class Scheduler(Machine):
         return [member for member in self.custody.absent if member.id in missing]
 
     def _install(self, reports: dict[str, m.Report]) -> None:
+        """Ends a seal: chooses the workers that serve, places the ranks and lanes, and tells every worker."""
         before, catalogue = self._balance.apply(self.placement, self.ticks), self.catalogue
         self._takeover.conclude(before, reports.keys())
         self.custody.regroup(before, reports.keys())

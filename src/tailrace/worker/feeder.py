@@ -100,6 +100,7 @@ class Feeder:
         self.analysis, self._lane = analysis, analysis.lane
 
     def follow_ledger(self) -> None:
+        """Tells the executor which steps it may drop, and begins those that the ledger has admitted."""
         ledger, lane = self._ledger, self._lane
         if self.fetching or (track := ledger.tracks.get(lane.id)) is None:
             return
@@ -261,6 +262,7 @@ class Feeder:
                 yield m.Key(m.Kind.PIECE, self.analysis.static_step, rank)
 
     def _load(self) -> None:
+        """Sends the program to the executor, and then everything that it needs for the steps in progress."""
         view, analysis = self._view, self.analysis
         self._first, self._windows = None, {}
         self._retained = tasks.Retain(0, [])
@@ -281,6 +283,7 @@ class Feeder:
         self.follow_ledger()
 
     def _break(self, error: str) -> None:
+        """Stops the executor for good after an error in loading, and fails the steps that have begun."""
         if error and not self.error:
             self.error = error
             self._machine.hangup(self.link)
@@ -309,6 +312,7 @@ class Feeder:
         )
 
     def _carry(self) -> None:
+        """Gives the executor the state that the next step starts from, once all of it is here."""
         step = self._due() if self._state_homes else None
         if step is None or step == self._carried or step in self._finished:
             return

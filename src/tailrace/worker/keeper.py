@@ -59,6 +59,7 @@ class Keeper:
         return self._lane.id not in self._view.analyses and is_committed
 
     def advance(self) -> None:
+        """Writes the records that can now be written, and moves `committed` past those on two workers."""
         track = self._view.ledger.tracks.get(self._lane.id)
         if track is None:
             return
@@ -82,6 +83,7 @@ class Keeper:
         return self._view.ledger.seen_by(self._lane)
 
     def _write_next(self, track: Track) -> bool:
+        """Writes the next record if its outcome is known, and returns whether it did."""
         ledger, head = self._ledger, self._written
         notice, end = ledger.notice, ledger.end_of(self._lane)
         if head.step >= end:
@@ -103,6 +105,7 @@ class Keeper:
         return True
 
     def _settle(self, step: int) -> bool:
+        """Writes an admitted step's record if it has failed, is lost or is secure. Returns whether it did."""
         base, time = self._written.base, self._stamps[step].time if step in self._stamps else None
         ended, payload = self._outcomes.get(step, (None, b""))
         unsure = False

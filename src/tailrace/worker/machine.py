@@ -288,6 +288,7 @@ class Store(Machine):
         )
 
     def _tell(self, worker: int, message: Message, payload: Payload) -> None:
+        """Sends a message to a worker, or handles it at once if that worker is this one."""
         if worker != self.view.me:
             self.send(self._peers.link(worker, payload), message, payload)
             return
@@ -378,6 +379,7 @@ class Store(Machine):
         self._executors = {feeder.link: feeder for feeder in self.feeders.values()}
 
     def _follow(self, ledger: Ledger) -> None:
+        """Adopts a new ledger, passes it on to workers and ranks, and drops what it has made obsolete."""
         assert self._relay
         if ledger.notice.epoch != self.view.epoch:
             return

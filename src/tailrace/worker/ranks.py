@@ -195,6 +195,10 @@ class Ranks:
         self._heard.clear()
 
     def _is_dead(self, rank: int, seat: Seat) -> bool:
+        """Whether the rank should be declared dead.
+
+        It also counts `seat.dead_ticks`, so call it once a tick.
+        """
         view = self._view
         standby = view.placement.standbys[view.me]
         reported = standby == view.me or standby in self._sightings
