@@ -39,7 +39,7 @@ class _Line:
 
 
 class Caller:
-    """Lives on one event loop."""
+    """Sends questions to the scheduler and the workers. It must be used from one event loop."""
 
     def __init__(self, scheduler: str) -> None:
         self._locator = Locator(scheduler, longest_pause_s=0)  # Clients are few, and a user is waiting.

@@ -48,7 +48,7 @@ class Traffic:
 
 
 class Connection(asyncio.BufferedProtocol):
-    """Lives on one event loop, and writes through that loop's transport."""
+    """A link to one peer. It belongs to one event loop, and writes through that loop's transport."""
 
     def __init__(
         self,
@@ -60,7 +60,7 @@ class Connection(asyncio.BufferedProtocol):
         allocate: frames.Allocate = frames.allocate,
     ) -> None:
         self.token = token
-        """It may be changed until `open`. It is None only on a socket pair with a child process."""
+        """The cluster's token, which may be changed until `open`. None only on a socket pair with a child."""
         self.heard = False
         """Set by every byte from a proven peer, for the owner to clear."""
         self.proven = False
@@ -82,7 +82,7 @@ class Connection(asyncio.BufferedProtocol):
         self._timer: asyncio.TimerHandle | None = None
 
     async def open(self, address: str) -> None:
-        """A failure goes to the listener, like any later one."""
+        """Dials the address. A failure is not raised, but reported to the listener like any later one."""
         connecting = asyncio.create_task(self._connect(address))
         try:
             for _ in range(round(CONNECT_TIMEOUT_S / LOOK_S)):
@@ -133,7 +133,7 @@ class Connection(asyncio.BufferedProtocol):
                 transport.writelines(batch)
 
     def make_lifeline(self) -> None:
-        """For the accepting side, once it knows what the link is for."""
+        """Gives the socket a lifeline's options. The accepting side calls it once it knows the link's use."""
         sockets.make_lifeline(self._socket)
 
     def hold(self, held: bool) -> None:
@@ -361,7 +361,10 @@ class BulkConnection(Connection):
         self.drain()
 
     def _end(self, ending: Ending) -> None:
-        """The kernel reports an error once. If the sender got it, the loop saw only the end of the stream."""
+        """Ends the link, with the native sender's error if it has one.
+
+        The kernel reports an error only once, so the event loop may have seen just the end of the stream.
+        """
         error = _sender.error(self._native)
         super()._end(sockets.ending_of_error(error) if error else ending)
 

@@ -69,7 +69,7 @@ def read(address: Address) -> Contact:
 
 
 def write(path: Path, contact: Contact) -> None:
-    """Only its owner can read the file, and nobody sees it half-written."""
+    """Writes the contact file, so that only its owner can read it and nobody sees it half-written."""
     try:
         with tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False) as draft:
             draft.write(msgspec.json.encode(contact))

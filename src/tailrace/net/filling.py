@@ -16,7 +16,7 @@ WAKE_BYTES = 1 << 20
 PATIENCE_MS = 10
 """A thread gives the socket back to the event loop if `WAKE_BYTES` take longer than this to come."""
 TURN_S = 0.05
-"""It does so after this long in any case, so that the loop sees on each tick that the peer is sending."""
+"""The longest that a thread keeps a socket, so that the loop sees on each tick that the peer is sending."""
 
 
 class Filled(NamedTuple):

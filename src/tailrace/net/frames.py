@@ -16,7 +16,7 @@ PREFIX = struct.Struct("<IQq")
 INLINE = -1
 """In place of an offset: the payload follows the message."""
 BORROWED = -2
-"""The same, and the sender leaves the payload's memory alone until the receiver answers with `RETURN`."""
+"""Like INLINE, but the sender leaves the payload's memory alone until the receiver answers with `RETURN`."""
 RETURN = PREFIX.pack(0, 0, BORROWED)
 MAX_MESSAGE_BYTES = 256 << 20
 MAX_PAYLOAD_BYTES = 16 << 30

@@ -11,7 +11,7 @@ SPAN_FACTOR = 4
 """The arena's address space, as a multiple of the memory that the worker may use. The rest allows for gaps
 between buffers of different sizes."""
 ADDRESS_SHARE = 0.4
-"""Of `ulimit -v`, for the arena. The libraries and an executor's own arrays need the rest."""
+"""The arena's fraction of `ulimit -v`. The libraries and an executor's own arrays need the rest."""
 
 
 def ulimit(which: int) -> int | None:

@@ -49,7 +49,7 @@ class Locator:
         raise ClusterError(self._unreadable or f"the file system has not answered for {self._address}")
 
     def reached(self) -> None:
-        """The contact is good."""
+        """Notes that the scheduler was reached, so that the next failure leads to a read at once."""
         self._pause_s, self._next_read = FIRST_PAUSE_S, 0.0
 
     def failed(self) -> None:

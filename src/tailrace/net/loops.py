@@ -40,7 +40,10 @@ def call(work: Coroutine[Any, Any, T]) -> T:
 
 @cache
 def _start(pid: int) -> asyncio.AbstractEventLoop:
-    """Cached by process, because a forked child has the loop but not its thread."""
+    """Starts the background loop.
+
+    It is cached by process, as a forked child has the loop but not its thread.
+    """
     loop = uvloop.new_event_loop()
 
     def run() -> None:
@@ -77,7 +80,7 @@ def serve(main: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
 
 
 def ignore_warnings() -> None:
-    """The processes that this one starts inherit that."""
+    """Ignores the batch system's warning signals, in this process and in those that it starts."""
     for number in WARNING_SIGNALS:
         signal.signal(number, signal.SIG_IGN)
 

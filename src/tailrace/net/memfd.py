@@ -8,7 +8,7 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 
 def memfd(name: str) -> int:
-    """In place of the `os` module's, which conda's Pythons are built without."""
+    """Replaces `os.memfd_create`, which conda's Pythons are built without."""
     fd: int = _libc.memfd_create(name.encode(), _CLOSE_ON_EXEC)
     if fd < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))

@@ -37,7 +37,7 @@ def _scheduled_ns() -> int:
 
 class Progress:
     def __init__(self, fd: int | None = None) -> None:
-        """Without `fd`, makes the words."""
+        """Maps the shared words of `fd`. Without one, it creates them, as the store does."""
         self.fd = memfd("tailrace-progress") if fd is None else fd
         weakref.finalize(self, os.close, self.fd)
         os.ftruncate(self.fd, _SIZE_BYTES)
@@ -50,7 +50,7 @@ class Progress:
     # The executor's side.
 
     def mark(self, step: int) -> None:
-        """Call it before each batch of tasks, and before a load or a rest."""
+        """Notes the step whose tasks run next, or LOADING or IDLE. Call it before each batch of tasks."""
         self._words[_BATCHES] += 1
         if step != self._words[_STEP]:
             self._words[_STEP_CHANGES] += 1
@@ -87,7 +87,7 @@ class Progress:
         return self._words[_STEP_CHANGES], self._words[_STEP]
 
     def batches(self) -> int:
-        """It stands still for as long as a task runs."""
+        """How often `mark` has been called. The count stands still for as long as a task runs."""
         return self._words[_BATCHES]
 
     def cost_s(self) -> float:
@@ -105,7 +105,7 @@ class Progress:
         return self._words[_DEMOTION]
 
     def demote(self, demotion: int) -> None:
-        """A greater demotion holds at once, and a smaller one from the next batch of tasks."""
+        """Sets the demotion. A greater one holds at once, and a smaller one from the next batch of tasks."""
         before, self._words[_DEMOTION] = self._words[_DEMOTION], demotion
         if demotion < before:
             self._words[_PROMOTIONS] += 1

@@ -34,10 +34,10 @@ M = TypeVar("M", bound=Machine)
 
 
 class Shell(Generic[M]):
-    """Lives on one event loop. Other threads may touch the machine while they hold `lock`."""
+    """Drives a machine from one event loop. Other threads may touch the machine while they hold `lock`."""
 
     longest_pause_s = LONGEST_PAUSE_S
-    """Between two reads of the contact file, while the scheduler is away."""
+    """The longest time between two reads of the contact file, while the scheduler is away."""
 
     def __init__(
         self,
@@ -197,7 +197,7 @@ class Shell(Generic[M]):
             await made.open(found.address)
 
     def _reread_contact(self, link: Link) -> None:
-        """A dial that never reached the scheduler may mean that the scheduler has moved."""
+        """Rereads the contact file after a dial that never reached the scheduler, which may have moved."""
         if link in self._unproven:
             self._unproven.remove(link)
             self._locator.failed()

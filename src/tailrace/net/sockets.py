@@ -37,7 +37,10 @@ def tune(sock: socket.socket) -> None:
 
 
 def limit_retries(sock: socket.socket) -> None:
-    """Without this, the kernel would retry unanswered bytes for 15 minutes, up to two minutes apart."""
+    """Has the kernel give up on unanswered bytes after `DEAD_PEER_S`.
+
+    By default it would retry them for 15 minutes, up to two minutes apart.
+    """
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * DEAD_PEER_S)
 
 
@@ -66,7 +69,7 @@ def ending_of_stream(sock: socket.socket) -> Ending:
 
 
 def _disown() -> None:
-    """A forked child that kept the sockets open would hide its parent's death from the peers."""
+    """Closes the sockets in a forked child, which would otherwise hide its parent's death from the peers."""
     with open(os.devnull, "rb") as nothing:
         while owned:
             fd, is_closed = owned.popitem()

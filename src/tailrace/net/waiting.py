@@ -10,7 +10,10 @@ logger = logging.getLogger("tailrace")
 
 
 class Waiting:
-    """Warns, so that the line reaches standard error in a program that has not set up logging."""
+    """Logs the reason for a long wait.
+
+    It logs a warning, so that the line reaches standard error even in a program that has not set up logging.
+    """
 
     def __init__(self, who: str = "Tailrace") -> None:
         self._who = who

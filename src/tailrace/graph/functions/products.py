@@ -64,7 +64,7 @@ def _vecdot(function: Any, a: Any, b: Any, axis: Any = -1) -> Any:
 
 @implements(np.einsum, virtual=None)
 def _einsum(function: Any, subscripts: Any, *given: Any, order: Any = "K") -> Any:
-    """It costs as much as the product of all the axes' lengths."""
+    """Implements `np.einsum`, at a cost that grows with the product of all the axes' lengths."""
     if not isinstance(subscripts, str):
         raise TypeError("np.einsum on virtual arrays takes its subscripts as a string, such as 'trz,z->tr'")
     operands = [*map(_operand, given)]
