@@ -235,7 +235,7 @@ class DrivenScheduler(Driver):
     def start_job(self, number, name=None, **options):
         """Submits it, and has every worker and rank take it up."""
         self.submit(number, name, **options)
-        if self.machine.waiting_for == "the next placement":  # A first job may move the ranks.
+        if self.machine.waiting_for == "the workers to take up their work":  # A job may move the ranks.
             self.report(*self.names)
         self.tally()
         self.tally(heads={number: Head()})

@@ -62,7 +62,7 @@ class RunStatus(Struct, frozen=True):
     ranks: int
     arrays: list[ArrayStatus]
     step: int
-    """How many steps the fastest rank has put."""
+    """The step that the fastest rank puts next."""
     accepted: int
     skipped: int
     stall_s: float

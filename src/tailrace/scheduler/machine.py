@@ -82,7 +82,7 @@ class Scheduler(Machine):
         if awaited := self._awaited():
             return f"{name_workers(awaited)}, which may hold the only copies of some data"
         if isinstance(self.phase, Sealing):
-            return "the next placement"
+            return "the workers to take up their work"
         if self.catalogue.run is None or self.catalogue.ended:
             return self._lobby.state.awaited
         return "" if self.placement.fed() else "a job"
