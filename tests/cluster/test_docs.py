@@ -2,6 +2,7 @@
 
 import itertools
 import re
+import shlex
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -68,9 +69,9 @@ def cluster():
 def test_the_tutorial(tmp_path):
     for code in blocks("docs/tutorial.md", "python"):
         (tmp_path / code.split()[1]).write_text(code)
-    start, look = (
-        [line.removesuffix("&").split()[1:] for line in block.splitlines()]
-        for block in blocks("docs/tutorial.md", "sh")[:2]
+    start, look, (submit, first_run, restart, cancel, _, show) = (
+        [shlex.split(line.removesuffix("&"), comments=True)[1:] for line in block.splitlines()]
+        for block in blocks("docs/tutorial.md", "sh")
     )
     with ExitStack() as stack:
         for words in start:
@@ -82,6 +83,18 @@ def test_the_tutorial(tmp_path):
         closed = ranks.communicate(timeout=PATIENCE_S)[0]
         watched, status = (commands.run(*words, cwd=tmp_path)[1] for words in look[:2])
         assert stack.enter_context(Command(*look[2], "--port", 0, cwd=tmp_path)).line("http://")
+
+        recorder = stack.enter_context(Command(*submit, cwd=tmp_path))
+        for words in (first_run, restart):
+            subprocess.run([sys.executable, *words], cwd=tmp_path, check=True, timeout=120)
+        with tailrace.Client(tmp_path / "run.json") as client:
+            list(client.job("average").runs()[-1].results("peak", timeout=PATIENCE_S))
+        state = commands.run(*look[1], cwd=tmp_path)[1]
+        assert (commands.run(*cancel, cwd=tmp_path)[0], recorder.wait()) == (0, 0)
+    assert "Length: 70" in subprocess.check_output([sys.executable, *show], cwd=tmp_path, text=True)
+    # The peak is nearly the time itself, whose average from 0 to 6.9 is 3.45.
+    assert tailrace.open_results(tmp_path / "results")["peak"].value[-1] == pytest.approx(3.45, rel=1e-3)
+    assert re.search(r"ended +2 +40 +40 +0 ", state), "the status counts the steps of the restarted run alone"
     assert closed.count("accepted=40, skipped=0, undelivered=[]") == 2
     assert re.findall(r"^step (\d+):", followed, re.MULTILINE) == [str(step) for step in range(31, 40)]
     assert "the largest growth rate was" in followed
