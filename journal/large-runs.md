@@ -47,7 +47,7 @@ So we made a small copy, which became `tests.promises.congested`: 12 ranks of 48
 | 150 Mbit/s | e99b9c6 | 28.6, 30.0 | 6 |
 
 Handing over the newest step first (f4e780b) helped, and was not the cure. A run's last steps are now spent as soon as they are [published](second-copy.md#leaving), and the last case
-[passes](../docs/guarantees.md#when-close-times-out). The quarter of Halden has not been run since.
+passes. The quarter of Halden has not been run since.
 
 ## 16 GB a second: overload slows a failover
 
