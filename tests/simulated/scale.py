@@ -1,4 +1,7 @@
-"""A large cluster that loses a worker: `python -m tests.simulated.scale 1024` has 16,384 ranks."""
+"""A large cluster that loses a worker: `python -m tests.simulated.scale 1024` has 16,384 ranks.
+
+With `--ten-jobs` after the number, it has ten jobs and no fault.
+"""
 
 import random
 import sys
@@ -38,5 +41,22 @@ def measure(workers):
     return load
 
 
+def measure_ten_jobs(workers):
+    """The scheduler's load with ten jobs on three levels, at a step every 5 s."""
+    size, world = RANKS_PER_WORKER * workers, World(random.Random(workers), delay_s=0.0005)
+    cluster, period_s, timed = Cluster(world, workers), 5.0, 3
+    simulation = users.Simulation(world, size, period_s, spread=0.02)
+    submitters = [cluster.submit(100 * (1 + n), size, ("total",), priority=n % 3) for n in range(10)]
+    assert world.run(30, lambda: all(s.done for s in submitters) and simulation.nodes[-1].machine.admitted)
+    simulation.start()
+    world.run(1.5 * period_s)
+    scheduler = cluster.scheduler
+    scheduler.messages = scheduler.bytes = 0
+    world.run(timed * period_s)
+    tracks = scheduler.machine.catalogue.admission.ledger.tracks
+    assert [track.head.step for track in tracks.values()] == [simulation.position] * 10
+    return Load(size, workers, scheduler.messages / timed, scheduler.bytes / timed)
+
+
 if __name__ == "__main__":
-    print(measure(int(sys.argv[1])))
+    print((measure_ten_jobs if "--ten-jobs" in sys.argv else measure)(int(sys.argv[1])))
