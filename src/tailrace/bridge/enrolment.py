@@ -8,8 +8,6 @@ from collections.abc import Collection
 from functools import partial
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from tailrace.bridge.buffers import Buffers, Promise
 from tailrace.bridge.links import Links
 from tailrace.bridge.outbox import Outbox, Parcel
@@ -51,7 +49,6 @@ class Enrolment:
         self._offered_on: tuple[int, Link | None] = (0, None)
         """The epoch and the bulk link for which the primary knows what the outbox holds."""
         self._told: m.Standing | None = None
-        self._told_at = 0
 
     @property
     def has_left(self) -> bool:
@@ -175,17 +172,9 @@ class Enrolment:
             now.failure,
             now.stall_s,
         )
-        if told and self._may_keep_quiet(told, now):
-            told = replace(told, position=standing.position, low=standing.low)
         if told is None or standing.is_news_after(told):
-            self._told, self._told_at = standing, self._machine.ticks
+            self._told = standing
             self.links.tell(standing)
-
-    def _may_keep_quiet(self, told: m.Standing, now: Situation) -> bool:
-        """Ranks but the first report skipped steps only once a tick, to spare a flooded worker."""
-        passed = range(told.position, now.position)
-        is_recent = self._rank > 0 and self._told_at == self._machine.ticks
-        return is_recent and bool(passed) and not any(step in passed for step in self._votes)
 
     def _add_static(self) -> bool:
         """Returns whether each job's static arrays have entered the outbox, as far as they can."""
