@@ -77,8 +77,8 @@ def main() -> None:
     add = parser.add_argument
     add("--ranks", type=int, nargs="+", default=SIZES, help="the sizes to run")
     add("--plot", action="store_true", help="run nothing, and redraw the image from the results file")
-    add("--results", type=Path, default=ROOT / "benchmarks/results/scale.json")
-    add("--image", type=Path, default=ROOT / "docs/images/scale.png")
+    add("--results", type=Path, default=ROOT / "build/scale.json")
+    add("--image", type=Path, default=ROOT / "build/scale.png")
     options, extra = parser.parse_known_args()
     if not options.plot:
         record(options.ranks, extra, options.results)

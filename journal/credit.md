@@ -43,7 +43,7 @@ wrote a story for each suspicion found them, and `tests/simulated/test_neighbour
 |---|---|---|
 | Two credits in reserve are enough, and a lone job needs none | A job that hung while alone left no room for a later one, even a higher one. A second hang took the reserve. | Each level leaves a quarter of what it could take, and at least a step. |
 | A backlog costs what a step costs today | 64 slivers were priced as a newcomer's whole pieces, and it never got a step. | A step is charged under the budget that it was cut for. |
-| Lags and buffers can come off everybody's room | A lower job's lag of 9 left the top job one credit of ten, and it skipped 26 steps of 203. | A job is refused if it would leave a higher one fewer than four. |
+| Lags and buffers can come off everybody's room | A lower job's lag of 9 left the top job one credit of ten, and it skipped 26 steps of 203. | If a job would leave a higher one fewer than four, the later of the two is refused. We first checked only a lower newcomer, and a later alert skipped 35 of 199. |
 | A new job can have every step on offer | Under overload it got steps that its equals had to skip. | It inherits their verdicts. |
 | A replaced job stops asking by itself | Its elements left the ranks for as long as it hung. | It is withheld from its end on. |
 | A worker that cannot load a job is unfit | One job whose module had been deleted benched healthy workers, one an epoch. | If two that were already serving fail, the job's steps fail instead. |

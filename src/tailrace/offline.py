@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from tailrace.client import Result
 from tailrace.client.captures import HeldPortions
-from tailrace.executor.parcels import State
+from tailrace.executor.parcels import PackedState
 from tailrace.executor.runner import Emitted, Runner
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
 from tailrace.protocol import blobs, tasks
@@ -145,12 +145,12 @@ def _times(given: Any, steps: int) -> NDArray[np.float64]:
     return times.astype(np.float64)
 
 
-def carry(step: int, home: int, state: State) -> list[tuple[tasks.Input, Payload]]:
+def carry(step: int, home: int, state: PackedState) -> list[tuple[tasks.Input, Payload]]:
     """The messages, in order, that give a runner the state that a home starts from."""
     return [*blobs.messages(state.blobs), (tasks.Carry(step, home, blobs=[*state.blobs]), state.parcel)]
 
 
-def saved_states(emitted: Emitted, before: dict[int, State]) -> dict[int, State]:
+def saved_states(emitted: Emitted, before: dict[int, PackedState]) -> dict[int, PackedState]:
     """By home: copies of the states in what a runner has emitted."""
     incoming, states = blobs.Incoming(), {}
     for message, payload in emitted:
@@ -159,7 +159,7 @@ def saved_states(emitted: Emitted, before: dict[int, State]) -> dict[int, State]
         elif isinstance(message, tasks.Carried):
             parts = incoming.claim(message.blobs, [before[message.home].blobs])
             assert parts is not None
-            states[message.home] = State(bytes(payload), parts)
+            states[message.home] = PackedState(bytes(payload), parts)
     return states
 
 
@@ -172,7 +172,7 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         raise ValueError(f"analysis {spec.name!r} cannot be loaded: {loaded.error}")
     for arrived, payload in recording.piece(spec, _STATIC_STEP):
         runner.receive(arrived, payload)
-    states = dict.fromkeys(spec.state_bytes, State(b"", {}))
+    states = dict.fromkeys(spec.state_bytes, PackedState(b"", {}))
     earlier: list[int] = []
     held = spec.portions and HeldPortions(spec.portions)
     for step in spec.steps.between(0, len(recording.times)):

@@ -115,9 +115,9 @@ def test_state_that_a_failed_step_overwrote_is_not_built_on(cluster, client):
 def test_no_two_executors_draw_the_same_numbers(cluster, client):
     with run(cluster, ones(4), {"x": (4,)}) as ranks:
         noise = client.array("x").map_blocks(lambda block: np.random.random(block.shape))
-        job = client.submit({"one": noise, "other": noise})
+        jobs = [client.submit({"noise": noise}) for _ in range(2)]  # Within a job it would be drawn once.
         ranks.put(3)
-    assert len(np.unique([values(results) for results in published(job).values()])) == 2 * 3 * 4
+    assert len(np.unique([values(published(job)["noise"]) for job in jobs])) == 2 * 3 * 4
 
 
 def test_only_a_job_with_bytecode_needs_the_workers_python(cluster, client, monkeypatch):

@@ -105,6 +105,14 @@ def test_a_lower_job_is_refused_if_it_would_leave_a_higher_one_too_few_buffers(b
     assert "buffer_bytes" in submitter.refusal
 
 
+@pytest.mark.parametrize("buffer_bytes", [80, 150])
+def test_a_higher_job_is_refused_if_an_earlier_one_would_leave_it_too_few_buffers(buffer_bytes):
+    story = Story(workers=3, buffer_bytes=buffer_bytes, holds_gil=True, period_s=1.0)
+    submitter = story.cluster.submit(200, SIZE, ("corner",), priority=1)
+    assert story.world.run(5, lambda: submitter.done)
+    assert "buffer_bytes" in submitter.refusal
+
+
 @pytest.mark.parametrize("hangs", [False, True])
 @pytest.mark.parametrize("buffer_bytes", [300, 400])
 def test_a_lower_job_leaves_a_higher_one_its_buffers(buffer_bytes, hangs):

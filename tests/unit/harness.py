@@ -15,7 +15,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from tailrace import offline
-from tailrace.executor.parcels import State
+from tailrace.executor.parcels import PackedState
 from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job, source
 from tailrace.protocol import boxes, tasks
@@ -144,7 +144,7 @@ class _Run:
         self.runners = {worker: Runner() for worker in sorted({primaries[home] for home in spec.homes})}
         self.queue, self.results, self.sent = [], [], []
         self.carried, self.outcomes = {}, {}
-        self.state = dict.fromkeys(spec.state_bytes, State(b"", {}))
+        self.state = dict.fromkeys(spec.state_bytes, PackedState(b"", {}))
         for worker, runner in self.runners.items():
             share = spec.program.share(home for home in spec.homes if primaries[home] == worker)
             runner.receive(tasks.Load(0, worker, primaries, STATIC_STEP), share.pack())

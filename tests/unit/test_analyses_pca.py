@@ -6,7 +6,7 @@ from sklearn.decomposition import PCA
 
 from tailrace import derivative, incremental_pca
 from tailrace.analyses import basis
-from tailrace.analyses.sketch import PROBES, TRIALS, Tally, advance
+from tailrace.analyses.sketch import PROBES, TRIALS, Bookkeeping, advance
 from tests.unit.harness import Simulation
 
 EXACT, TRUNCATED = (2,), None
@@ -254,7 +254,7 @@ def test_a_state_that_is_cut_into_other_chunks_goes_on_to_the_same_result():
     empty = basis.Stack(
         blank("i4", 3), blank("i2", 22), *map(blank, ["f4", "f8", "u1"]), (blank("f4", 1),) * 7
     )
-    stacks, tally = [empty, empty], Tally.empty(23, 1, 7, np.dtype("f8"))
+    stacks, tally = [empty, empty], Bookkeeping.empty(23, 1, 7, np.dtype("f8"))
     for step, samples in enumerate(phi):
         if step == 11:
             first, second = stacks

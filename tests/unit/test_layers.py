@@ -2,6 +2,7 @@
 
 import ast
 import re
+from collections import Counter
 from graphlib import TopologicalSorter
 
 import pytest
@@ -57,3 +58,9 @@ def test_only_the_adapter_uses_private_names_of_dask():
     assert [path.name for path in SOURCE.rglob("*.py") if private.search(path.read_text())] == [
         "dask_adapter.py"
     ]
+
+
+def test_no_two_public_classes_have_one_name():
+    trees = (ast.parse(path.read_text()) for path in SOURCE.rglob("*.py"))
+    names = Counter(node.name for tree in trees for node in tree.body if isinstance(node, ast.ClassDef))
+    assert [name for name, count in names.items() if count > 1 and not name.startswith("_")] == []

@@ -299,9 +299,11 @@ def test_a_large_state_that_stays_with_its_executor_is_updated_in_its_parcel():
 def test_a_read_only_array_keeps_its_blob_wherever_it_moves_in_the_state():
     first, second, changing = np.random.default_rng(0).random((3, 10_000))
     first.flags.writeable = second.flags.writeable = False
-    packed = parcels.pack_state([first, changing, first[:]], parcels.State(b"", {}), step=3)
+    packed = parcels.pack_state([first, changing, first[:]], parcels.PackedState(b"", {}), step=3)
     assert list(packed.blobs) == [(3, 0)] and len(packed.parcel) < 1.1 * changing.nbytes
-    stored = parcels.State(bytes(packed.parcel), {name: bytes(blob) for name, blob in packed.blobs.items()})
+    stored = parcels.PackedState(
+        bytes(packed.parcel), {name: bytes(blob) for name, blob in packed.blobs.items()}
+    )
     kept, own, _ = parcels.unpack(stored.parcel, stored.blobs.values())
     assert own.flags.writeable and not kept.flags.writeable
 

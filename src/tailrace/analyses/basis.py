@@ -16,7 +16,7 @@ from typing import Any, NamedTuple, SupportsIndex
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.analyses.sketch import Tally
+from tailrace.analyses.sketch import Bookkeeping
 from tailrace.simd import _native
 
 TILE_FEATURES = 4096
@@ -62,7 +62,7 @@ class Stack(NamedTuple):
 
 
 def take_step(
-    stack: Stack, snapshot: NDArray[Any], weights: NDArray[Any] | None, tally: Tally, number: int
+    stack: Stack, snapshot: NDArray[Any], weights: NDArray[Any] | None, tally: Bookkeeping, number: int
 ) -> tuple[Stack, NDArray[Any]]:
     """The chunk's next state, and its term of the `overlaps` that `sketch.advance` takes.
 
@@ -85,7 +85,7 @@ def take_step(
     return Stack._make([*map(_read_only, stack[:4]), age, snapshots]), overlaps
 
 
-def present_rows(stack: Stack, tally: Tally, wanted: slice, points: NDArray[np.intp]) -> NDArray[Any]:
+def present_rows(stack: Stack, tally: Bookkeeping, wanted: slice, points: NDArray[np.intp]) -> NDArray[Any]:
     """Some rows of the present basis, or the mean, which follows them, at some of the features."""
     rows, flat_points = _Rows(stack, tally, wanted), points.ravel()
     values = np.empty((rows.recipes.shape[1], points.size), tally.gram.dtype)
@@ -97,7 +97,7 @@ def present_rows(stack: Stack, tally: Tally, wanted: slice, points: NDArray[np.i
 class _Rows:
     """Reads a chunk's state with its features flattened, for the `wanted` rows of the recipes."""
 
-    def __init__(self, stack: Stack, tally: Tally, wanted: slice = slice(None)) -> None:
+    def __init__(self, stack: Stack, tally: Bookkeeping, wanted: slice = slice(None)) -> None:
         self.features, self.height = stack.mean.size, len(tally.gram)
         leading, spare, (unit,), (mean,), (self._age,), *snapshots = (
             np.asarray(array).reshape(-1, self.features) for array in (*stack[:-1], *stack.snapshots)
@@ -183,7 +183,9 @@ def _real_rows(rows: NDArray[Any]) -> NDArray[Any]:
     )
 
 
-def _freeze(stack: Stack, rows: _Rows, tally: Tally, weights: NDArray[Any]) -> tuple[Stack, NDArray[Any]]:
+def _freeze(
+    stack: Stack, rows: _Rows, tally: Bookkeeping, weights: NDArray[Any]
+) -> tuple[Stack, NDArray[Any]]:
     """Stores the present basis and mean. Also returns what the rounding adds to the Gram matrix."""
     frozen = [np.empty(array.shape, array.dtype) for array in stack[:4]]
     leading, spare, (unit,), (mean,) = (array.reshape(-1, rows.features) for array in frozen)

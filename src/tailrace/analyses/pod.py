@@ -15,7 +15,7 @@ from tailrace.analyses import basis, sketch, weighting
 from tailrace.analyses.basis import Stack
 from tailrace.analyses.moments import precise
 from tailrace.analyses.request import Request
-from tailrace.analyses.sketch import Tally
+from tailrace.analyses.sketch import Bookkeeping
 from tailrace.analyses.spectrum import merge_pivots, orientation, pivots
 from tailrace.analyses.values import PCA
 from tailrace.graph import VirtualArray, map_chunks, reduce_chunks, with_turnover, without_copies
@@ -72,7 +72,7 @@ def _initial(request: Request, dtype: np.dtype[Any], directions: int, step: da.A
 
 
 def _empty_record(directions: int, samples: int, batch: int, dtype: np.dtype[Any]) -> NDArray[np.void]:
-    return Tally.empty(directions, samples, batch, dtype).to_record()
+    return Bookkeeping.empty(directions, samples, batch, dtype).to_record()
 
 
 def _advance(request: Request, state: State, step: da.Array, weights: Any) -> tuple[State, PCA]:
@@ -142,7 +142,7 @@ def _take_step(count: int, record: NDArray[np.void], snapshot: NDArray[Any], *ot
     """`others` are the `count` arrays of the state, the weights if there are any, and the chunk's number."""
     single = len(Stack._fields) - 1
     stack, weights = Stack._make([*others[:single], others[single:count]]), others[count:-1]
-    tally = Tally.from_record(record)
+    tally = Bookkeeping.from_record(record)
     return _Taken(*basis.take_step(stack, snapshot, weights[0] if weights else None, tally, others[-1]))
 
 
@@ -151,7 +151,7 @@ def _kept_snapshot(age: int, taken: _Taken) -> Any:
 
 
 def _next_record(forget: float, record: NDArray[np.void], overlaps: NDArray[Any]) -> NDArray[np.void]:
-    return sketch.advance(Tally.from_record(record), overlaps, forget).to_record()
+    return sketch.advance(Bookkeeping.from_record(record), overlaps, forget).to_record()
 
 
 def _result(request: Request, taken: da.Array, record: Delayed, chunks: Any, dtype: np.dtype[Any]) -> PCA:
@@ -201,23 +201,23 @@ def _whole(array: da.Array) -> Delayed:
 
 
 def _describe(request: Request, record: NDArray[np.void]) -> PCA:
-    return Tally.from_record(record).describe(request)
+    return Bookkeeping.from_record(record).describe(request)
 
 
 def _components(
     count: int, dtype: np.dtype[Any], taken: _Taken, record: NDArray[np.void], place: _Place
 ) -> NDArray[Any]:
     """The leading rows at unit length, which are not oriented yet."""
-    tally = Tally.from_record(record)
+    tally = Bookkeeping.from_record(record)
     rows, scatters = _at(place, taken.stack, tally, slice(count)), tally.kept[:count]
     return np.asarray(rows.T / np.sqrt(np.where(scatters, scatters, 1)), dtype).T
 
 
 def _mean(taken: _Taken, record: NDArray[np.void], place: _Place) -> NDArray[Any]:
-    return _at(place, taken.stack, Tally.from_record(record), slice(-1, None))
+    return _at(place, taken.stack, Bookkeeping.from_record(record), slice(-1, None))
 
 
-def _at(place: _Place, stack: Stack, tally: Tally, wanted: slice) -> NDArray[Any]:
+def _at(place: _Place, stack: Stack, tally: Bookkeeping, wanted: slice) -> NDArray[Any]:
     shape, points = place
     return basis.present_rows(stack, tally, wanted, np.asarray(np.ravel_multi_index(np.ix_(*points), shape)))
 

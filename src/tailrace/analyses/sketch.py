@@ -28,7 +28,7 @@ WEAR = 0.2
 """On each step a trial loses this share of the largest scatter that the step drops."""
 
 
-class Tally(NamedTuple):
+class Bookkeeping(NamedTuple):
     """All of the state that is not chunked."""
 
     counts: NDArray[np.float64]
@@ -52,7 +52,7 @@ class Tally(NamedTuple):
     """The latest step's coefficient on each direction."""
 
     @classmethod
-    def empty(cls, directions: int, samples_a_step: int, batch: int, dtype: np.dtype[Any]) -> "Tally":
+    def empty(cls, directions: int, samples_a_step: int, batch: int, dtype: np.dtype[Any]) -> "Bookkeeping":
         rows, zeros = directions + PROBES, np.zeros(directions)
         recipes = np.zeros((1 + batch, rows + 1, rows + 1 + batch * samples_a_step), dtype)
         recipes[:, rows, rows] = 1
@@ -60,7 +60,7 @@ class Tally(NamedTuple):
         return cls(np.array(Counts(), float), 0, gram, recipes, zeros, 0.0, zeros, zeros.astype(dtype))
 
     @classmethod
-    def from_record(cls, record: NDArray[np.void]) -> "Tally":
+    def from_record(cls, record: NDArray[np.void]) -> "Bookkeeping":
         return cls(*record[0])
 
     def to_record(self) -> NDArray[np.void]:
@@ -79,7 +79,7 @@ def add_overlaps(first: NDArray[Any], *others: NDArray[Any]) -> NDArray[Any]:
     return sum(others, first)
 
 
-def advance(tally: Tally, overlaps: NDArray[Any], forget: float) -> Tally:
+def advance(tally: Bookkeeping, overlaps: NDArray[Any], forget: float) -> Bookkeeping:
     """Takes in a step.
 
     A step's rows of the stack are offsets: the first sample less the mean, and the other samples less the
@@ -111,7 +111,7 @@ def advance(tally: Tally, overlaps: NDArray[Any], forget: float) -> Tally:
     shift = np.concatenate([np.zeros(height), [1], np.full(new - 1, 1 / new)])
     mix = np.vstack([basis, probes])
     next_gram = mix @ gram @ mix.conj().T
-    return Tally(
+    return Bookkeeping(
         counts=np.array(counts),
         steps=tally.steps + 1,
         gram=next_gram,
@@ -123,7 +123,7 @@ def advance(tally: Tally, overlaps: NDArray[Any], forget: float) -> Tally:
     )
 
 
-def _left_out(tally: Tally, gram: NDArray[Any], new: int) -> Tally:
+def _left_out(tally: Bookkeeping, gram: NDArray[Any], new: int) -> Bookkeeping:
     """No recipe uses the step's samples, so their NaN is never read again."""
     height = len(gram)
     return tally._replace(

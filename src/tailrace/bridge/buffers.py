@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
-from tailrace.bridge.cutting import Contract, Cut
+from tailrace.bridge.cutting import Cut, RankContract
 from tailrace.bridge.outbox import Parcel
 from tailrace.bridge.receipt import Receipt
 from tailrace.net import pages
@@ -49,7 +49,7 @@ class Buffers:
     def __init__(self, blocks: Mapping[str, Block], budget_bytes: int | None) -> None:
         self.terms: list[Term] = []
         """The latest terms that the rank has received. A chore then works `contract` out from them."""
-        self.contract = Contract(self.terms, blocks)
+        self.contract = RankContract(self.terms, blocks)
         self.pool = Pool(0, touched)
         self.reserved: dict[int, Reservation] = {}
         """The reservation of each future step that the rank has voted for."""
@@ -125,7 +125,7 @@ class Buffers:
             self.pool.grow()
 
     def _work_out(self) -> None:
-        self.contract = Contract(self.terms, self._blocks)
+        self.contract = RankContract(self.terms, self._blocks)
         self._outdated = list(self.reserved)
         needed_bytes = self.contract.largest.size_bytes
         slack = SLACK_SHARE if self._budget_bytes is None else 0

@@ -120,7 +120,7 @@ class Cut:
         return moves
 
 
-class Contract:
+class RankContract:
     """One rank's share of all the running jobs."""
 
     def __init__(self, terms: list[Term], blocks: Mapping[str, Block]) -> None:

@@ -18,7 +18,7 @@ import numpy as np
 from dask.delayed import Delayed
 
 from tailrace.graph import VirtualArray
-from tailrace.graph.expressions import Elementwise, Field, View
+from tailrace.graph.expressions import Elementwise, Field, Selection
 from tailrace.graph.fields import Source
 
 _INSTALLED = tuple(sysconfig.get_path(name) for name in ("stdlib", "purelib", "platlib"))
@@ -54,7 +54,7 @@ def _parts(value: Any) -> Iterable[Any]:
                 if name.startswith("_") and not isinstance(getattr(kind, name, None), cached_property)
             }
             return kind.__name__, value.dtype, getattr(value, "arguments", ()), *sorted(own.items())
-        case View():
+        case Selection():
             return "view", value.field, value.ranges, value.axes, value.lag
         case Elementwise():
             return "elementwise", value.function, value.operands, value.dtype

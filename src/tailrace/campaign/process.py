@@ -4,7 +4,7 @@ import socket
 import sys
 
 from tailrace.campaign.errand import Errand
-from tailrace.executor.process import _Inbox, _send, set_up_after_fork
+from tailrace.executor.process import Inbox, send_frame, set_up_after_fork
 
 RECURSION_LIMIT = 50_000
 """Digests recurse from an analysis' result back to the simulation's arrays, which can go this deep."""
@@ -13,8 +13,8 @@ RECURSION_LIMIT = 50_000
 def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int) -> None:
     set_up_after_fork()
     sys.setrecursionlimit(RECURSION_LIMIT)
-    inbox, errand = _Inbox(store, memoryview(b"")), Errand()
+    inbox, errand = Inbox(store, memoryview(b"")), Errand()
     while True:
         for message, payload in inbox.take(wait=True):
             for output in errand.receive(message, payload):
-                _send(store, [output])
+                send_frame(store, [output])

@@ -22,7 +22,7 @@ ALIGNMENT = 64
 _NUMBER = struct.Struct("<q")
 
 
-class State(NamedTuple):
+class PackedState(NamedTuple):
     """One home's state, packed."""
 
     parcel: Payload
@@ -45,7 +45,7 @@ def pack(value: Any, what: str, old: Payload = b"") -> Payload:
     return _pack(value, what, old, lambda array: None)
 
 
-def pack_state(value: Any, old: State, step: int) -> State:
+def pack_state(value: Any, old: PackedState, step: int) -> PackedState:
     """Packs a home's state.
 
     An array that is still one of the old state's blobs keeps its id, and so is not sent again.
@@ -60,7 +60,7 @@ def pack_state(value: Any, old: State, step: int) -> State:
         blobs[name] = array
         return list(blobs).index(name)
 
-    return State(_pack(value, "the state of a scan", old.parcel, make_blob), blobs)
+    return PackedState(_pack(value, "the state of a scan", old.parcel, make_blob), blobs)
 
 
 def unpack(payload: Payload, blobs: Iterable[Payload] = ()) -> Any:

@@ -46,7 +46,7 @@ def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int
         allowed = min(allowed, site_limit)
     resource.setrlimit(resource.RLIMIT_DATA, (allowed, allowed))
     progress, runner = Progress(progress_fd), Runner()
-    inbox = _Inbox(store, arena)
+    inbox = Inbox(store, arena)
     gc.freeze()  # A full collection would walk all of Dask, and copy the pages that it shares.
     while True:
         with ThreadPoolExecutor(1, "tailrace-tasks") as thread:
@@ -61,7 +61,7 @@ def set_up_after_fork() -> None:
     np.random.seed()  # Forked from one process, all executors would draw the same numbers.
 
 
-def _run_tasks(store: socket.socket, inbox: "_Inbox", runner: Runner, progress: Progress) -> None:
+def _run_tasks(store: socket.socket, inbox: "Inbox", runner: Runner, progress: Progress) -> None:
     """Returns when the executor is promoted, because only a new thread can be less nice than this one."""
     progress.take_over()
     cpu_ns = time.process_time_ns()
@@ -73,11 +73,11 @@ def _run_tasks(store: socket.socket, inbox: "_Inbox", runner: Runner, progress: 
                 progress.mark(LOADING)
             runner.receive(message, payload)
         if outputs := runner.take():
-            _send(store, outputs)
+            send_frame(store, outputs)
         if (step := runner.next_step()) is not None and not progress.is_promoted():
             progress.mark(step)
             if outputs := runner.work(_timer(BATCH_S)):
-                _send(store, outputs)
+                send_frame(store, outputs)
                 if type(outputs[-1][0]) is tasks.Finished:
                     before, cpu_ns = cpu_ns, time.process_time_ns()
                     progress.charge(cpu_ns - before)
@@ -90,7 +90,7 @@ def _timer(seconds: float) -> Callable[[], bool]:
     return lambda: time.monotonic() > deadline
 
 
-class _Inbox:
+class Inbox:
     def __init__(self, store: socket.socket, arena: memoryview) -> None:
         self._store = store
         self._poll = select.poll()
@@ -111,7 +111,7 @@ class _Inbox:
         return cast(list[tuple[tasks.Input, Payload]], taken)
 
 
-def _send(store: socket.socket, outputs: Iterable[tuple[Message, Payload]]) -> None:
+def send_frame(store: socket.socket, outputs: Iterable[tuple[Message, Payload]]) -> None:
     parts = (part for each, load in outputs for part in (frames.head(each, len(load)), load))
     for large, run in groupby(parts, key=lambda part: len(part) > JOIN_BYTES):
         for data in run if large else [b"".join(run)]:

@@ -83,7 +83,7 @@ class _Step:
     received: set[int] = field(default_factory=set)
     outbox: dict[int, dict[int, Any]] = field(default_factory=dict)
     states: dict[int, dict[int, Any]] = field(default_factory=dict)
-    opened: dict[int, parcels.State] = field(default_factory=dict)
+    opened: dict[int, parcels.PackedState] = field(default_factory=dict)
     """By home: the packed state that it started from, until the new state is packed."""
 
 
@@ -105,7 +105,7 @@ class Runner:
                 _, emitted = self._last_state.pop(home, (None, None))
                 parcel, given = emitted if again else payload, self._incoming.claim(names)
                 assert parcel is not None and given is not None
-                self._arrive((RECALL, step, home), parcels.State(parcel, given))
+                self._arrive((RECALL, step, home), parcels.PackedState(parcel, given))
             case Value(epoch, step):
                 if epoch == self._load.epoch and (running := self._step(step)):
                     running.inbox.append(payload)

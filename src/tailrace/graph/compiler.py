@@ -13,7 +13,7 @@ from tailrace.executor import kernels, nested, outcomes, program
 from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS, Record
 from tailrace.graph import foreign, history, scans, sharing, turnover
 from tailrace.graph.array import VirtualArray
-from tailrace.graph.expressions import Expression, View
+from tailrace.graph.expressions import Expression, Selection
 from tailrace.graph.fields import JOIN_BYTES, MOST_STAGES
 from tailrace.graph.lowering import gather
 from tailrace.graph.portioning import Portioning
@@ -153,7 +153,7 @@ def _published(x: Expression) -> Expression:
 
     A lagged view keeps its field, because other expressions may share that field's carried values.
     """
-    if isinstance(x, View) and x.plain and not x.lag:
+    if isinstance(x, Selection) and x.plain and not x.lag:
         return replace(x, field=x.field.published())
     return x
 

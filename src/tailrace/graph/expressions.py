@@ -180,9 +180,9 @@ class Field(ABC):
         """The same field, for chunks that go to the analyst as they are."""
         return self
 
-    def view(self) -> "View":
+    def view(self) -> "Selection":
         ranges = tuple(range(edges[-1]) for edges in self.edges)
-        return View(self, ranges, tuple(range(len(ranges))), 0)
+        return Selection(self, ranges, tuple(range(len(ranges))), 0)
 
 
 class Expression(Leaf, ABC):
@@ -190,7 +190,7 @@ class Expression(Leaf, ABC):
     dtype: np.dtype[Any]
     edges: Edges
     weak: bool
-    views: tuple["View", ...]
+    views: tuple["Selection", ...]
     height = 0
 
     @property
@@ -245,11 +245,13 @@ class Expression(Leaf, ABC):
             for n, length in enumerate(self.shape)
         )
 
-    def _by_precedence(self) -> list["View"]:
+    def _by_precedence(self) -> list["Selection"]:
         return sorted(self.views, key=lambda view: (view.field.static, view.field.stage > 0))
 
     @abstractmethod
-    def rewrite(self, change: Callable[["View"], "View"], done: dict[int, "Expression"]) -> "Expression": ...
+    def rewrite(
+        self, change: Callable[["Selection"], "Selection"], done: dict[int, "Expression"]
+    ) -> "Expression": ...
 
     def select(self, region: Region) -> "Expression":
         return self.rewrite(lambda view: replace(view, ranges=view.ranges_of(region)), {})
@@ -265,7 +267,7 @@ class Expression(Leaf, ABC):
 
 
 @dataclass(unsafe_hash=True)
-class View(Expression):
+class Selection(Expression):
     field: Field
     ranges: Region
     """The indices taken, on each of the field's axes."""
@@ -284,7 +286,9 @@ class View(Expression):
             (n, axis) for n, axis in enumerate(self.axes) if axis is not None and self.shape[n] > 1
         ]
 
-    def rewrite(self, change: Callable[["View"], "View"], done: dict[int, Expression]) -> Expression:
+    def rewrite(
+        self, change: Callable[["Selection"], "Selection"], done: dict[int, Expression]
+    ) -> Expression:
         return change(self)
 
     def place(self, n: int) -> range | None:
@@ -373,7 +377,7 @@ class Elementwise(Expression):
             for n, length in enumerate(self.shape)
         )
 
-    def rewrite(self, change: Callable[[View], View], done: dict[int, Expression]) -> Expression:
+    def rewrite(self, change: Callable[[Selection], Selection], done: dict[int, Expression]) -> Expression:
         if id(self) not in done:
             operands = [x.rewrite(change, done) if isinstance(x, Expression) else x for x in self.operands]
             done[id(self)] = Elementwise(self.function, operands, self.dtype, self.weak)

@@ -20,7 +20,7 @@ from tailrace.graph.expressions import (
     Field,
     Places,
     Region,
-    View,
+    Selection,
     as_slice,
     cells,
     count,
@@ -198,7 +198,7 @@ class Reduction(Derived):
         wide = widen_products(argument) if self._widens else None
         return Reduction(argument, self._reducer, self.dtype, wide)
 
-    def view(self) -> View:
+    def view(self) -> Selection:
         """A lag of the whole argument moves to the result, which is the smaller one to keep."""
         return replace(super().view(), lag=self._lag)
 

@@ -10,7 +10,7 @@ import numpy as np
 from tailrace.executor import chains
 from tailrace.executor.chains import Chain
 from tailrace.executor.kernels import Arrangement, Kernel, Operation
-from tailrace.graph.expressions import Elementwise, Expression, View, in_order
+from tailrace.graph.expressions import Elementwise, Expression, Selection, in_order
 
 
 def kernel(root: Expression) -> Kernel:
@@ -39,7 +39,7 @@ def kernel(root: Expression) -> Kernel:
     return Kernel(arrangements, tuple(registers), tuple(once), tuple(tiled), numbers[output], root.dtype)
 
 
-def _arrangement(view: View) -> Arrangement:
+def _arrangement(view: Selection) -> Arrangement:
     key = [
         slice(None, None, 1 if indices.step > 0 else -1) if axis in view.axes else 0
         for axis, indices in enumerate(view.ranges)
@@ -84,7 +84,7 @@ def _fused(root: Expression) -> Expression:
             continue
         function, operands = x.function, x.operands
         # A single ufunc gains from a chain only if it is all that stands before a `min` or `max`.
-        alone = x is root and all(isinstance(each, View) or _is_number(each) for each in x.operands)
+        alone = x is root and all(isinstance(each, Selection) or _is_number(each) for each in x.operands)
         if x in slots and (slots[x] > 1 + len(x.operands) or alone):
             function, operands = _chain(x, inner)
         operands = [done.get(each, each) if isinstance(each, Expression) else each for each in operands]

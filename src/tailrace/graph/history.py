@@ -13,7 +13,7 @@ import numpy as np
 
 from tailrace.executor import histories
 from tailrace.executor.program import ABSENT, CALL, LITERAL
-from tailrace.graph.expressions import Expression, Field, Region, View, count
+from tailrace.graph.expressions import Expression, Field, Region, Selection, count
 from tailrace.graph.fields import TIME, Derived, Source
 from tailrace.graph.lowering import compute
 from tailrace.graph.tasks import SMALL_BYTES, Graph, Task
@@ -113,7 +113,7 @@ class Window(Derived):
         """Whether its values are most of the pieces anyway, and too many bytes to copy on every step."""
         x = self._argument
         return (
-            isinstance(x, View)
+            isinstance(x, Selection)
             and isinstance(x.field, Source)
             and self._n + x.lag <= LONGEST_LEASED_WINDOW
             and self._n * x.nbytes > SMALL_BYTES

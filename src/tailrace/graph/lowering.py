@@ -8,7 +8,7 @@ from typing import Any
 from tailrace.executor import kernels
 from tailrace.executor.program import CALL
 from tailrace.executor.reducers import Reducer
-from tailrace.graph.expressions import Expression, Region, View, count, cut
+from tailrace.graph.expressions import Expression, Region, Selection, count, cut
 from tailrace.graph.fusing import kernel
 from tailrace.graph.patchwork import Patchwork
 from tailrace.graph.tasks import Graph, Task
@@ -18,7 +18,7 @@ class KernelCall:
     """Makes the tasks that run a kernel on regions of its views, for values or for a reducer's partials."""
 
     def __init__(
-        self, function: Callable[..., Any], views: Sequence[View], reducer: Reducer | None = None
+        self, function: Callable[..., Any], views: Sequence[Selection], reducer: Reducer | None = None
     ) -> None:
         self._views, self._details = views, (function,)
         axes = [{n: (axis, view.ranges[axis].step < 0) for n, axis in view.varying} for view in views]
@@ -39,7 +39,7 @@ class KernelCall:
 
 def compute(graph: Graph, x: Expression, region: Region, lag: int) -> Task:
     """Returns the task that computes an ascending region of an expression, within one of its cells."""
-    if isinstance(x, View) and x.plain:
+    if isinstance(x, Selection) and x.plain:
         return x.chunk(graph, x.ranges_of(region), lag)
     if (x, region, lag) not in graph.known:
         if x not in graph.calls:

@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import guards
-from tailrace.graph.expressions import Elementwise, Expression, Field, View, in_order
+from tailrace.graph.expressions import Elementwise, Expression, Field, Selection, in_order
 from tailrace.graph.fields import Derived
 
 COMPARED_BYTES = 16 << 20
@@ -59,7 +59,7 @@ class Twins:
         """Equal keys mean equal values. An object of an unknown type is equal to itself alone."""
         parts: Iterable[Any]
         match value:
-            case View():
+            case Selection():
                 return self.first.get(value.field, value.field), value.ranges, value.axes, value.lag
             case Elementwise():
                 return self.operation(value)

@@ -173,11 +173,11 @@ def plan(placement: Placement, demand: Demand) -> Budget:
     return Budget(credits, slots, ahead, room, costs, shortfall, max(1.0, sum(pieces)))
 
 
-def why_too_tight(plan: Budget, before: Budget) -> str:
-    """Why a job must not shrink the budget of jobs of a higher priority from `before` to `plan`."""
-    if plan.slots < min(LEAST_SLOTS, before.slots):
+def why_too_tight(plan: Budget, alone: Budget) -> str:
+    """Why `plan` is too little for the jobs of a higher priority, which by themselves would have `alone`."""
+    if plan.slots < min(LEAST_SLOTS, alone.slots):
         room, way_out = f"a rank's buffer_bytes would hold only {plan.slots}", "Raise that, or read less."
-    elif plan.credits < min(LEAST_SLOTS, before.credits):
+    elif plan.credits < min(LEAST_SLOTS, alone.credits):
         room, way_out = f"the workers would have room for only {plan.credits}", WAY_OUT
     else:
         return ""

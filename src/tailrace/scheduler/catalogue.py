@@ -118,9 +118,7 @@ class Catalogue:
         rooms, plan = self._make_room(claims, placement)
         if plan.shortfall:
             return ("together with the running jobs, " if self._specs else "") + plan.shortfall
-        if any(job.priority > request.priority for job in self._own()) and (
-            refusal := budget.why_too_tight(plan, self.admission.budget)
-        ):
+        if refusal := self._why_unfair(claims, plan, placement):
             return refusal
         first = self.admission.first_step_within(plan)
         past = [each.name for each in spec.analyses if not each.steps.between(first)]
@@ -333,6 +331,24 @@ class Catalogue:
                 self.jobs[job.id], self.revision = job, self.revision + 1
                 granted = grant(self.jobs.values())
         return granted
+
+    def _why_unfair(self, claims: Sequence[Claim], plan: budget.Budget, placement: Placement) -> str:
+        """Why some jobs would leave one of a higher priority too little room, whichever came first."""
+        assert self.run
+        if min(plan.slots, plan.credits) >= documents.LEAST_SLOTS:
+            return ""
+        demand = self._demand(claims)
+        levels = sorted({claim.priority for claim in demand.claims})
+        for level in (each for each in levels[1:] if each >= claims[0].priority):
+            higher = quotas.DemandWithCaptures(
+                self.run, [c for c in demand.claims if c.priority >= level], demand
+            )
+            higher.captured = demand.captured
+            arranged = placing.arrange(placement, placement.members, higher, self._barred)
+            if refusal := budget.why_too_tight(plan, budget.plan(arranged, higher)):
+                lower = ", ".join(repr(job.name) for job in self._own() if job.priority < level)
+                return f"{refusal} Or cancel {lower}." if lower else refusal
+        return ""
 
     def _demand(self, more: Sequence[Claim] = ()) -> quotas.DemandWithCaptures:
         """Returns the memory demand of the running lanes and of `more`.
