@@ -213,6 +213,13 @@ def test_a_restart_whose_first_results_were_missed_keeps_the_steps_in_order():
     assert room.states == ("running", "No alert is firing")
 
 
+def test_a_restarted_run_counts_its_own_steps():
+    room = Room()
+    room.run = replace(room.run, step=503, first_step=500, accepted=2, skipped=1)
+    room.wait(1)
+    assert room.snapshot.counts == (3, 2, 1)
+
+
 def test_a_late_start_claims_only_what_it_has_read():
     room = Room(published=400)
     room.panel.miss("run", range(387))

@@ -117,7 +117,7 @@ class Board:
             run=run,
             banner=conditions.banner(watches, [job.status for job in current.values()], cluster, put),
             status=status,
-            counts=StepCounts(put.step, put.accepted, put.skipped) if put else StepCounts(),
+            counts=StepCounts(put.steps_put, put.accepted, put.skipped) if put else StepCounts(),
             last_step_age_s=pace.age_s(now) if pace else None,
             departed=list(self._departed),
             verdicts=strip.verdicts,

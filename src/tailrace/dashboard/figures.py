@@ -35,9 +35,7 @@ def tables(status: Status) -> dict[str, list[Row]]:
             [
                 Figure("state", "state", "Running, ended or aborted.", run.state),
                 Figure("ranks", "ranks", "Ranks in the run.", run.ranks),
-                Figure(
-                    "steps_total", "steps", "Steps that the fastest rank has put.", run.step - run.first_step
-                ),
+                Figure("steps_total", "steps", "Steps that the fastest rank has put.", run.steps_put),
                 Figure("accepted_total", "accepted", "Accepted steps.", run.accepted),
                 Figure("skipped_total", "skipped", "Skipped steps.", run.skipped),
                 Figure("stall_seconds", "stall", "The slowest rank's time in its latest put.", run.stall_s),

@@ -73,6 +73,11 @@ class RunStatus(Struct, frozen=True):
     started: float = 0.0
     """In Unix time."""
 
+    @property
+    def steps_put(self) -> int:
+        """How many steps the fastest rank has put in this run."""
+        return self.step - self.first_step
+
 
 class Silence(Struct, frozen=True):
     """A worker or a rank that has not been heard lately. A rank may only be busy, with the GIL held."""
