@@ -12,6 +12,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [one-graph-for-all-steps.md](one-graph-for-all-steps.md) | How does one traced step serve a whole run? |
 | [numpy-calls.md](numpy-calls.md) | How does a NumPy call keep NumPy's meaning? |
 | [labels.md](labels.md) | Where do axis names and coordinates live, and how do they leave the ranks? |
+| [several-blocks.md](several-blocks.md) | Who has to know that a rank holds several blocks of one array? |
 | [lags-and-windows.md](lags-and-windows.md) | How are earlier steps kept for lags and windows? |
 | [dask-arrays.md](dask-arrays.md) | Which kind of Dask array does an analyst's function get? |
 | [admission.md](admission.md) | How do ranks agree on a skip without waiting for each other? |

@@ -26,7 +26,7 @@ def declare(blocks):
 def test_each_cell_of_the_grid_lies_in_its_owners_block(blocks):
     layout = assemble(declare(blocks))["phi"]
     assert layout.blocks == blocks
-    edges, owner = tiling("phi", SHAPE, blocks)
+    edges, owner = tiling("phi", SHAPE, list(blocks.items()))
     for position, rank in np.ndenumerate(owner):
         cell = tuple((axis[n], axis[n + 1], 1) for axis, n in zip(edges, position, strict=True))
         assert boxes.intersect(cell, blocks[rank]) == cell

@@ -6,7 +6,7 @@ import secrets
 import socket
 import sys
 import threading
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from math import isfinite, prod
 from operator import index
@@ -14,8 +14,9 @@ from time import perf_counter
 from typing import Any, Literal, Protocol, Self
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
+from tailrace.bridge.blocks import all_blocks, blocks_of, checked_declaration
 from tailrace.bridge.handover import Handover
 from tailrace.bridge.machine import Rank
 from tailrace.bridge.promptness import Promptness
@@ -23,7 +24,7 @@ from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.shell import RankShell
 from tailrace.bridge.steering import latest_values
 from tailrace.net import contact, loops
-from tailrace.protocol.arrays import Block, check_name
+from tailrace.protocol.arrays import Block
 from tailrace.protocol.documents import COPY_BYTES_PER_S
 from tailrace.protocol.messages import MAX_RANKS, MAX_STEP, Join
 from tailrace.protocol.steering import SteeringValue
@@ -80,7 +81,7 @@ class Bridge:
         self,
         address: contact.Address,
         *,
-        arrays: Mapping[str, Block],
+        arrays: Mapping[str, Block | Sequence[Block]],
         rank: int | None = None,
         size: int | None = None,
         comm: Communicator | None = None,
@@ -102,15 +103,10 @@ class Bridge:
             raise ValueError(f"buffer_bytes must be a number of bytes, not {buffer_bytes}")
         if not (isfinite(put_timeout) and put_timeout > 0):
             raise ValueError(f"put_timeout must be a positive number of seconds, not {put_timeout}")
-        if not isinstance(arrays, Mapping):
-            raise TypeError("`arrays` maps names to blocks, as in {'phi': tailrace.Block(...)}")
-        for name, block in arrays.items():
-            if not isinstance(name, str) or not isinstance(block, Block):
-                raise TypeError(f"`arrays` maps names to tailrace.Block, but it has {name!r}: {block!r}")
-            check_name(name)
+        blocks = checked_declaration(arrays)
         self.rank, self.size, self.put_timeout = index(rank), index(size), float(put_timeout)
-        blocks = {str(name): block for name, block in arrays.items()}
-        static_bytes = sum(prod(b.shape) * np.dtype(b.dtype).itemsize for b in blocks.values() if b.static)
+        statics = [block for block in all_blocks(blocks).values() if block.static]
+        static_bytes = sum(prod(b.shape) * np.dtype(b.dtype).itemsize for b in statics)
         if (needed_s := 2 * static_bytes / COPY_BYTES_PER_S) > put_timeout:
             raise ValueError(
                 f"copying {static_bytes:,} bytes of static arrays needs a put_timeout of {needed_s:.3g} s"
@@ -140,24 +136,26 @@ class Bridge:
         return machine.admitted
 
     def wants(self, name: str) -> bool:
-        """Whether the next step may read this rank's block. If not, `put` does not need it."""
+        """Whether the next step may read any of this rank's blocks of the array. If not, `put` needs none."""
         self._check_process()
         self._handover.require(name)
         with self._lock:
             return self._machine.wants(name)
 
-    def buffer(self, name: str, order: Literal["C", "F"] = "C") -> NDArray[Any]:
+    def buffer(self, name: str, order: Literal["C", "F"] = "C") -> Any:
         """An array to compute the next step's block into, so that `put` has nothing to copy.
 
         Its contents are undefined. `put` takes it back, so ask again for each step.
+        For a name that was declared with a list of blocks, this is a list with an array for each.
         """
         self._check_process()
-        self._handover.require(name)
+        held = self._handover.require(name)
         if order not in ("C", "F"):
             raise ValueError(f"order must be 'C' or 'F', not {order!r}")
         with self._lock:
-            room = self._machine.lend(name)
-        return self._handover.lend(name, order, room)
+            rooms = {key: self._machine.lend(key) for key in blocks_of({name: held}, name)}
+        lent = [self._handover.lend(key, order, room) for key, room in rooms.items()]
+        return lent if isinstance(held, list) else lent[0]
 
     def put(
         self,

@@ -4,7 +4,7 @@
 lock: working a contract out, and touching fresh pages, which has taken 0.5 s for 11 MB on a busy machine.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -14,7 +14,7 @@ from tailrace.bridge.outbox import Parcel
 from tailrace.bridge.receipt import Receipt
 from tailrace.net import pages
 from tailrace.net.pool import Buffer, Pool
-from tailrace.protocol.arrays import Block
+from tailrace.protocol.arrays import Declaration
 from tailrace.protocol.documents import LEAST_SLOTS, buffer_slots
 from tailrace.protocol.tiles import Term
 
@@ -46,7 +46,7 @@ class Promise:
 
 
 class Buffers:
-    def __init__(self, blocks: Mapping[str, Block], budget_bytes: int | None) -> None:
+    def __init__(self, blocks: Declaration, budget_bytes: int | None) -> None:
         self.terms: list[Term] = []
         """The latest terms that the rank has received. A chore then works `contract` out from them."""
         self.contract = RankContract(self.terms, blocks)

@@ -1,7 +1,8 @@
 """Cutting the contracted elements out of a rank's arrays, into one piece of one or more tiles."""
 
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from itertools import groupby
 from math import prod
 from operator import attrgetter
 from typing import Any, NamedTuple, TypeAlias
@@ -11,8 +12,9 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace.bridge import _copy
+from tailrace.bridge.blocks import BlockKey, all_blocks, array_name, blocks_of, first_blocks
 from tailrace.protocol import boxes, documents, tiles
-from tailrace.protocol.arrays import Block
+from tailrace.protocol.arrays import Block, Declaration
 from tailrace.protocol.jobs import Part, Read
 from tailrace.protocol.messages import Copy, Key, Kind
 from tailrace.protocol.tiles import Term, Tile
@@ -20,7 +22,7 @@ from tailrace.protocol.tiles import Term, Tile
 ALIGN_BYTES = 64
 """The alignment of each array's first part in a tile. Its other parts follow without a gap."""
 
-Arrays: TypeAlias = Mapping[str, NDArray[Any]]
+Arrays: TypeAlias = Mapping[BlockKey, NDArray[Any]]
 Orders: TypeAlias = dict[int, bool]
 """By a part's offset in the piece: whether it lies there in Fortran order."""
 
@@ -28,6 +30,7 @@ Orders: TypeAlias = dict[int, bool]
 class _Move(NamedTuple):
     """How one box gets from its block into the piece."""
 
+    block: BlockKey
     in_c: Part
     in_f: Part
     """The two ways to describe it, of which the array's own order in memory picks one."""
@@ -49,7 +52,8 @@ class _Extent(NamedTuple):
 class Cut:
     """Where each contracted box lies in its block, and where it goes in the piece."""
 
-    def __init__(self, divided: Sequence[Tile], blocks: Mapping[str, Block]) -> None:
+    def __init__(self, divided: Sequence[Tile], declared: Declaration) -> None:
+        blocks = first_blocks(declared)
         reads = [read for tile in divided for read in tile.reads]
         self.arrays = {read.array for read in reads}
         distinct = documents.union(reads) if len(divided) > 1 else reads
@@ -59,24 +63,23 @@ class Cut:
         """`nbytes` plus the separate copies that some lanes get."""
         self.size_bytes = 0
         """The room that the piece takes, with padding."""
-        self.wholes: dict[str, int] = {}
+        self.wholes: dict[BlockKey, int] = {}
         """For each block that lies in the piece as one part: its offset."""
         self.complete = {
-            name
-            for name in self.arrays
-            if sum(boxes.size(read.box) for read in distinct if read.array == name)
-            == prod(blocks[name].shape)
+            key
+            for key, block in all_blocks(declared).items()
+            if array_name(key) in self.arrays and _is_complete(block, array_name(key), distinct)
         }
         """The blocks of which every element is contracted, in one part or in several."""
         counts = Counter(lane for tile in divided for lane in tile.readers)
         self._extents: list[_Extent] = []
         for tile in divided:
             start = self.size_bytes = self.size_bytes + -self.size_bytes % ALIGN_BYTES
-            moves = self._lay_out(tile.reads, start, blocks)
+            moves = self._lay_out(tile.reads, start, declared)
             own_counts = [counts[lane] for lane in tile.readers]
             self._extents.append(_Extent(tile.readers, own_counts, start, self.size_bytes, moves))
         self._copies = [
-            (move.in_c.array, move.selection, move.gap, move.offset)
+            (move.block, move.selection, move.gap, move.offset)
             for extent in self._extents
             for move in extent.moves
         ]
@@ -90,9 +93,9 @@ class Cut:
     def fill(self, arrays: Arrays, piece: memoryview, hold_gil: bool) -> Orders:
         """Copies the parts of these arrays, but for one that was computed in its place."""
         orders = {}
-        for name, selection, gap, offset in self._copies:
-            if name in arrays:
-                source = arrays[name] if selection is None else arrays[name][selection]
+        for key, selection, gap, offset in self._copies:
+            if key in arrays:
+                source = arrays[key] if selection is None else arrays[key][selection]
                 orders[offset] = _copy.gather(source, piece, gap, offset, hold_gil)
         return orders
 
@@ -105,34 +108,49 @@ class Cut:
             filled.append((Copy(key, parts, tile=number, counts=counts), piece[start:stop]))
         return filled
 
-    def _lay_out(self, reads: list[Read], start: int, blocks: Mapping[str, Block]) -> list[_Move]:
+    def _lay_out(self, reads: list[Read], start: int, declared: Declaration) -> list[_Move]:
         moves: list[_Move] = []
-        for read in sorted(reads, key=attrgetter("array")):
-            block, gap = blocks[read.array], self.size_bytes
+        for key, block, read in _by_block(reads, declared):
+            gap = self.size_bytes
             follows = moves and moves[-1].in_c.array == read.array
             offset = gap if follows else gap + -gap % ALIGN_BYTES
             selection = None if read.box == block.box else (*boxes.locate(read.box, block.box), ...)
             if selection is None:
-                self.wholes[read.array] = offset
+                self.wholes[key] = offset
             in_c, in_f = (Part(read.array, read.box, offset - start, order) for order in ("C", "F"))
-            moves.append(_Move(in_c, in_f, selection, gap, offset))
+            moves.append(_Move(key, in_c, in_f, selection, gap, offset))
             self.size_bytes = offset + boxes.size(read.box) * np.dtype(block.dtype).itemsize
         return moves
+
+
+def _by_block(reads: list[Read], declared: Declaration) -> Iterator[tuple[BlockKey, Block, Read]]:
+    """The reads in the order of their arrays' names. One that spans several blocks is divided among them."""
+    for name, group in groupby(sorted(reads, key=attrgetter("array")), attrgetter("array")):
+        wanted = [read.box for read in group]
+        for key, block in blocks_of(declared, name).items():
+            for box in boxes.within(wanted, block.box):
+                yield key, block, Read(name, box)
+
+
+def _is_complete(block: Block, name: str, distinct: list[Read]) -> bool:
+    wanted = boxes.within((read.box for read in distinct if read.array == name), block.box)
+    return sum(map(boxes.size, wanted)) == prod(block.shape)
 
 
 class RankContract:
     """One rank's share of all the running jobs."""
 
-    def __init__(self, terms: list[Term], blocks: Mapping[str, Block]) -> None:
+    def __init__(self, terms: list[Term], declared: Declaration) -> None:
         self.terms = terms
-        self._blocks = blocks
+        self._declared = declared
+        self._blocks = blocks = first_blocks(declared)
         self._cuts: dict[tuple[bool, ...], Cut] = {}
         self.largest = self._cut((True,) * len(terms))
         static: dict[int, list[Read]] = {}
         for term in terms:
             static.setdefault(term.static_step, []).extend(r for r in term.reads if blocks[r.array].static)
         self.static = {
-            step: Cut([Tile((), documents.union(reads))], blocks) for step, reads in static.items() if reads
+            step: Cut([Tile((), documents.union(reads))], declared) for step, reads in static.items() if reads
         }
 
     def at(self, step: int, withheld: Collection[int]) -> Cut:
@@ -152,5 +170,5 @@ class RankContract:
                 for term, asks in zip(self.terms, asking, strict=True)
                 if asks
             ]
-            self._cuts[asking] = Cut(tiles.divide(terms, self._blocks), self._blocks)
+            self._cuts[asking] = Cut(tiles.divide(terms, self._blocks), self._declared)
         return self._cuts[asking]

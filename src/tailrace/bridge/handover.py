@@ -1,37 +1,40 @@
 """The arrays that a simulation passes to `put`: checking them, and lending it arrays to compute into."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from math import prod
 from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from tailrace.bridge.blocks import BlockKey, Listed, all_blocks, array_name
 from tailrace.bridge.buffers import Reservation
 from tailrace.bridge.cutting import Arrays
 from tailrace.net.pool import Buffer, Pool
-from tailrace.protocol.arrays import Block
+from tailrace.protocol.arrays import Block, Declaration
 
 
 class Handover:
-    def __init__(self, blocks: Mapping[str, Block], first_step: int) -> None:
-        self._blocks, self._first_step = blocks, first_step
-        self._dtypes = {name: np.dtype(block.dtype) for name, block in blocks.items()}
-        self._scratch: dict[str, Pool] = {}
-        self._lent: dict[str, NDArray[Any]] = {}
+    def __init__(self, declared: Declaration, first_step: int) -> None:
+        self._declared, self._blocks, self._first_step = declared, all_blocks(declared), first_step
+        self._dtypes = {key: np.dtype(block.dtype) for key, block in self._blocks.items()}
+        self._has_lists = any(isinstance(held, list) for held in declared.values())
+        self._scratch: dict[BlockKey, Pool] = {}
+        self._lent: dict[BlockKey, NDArray[Any]] = {}
         """What `lend` has returned for the next step."""
 
-    def require(self, name: str) -> Block:
-        if name not in self._blocks:
-            raise ValueError(f"{name!r} was not declared; this rank declared {list(self._blocks)}")
-        return self._blocks[name]
+    def require(self, name: str) -> Block | list[Block]:
+        if name not in self._declared:
+            raise self._undeclared(name)
+        return self._declared[name]
 
     def check(self, arrays: Mapping[str, ArrayLike], step: int, unwanted: Collection[str]) -> Arrays:
         if type(arrays) is not dict and not isinstance(arrays, Mapping):  # The second test is slow.
-            raise TypeError(f"put takes a dict of arrays by name; this rank declared {list(self._blocks)}")
-        checked: dict[str, Any] = {}
-        for name, given in arrays.items():
-            block = self._blocks.get(name) or self.require(name)
+            raise TypeError(f"put takes a dict of arrays by name; this rank declared {list(self._declared)}")
+        checked: dict[BlockKey, Any] = {}
+        for name, given in self._spread(arrays) if self._has_lists else arrays.items():
+            if (block := self._blocks.get(name)) is None:
+                raise self._undeclared(name)
             array = given if type(given) is np.ndarray else _unmasked(name, given)
             if array.shape != block.shape:
                 raise ValueError(f"{name!r} has shape {array.shape}, but its block has shape {block.shape}")
@@ -41,11 +44,31 @@ class Handover:
         if len(checked) < len(self._blocks):
             for name, block in self._blocks.items():
                 due = step == self._first_step if block.static else step % block.every == 0
-                if due and name not in checked and name not in unwanted:
-                    raise ValueError(f"{name!r} was declared, and is missing from step {step}")
+                if due and name not in checked and array_name(name) not in unwanted:
+                    raise ValueError(f"{array_name(name)!r} was declared, and is missing from step {step}")
         return checked
 
-    def lend(self, name: str, order: Literal["C", "F"], room: memoryview | None) -> NDArray[Any]:
+    def _undeclared(self, name: BlockKey) -> ValueError:
+        return ValueError(f"{name!r} was not declared; this rank declared {list(self._declared)}")
+
+    def _spread(self, arrays: Mapping[str, Any]) -> Iterator[tuple[BlockKey, Any]]:
+        """Pairs each block with its values. Equal blocks may come stacked along a first axis."""
+        for name, given in arrays.items():
+            if not isinstance(held := self.require(name), list):
+                yield name, given
+                continue
+            is_stack = isinstance(given, np.ndarray) and all(given.ndim == len(b.shape) + 1 for b in held)
+            is_list = is_stack or isinstance(given, list | tuple)
+            if not is_list or len(given) != len(held):
+                found = f"{len(given)}" if is_list else f"one {type(given).__name__}"
+                raise ValueError(
+                    f"{name!r} was declared as a list of {len(held)} blocks, so put takes a list of "
+                    f"{len(held)} arrays in the same order, not {found}"
+                )
+            for number, values in enumerate(given):
+                yield Listed(name, number), values
+
+    def lend(self, name: BlockKey, order: Literal["C", "F"], room: memoryview | None) -> NDArray[Any]:
         """An array in the next step's piece, or in scratch memory if that has no `room` for the block.
 
         Its memory is not used again while the simulation holds any view of it.
@@ -96,7 +119,7 @@ def _address(array: NDArray[Any]) -> int:
     return int(array.__array_interface__["data"][0])
 
 
-def _unmasked(name: str, given: Any) -> NDArray[Any]:
+def _unmasked(name: BlockKey, given: Any) -> NDArray[Any]:
     """A netCDF4 variable shows its mask only when it is read, so this reads it as it prefers to be."""
     array = np.asanyarray(given[...] if hasattr(given, "set_auto_mask") else given)
     if np.ma.is_masked(array):

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from tailrace.bridge.blocks import BlockKey, array_name
 from tailrace.bridge.buffers import Promise, Reservation
 from tailrace.bridge.enrolment import Enrolment, Situation
 from tailrace.bridge.inquiry import Inquiry
@@ -16,6 +17,7 @@ from tailrace.bridge.outbox import Outbox
 from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.statics import Statics
 from tailrace.protocol import messages as m
+from tailrace.protocol.arrays import as_list
 from tailrace.protocol.ledger import Notice
 from tailrace.protocol.machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -96,7 +98,7 @@ class Rank(Machine):
     def wants(self, name: str) -> bool:
         """Whether the next step may read the array. A no is final: no later contract can change it."""
         step, enrolment = self.position, self.enrolment
-        if self.join.blocks[name].static:
+        if any(block.static for block in as_list(self.join.blocks[name])):
             return step == self.join.first_step
         if name in self.promise.unwanted or enrolment is None:
             wanted = False
@@ -111,13 +113,13 @@ class Rank(Machine):
             self.promise.unwanted.add(name)
         return wanted
 
-    def lend(self, name: str) -> memoryview | None:
+    def lend(self, key: BlockKey) -> memoryview | None:
         """Returns the next step's piece from the block's offset on, if the block lies there as one part."""
         reservation = self.enrolment.buffers.reserved.get(self.position) if self.enrolment else None
-        if reservation is None or name not in reservation.cut.wholes:
+        if reservation is None or key not in reservation.cut.wholes:
             return None
-        self.promise.lent.add(name)
-        return reservation.piece[reservation.cut.wholes[name] :]
+        self.promise.lent.add(array_name(key))
+        return reservation.piece[reservation.cut.wholes[key] :]
 
     def begin(self, checkpoint: bool = False) -> tuple[Receipt, Reservation | None]:
         """Starts a put. Given a reservation, the caller cuts the step into it and calls `finish`."""

@@ -1,36 +1,34 @@
 """A rank's static arrays: its own copy from the first step, and the piece that each job gets of it."""
 
-from collections.abc import Mapping
 from math import prod
 
 import numpy as np
 
 from tailrace.bridge import _copy
+from tailrace.bridge.blocks import all_blocks
 from tailrace.bridge.buffers import touched
 from tailrace.bridge.cutting import Arrays, Cut
-from tailrace.protocol.arrays import Block
+from tailrace.protocol.arrays import Declaration
 from tailrace.protocol.messages import Copy
 
 
 class Statics:
-    def __init__(self, blocks: Mapping[str, Block]) -> None:
+    def __init__(self, blocks: Declaration) -> None:
         self.arrays: Arrays | None = None
         """The rank's own copy of its static arrays, or None until the first step."""
         self.pieces: dict[int, tuple[Copy, memoryview]] = {}
         """By static step, the pieces that have been cut and are waiting to be sent."""
         self._room = {
-            name: touched(prod(block.shape) * np.dtype(block.dtype).itemsize)
-            for name, block in blocks.items()
+            key: touched(prod(block.shape) * np.dtype(block.dtype).itemsize)
+            for key, block in all_blocks(blocks).items()
             if block.static
         }
 
     def keep(self, given: Arrays) -> None:
         kept = {}
-        for name, room in self._room.items():
-            fortran = _copy.gather(given[name], room.data, 0, 0, True)
-            kept[name] = room.view(given[name].dtype).reshape(
-                given[name].shape, order="F" if fortran else "C"
-            )
+        for key, room in self._room.items():
+            fortran = _copy.gather(given[key], room.data, 0, 0, True)
+            kept[key] = room.view(given[key].dtype).reshape(given[key].shape, order="F" if fortran else "C")
         self.arrays = kept
 
     def cut(self, step: int, rank: int, cut: Cut) -> None:

@@ -51,7 +51,7 @@ def _as_on_one_rank(recipe: Recipe, run: Run) -> Mapping[str, Analysis]:
     """The analyses with no trace of the decomposition. A recipe that insists on its chunks has none such."""
 
     def undivided(layout: Layout) -> Layout:
-        return replace(layout, blocks={0: tuple((0, length, 1) for length in layout.shape)})
+        return replace(layout, blocks={0: tuple((0, length, 1) for length in layout.shape)}, more_blocks={})
 
     try:
         return recipe(_Arrays({name: source(run.id, undivided(each)) for name, each in run.layouts.items()}))

@@ -51,7 +51,7 @@ class Source(Field):
     """One of the simulation's arrays. Its chunks are the external tasks."""
 
     def __init__(self, layout: Layout) -> None:
-        edges, self._owner = tiling(layout.name, layout.shape, layout.blocks)
+        edges, self._owner = tiling(layout.name, layout.shape, layout.rank_boxes())
         self.layout, self.static = layout, layout.static
         self.edges, self.dtype = tuple(map(tuple, edges)), np.dtype(layout.dtype)
         self.origin = Origin(tuple(map(range, layout.shape)), tuple(range(len(layout.shape))))

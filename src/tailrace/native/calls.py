@@ -76,7 +76,10 @@ class Calls:
         for index in range(length):
             name = structs.text(blocks[index].name)
             if name in arrays:
-                raise ValueError(f"{name!r} is declared twice")
+                raise ValueError(
+                    f"{name!r} is declared twice, but in C and Fortran a rank holds one block of an array: "
+                    "declare one block that joins them, or open a bridge for each, with a rank of its own"
+                )
             arrays[name], memories[name] = structs.declared(blocks[index])
         given = options[0] if options else COptions()
         chosen = {"put_timeout": given.put_timeout_s, "buffer_bytes": given.buffer_bytes}

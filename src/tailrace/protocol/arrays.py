@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from math import prod
 from operator import index
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 from msgspec import Struct
@@ -110,6 +110,13 @@ class Block(Struct):
         return boxes.dense(self.start, self.shape)
 
 
+Declaration: TypeAlias = Mapping[str, Block | list[Block]]
+"""What one rank holds: a block of each array, or a list of blocks."""
+RankBlocks: TypeAlias = Sequence[tuple[int, Block]]
+RankBoxes: TypeAlias = Sequence[tuple[int, Box]]
+"""These two pair each block with its rank, so a rank may occur several times."""
+
+
 class Layout(Struct, frozen=True):
     """A whole array: which rank holds which box of it. The boxes tile it exactly."""
 
@@ -120,6 +127,18 @@ class Layout(Struct, frozen=True):
     every: int = 1
     static: bool = False
     labels: Labels | None = None
+    more_blocks: dict[int, list[Box]] = {}
+    """For each rank that holds several boxes: all but its first, which is in `blocks`."""
+
+    def boxes_of(self, rank: int) -> list[Box]:
+        return [self.blocks[rank], *self.more_blocks.get(rank, ())] if rank in self.blocks else []
+
+    def rank_boxes(self) -> RankBoxes:
+        return [(rank, box) for rank in self.blocks for box in self.boxes_of(rank)]
+
+
+def as_list(held: Block | list[Block]) -> list[Block]:
+    return held if isinstance(held, list) else [held]
 
 
 def check_name(name: str, what: str = "an array's name") -> None:
@@ -136,12 +155,13 @@ def check_name(name: str, what: str = "an array's name") -> None:
         )
 
 
-def assemble(declared: Sequence[Mapping[str, Block]]) -> dict[str, Layout]:
+def assemble(declared: Sequence[Declaration]) -> dict[str, Layout]:
     """Joins each rank's declaration. Raises ValueError, naming the ranks, if they do not fit."""
-    holders: dict[str, dict[int, Block]] = defaultdict(dict)
+    holders: dict[str, list[tuple[int, Block]]] = defaultdict(list)
     for rank, blocks in enumerate(declared):
-        for name, block in blocks.items():
-            holders[name][rank] = block
+        for name, held in blocks.items():
+            for block in as_list(held):
+                holders[name].append((rank, block))
     return {name: _layout(name, blocks) for name, blocks in holders.items()}
 
 
@@ -151,11 +171,11 @@ def name_ranks(ranks: Iterable[int], most: int = 8) -> str:
     return f"rank{'s' * (len(listed) != 1)} {', '.join(map(str, listed[:most]))}{more}"
 
 
-def _layout(name: str, blocks: dict[int, Block]) -> Layout:
+def _layout(name: str, blocks: RankBlocks) -> Layout:
     for field in ("global_shape", "dtype", "every", "static"):
-        _require_agreement(name, field, {rank: getattr(block, field) for rank, block in blocks.items()})
-    first = next(iter(blocks.values()))
-    held = {rank: block for rank, block in blocks.items() if all(block.shape)}
+        _require_agreement(name, field, [(rank, getattr(block, field)) for rank, block in blocks])
+    first = blocks[0][1]
+    held = [(rank, block) for rank, block in blocks if all(block.shape)]
     filled = _senders(held)
     edges = _edges(first.global_shape, filled)
     if _count_cells(edges) <= QUICK_CELLS:
@@ -163,41 +183,46 @@ def _layout(name: str, blocks: dict[int, Block]) -> Layout:
     else:
         _check_overlaps(name, edges, filled)
         _check_gaps(name, edges, filled)
-    return Layout(
-        name, first.global_shape, first.dtype, filled, first.every, first.static, _labels(name, held)
-    )
+    firsts: dict[int, Box] = {}
+    more: dict[int, list[Box]] = {}
+    for rank, box in filled:
+        if rank in firsts:
+            more.setdefault(rank, []).append(box)
+        else:
+            firsts[rank] = box
+    labels = _labels(name, held)
+    return Layout(name, first.global_shape, first.dtype, firsts, first.every, first.static, labels, more)
 
 
-def _require_agreement(name: str, what: str, by_rank: dict[int, Any]) -> None:
+def _require_agreement(name: str, what: str, by_rank: Iterable[tuple[int, Any]]) -> None:
     opinions: dict[object, list[int]] = defaultdict(list)
-    for rank, value in by_rank.items():
+    for rank, value in by_rank:
         opinions[value].append(rank)
     if len(opinions) > 1:
         sides = "; ".join(f"{value} on {name_ranks(ranks)}" for value, ranks in opinions.items())
         raise ValueError(f"the ranks disagree on the {what} of {name!r}: {sides}")
 
 
-def _senders(blocks: dict[int, Block]) -> dict[int, Box]:
+def _senders(blocks: RankBlocks) -> RankBoxes:
     """Each rank's box, less the copies of a scalar or a coordinate, which the lowest rank alone sends.
 
     Equal blocks of any other array are far more likely a mistake in `start` or `global_shape`.
     """
-    senders: dict[int, Box] = {}
-    seen: set[Box] = set()
-    for rank, block in blocks.items():
+    senders: list[tuple[int, Box]] = []
+    lowest: dict[Box, int] = {}
+    for rank, block in blocks:
         may_be_copy = block.static or (len(block.shape) <= 1 and block.shape == block.global_shape)
-        if not may_be_copy or block.box not in seen:
-            senders[rank] = block.box
-            seen.add(block.box)
+        if not may_be_copy or lowest.setdefault(block.box, rank) == rank:
+            senders.append((rank, block.box))
     return senders
 
 
-def _labels(name: str, blocks: dict[int, Block]) -> Labels | None:
+def _labels(name: str, blocks: RankBlocks) -> Labels | None:
     """Joins the labels of blocks that tile the array. Raises ValueError if the ranks disagree."""
-    _require_agreement(name, "dims", {rank: block.dims for rank, block in blocks.items()})
-    _require_agreement(name, "units", {rank: _units(name, block) for rank, block in blocks.items()})
-    _require_agreement(name, "axes with coords", {rank: tuple(b.digests or ()) for rank, b in blocks.items()})
-    first = next(iter(blocks.values()))
+    _require_agreement(name, "dims", [(rank, block.dims) for rank, block in blocks])
+    _require_agreement(name, "units", [(rank, _units(name, block)) for rank, block in blocks])
+    _require_agreement(name, "axes with coords", [(rank, tuple(b.digests or ())) for rank, b in blocks])
+    first = blocks[0][1]
     if first.dims is None and not first.units:
         return None
     dims, units = first.dims or (None,) * len(first.shape), dict(_units(name, first))
@@ -219,16 +244,16 @@ def _units(name: str, block: Block) -> tuple[tuple[str, str], ...]:
     return tuple(sorted(("" if key == own else key, unit) for key, unit in (block.units or {}).items()))
 
 
-def _coordinates(name: str, axis: int, blocks: dict[int, Block]) -> Coordinates:
-    dim = next(iter(blocks.values())).dims[axis]
-    givers = {b.start[axis]: rank for rank, b in reversed(blocks.items()) if dim in b.coords}
-    whole = tuple(each for start in sorted(givers) for each in blocks[givers[start]].coords[dim])
+def _coordinates(name: str, axis: int, blocks: RankBlocks) -> Coordinates:
+    dim = blocks[0][1].dims[axis]
+    givers = {b.start[axis]: (rank, b) for rank, b in reversed(blocks) if dim in b.coords}
+    whole = tuple(each for start in sorted(givers) for each in givers[start][1].coords[dim])
     if len({isinstance(each, str) for each in whole}) > 1:
         raise ValueError(
             f"the coordinates of {dim!r} in {name!r} are text on some ranks, and numbers on others"
         )
     slack, expected = coordinates.slack(whole), {}
-    for rank, block in blocks.items():
+    for rank, block in blocks:
         start, stop, _ = span = block.box[axis]
         if span not in expected:
             expected[span] = coordinates.digest(whole[start:stop])
@@ -236,8 +261,8 @@ def _coordinates(name: str, axis: int, blocks: dict[int, Block]) -> Coordinates:
         if any(abs(own - wanted) > slack for own, wanted in pairs):
             others = [
                 giver
-                for first, giver in givers.items()
-                if first < stop and blocks[giver].box[axis][1] > start
+                for first, (giver, given) in givers.items()
+                if first < stop and given.box[axis][1] > start
             ]
             raise ValueError(
                 f"the coordinates of {dim!r} in {name!r} differ between rank {rank} and "
@@ -247,9 +272,7 @@ def _coordinates(name: str, axis: int, blocks: dict[int, Block]) -> Coordinates:
     return whole
 
 
-def tiling(
-    name: str, shape: tuple[int, ...], blocks: dict[int, Box]
-) -> tuple[list[list[int]], NDArray[np.int32]]:
+def tiling(name: str, shape: tuple[int, ...], blocks: RankBoxes) -> tuple[list[list[int]], NDArray[np.int32]]:
     """The coarsest grid that has all the blocks' edges, and the rank that holds each of its cells."""
     edges = _edges(shape, blocks)
     if (count := _count_cells(edges)) > MOST_CELLS:
@@ -259,7 +282,7 @@ def tiling(
         )
     cell_at = [{edge: cell for cell, edge in enumerate(axis)} for axis in edges]
     owner = np.full([len(axis) - 1 for axis in edges], -1, np.int32)
-    for rank, box in blocks.items():
+    for rank, box in blocks:
         region: Any = (*(slice(at[a], at[b]) for at, (a, b, _) in zip(cell_at, box, strict=True)), ...)
         cells = owner[region]
         if (other := int(cells.max())) >= 0:
@@ -273,9 +296,9 @@ def tiling(
     return edges, owner
 
 
-def _edges(shape: tuple[int, ...], blocks: dict[int, Box]) -> list[list[int]]:
+def _edges(shape: tuple[int, ...], blocks: RankBoxes) -> list[list[int]]:
     return [
-        sorted({0, length, *(edge for box in blocks.values() for edge in box[axis][:2])})
+        sorted({0, length, *(edge for _, box in blocks for edge in box[axis][:2])})
         for axis, length in enumerate(shape)
     ]
 
@@ -284,13 +307,13 @@ def _count_cells(edges: list[list[int]]) -> int:
     return prod(len(axis) - 1 for axis in edges)
 
 
-def _corners(blocks: dict[int, Box]) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int64]]:
+def _corners(blocks: RankBoxes) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int64]]:
     """The ranks, and a row of starts and a row of stops for each."""
-    spans = np.array(list(blocks.values()), np.int64)
-    return np.array(list(blocks)), spans[..., 0], spans[..., 1]
+    spans = np.array([box for _, box in blocks], np.int64)
+    return np.array([rank for rank, _ in blocks]), spans[..., 0], spans[..., 1]
 
 
-def _check_overlaps(name: str, edges: list[list[int]], blocks: dict[int, Box]) -> None:
+def _check_overlaps(name: str, edges: list[list[int]], blocks: RankBoxes) -> None:
     """Sweeps along the axis with the most edges, and compares each block with those that start within it."""
     ranks, starts, stops = _corners(blocks)
     axis = max(range(len(edges)), key=lambda each: len(edges[each]))
@@ -303,7 +326,7 @@ def _check_overlaps(name: str, edges: list[list[int]], blocks: dict[int, Box]) -
             raise _overlap(name, int(ranks[place]), int(ranks[later][meets.argmax()]))
 
 
-def _check_gaps(name: str, edges: list[list[int]], blocks: dict[int, Box]) -> None:
+def _check_gaps(name: str, edges: list[list[int]], blocks: RankBoxes) -> None:
     """Blocks that do not overlap fill a region if their volumes add up. Halving it then finds a gap."""
     ranks, starts, stops = _corners(blocks)
     low, high = np.array([axis[0] for axis in edges]), np.array([axis[-1] for axis in edges])

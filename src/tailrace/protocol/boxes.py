@@ -44,6 +44,12 @@ def intersect(a: Box, b: Box) -> Box | None:
     return tuple(map(span, axes)) if all(axes) else None
 
 
+def within(boxes: Iterable[Box], outer: Box) -> list[Box]:
+    """The part of each box that lies in `outer`, for those that have one."""
+    near = (box for box in boxes if all(a[0] < b[1] and b[0] < a[1] for a, b in zip(box, outer, strict=True)))
+    return [shared for box in near if (shared := intersect(box, outer)) is not None]
+
+
 def locate(inner: Box, outer: Box) -> tuple[slice, ...]:
     """The index that picks `inner` from an array that holds exactly `outer`."""
     return tuple(

@@ -67,12 +67,18 @@ def bytes_by_rank(
     """
     itemsize = {name: np.dtype(layout.dtype).itemsize for name, layout in layouts.items()}
 
-    def most(found: set[boxes.Box]) -> int:
+    def most(found: set[boxes.Box], layout: Layout, rank: int) -> int:
         apart = sum(map(boxes.size, found))
+        if rank in layout.more_blocks:  # The hull of all the reads would span other ranks' blocks.
+            shares = (boxes.within(found, block) for block in layout.boxes_of(rank))
+            return min(apart, sum(boxes.size(boxes.hull(share)) for share in shares if share))
         return apart if len(found) == 1 else min(apart, boxes.size(boxes.hull(found)))
 
-    reads = (_by_array(read for each in analyses for read in each.reads.get(rank, ())) for rank in ranks)
-    return [sum(most(found) * itemsize[array] for array, found in own.items()) for own in reads]
+    def total(rank: int) -> int:
+        own = _by_array(read for each in analyses for read in each.reads.get(rank, ()))
+        return sum(most(found, layouts[array], rank) * itemsize[array] for array, found in own.items())
+
+    return list(map(total, ranks))
 
 
 def _by_array(reads: Iterable[Read]) -> dict[str, set[boxes.Box]]:

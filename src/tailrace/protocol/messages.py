@@ -130,7 +130,7 @@ class Join(Message):
     """The rank's latest run. Only ranks with the same past form a run together."""
     rank: RankNumber
     size: Annotated[int, Meta(gt=0, le=MAX_RANKS)]
-    blocks: dict[str, Block]
+    blocks: dict[str, Block | list[Block]]
     buffer_bytes: int | None
     put_timeout_s: float
     machine: str = ""

@@ -4,7 +4,7 @@ import zlib
 
 import msgspec
 
-from tailrace.protocol import documents
+from tailrace.protocol import boxes, documents
 from tailrace.protocol.arrays import Layout
 from tailrace.protocol.captures import MAX_STEPS
 from tailrace.protocol.documents import Run
@@ -69,12 +69,19 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
 
 
 def _is_inside(read: Read, layout: Layout | None, rank: int) -> bool:
-    block = layout.blocks.get(rank) if layout else None
+    """Whether the rank holds all of the read, which may span several of its blocks."""
+    held = layout.boxes_of(rank) if layout else []
+    if any(_lies_in(read.box, block) for block in held):
+        return True
     return (
-        block is not None
-        and len(block) == len(read.box)
-        and all(
-            low <= start < stop <= high and 0 < stride < MAX_FIGURE
-            for (start, stop, stride), (low, high, _) in zip(read.box, block, strict=True)
-        )
+        len(held) > 1
+        and _lies_in(read.box, boxes.hull(held))
+        and sum(map(boxes.size, boxes.within(held, read.box))) == boxes.size(read.box)
+    )
+
+
+def _lies_in(box: boxes.Box, outer: boxes.Box) -> bool:
+    return len(outer) == len(box) and all(
+        low <= start < stop <= high and 0 < stride < MAX_FIGURE
+        for (start, stop, stride), (low, high, _) in zip(box, outer, strict=True)
     )

@@ -1,0 +1,22 @@
+# Several blocks of one array on a rank
+
+Block-cyclic and multi-patch codes give a rank parts of an array that do not form one box. They had to open a bridge for
+each part, and pretend to have more ranks.
+
+A contract already lists boxes of the global array for each rank, and a piece already holds any number of them. So the
+stores and the executors need no change. We built the first of these options, and only reasoned about the others.
+
+| Option | Consequence |
+|---|---|
+| The rank divides each read among its blocks. | The compiler may go on joining a rank's neighbouring reads. The scheduler checks that the rank's blocks cover a read. |
+| The compiler keeps each read inside one block. | Every task has to carry its block, and the rank still has to find it. |
+| Each block is a rank of its own. | Links, votes and buffers multiply, and the ranks must agree on a numbering. |
+| `put` joins the blocks first. | It copies twice, and works only for blocks that form a box. |
+
+The scheduler's estimate of a piece used the hull of a rank's reads. For blocks that lie apart, that hull spans other
+ranks' data, so the estimate now takes one hull for each block.
+
+`wants` gives one answer for the whole list, because a list of answers would be true in `if bridge.wants("phi")`.
+Working out a contract compares every read with every block, hence the limit of 64 blocks. That limit is a cautious
+guess, not a measurement. C and Fortran refuse a second block: their `buffer` and `stage` calls know an array by its name
+alone.
