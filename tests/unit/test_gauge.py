@@ -116,6 +116,15 @@ def test_a_relieved_worker_sees_its_link_recover_although_its_ranks_send_no_fast
     assert worker.gauge.effort.link_bytes_per_s == 200e6
 
 
+def test_a_link_that_has_recovered_is_not_taken_to_be_as_slow_as_its_ranks():
+    worker = Worker(link=25e6, sender=4e6)
+    worker.settle()
+    worker.link = 200e6
+    took_s = worker.settle()
+    assert (worker.gauge.effort.link_bytes_per_s, worker.tests) == (200e6, 2)
+    assert took_s[-1] == pytest.approx(2.5, rel=0.05)
+
+
 def test_a_fast_link_is_never_tested():
     worker = Worker(link=5e9)
     worker.settle()

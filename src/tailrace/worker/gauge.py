@@ -1,7 +1,8 @@
 """Measuring how long this worker takes over a step, so that the scheduler can place ranks by capacity.
 
 It measures in windows of whole steps, and reports the median of the last three, so one bad step counts for
-nothing. The link is tested only when the pieces take long enough to matter, and longer than they used to.
+nothing. The link is tested only while the pieces take long enough to matter: when they slow down, and every
+few windows while they seem to fill it, since it may have got faster.
 """
 
 from collections import deque
@@ -24,6 +25,8 @@ No usual step period divides it, so the workers mostly end their windows at the 
 WINDOWS = 3
 OVERDUE = 1.3
 """Pieces that take this many times as long as they used to call for a test of the link."""
+OUTRUN = 1.15
+"""So do pieces that come this many times as fast as the last test allows: the link may now be far faster."""
 
 Work: TypeAlias = Mapping[Link, tuple[float, int]]
 """By executor: for how long it has been busy so far, and how many steps it has finished."""
@@ -50,9 +53,11 @@ class Gauge:
         self.link_bytes_per_s = inf
         self._intake, self._test_link = intake, test_link
         self._usual_bytes_per_s = inf
-        """The fastest that pieces have come since the link was last tested."""
+        """The fastest that pieces have come since the link was last tested. Infinite if a test is due."""
         self._test: LinkTest | None = None
         self._tests = 0
+        self._untested = 0
+        """How many windows have passed since the last test."""
         self.install(view, 0)
 
     def install(self, view: View, step_bytes: int) -> None:
@@ -100,19 +105,25 @@ class Gauge:
             self._test = self._test_link(peers[self._tests % len(peers)].address)
             self._tests += 1
 
+    def _rate_link(self, carried_bytes_per_s: float) -> None:
+        test, self._test = self._test, None
+        if test:
+            test.end()
+        if test and test.bytes_per_s:
+            self.link_bytes_per_s = max(test.bytes_per_s, carried_bytes_per_s)
+            self._usual_bytes_per_s, self._untested = carried_bytes_per_s or inf, 0
+            return
+        self._untested += 1
+        outrun = carried_bytes_per_s > OUTRUN * self.link_bytes_per_s
+        self.link_bytes_per_s = max(self.link_bytes_per_s, carried_bytes_per_s)
+        self._usual_bytes_per_s = max(self._usual_bytes_per_s, carried_bytes_per_s)
+        if outrun or (self._untested >= WINDOWS and 2 * carried_bytes_per_s > self.link_bytes_per_s):
+            self._usual_bytes_per_s = inf
+
     def _close(self, start: _Reading, end: _Reading) -> None:
         size_bytes, busy_s = end.size_bytes - start.size_bytes, end.busy_s - start.busy_s
         carried_bytes_per_s = size_bytes / busy_s if size_bytes and busy_s else 0.0
-        if self._test:
-            self._test.end()
-            if self._test.bytes_per_s:
-                self.link_bytes_per_s, self._usual_bytes_per_s = (
-                    self._test.bytes_per_s,
-                    carried_bytes_per_s or inf,
-                )
-            self._test = None
-        self.link_bytes_per_s = max(self.link_bytes_per_s, carried_bytes_per_s)
-        self._usual_bytes_per_s = max(self._usual_bytes_per_s, carried_bytes_per_s)
+        self._rate_link(carried_bytes_per_s)
         last = self._windows[-1] if self._windows else _Window(0.0, 0.0, inf, 0.0)
         tasks_s = [
             (end.work[link][0] - worked_s) / (end.work[link][1] - steps)
