@@ -90,6 +90,16 @@ def test_a_worker_that_is_slow_only_under_load_is_tried_ever_more_rarely(run, mo
     assert run.moves == 5  # It rests for 5 s, then for 15 s, and then for longer than the test.
 
 
+def test_moves_that_only_bring_results_forward_soon_become_rare(run, monkeypatch):
+    monkeypatch.setattr(balance, "FIRST_REST_TICKS", 10)
+    for turn in range(6):
+        run.links = {f"worker{turn % WORKERS}": 0.65 * ORDINARY}
+        run.world.run(5)
+    assert run.moves == 3
+    run.links = {"worker0": ORDINARY / 10}
+    assert run.world.run(5, lambda: run.moves == 4)
+
+
 def test_a_costly_rank_is_not_passed_round_the_workers(run):
     run.costs[0] = PERIOD_S
     run.world.run(40)

@@ -27,6 +27,8 @@ BOTTLENECK_SHARE = 0.95
 """Skips are put down to a worker that is busy for this share of the time between steps."""
 FIRST_REST_TICKS, REST_GROWTH, LONGEST_REST_TICKS = 200, 3, 18_000
 """A relieved worker keeps its smaller share for this long, and for longer after each relapse."""
+OPTIONAL_WAITS = (0, 0, 600, 1800, 6000, LONGEST_REST_TICKS)
+"""The ticks after each optional move in a row. Among hundreds of workers, one always seems a little slow."""
 WATCHED_STEPS = 5
 FIRST_PAUSE_TICKS = 1200
 """Ranks whose tasks cost more than others' fill any worker's cores. After a move that only passes them on,
@@ -50,6 +52,8 @@ class Balance:
         """By the id of a worker that was relieved: the tick at which its rest ends, and its length."""
         self._tried: set[str] = set()
         """The workers whose speed has been raised since it was last lowered."""
+        self._optional = self._optional_at = 0
+        """How many optional moves have followed each other, and the tick from which another may."""
         self._crowded: set[str] = set()
         """The workers that were last relieved because of their cores."""
         self._watch_until = 0
@@ -68,11 +72,16 @@ class Balance:
         """Whether some worker takes longer over a step than the simulation does."""
         return any(each.needed_s > each.period_s for each in self._efforts.slowest)
 
+    @property
+    def _is_optional(self) -> bool:
+        """Whether every worker has headroom, so that a move could only bring results forward."""
+        return all(each.needed_s < FULL_SHARE * each.period_s for each in self._efforts.slowest)
+
     def wants_move(self, placement: Placement, ticks: int) -> bool:
         tally = self._catalogue.admission.tally
         live = tally and not tally.ranks.left and not self._catalogue.ended and placement.fed()
         measured = self._measured(placement, ticks) if live else {}
-        if not measured:
+        if not measured or (self._is_optional and ticks < self._optional_at):
             self._balanced_at, self._weighed, self._speeds = ticks, {}, {}
         elif ticks - self._balanced_at > SETTLING_TICKS and measured != self._weighed:
             self._weighed, self._speeds = measured, self._affordable(placement, measured)
@@ -93,6 +102,10 @@ class Balance:
             length = min(LONGEST_REST_TICKS, length * (REST_GROWTH if name in self._tried else 1))
             self._rests[name] = (ticks + length, length)
             self._tried.discard(name)
+        if self._speeds and self._is_optional:
+            self._optional = 1 + (self._optional if ticks - self._optional_at < LONGEST_REST_TICKS else 0)
+            wait = OPTIONAL_WAITS[min(self._optional, len(OPTIONAL_WAITS)) - 1]
+            self._optional_at = ticks + wait
         lowered = [e for e in self._efforts.slowest if self._speeds.get(e.worker, e.speed) < e.speed]
         if 0 < len(lowered) < NAMED_WORKERS and any(each.is_held_by_cores for each in lowered):
             self._crowded = {before.members[each.worker].id for each in lowered}
