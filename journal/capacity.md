@@ -26,6 +26,8 @@ still looks like a slow worker. So if the trouble turns up at another worker str
 |---|---|---|
 | Workers' figures for a step arrive together. | When all links slowed at once, the first worker to report was relieved. | A change must be called for throughout a second. |
 | Windows of 3.7 s, in place of 4, would then keep them in step. | On full links they still drifted a step apart, with the same result. | A worker is compared with the others' latest window, if that is worse than their median. |
+| A link needs a new test only when pieces slow down. | After a cap on all links was lifted, the old tests stood. Four workers with slow ranks were relieved for nothing. | It is also tested when pieces outrun the last test, and every fourth window while they seem to fill it. |
+| Damping each worker damps the cluster. | Among 256 workers on noisy links some always read 0.6 to 0.75, and there were 13 moves in 300 s. | While all have headroom, the fourth move waits a minute, and later ones up to half an hour. That has run only in the simulator. |
 | There is a moment when no step is in progress. | At true size a step took 5.3 s from its first put to its commit. The move gave up waiting after two periods, just before a commit, and cost a skip. | It goes just after a commit. |
 | A change may always wait for that. | In a storm of evictions nothing commits, and a simulated one had an eviction more. | It waits only while commits are coming. |
 | A former primary should hand its pieces on. | By arithmetic, 12 ranks' backlog would have gone twice through the slow link: 4.6 GB, or a minute. | It drops those that their ranks still hold. |
@@ -36,11 +38,21 @@ A relieved worker's tests take up to 0.3 s of its link in each window. A tally n
 A move is an epoch, so it sends every worker a placement: 1.9 MB in all at a quarter of Halden. There, on links that varied by a factor of three,
 one worker in a run of 20 steps was relieved for 22 s for no lasting reason.
 
+`python -m benchmarks.uneven` is the copy on one machine: six workers, 2 s steps, a calm alert of 1.07 s, and 40 s of trouble.
+
+| Trouble | Moves | Skips | The alert afterwards (s) |
+|---|---|---|---|
+| One link at half of its need | 8 ranks to 2 after 10 s, and back 9 s after its end | 1 | 1.33 |
+| One worker's executors share a core with 12 busy processes | 8 ranks to 2 after 13 s, and back 12 s after its end | 2 | 1.30 |
+| One rank machine's link at half of its need | None | 10 of 20 | 12 |
+| Every link at three quarters of its need | None | 5 of 20 | 9 |
+
 ## Overlapping the transfer
 
 A store reads three large pieces at a time, so that tasks can start on the first. It used to let all in at once if none was completed within a tick,
-which on any link below 480 MB/s was always. It now lets more in only while the link is under three quarters of its measured capacity. In two runs on the
-same machines, one before and one after, the alert's median delay went from 4.0 to 3.6 s. Plain sockets took 3.6 s.
+which on any link below 480 MB/s was always. It now lets more in only while the link is under three quarters of its measured capacity. With 16 pieces of 6 MB
+through 400 Mbit/s, and 1 s of tasks, a result took 2.48 s against 2.68 s with all read at once (one run each). The transfer alone takes 1.9 s. The kernel's
+buffers take in several MB of a piece that is held, so small pieces gain the least. At true size the difference was lost in the noise: 4.0 s before, and 3.6 and 4.0 s after.
 
 ## A failover is not local
 

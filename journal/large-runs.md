@@ -3,7 +3,7 @@
 ## Problem
 
 One machine has no real network, and cannot hold Halden's 197 GB a step. Runs on hundreds of virtual machines cost too much to repeat at each
-commit. These are the ones that were not repeated. Today's, which are smaller, are in [Sizing](../docs/sizing.md#measured-on-separate-machines).
+commit. These are the ones that were not repeated. Today's are in [Sizing](../docs/sizing.md#measured-on-separate-machines).
 
 ## The runs
 
@@ -61,6 +61,40 @@ At a61b50c, 256 ranks on 16 workers put 6 MB pieces with each machine of one sid
 had the cap, and 14 if the 4 ranks' machines did, with no eviction and every promise kept. Earlier runs of this kind had evicted healthy workers, which led to
 the rules for [saturated links](suspicion.md#saturated-links). Uncapped, with 4 MB pieces, that cluster's scheduler handled 10.9 messages and 1,271 bytes a step,
 about what it does for 16 times as many ranks.
+
+## The runs of 0.3.0
+
+At 4a6bf81, on machines of two cores, or four for the first run's workers.
+
+| | 1/32 of Halden, 2% short of bandwidth | Halden's count, 1 MB a second |
+|---|---|---|
+| Ranks and workers | 128 and 8 | 4,096 and 256 |
+| Steps, and those skipped | 25, 2 | 95, 0 |
+| Alert: median, worst (s) | 8.8, 10.5 | 0.46, 0.73 |
+| Longest time between results across each fault (s) | 16.2 | 1.45, 2.85, 1.91 |
+| Scheduler's messages a step, and bytes | 30.9, 3,366 | 10.9, 1,315 |
+
+## True size: the silence was our own
+
+The first run of the rebuilt core at 1/16 of Halden (6d26c0d) had no fault, and yet four evictions and five skips in 44 steps. We suspected
+the full links, as [before](suspicion.md#saturated-links). The same run again had none in 63 steps. A third logged late ticks, and a separate
+process on each machine timed its own sleeps and round trips.
+
+| What we saw | Cause | Now |
+|---|---|---|
+| At one step, nearly every store's loop was 0.4 to 1.7 s late. The machines and the network were not. | A result came a little after the next put, so every store took a third step's buffers at once. It read into 768 MB of fresh pages on its event loop. | A thread faults a fresh buffer in first, and a spare step is kept ready (7baa004). |
+| Loops were 0.4 s late every 30 s. | Idle buffers were all given back in one tick. | 64 MiB a tick (f817d6c). |
+| Two credits where the formula gave four, so a 10 s delay skipped a step. | Machines of one kind differ by a few kB of memory. The smaller half counted as too small for second copies, so the others held two each. | Within 5% is equal (ad52b42). |
+| With every link capped, the scheduler lost one healthy worker's connection. | Probably keepalive: the connection is idle, and three dropped probes end it. | Fifteen probes in the same time (dce2874). |
+
+No healthy worker was evicted in any run after the first of these was mended.
+
+The shared network is the limit of these machines. One cluster of 48 had 30% headroom or nearly. With four side by side, at 81fad3b, plain sockets needed
+4.6 to 9.8 s for a 5 s step. Three of those ran 100 steps with no fault, and skipped 0, 1 and 7. With three side by side, at e66f275, the one whose plain transfer took 5.3 s
+had skipped 2 of 34 steps when we ended it. The other two are in Sizing.
+
+The runs in Sizing are of these commits: e66f275 (the first two of 1/16), acc82a0 (the third, and the one with troubles), 228bc51 and dce2874 (the quarters),
+4b18d27 (Halden's count), and 3359e4b (recovery).
 
 ## Choice
 
