@@ -68,7 +68,8 @@ class Campaign(ExitStack):
         self.job = self.client.submit(chain.make_recipe(), name="chain", **resume)
 
     def launch(self, number: int, first_step: int, name: str) -> Leg:
-        plan = Plan(number, first_step, self.chance.choice(SPLITS), self.chance.random() < 0.4)
+        holds_gil, blocks = self.chance.random() < 0.4, self.chance.choice([1, 1, 3])
+        plan = Plan(number, first_step, self.chance.choice(SPLITS), holds_gil, blocks)
         leg = Leg(plan, self.directory / name)
         leg.directory.mkdir()
         print(f"{time.time():.3f} {name}: {plan}")

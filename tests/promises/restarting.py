@@ -33,17 +33,22 @@ class Plan(Struct, frozen=True):
     first_step: int
     split: tuple[int, int]
     holds_gil: bool = False
+    blocks: int = 1
+    """Each rank's share is cut into this many strips, which are dealt out among the ranks."""
 
     @property
     def size(self) -> int:
         return self.split[0] * self.split[1]
 
-    def box(self, rank: int) -> tuple[slice, ...]:
-        places = divmod(rank, self.split[1])
-        return tuple(
-            slice(length * place // parts, length * (place + 1) // parts)
-            for length, place, parts in zip(SHAPE, places, self.split, strict=True)
-        )
+    def boxes(self, rank: int) -> list[tuple[slice, ...]]:
+        split = self.split[0] * self.blocks, self.split[1]
+        return [
+            tuple(
+                slice(length * place // parts, length * (place + 1) // parts)
+                for length, place, parts in zip(SHAPE, divmod(strip, split[1]), split, strict=True)
+            )
+            for strip in range(rank, self.size * self.blocks, self.size)
+        ]
 
 
 class Told(Struct):
@@ -80,10 +85,12 @@ def play(address: str, log: Path, plan: Plan, process: int) -> None:
     signal.signal(signal.SIGTERM, lambda *_: ending.append(True))
     bridges, pending = {}, []
     for rank in range(process, plan.size, PROCESSES):
-        box = plan.box(rank)
-        block = tailrace.Block(SHAPE, [s.start for s in box], [s.stop - s.start for s in box], "float64")
+        blocks = [
+            tailrace.Block(SHAPE, [s.start for s in box], [s.stop - s.start for s in box], "float64")
+            for box in plan.boxes(rank)
+        ]
         bridges[rank] = tailrace.Bridge(
-            address, rank=rank, size=plan.size, arrays={"phi": block}, first_step=plan.first_step
+            address, rank=rank, size=plan.size, arrays={"phi": blocks}, first_step=plan.first_step
         )
 
     def write(entries: list[Told]) -> None:
@@ -102,10 +109,13 @@ def play(address: str, log: Path, plan: Plan, process: int) -> None:
     for step in itertools.takewhile(lambda _: not ending, itertools.count(plan.first_step)):
         whole = field(plan.number, step)
         for rank, bridge in bridges.items():
-            piece, began = whole[plan.box(rank)].copy(), time.perf_counter()
-            receipt = bridge.put({"phi": piece}, time_of(step), checkpoint=(step + 1) % CHECKPOINT_EVERY == 0)
+            pieces, began = [whole[box].copy() for box in plan.boxes(rank)], time.perf_counter()
+            receipt = bridge.put(
+                {"phi": pieces}, time_of(step), checkpoint=(step + 1) % CHECKPOINT_EVERY == 0
+            )
             told = Told(rank, receipt.step, "pending", time.perf_counter() - began, bridge.steering())
-            piece.fill(SCRIBBLE)
+            for piece in pieces:
+                piece.fill(SCRIBBLE)
             pending.append((told, receipt))
             write([told])
         log_verdicts()
