@@ -263,6 +263,8 @@ class _Scenario:
             return [Violation("whole", None, "a published result was forgotten")]
         accepted = {put.step for log in record.ranks for put in log.puts if put.final == "accepted"}
         accepted |= {got.step for reader in readers for got in reader.reading.results if got.status in USED}
+        # A lost step was admitted, so a lag counts it, even if no rank lived to hear that.
+        accepted |= {got.step for reader in readers for got in reader.reading.results if got.status == "lost"}
         excuses = Excuses(lost=self.storm, failed=frozenset(self.names if self.storm else ()))
         unknown = self.storm and all(
             step < unknown_before < FOREVER

@@ -188,7 +188,7 @@ def test_a_newer_lifeline_replaces_the_older_and_a_rank_of_another_run_is_sent_a
     store.hear("again", m.Attach(RUN.id, 1, 0))
     assert (store.hung_up("rank0"), len(store.take("again", m.Assignment))) == (True, 1)
     store.hear("stranger", m.Attach("earlier run", 1, 0))
-    assert store.take("stranger", m.Route | m.Assignment) == [m.Route(1, None)]
+    assert store.take("stranger", m.Route | m.Assignment) == [m.Route(1, None, replaced=True)]
 
 
 @pytest.mark.parametrize(

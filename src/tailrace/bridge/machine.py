@@ -235,8 +235,8 @@ class Rank(Machine):
                 self.outbox.supply(message.keys)
             case m.Secured():
                 self.outbox.secured(message.keys)
-            case m.Route(epoch, None) if epoch >= links.epoch:
-                self._start_over()
+            case m.Route(epoch, None, replaced) if epoch >= links.epoch:
+                self._start_over(replaced)
             case m.Route(epoch, list(holders)):
                 links.follow(epoch, holders)
             case m.Assignment() if links.assigned(link, message.epoch):
@@ -257,10 +257,12 @@ class Rank(Machine):
         if not self.connected:
             self.waiting = m.Wait(f"the worker at {directions.holders[0]}")
 
-    def _start_over(self) -> None:
+    def _start_over(self, replaced: bool = False) -> None:
         """The run went on without this rank, or ended. With all of its fellows it can form another."""
         assert self.enrolment
-        self.join = replace(self.join, instance=f"{self.join.instance[:16]}{self.enrolment.run}")
+        # A new name keeps it out of the old run. A run that has replaced that one may know its old name.
+        if not replaced:
+            self.join = replace(self.join, instance=f"{self.join.instance[:16]}{self.enrolment.run}")
         cause = self.enrolment.notice.aborted or "it was replaced"
         self.waiting = m.Wait(f"a new run, since the last one ended: {cause}")
         self._inquiry.succeeded()

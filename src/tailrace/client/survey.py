@@ -24,9 +24,6 @@ from tailrace.protocol.status import (
     WorkerStatus,
 )
 
-RECENT_STEPS = 10
-"""The cluster counts as overloaded until this many steps have passed without a skip."""
-
 
 class Survey:
     def __init__(self, directory: Directory) -> None:
@@ -50,7 +47,7 @@ class Survey:
         ledger = max((each.ledger for each in current), key=lambda each: each.notice.serial, default=Ledger())
         stall_s = max((each.stall_s for each in current), default=0.0)
         run = _run(await self._directory.run(placement.run), ledger, stall_s) if placement.run else None
-        bottleneck = _bottleneck(ledger) if placement.fed() else ""
+        bottleneck = ledger.bottleneck if placement.fed() else ""
         state: Literal["healthy", "overloaded", "degraded", "recovering"] = "healthy"
         if not _is_current(placement, vitals) or not (ledger.complete or run is None or not absent):
             state = "recovering"
@@ -87,12 +84,6 @@ def _tells_all(placement: Placement, vitals: list[m.Vitals | None]) -> bool:
     """Whether the scheduler would have nothing to add."""
     same = all(each and each.version == placement.version and each.ledger.end == FOREVER for each in vitals)
     return bool(placement.running()) and same and _is_current(placement, vitals) and not placement.absent
-
-
-def _bottleneck(ledger: Ledger) -> str:
-    skip = ledger.latest_skip
-    recent = skip and ledger.end == FOREVER and ledger.notice.reached - skip.stop < RECENT_STEPS
-    return skip.reason if skip and recent else ""
 
 
 def _silent(absent: list[Silence], workers: list[WorkerStatus], vitals: list[m.Vitals]) -> list[Silence]:

@@ -5,6 +5,7 @@ the solver holds the GIL, and must not blame the peer for that.
 """
 
 import asyncio
+import errno
 import socket
 from bisect import bisect_right
 from collections import deque
@@ -366,7 +367,8 @@ class BulkConnection(Connection):
         The kernel reports an error only once, so the event loop may have seen just the end of the stream.
         """
         error = _sender.error(self._native)
-        super()._end(sockets.ending_of_error(error) if error else ending)
+        is_first = error not in (0, errno.EPIPE)  # A send gets EPIPE after any earlier error.
+        super()._end(sockets.ending_of_error(error) if is_first else ending)
 
 
 def dial(listener: Listener, token: str, use: Use, allocate: frames.Allocate) -> Connection:

@@ -15,6 +15,8 @@ from tailrace.protocol.machine import Message
 from tailrace.protocol.placement import Head, Lane
 from tailrace.protocol.steering import Numbers
 
+RECENT_STEPS = 10
+"""The cluster counts as overloaded until this many steps have passed without a skip."""
 LATE_OFFER = "late offer: a rank reached the step before it had reserved a buffer for it"
 
 
@@ -132,6 +134,13 @@ class Ledger(Message):
     """
     forsaken: bool = False
     """Silent ranks are no longer waited for: another simulation is ready to run, or an operator said so."""
+
+    @property
+    def bottleneck(self) -> str:
+        """The reason for the latest skip, while that is recent."""
+        skip = self.latest_skip
+        is_recent = skip and self.end == FOREVER and self.notice.reached - skip.stop < RECENT_STEPS
+        return skip.reason if skip and is_recent else ""
 
     def why_skipped(self, step: int, lane: int) -> tuple[str, int]:
         """The reason, and the step up to which it holds."""

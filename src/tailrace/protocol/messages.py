@@ -182,6 +182,8 @@ class Route(Message):
 
     epoch: int
     holders: list[str] | None
+    replaced: bool = False
+    """Another run has taken the place of the rank's own."""
 
 
 class Assignment(Message):

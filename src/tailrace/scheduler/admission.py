@@ -185,16 +185,16 @@ class Admission:
 
     def publish(self, now: float) -> Ledger | None:
         """Makes offers. Returns the ledger if it should go out: rarely, while verdicts are far ahead."""
-        if self._is_flooded and now - self._sent_at < FLOODED_BATCH_S:
+        is_first_skip = self.ledger.bottleneck and not self._sent.bottleneck  # The status should say so.
+        if self._is_flooded and now - self._sent_at < FLOODED_BATCH_S and not is_first_skip:
             return None
         self._offer(now)
         if not self.has_news:
             return None
         rate = self._pace.steps_per_s(now)
         runway_s = (self._sent.notice.decided - self.ledger.notice.reached) / rate if rate else 0.0
-        if self._urgent(self.ledger) == self._urgent(self._sent) and now - self._sent_at < min(
-            runway_s / 4, BATCH_S
-        ):
+        is_urgent = is_first_skip or self._urgent(self.ledger) != self._urgent(self._sent)
+        if not is_urgent and now - self._sent_at < min(runway_s / 4, BATCH_S):
             return None
         notice = replace(self.ledger.notice, serial=self.serial + 1)
         self._sent = self.ledger = replace(self.ledger, notice=notice)

@@ -77,7 +77,8 @@ class Lifelines:
         if attach.epoch > view.epoch:
             return False
         if attach.run != view.placement.run or attach.rank >= len(view.placement.primaries):
-            self._machine.send(link, m.Route(view.epoch, None))
+            replaced = view.placement.run not in ("", attach.run)
+            self._machine.send(link, m.Route(view.epoch, None, replaced))
             return False
         holders = view.placement.holders(attach.rank)
         self._machine.send(link, m.Route(view.epoch, [view.workers[worker].address for worker in holders]))
