@@ -43,3 +43,4 @@ normally analysed all the same, because a primary forwards all that it holds of 
 | A worker that loses a rank to another should hand its pieces over | It sent them to both new holders through its own link, which was often why it had lost them. On virtual machines that congested the next worker, and results stopped for 26 s. | A piece that its rank still has is dropped, and the rank sends it again (`1899401`). |
 | A lower job's backlog can be forwarded once the rank is short of buffers | A rank that holds the GIL acts only inside `put`, so that was a step too late. The higher job skipped 6 steps of 60. | Forwarding starts when the last buffer is taken, and leaves out the two newest steps. |
 | A step whose keepers are both gone is `lost` | A reader had seen it as `ok`. | Such a step raises `ResultsMissed` (`ce1a0e2`). |
+| A lone worker's one copy is enough | It went on saying so while sealed, when a second worker had already come (seed 315). | A lone worker secures nothing during a seal. |

@@ -50,3 +50,6 @@ with the scheduler on the small side of a cut, and 0 of 37 with a worker cut off
 It also found that two harmless changes had made a hole. Reads of the contact file backed off to 10 s, to spare the file system, and a
 new scheduler waited 0.8 s for old workers. So in 5 of 13 runs a new worker came first, and all jobs were forgotten. Workers now
 read at least every 0.8 s, and a scheduler that replaces a contact file waits 3 s.
+
+A second check found that workers stayed away for over a minute after a cut of 128 s had healed. Their link to the scheduler had unanswered
+bytes, which stop the keepalive, and TCP's next retry was up to 120 s off. That link now ends after 30 s, and they were back in 3 s.

@@ -112,3 +112,18 @@ not found the cause.
 `put` could write-protect the caller's array and return, and copy in the background. We did not build it. A network card's writes
 pass page protection, so a halo exchange could silently change a step. And the cost would only move into the solver's page faults,
 where our measure of the stall would not see it.
+
+## Beside the release
+
+Three runs in turn with 0.3.0 and SST on the same cores, all on default settings (`a9477c2`). Each figure is a run's median, in ms.
+
+| | 0.3.0 | Now | SST |
+|---|---|---|---|
+| S, stall | 15.1, 14.8, 14.7 | 0.55, 0.60, 1.0 | 1.5, 0.8, 0.9 |
+| S, last put to alert | 2.7, 3.5, 3.5 | 20.9, 19.8, 18.2 | 18.5, 16.8, 18.1 |
+| L, stall | 39, 35, 32 | 33, 35, 33 | 109, 102, 110 |
+| L, last put to alert | 281, 261, 287 | 214, 224, 222 | 992, 935, 937 |
+| L, GB/s a core | 1.08, 1.17, 1.15 | 1.21, 1.18, 1.23 | |
+
+On S the transfer has left the stall, and now counts towards the alert: the two together took 18 ms, and take 19 to 21.
+The target of half of SST's stall on S was met in one run of the three. SST's own was within twice a bare copy in the other two.
