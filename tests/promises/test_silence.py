@@ -85,7 +85,9 @@ def test_the_cluster_waits_for_silent_workers_until_an_operator_gives_them_up(st
     assert min(got.at for got in results if got.status == "lost") > given_up_at
 
 
-def test_silent_ranks_end_their_run_only_when_they_are_given_up(cluster, stack, tmp_path):
+def test_silent_ranks_end_their_run_only_when_they_are_given_up(stack, tmp_path):
+    # The woken ranks form another run as they close, which must not be left to the next test.
+    cluster = stack.enter_context(tailrace.LocalCluster(workers=2))
     run = stack.enter_context(Run(cluster.address, tmp_path / "run"))
     run.start_analyst("--only", "total")
     run.start_ranks("--close-timeout", 2)
