@@ -48,7 +48,7 @@ gave 42 on the same busy Zen 5.
 `benchmarks.overload flood` on a quiet Zen 3, where the capacity was 35.6 steps a second, gave 96% of it at three times that rate, and
 60% at ten times. What remains grows with the offered rate: every rank reports each skipped step, and the first report causes a tally.
 
-So we had all ranks but the first report skipped steps only once a tick (`74559eb`). At ten times capacity it analysed 17.2, 18.0 and 15.4
+So we had all ranks but the first report skipped steps only once a tick (`a452ced`). At ten times capacity it analysed 17.2, 18.0 and 15.4
 steps a second, which was 82, 91 and 46% of that run's capacity. Without it, in turn on the same machine, there were 16.8 and 8.6 (78 and 38%),
 and a first run that fresh memory spoiled. That lies within the noise, so the rule left the tree again. Those stretches took 4 s each.
 The rate was nearly as low at three times capacity as at ten, which points away from the reports. The cause is still unknown.
