@@ -3,7 +3,6 @@
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from html import escape
-from math import prod
 from typing import NamedTuple
 
 import numpy as np
@@ -43,7 +42,7 @@ class Contract:
         self.arrays = {name: _reading(layouts[name], read[name], list(steps[name])) for name in sorted(read)}
         self.nbytes = spec.read_bytes
         """The bytes that leave the ranks on a step that every analysis uses, static arrays included."""
-        self.share = self.nbytes / (sum(map(_nbytes, layouts.values())) or 1)
+        self.share = self.nbytes / (sum(layout.nbytes for layout in layouts.values()) or 1)
         """`nbytes` as a fraction of all the arrays that the simulation declares."""
 
     def _title(self) -> str:
@@ -70,10 +69,6 @@ class Contract:
         return f"<table><caption>{escape(self._title())}</caption><tr>{'</tr><tr>'.join(rows)}</tr></table>"
 
 
-def _nbytes(layout: Layout) -> int:
-    return prod(layout.shape) * np.dtype(layout.dtype).itemsize
-
-
 def _percent(share: float) -> str:
     return f"{100 * share:.3g}%"
 
@@ -87,7 +82,7 @@ def _reading(layout: Layout, by_rank: dict[int, set[Box]], steps: list[Steps]) -
     when = (
         "once" if layout.static else "every step" if Steps() in steps else " and ".join(map(describe, steps))
     )
-    return Reading(count * np.dtype(layout.dtype).itemsize, _nbytes(layout), len(by_rank), region, when)
+    return Reading(count * np.dtype(layout.dtype).itemsize, layout.nbytes, len(by_rank), region, when)
 
 
 def _as_index(span: boxes.Span, length: int) -> str:

@@ -56,7 +56,7 @@ class Source(Field):
         self.edges, self.dtype = tuple(map(tuple, edges)), np.dtype(layout.dtype)
         self.origin = Origin(tuple(map(range, layout.shape)), tuple(range(len(layout.shape))))
         self.places = self.origin.ranges
-        self.read_bytes = 0 if self.static else prod(layout.shape) * self.dtype.itemsize
+        self.read_bytes = 0 if self.static else layout.nbytes
         self._finders = [cache(partial(_find, axis)) for axis in self.edges]
 
     @property

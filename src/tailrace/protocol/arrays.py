@@ -130,6 +130,11 @@ class Layout(Struct, frozen=True):
     more_blocks: dict[int, list[Box]] = {}
     """For each rank that holds several boxes: all but its first, which is in `blocks`."""
 
+    @property
+    def nbytes(self) -> int:
+        """Of one step of the whole array."""
+        return prod(self.shape) * np.dtype(self.dtype).itemsize
+
     def boxes_of(self, rank: int) -> list[Box]:
         return [self.blocks[rank], *self.more_blocks.get(rank, ())] if rank in self.blocks else []
 

@@ -1,7 +1,6 @@
 """The run and its jobs: taking jobs on, ending them, and the placement that they call for."""
 
 from collections.abc import Iterable, Mapping, Sequence, Set
-from math import prod
 from typing import Literal
 
 import numpy as np
@@ -140,7 +139,7 @@ class Catalogue:
             )
             for lane, _, each in claims
         ]
-        whole = sum(prod(each.shape) * np.dtype(each.dtype).itemsize for each in self.run.layouts.values())
+        whole = sum(each.nbytes for each in self.run.layouts.values())
         self.revision += 1
         job = self.jobs[request.job] = JobEntry(
             request.job,
