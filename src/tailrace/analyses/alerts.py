@@ -11,10 +11,12 @@ from tailrace.analyses.arguments import require_numbers
 from tailrace.analyses.peaks import Finding, Levels
 from tailrace.analyses.values import Alert
 from tailrace.graph import VirtualArray, chunk_starts, reduce_chunks, without_copies
+from tailrace.protocol.public_calls import public_call
 
 _FINDING_BYTES = 128
 
 
+@public_call
 def alert(x: VirtualArray, above: float | None = None, below: float | None = None) -> VirtualArray:
     """An `Alert` for each step. It fires if an element is over `above`, under `below`, NaN or infinite.
 

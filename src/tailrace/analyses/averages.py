@@ -12,21 +12,24 @@ from numpy.typing import NDArray
 from tailrace.analyses.arguments import require_numbers
 from tailrace.analyses.moments import precise
 from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
+from tailrace.protocol.public_calls import public_call
 
 State: TypeAlias = tuple[Any, da.Array, da.Array]
 """The first and the latest time, the mean so far, and the latest step."""
 
 
-def time_average(x: VirtualArray) -> VirtualArray:
+@public_call
+def time_average(x: VirtualArray, *, version: int | str | None = None) -> VirtualArray:
     """The mean of all steps so far, weighted by simulation time, in float64 or complex128.
 
     It is the integral by the trapezoidal rule divided by the time since the first step, so uneven and skipped
     steps need no care. The first step's mean is that step. A step whose time goes back is `failed`.
+    `version` is as in `scan`.
     """
     require_numbers("time_average", x)
     if x.static:
         raise TypeError("a static array has no time axis, and so no time_average")
-    return scan(_advance, _initial, (x, x.time)).labelled(x.labels)
+    return scan(_advance, _initial, (x, x.time), version=version).labelled(x.labels)
 
 
 def _initial(first: tuple[da.Array, da.Array]) -> State:

@@ -7,10 +7,12 @@ from numpy.typing import NDArray
 
 from tailrace.analyses.arguments import require_numbers, whole_number
 from tailrace.graph import VirtualArray, without_copies
+from tailrace.protocol.public_calls import public_call
 
 _HALF_WORD = 1 << 32
 
 
+@public_call
 def derivative(x: VirtualArray, *, order: int = 1) -> VirtualArray:
     """The change since the previous used step, divided by the simulation time between the two.
 

@@ -14,6 +14,7 @@ from tailrace.analyses.pod import truncated_pca
 from tailrace.analyses.request import Request
 from tailrace.graph import VirtualArray
 from tailrace.protocol.labels import Labels
+from tailrace.protocol.public_calls import check_version, public_call
 
 MAX_COVARIANCE_FEATURES = 2048
 """Each piece's scatter matrix then takes 32 MiB, and each step's eigenvectors up to a second."""
@@ -23,6 +24,7 @@ MAX_TRUNCATED_SAMPLES = 256
 SPARE_DIRECTIONS = 16
 
 
+@public_call
 def incremental_pca(
     x: VirtualArray,
     n_components: int,
@@ -33,6 +35,7 @@ def incremental_pca(
     spare: int = SPARE_DIRECTIONS,
     weights: ArrayLike | VirtualArray | None = None,
     forget: float = 1.0,
+    version: int | str | None = None,
 ) -> VirtualArray:
     """For each step, the `PCA` of all the steps used so far.
 
@@ -48,7 +51,10 @@ def incremental_pca(
     `weights`, such as cell volumes, weigh the features in every inner product. They are a NumPy array or a
     static virtual array that broadcasts to the feature axes. Each step multiplies the weight of all earlier
     ones by the forgetting factor `forget`, so the result follows about the last `1 / (1 - forget)` steps.
+
+    `version` is as in `scan`.
     """
+    check_version(version)
     require_numbers("incremental_pca", x)
     if x.static:
         raise TypeError("incremental_pca adds up steps, and a static array has none: use x.map(f)")

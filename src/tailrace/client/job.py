@@ -39,9 +39,11 @@ class Result:
     status: ResultStatus
     value: Any = None
     reason: str = ""
-    """Why the step was skipped, failed or lost."""
+    """Why the step was skipped, failed or lost. Or that the value's state began afresh or lacks steps."""
     run: str = ""
     """The id of the simulation's run that the step belongs to."""
+    since: int | None = None
+    """For the value of an analysis with state: the first step that it covers."""
 
 
 class Job:
@@ -69,6 +71,10 @@ class Job:
     def labels(self, analysis: str) -> dict[str, Labels]:
         """The labels of the arrays in the analysis' values, by key or field. The value's own are under ""."""
         return self.spec.by_name()[self._known(analysis)].labels
+
+    def definition(self, analysis: str) -> str:
+        """A digest that changes whenever a recipe's analysis computes something else. Empty for a dict's."""
+        return self.spec.by_name()[self._known(analysis)].definition
 
     def results(self, analysis: str, start: int | None = None, timeout: float | None = None) -> "Results":
         """Each step that the analysis asked for, in order, until the run or the job ends.
@@ -203,7 +209,8 @@ class Results:
         if record.head.shelf and record.status == "ok":
             event = record.head.shelf.event_at(steps[0])
             loaded = event and Capture(event, self._job.shelf(self._lane))
-        result = Result(steps[0], record.time, status, loaded, reason, self._job.run)
+        since = record.head.since if status == "ok" else None
+        result = Result(steps[0], record.time, status, loaded, reason, self._job.run, since)
         self._step = steps[0] + 1
         return result
 

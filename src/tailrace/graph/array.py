@@ -30,6 +30,7 @@ from tailrace.graph.tracing import trace_map
 from tailrace.graph.wholes import Applied
 from tailrace.protocol.arrays import Layout
 from tailrace.protocol.jobs import FOREVER
+from tailrace.protocol.public_calls import check_version, public_call
 
 Axes: TypeAlias = int | str | Sequence[int | str] | None
 
@@ -102,6 +103,7 @@ class VirtualArray(ArrayMethods, Labelled):
         return tuple(axis.rolled_places for axis in self.axes)
 
     @property
+    @public_call
     def time(self) -> "VirtualArray":
         """Each step's simulation time. Like a Python float, it leaves a float32 array float32."""
         self._require_time("time")
@@ -122,6 +124,7 @@ class VirtualArray(ArrayMethods, Labelled):
         vars(twin).update(vars(self))
         return twin
 
+    @public_call
     def lag(self, k: int = 1) -> "VirtualArray":
         """The value `k` steps back, among the steps that the analysis used."""
         self._require_time("lag")
@@ -130,6 +133,7 @@ class VirtualArray(ArrayMethods, Labelled):
         skeleton, expressions = nested.split(self.step, Expression)
         return self.altered(step=nested.fill(skeleton, *(x.lagged(index(k)) for x in expressions)))
 
+    @public_call
     def window(self, n: int, hop: int = 1) -> "VirtualArray":
         """The last `n` steps as axis 1, oldest first, at the nth step and every `hop` steps from there."""
         self._require_time("window")
@@ -137,6 +141,7 @@ class VirtualArray(ArrayMethods, Labelled):
         axes = [Axis("window" if named else None), *self.axes]
         return VirtualArray(history.window(self.expression, n, hop), self.timeline, axes, self.units)
 
+    @public_call
     def map(self, f: Callable[..., Any], *others: Any, elementwise: bool = False) -> "VirtualArray":
         """Calls `f` once, now, with a Dask array of one step for this and each other virtual array.
 
@@ -153,6 +158,7 @@ class VirtualArray(ArrayMethods, Labelled):
             output.views[0].field.definition = (f, steps, number)
         return VirtualArray(traced, timeline)
 
+    @public_call
     def map_blocks(self, f: Callable[..., Any], *others: Any, **options: Any) -> "VirtualArray":
         """Runs a NumPy function on each piece of one step, with the options of `dask.array.map_blocks`."""
 
@@ -167,6 +173,7 @@ class VirtualArray(ArrayMethods, Labelled):
 
         return self.map(blockwise, *others)
 
+    @public_call
     def apply(self, f: Callable[..., Any], *others: Any, shape: Any, dtype: Any) -> "VirtualArray":
         """Runs plain NumPy or SciPy code on each whole step of this and the other arrays, on one worker.
 
@@ -182,6 +189,7 @@ class VirtualArray(ArrayMethods, Labelled):
         call = partial(guards.call_on_steps, *foreign.frozen((f, skeleton)), lengths, dtype)
         return VirtualArray(Applied(call, arguments, lengths, dtype).view(), timeline)
 
+    @public_call
     def __getitem__(self, key: Any) -> "VirtualArray":
         if (items := nested.children(self.step)) is not None and isinstance(key, str | int):
             if key not in items:
@@ -244,6 +252,7 @@ class VirtualArray(ArrayMethods, Labelled):
         left = [n for n in range(len(kept.shape)) if keepdims or n not in axes]
         return self.derive(kept if keepdims else kept.arrange(left), [labels[n] for n in left])
 
+    @public_call
     def astype(
         self, dtype: Any, order: str = "K", casting: Any = "unsafe", subok: bool = True, copy: bool = True
     ) -> "VirtualArray":
@@ -253,9 +262,11 @@ class VirtualArray(ArrayMethods, Labelled):
             raise TypeError(f"cannot cast {self.dtype} to {np.dtype(dtype)} by the rule {casting!r}")
         return self.altered(step=precision.cast(self.expression, dtype))
 
+    @public_call
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
         return dispatch.call_ufunc(ufunc, method, inputs, options)
 
+    @public_call
     def __array_function__(self, function: Any, types: Any, args: Any, options: dict[str, Any]) -> Any:
         return dispatch.call_function(function, args, options)
 
@@ -296,12 +307,18 @@ def source(run: str, layout: Layout) -> VirtualArray:
     return VirtualArray(Source(layout).view(), Timeline(run, window, layout.every)).labelled(layout.labels)
 
 
-def scan(f: Callable[[Any, Any], tuple[Any, Any]], initial: Any, x: Any) -> VirtualArray:
+@public_call
+def scan(
+    f: Callable[[Any, Any], tuple[Any, Any]], initial: Any, x: Any, *, version: int | str | None = None
+) -> VirtualArray:
     """Carries state through the steps: `state, output = f(state, step)`, traced now with Dask objects.
 
     `x` is a virtual array or a tuple of them. `initial` is a number, an array, any other object, a tuple or
     dict of those, or a function of one step that returns it, such as `dask.array.zeros_like`.
+
+    In a campaign, a state with a `version` goes on as long as that stays the same, whatever the code does.
     """
+    check_version(version)
     step, timeline = _unwrap(x)
     if timeline.window is None:
         timeline = replace(timeline, window=range(FOREVER))

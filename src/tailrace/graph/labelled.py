@@ -9,6 +9,7 @@ from tailrace.executor import nested
 from tailrace.graph import labelling, selecting
 from tailrace.graph.labelling import Axis
 from tailrace.protocol.labels import TIME_DIM, Labels
+from tailrace.protocol.public_calls import public_call
 
 if TYPE_CHECKING:
     from tailrace.graph.array import VirtualArray
@@ -39,6 +40,7 @@ class Labelled:
         """The labels of one step, as plain data."""
         return labelling.to_plain(self.axes, self.units)
 
+    @public_call
     def labelled(self, labels: Labels | None, key: str | None = None) -> "VirtualArray":
         """The same values with other labels, such as `x.labels`, or none. With `key`, those of one item."""
         x = self._array
@@ -67,6 +69,7 @@ class Labelled:
             )
         return self.dims.index(name)
 
+    @public_call
     def isel(self, indexers: Mapping[str, Any] | None = None, /, **named: Any) -> "VirtualArray":
         """Indexes by axis name. Each list chooses along its own axis, apart from any other list."""
         x = self._array
@@ -75,6 +78,7 @@ class Labelled:
             x = x[(*[slice(None)] * axis, keys[axis])]
         return x
 
+    @public_call
     def sel(
         self,
         indexers: Mapping[str, Any] | None = None,

@@ -13,6 +13,7 @@ from tailrace.graph.history import Ticks
 from tailrace.graph.tasks import SMALL_BYTES
 from tailrace.protocol import steering
 from tailrace.protocol.captures import MAX_STEPS
+from tailrace.protocol.public_calls import public_call
 
 
 class Capturing(NamedTuple):
@@ -40,6 +41,7 @@ class Reaction:
 Analysis: TypeAlias = VirtualArray | Reaction
 
 
+@public_call
 def steer(name: str, x: VirtualArray) -> Reaction:
     """An analysis that publishes `x`, and whose latest value is `bridge.steering()[name]` on rank 0."""
     steering.check_name(name)
@@ -49,6 +51,7 @@ def steer(name: str, x: VirtualArray) -> Reaction:
     return Reaction(x, steers=name)
 
 
+@public_call
 def capture(x: VirtualArray, when: VirtualArray, before: int = 0, after: int = 0) -> Reaction:
     """An analysis whose value is None, or a `Capture` of `x` at each step where `when` turns true.
 

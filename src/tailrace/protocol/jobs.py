@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from typing import Literal, TypeAlias
 
 from msgspec import Struct, msgpack
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from tailrace.protocol import pythons
 from tailrace.protocol.boxes import Box
@@ -84,6 +84,7 @@ class Sharer(Struct, frozen=True):
     name: str
     labels: dict[str, Labels]
     origin: tuple[tuple[int, int, int, int] | None, ...]
+    definition: str = ""
 
 
 class StateSlot(Struct, frozen=True, array_like=True, gc=False):
@@ -167,6 +168,8 @@ class AnalysisSpec(Struct, frozen=True):
     """How many more versions of its state are retained, for later runs."""
     renewed_bytes: dict[int, int] = {}
     """By home: how much of its state an average step replaces. Empty if each step may replace all of it."""
+    definition: str = ""
+    """For a recipe's analysis: a digest of what it computes, whatever the decomposition."""
 
 
 class JobSpec(Struct, frozen=True):
@@ -182,9 +185,7 @@ class JobSpec(Struct, frozen=True):
     def by_name(self) -> dict[str, AnalysisSpec]:
         """Each analysis' lane, with the analysis' own name and labels."""
         found = {lane.name: lane for lane in self.analyses} | {
-            each.name: replace(lane, name=each.name, labels=each.labels, origin=each.origin)
-            for lane in self.analyses
-            for each in lane.sharers
+            each.name: replace(lane, **asdict(each)) for lane in self.analyses for each in lane.sharers
         }
         return {name: found[name] for name in self.order or found}
 

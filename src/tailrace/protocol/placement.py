@@ -57,6 +57,8 @@ class Head(Struct, frozen=True, array_like=True):
     """Its captures, if it makes any."""
     checkpoints: tuple[tuple[int, int], ...] = ()
     """For its last checkpoints, oldest first: the step that a restart would begin with, and the base."""
+    since: int | None = None
+    """The first step that its scans have taken in, in this run or an earlier one."""
 
     @property
     def bases(self) -> set[int]:
