@@ -35,3 +35,13 @@ def test_importable_functions_and_data_suit_any_python(monkeypatch):
     pickled = bytecode.dumps((np.mean, local_class, 1.5))
     monkeypatch.setattr(pythons, "VERSION", "3.99")
     assert pickle.loads(pickled) == (np.mean, local_class, 1.5)
+
+
+def test_every_kind_of_literal_travels():
+    """From Python 3.14 on, a literal slice is a constant of the code."""
+
+    def literals(x):
+        return x[1:], x[..., ::-2], (lambda: x[:2])(), 1 in {1, 2}, 2j, b"", None
+
+    x = np.arange(4)
+    np.testing.assert_equal(pickle.loads(bytecode.dumps(literals))(x), literals(x))

@@ -13,9 +13,10 @@ import cloudpickle
 from tailrace.protocol import pythons
 
 
-def _reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[str, bytes]]:
+def _reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[Any, ...]]:
     # Later formats of marshal depend on reference counts, so equal code would not give equal bytes.
-    return pythons.load_code, (pythons.VERSION, marshal.dumps(code, 2))
+    # This format lacks some kinds of constant, such as the slices of Python 3.14, so pickle takes those.
+    return pythons.load_code, (pythons.VERSION, marshal.dumps(code.replace(co_consts=()), 2), code.co_consts)
 
 
 class Pickler(cloudpickle.Pickler):  # type: ignore[misc]

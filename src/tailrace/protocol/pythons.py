@@ -15,12 +15,15 @@ class WrongPythonError(RuntimeError):
     """A pickle holds the bytecode of another Python."""
 
 
-def load_code(version: str, marshalled: bytes) -> CodeType:
-    """Pickles name this function, so it must keep its name and its module."""
+def load_code(version: str, marshalled: bytes, constants: tuple[object, ...] = ()) -> CodeType:
+    """Pickles name this function, so it must keep its name and its module.
+
+    In states of format 1 the constants are inside the marshalled code.
+    """
     if version != VERSION:
         raise WrongPythonError(mismatch(version, VERSION))
     code: CodeType = marshal.loads(marshalled)
-    return code
+    return code.replace(co_consts=constants or code.co_consts)
 
 
 def mismatch(made_by: str, run_by: str) -> str:
