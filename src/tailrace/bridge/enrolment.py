@@ -17,6 +17,13 @@ from tailrace.protocol.ledger import Notice
 from tailrace.protocol.machine import Link, Machine, Payload
 from tailrace.protocol.tally import NO_REVISION
 
+FIRST_RANK_QUIET_S, QUIET_S = 0.02, 0.2
+"""A rank that has only skipped steps since its last report keeps quiet for this long.
+
+Reports of every skipped step would take up a flooded worker's time. The first rank reports more often, so
+that the scheduler's offers stay ahead of the simulation.
+"""
+
 
 class Situation(NamedTuple):
     """What the simulation has done with the bridge so far."""
@@ -49,6 +56,9 @@ class Enrolment:
         self._offered_on: tuple[int, Link | None] = (0, None)
         """The epoch and the bulk link for which the primary knows what the outbox holds."""
         self._told: m.Standing | None = None
+        self._told_at = 0.0
+        self.owes_report = False
+        """Whether it has skipped steps that it has yet to report."""
 
     @property
     def has_left(self) -> bool:
@@ -86,7 +96,7 @@ class Enrolment:
         if self._told and self._told.stall_s != stall_s and self._machine.ticks % 10 == 0:
             self.report_again()
 
-    def advance(self, now: Situation) -> None:
+    def advance(self, now: Situation, clock_s: float) -> None:
         outbox, buffers = self._outbox, self.buffers
         leaving = now.phase is not m.RankPhase.PUTTING or bool(self.notice.aborted)
         if self._add_static():  # No step may be accepted without them.
@@ -104,7 +114,7 @@ class Enrolment:
         if chore := buffers.chore:
             buffers.chore = None
             self._machine.delegate(chore)
-        self._report(now)
+        self._report(now, clock_s)
         if self.links.bulk is None:
             return
         if self._offered_on != (offered_on := (self.assignment.epoch, self.links.bulk)):
@@ -149,7 +159,7 @@ class Enrolment:
                 self._votes[step] = withheld
         return max(0, len(unvoted) - free)
 
-    def _report(self, now: Situation) -> None:
+    def _report(self, now: Situation, clock_s: float) -> None:
         notice, parcels, told = self.notice, self._outbox.parcels, self._told
         # After a change of scheduler, a step may be offered again to lanes that its cut has left out.
         void = {
@@ -172,8 +182,10 @@ class Enrolment:
             now.failure,
             now.stall_s,
         )
-        if told is None or standing.is_news_after(told):
-            self._told = standing
+        is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
+        self.owes_report = is_early and told is not None and standing.only_skips_after(told)
+        if told is None or (standing.is_news_after(told) and not self.owes_report):
+            self._told, self._told_at = standing, clock_s
             self.links.tell(standing)
 
     def _add_static(self) -> bool:

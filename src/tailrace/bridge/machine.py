@@ -80,7 +80,7 @@ class Rank(Machine):
             return False
         links = self.enrolment.links
         is_well = links.connected and links.silent_ticks <= TIMEOUTS.beat and not links.lost
-        return is_well and heard_on in (None, links.primary)
+        return is_well and not self.enrolment.owes_report and heard_on in (None, links.primary)
 
     def is_closed(self, *, firm: bool) -> bool:
         """Whether `close` may return. A `firm` close waits for pending steps until its caller's timeout."""
@@ -200,7 +200,7 @@ class Rank(Machine):
 
     def advance(self, now: float) -> None:
         if self.enrolment:
-            self.enrolment.advance(self._situation)
+            self.enrolment.advance(self._situation, now)
             if self.enrolment.has_left and not self.closing:
                 self._start_over()
         links = self.enrolment.links if self.enrolment else None

@@ -4,6 +4,7 @@ from enum import IntEnum
 from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from tailrace.protocol import errands, tasks
 from tailrace.protocol.arrays import Block
@@ -241,6 +242,13 @@ class Standing(Message):
             getattr(self, name) != getattr(told, name) for name in ("position", "low", "adopted", "phase")
         )
 
+    def only_skips_after(self, told: "Standing") -> bool:
+        """Whether the only news since `told` is that the rank has passed steps that it did not vote for."""
+        passed = range(told.position, self.position)
+        if not passed or any(step in passed for step in told.yes):
+            return False
+        return not replace(self, position=told.position, low=told.low).is_news_after(told)
+
 
 class Secure(Message):
     """Asks the primary to have its standby hold these too."""
@@ -333,6 +341,8 @@ class Seal(Message):
     """Has a worker stop work under its placement and send a `Report`, to prepare for this epoch."""
 
     epoch: int
+    known: list[tuple[int, int]] = []
+    """The versions of the placements that the scheduler has, and that a report can therefore leave out."""
 
 
 class Report(Message):
@@ -340,6 +350,7 @@ class Report(Message):
 
     epoch: int
     placement: Placement
+    """If the scheduler knows it, it is empty but for its version."""
     ledger: Ledger
     heads: dict[int, Head]
     documents: list[str]
@@ -353,6 +364,25 @@ class Install(Message):
 
     placement: Placement
     ledger: Ledger
+
+    @property
+    def name(self) -> str:
+        """What a `Pull` calls it."""
+        return f"epoch {self.placement.epoch}"
+
+
+class Redirect(Message):
+    """Stands for these documents or this `Install`, which the worker is to pull from a peer."""
+
+    source: str
+    """The peer's address."""
+    names: list[str]
+
+
+class Pull(Message):
+    """Asks for what a `Redirect` stands for. The answer is those messages, in order."""
+
+    names: list[str]
 
 
 class Amend(Message):
@@ -584,7 +614,8 @@ Wire: TypeAlias = (
     | Join | Directions | Wait
     | Attach | Detach | Route | Assignment | Complaint | Standing | Notice | Secure | Secured
     | Hello | Sightings | Alive | Padding | Routed | Saved | Ended | Turn | Ledger | Tally
-    | Enlist | Seal | Report | Install | Amend | Accuse | Unreachable | Unfit | Drained | Fetch | Fetched
+    | Enlist | Seal | Report | Install | Redirect | Pull | Amend | Fetch | Fetched
+    | Accuse | Unreachable | Unfit | Drained
     | Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Answer
     | Poll | Records | Take | Slice | Upload | Uploaded | Probe | Vitals
     | errands.Wire | tasks.Input | tasks.Output

@@ -23,6 +23,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.scheduler import recovery
 from tailrace.scheduler.balance import Balance
 from tailrace.scheduler.borders import Borders
+from tailrace.scheduler.broadcast import Broadcast
 from tailrace.scheduler.catalogue import Catalogue
 from tailrace.scheduler.custody import Custody
 from tailrace.scheduler.desk import Desk
@@ -36,11 +37,14 @@ from tailrace.scheduler.takeover import Takeover
 class Sealing:
     reported_at: int
     """The tick of the latest report, or of the seal itself."""
+    placements: dict[tuple[int, int], Placement] = field(default_factory=dict)
+    """By version, the placements that have been seen, which no further report needs to repeat."""
 
 
 @dataclass
 class Running:
     root: Link
+    broadcast: Broadcast
     silent_ticks: int = 0
     """The ticks since the root last sent anything."""
     deaf_ticks: int = 0
@@ -153,10 +157,11 @@ class Scheduler(Machine):
 
     def _begin_seal(self) -> None:
         self._epoch += 1
-        self.phase = Sealing(self.ticks)
+        seen = self.phase.placements if isinstance(self.phase, Sealing) else {}
+        self.phase = Sealing(self.ticks, seen | {self.placement.version: self.placement})
         for worker in self.roster.workers.values():
             worker.report = None
-            self.send(worker.link, m.Seal(self._epoch))
+            self.send(worker.link, m.Seal(self._epoch, list(self.phase.placements)))
 
     def _from_worker(self, worker: Worker, message: Message, payload: Payload) -> None:
         name = worker.member.id
@@ -167,11 +172,16 @@ class Scheduler(Machine):
                 worker.leaving = leaving
                 self.seal()
             case m.Report(epoch=self._epoch) as report, Sealing() as sealing:
-                worker.report, sealing.reported_at = report, self.ticks
+                placement = sealing.placements.setdefault(report.placement.version, report.placement)
+                worker.report, sealing.reported_at = replace(report, placement=placement), self.ticks
                 self.roster.accuse(name, report.suspects)
             case Tally(epoch=self._epoch) as tally, Running() as running:
                 running.tallies.append(tally)
                 self._desk.revision = tally.revision
+                if tally.revision == self.placement.revision:
+                    running.broadcast.clear()
+            case m.Pull() as pull, Running() as running:
+                running.broadcast.answer(worker.link, pull)
             case errands.Compiled() as compiled, _:
                 self.catalogue.campaigns.note_compiled(compiled, payload, name, self.placement.epoch)
             case m.Accuse(self._epoch, suspects), Running():
@@ -222,7 +232,7 @@ class Scheduler(Machine):
             self._begin_seal()
         elif isinstance(self.phase, Sealing):
             self.phase.reported_at = self.ticks
-            self.send(link, m.Seal(self._epoch))
+            self.send(link, m.Seal(self._epoch, list(self.phase.placements)))
         elif stale:
             self.seal()
         elif self.phase.regroup_at is None:
@@ -311,26 +321,24 @@ class Scheduler(Machine):
             if catalogue.needs_new_epoch(self.placement):
                 self.seal()
                 return
-            self._amend()
+            self._amend(phase.broadcast)
         if admission.tally and (ledger := admission.publish(now)):
             self._ledger = ledger
             self.send(phase.root, ledger)
 
-    def _amend(self) -> None:
+    def _amend(self, broadcast: Broadcast) -> None:
         known = self.placement.documents()
         self.placement = placement = self.catalogue.amend(self.placement)
+        new = sorted(self.catalogue.documents.keys() - known)
+        broadcast.add(self.catalogue.documents)
         placed = {member.id for member in placement.members + placement.benched}
         for worker in self.roster.workers.values():
             if worker.member.id in placed:
-                self._send_documents(worker, known)
+                broadcast.send(worker.link, worker.member.id, new)
                 self.send(
                     worker.link,
                     m.Amend(placement.epoch, placement.revision, placement.jobs, placement.campaigns),
                 )
-
-    def _send_documents(self, worker: Worker, known: Set[str]) -> None:
-        for name in sorted(self.catalogue.documents.keys() - known):
-            self.send(worker.link, m.Fetched(name), self.catalogue.documents[name])
 
     def _has_heard_enough(self, phase: Sealing) -> bool:
         """Whether to stop waiting for reports."""
@@ -379,11 +387,13 @@ class Scheduler(Machine):
             custodians=sorted(self.custody.pairs),
         )
         self._ledger = catalogue.install(self.placement)
+        install = m.Install(self.placement, self._ledger)
+        broadcast = Broadcast(self, catalogue.documents, install)
         for worker in (*serving, *benched):
-            self._send_documents(worker, set(reports[worker.member.id].documents))
-            self.send(worker.link, m.Install(self.placement, self._ledger))
+            new = sorted(catalogue.documents.keys() - set(reports[worker.member.id].documents))
+            broadcast.send(worker.link, worker.member.id, [*new, install.name])
             worker.report = None
-        self.phase = Running(serving[placement.root].link)
+        self.phase = Running(serving[placement.root].link, broadcast)
         self.epochs += 1
         for link, join in list(self._lobby.joins.items()):
             self._direct(link, join)

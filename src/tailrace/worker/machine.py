@@ -22,6 +22,7 @@ from tailrace.protocol.tally import Tally
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.worker import voiding
 from tailrace.worker.borrower import Borrower
+from tailrace.worker.downloads import Downloads
 from tailrace.worker.errands import Errands
 from tailrace.worker.feeder import Feeder, Surroundings
 from tailrace.worker.keeper import Keeper
@@ -54,6 +55,8 @@ class Store(Machine):
         self._documents: dict[str, Payload] = {}
         self._specs: dict[int, JobSpec] = {}
         self._uplink = Uplink(self)
+        self._downloads = Downloads(self, self._uplink, self._from_scheduler, self._find_download)
+        self._installed: m.Install | None = None
         self._stamps = Stamps()
         self._peers = Peers(self)
         self._replicas = Replicas(self, self._peers, self.view, added=self._added, secured=self._secured)
@@ -107,8 +110,8 @@ class Store(Machine):
             self._errands.receive(link, message, payload, self.running)
         elif link in self._peers.workers:
             self._from_peer(link, message, payload)
-        elif link == self._uplink.link:
-            self._from_scheduler(link, message, payload)
+        elif link in (self._uplink.link, self._downloads.link):
+            self._downloads.receive(message, payload)
         elif not self._peers.holds_back(link, message, payload):
             self._from_stranger(link, message, payload)
 
@@ -116,6 +119,7 @@ class Store(Machine):
         self._stirred = True
         if link == self._uplink.link:
             self._uplink.closed()
+            self._downloads.abandon()
         elif self._ranks.owns(link):
             self._ranks.closed(link, ending)
         elif link in self._executors and not self._executors[link].error:
@@ -131,10 +135,12 @@ class Store(Machine):
         self._replicas.closed(link)
         self._results.closed(link)
         self._errands.closed(link)
+        self._downloads.closed(link)
 
     def watch(self, heard: Set[Link]) -> None:
         self._stirred = True
         self._uplink.watch(self.running)
+        self._downloads.watch(heard)
         for link in self._peers.watch(heard):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
@@ -180,7 +186,7 @@ class Store(Machine):
         """Whether the cluster may have gone on without this worker."""
         return self._uplink.adrift_ticks > TIMEOUTS.suspect or bool(self._peers.suspects(TIMEOUTS.uneasy))
 
-    def _from_scheduler(self, link: Link, message: Message, payload: Payload) -> None:
+    def _from_scheduler(self, message: Message, payload: Payload) -> None:
         self._uplink.heard()
         match message:
             case Ledger() if self._relay:
@@ -188,9 +194,7 @@ class Store(Machine):
             case m.Seal() if message.epoch >= self._sealed and message.epoch > self.view.epoch:
                 suspects = self._peers.suspects(TIMEOUTS.uneasy, broken=False)
                 self._seal(message.epoch)
-                view, heads, held = self.view, self._results.heads(), list(self._documents)
-                report = m.Report(message.epoch, view.placement, view.ledger, heads, held, suspects)
-                self.send(link, replace(report, stamps=self._held_stamps() if view.ledger.vacated else []))
+                self._uplink.tell(self._report(message, suspects))
             case m.Install() if message.placement.epoch == self._sealed:
                 self._install(message)
             case m.Amend() if self.running and message.epoch == self.view.epoch:
@@ -199,9 +203,21 @@ class Store(Machine):
             case m.Wait():
                 self.refusal = message.reason
             case m.Fetch():
-                self.send(link, m.Fetched(message.name), self._documents.get(message.name, b""))
+                self._uplink.tell(m.Fetched(message.name), self._documents.get(message.name, b""))
             case m.Fetched():
                 self._documents[message.name] = payload
+
+    def _report(self, seal: m.Seal, suspects: list[str]) -> m.Report:
+        placement, ledger = self.view.placement, self.view.ledger
+        if placement.version in seal.known:
+            placement = Placement(epoch=placement.epoch, revision=placement.revision)
+        heads, stamps = self._results.heads(), self._held_stamps() if ledger.vacated else []
+        return m.Report(seal.epoch, placement, ledger, heads, list(self._documents), suspects, stamps)
+
+    def _find_download(self, name: str) -> tuple[Message, Payload] | None:
+        if self._installed and self._installed.name == name:
+            return self._installed, b""
+        return (m.Fetched(name), self._documents[name]) if name in self._documents else None
 
     def _from_peer(self, link: Link, message: Message, payload: Payload) -> None:
         worker = self._peers.workers[link]
@@ -258,6 +274,8 @@ class Store(Machine):
                 self._peers.greet(link, message, self._sealed)
             case m.Attach():
                 self._ranks.attach(link, message)
+            case m.Pull():
+                self._downloads.request(link, message)
             case m.Poll():
                 self._results.poll(link, message)
             case m.Upload():
@@ -315,7 +333,7 @@ class Store(Machine):
         self._ranks.seal()
 
     def _install(self, install: m.Install) -> None:
-        placement, before = install.placement, self.view
+        placement, before, self._installed = install.placement, self.view, install
         self._open_documents(placement)
         runs = {
             name: before.runs.get(name) or documents.unpack(self._documents[name], Run)

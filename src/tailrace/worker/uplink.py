@@ -1,6 +1,6 @@
 """A worker's link to the scheduler."""
 
-from tailrace.protocol.machine import SCHEDULER, Link, Machine, Message, Use
+from tailrace.protocol.machine import SCHEDULER, Link, Machine, Message, Payload, Use
 from tailrace.protocol.messages import Enlist
 from tailrace.protocol.timeouts import TIMEOUTS
 
@@ -30,9 +30,9 @@ class Uplink:
     def watch(self, running: bool) -> None:
         self.adrift_ticks = 0 if running and self._answered else self.adrift_ticks + 1
 
-    def tell(self, message: Message) -> None:
+    def tell(self, message: Message, payload: Payload = b"") -> None:
         if self.link is not None:
-            self._machine.send(self.link, message)
+            self._machine.send(self.link, message, payload)
 
     def tell_once(self, message: Message) -> None:
         """Sends the message unless it has gone out on this link, in this epoch."""
