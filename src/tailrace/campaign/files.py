@@ -1,14 +1,16 @@
 """Saved states: a directory with `states.json`, and a folder for each state.
 
 A folder has `parts.json` and one `.npz` file from each worker, and never changes once `states.json` names it.
-That file is replaced last, so a save that fails leaves the one before it whole.
+That file is made before any folder and replaced last, so a save that fails leaves the one before it whole.
 """
 
 import os
 import pickle
+import re
+import shutil
 import zipfile
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO, Any
 
@@ -17,6 +19,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tailrace import storage
 from tailrace.campaign.rechunk import is_plain
 from tailrace.protocol import formats
 from tailrace.protocol.jobs import StateMap
@@ -25,6 +28,7 @@ from tailrace.protocol.snapshots import History
 FORMAT = 1
 MANIFEST = "states.json"
 PARTS = "parts.json"
+_FOLDER = re.compile(r"step-\d+-[0-9a-f]{12}")
 
 
 class _Listing(formats.Versioned, frozen=True):
@@ -39,10 +43,21 @@ class Parts(Struct):
     """By home, the name of the file that holds its slots."""
 
 
+def has_history(directory: Path) -> bool:
+    """Whether anything has been saved in a directory. It raises if that cannot be told for certain."""
+    if storage.exists(directory / MANIFEST):
+        return True
+    if storage.exists(directory) and _folders(directory):
+        raise FileNotFoundError(
+            f"{directory} has saved states but no {MANIFEST}: restore that file, or use another directory"
+        )
+    return False
+
+
 def read_history(directory: Path) -> History:
     """Returns the history that is saved in a directory. It is empty if nothing has been saved there."""
     path = directory / MANIFEST
-    if not path.exists():
+    if not has_history(directory):
         return History()
     history = formats.decode(path.read_bytes(), _Listing, FORMAT, path).history
     states = [replace(each, folder=str(directory / Path(each.folder).name)) for each in history.snapshots]
@@ -60,6 +75,19 @@ def write_history(directory: Path, history: History) -> None:
         file.write(formats.encode(_Listing(FORMAT, History(history.legs, states))))
     draft.replace(directory / MANIFEST)
     _sync(directory)
+
+
+def remove_unnamed_folders(directory: Path) -> None:
+    """Removes replaced states and failed saves. Unless the manifest can be read, it removes nothing."""
+    with suppress(OSError):
+        folders = _folders(directory)
+        named = {Path(each.folder).name for each in read_history(directory).snapshots}
+        for name in folders - named:
+            shutil.rmtree(directory / name)
+
+
+def _folders(directory: Path) -> set[str]:
+    return set(filter(_FOLDER.fullmatch, os.listdir(directory)))
 
 
 def read_parts(folder: Path) -> Parts:

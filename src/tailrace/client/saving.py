@@ -1,8 +1,6 @@
 """Saving a campaign's states. Every worker writes its own share, and the client then commits the files."""
 
 import asyncio
-import fcntl
-import re
 import secrets
 import shutil
 import time
@@ -21,14 +19,14 @@ from tailrace.protocol.jobs import JobSpec
 from tailrace.protocol.machine import TICK_S
 from tailrace.protocol.messages import Probe, Vitals
 from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, History, Snapshot
+from tailrace.storage import WriterLock
 
-LOCK = "states.lock"
+LOCK = "states.lease"
 MISSES_OF_A_LOST_STATE = 2
 """A state that is missing this many times counts as lost, and is left out of the save.
 
 A single miss may only mean that a later state has just replaced it.
 """
-_FOLDER = re.compile(r"step-\d+-[0-9a-f]{12}")
 
 
 class _DisturbedError(ClusterError):
@@ -36,17 +34,19 @@ class _DisturbedError(ClusterError):
 
 
 async def save(directory: Directory, campaign: int, name: str, path: Path) -> None:
-    if path.is_file():
+    try:
+        path.mkdir(parents=True, exist_ok=True)
+    except FileExistsError:
         raise NotADirectoryError(
             f"{path} is a file, and states are saved in a directory: choose another path"
-        )
-    path.mkdir(parents=True, exist_ok=True)
-    with (path / LOCK).open("a") as lock:
-        await asyncio.to_thread(fcntl.flock, lock, fcntl.LOCK_EX)
+        ) from None
+    with await asyncio.to_thread(WriterLock, path / LOCK, wait=True) as lock:
+        if not files.has_history(path):
+            files.write_history(path, History())
         deadline, misses = None, Counter[tuple[int, int]]()
         while True:
             try:
-                await _try_to_save(directory, campaign, path, misses)
+                await _try_to_save(directory, campaign, path, lock, misses)
                 return
             except _DisturbedError as error:
                 deadline = deadline or time.monotonic() + directory.timeout_s
@@ -55,7 +55,8 @@ async def save(directory: Directory, campaign: int, name: str, path: Path) -> No
             except ClusterError as error:
                 raise ClusterError(f"job {name!r} cannot be saved: {error}") from None
             finally:
-                await asyncio.to_thread(_remove_unnamed_folders, path)
+                if lock.is_held():
+                    await asyncio.to_thread(files.remove_unnamed_folders, path)
             await asyncio.sleep(2 * TICK_S)
 
 
@@ -77,7 +78,7 @@ async def progress(directory: Directory, job_id: int) -> tuple[int | None, int]:
 
 
 async def _try_to_save(
-    directory: Directory, campaign: int, path: Path, misses: Counter[tuple[int, int]]
+    directory: Directory, campaign: int, path: Path, lock: WriterLock, misses: Counter[tuple[int, int]]
 ) -> None:
     """Makes one attempt at a save. `misses` counts how often each state was not with its holders."""
     before = files.read_history(path)
@@ -97,6 +98,8 @@ async def _try_to_save(
     for each in (each for each in new.values() if not each.held):
         await asyncio.to_thread(shutil.copytree, each.folder, folders[each.id])
     states = [replace(each, folder=folders[each.id]) for each in history.snapshots]
+    if not lock.is_held():
+        raise ClusterError(f"it was held up for so long that it is no longer the writer of {path}")
     await asyncio.to_thread(files.write_history, path, History(history.legs, states))
     if source != str(path):
         await directory.ask(Pin(campaign, str(path)), Pinned, patience_s=directory.timeout_s)
@@ -161,11 +164,3 @@ async def _ask(directory: Directory, address: str, order: Write) -> Written:
     while not (answer := (await directory.caller.ask(address, order, Written))[0]).is_done:
         pass
     return answer
-
-
-def _remove_unnamed_folders(path: Path) -> None:
-    """Removes the folders that the manifest does not name: replaced states and failed saves."""
-    named = {Path(each.folder).name for each in files.read_history(path).snapshots}
-    for folder in path.iterdir():
-        if _FOLDER.fullmatch(folder.name) and folder.name not in named:
-            shutil.rmtree(folder, ignore_errors=True)
