@@ -84,7 +84,7 @@ def test_a_hung_analysis_is_suspended_only_once_others_would_skip_and_keeps_its_
     world.hung.clear()
     world.run(30)
     assert used(hung)[: len(kept)] == kept
-    assert SUSPENDED in {got.reason for got in hung.reading.results}
+    assert SUSPENDED.reason in {got.reason for got in hung.reading.results}
     assert used(hung)[-1] > simulation.position - 5
     assert sums_are_right(hung)
 

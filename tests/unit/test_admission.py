@@ -1,16 +1,18 @@
 """Credit windows, offers, verdicts and leases: tallies in and ledgers out."""
 
+from itertools import pairwise
+
 import pytest
 from msgspec.structs import replace
 
 from tailrace.protocol.jobs import Steps
 from tailrace.protocol.ledger import LATE_OFFER, Ledger, Notice, Skip, Track
 from tailrace.protocol.placement import Head, Placement
-from tailrace.protocol.tally import Attendance, Tally
+from tailrace.protocol.tally import NO_REVISION, Attendance, Tally
 from tailrace.scheduler import leases
 from tailrace.scheduler.admission import Admission
 from tailrace.scheduler.budget import Budget
-from tailrace.scheduler.credit import SUSPENDED, Credit
+from tailrace.scheduler.credit import SUSPENDED, Cause, Credit, Refusal
 from tests.unit.machines import PUTTING, RUN, job
 
 
@@ -45,12 +47,13 @@ def test_memory_limits_a_window_too():
 def test_lanes_of_one_priority_share_a_refusal_that_names_the_one_behind():
     grant = credit([job(1), job(2)], {1: 0, 2: 4}).grant(100, 100)
     assert grant.lanes == []
-    assert grant.withheld == dict.fromkeys([1, 2], "overload: analysis 'analysis2' of job 'job2' is behind")
+    behind = Refusal(Cause.SLOW_ANALYSIS, "overload: analysis 'analysis2' of job 'job2' is behind")
+    assert grant.withheld == dict.fromkeys([1, 2], behind)
 
 
 def test_a_refusal_names_a_rank_that_has_yet_to_put_the_oldest_step():
     assert credit([job(1)], {1: 4}).grant(100, 96).withheld == {
-        1: "overload: the slowest rank is only at step 96"
+        1: Refusal(Cause.SLOW_RANK, "overload: the slowest rank is only at step 96")
     }
 
 
@@ -190,6 +193,76 @@ def test_a_replacement_starts_after_every_step_that_the_old_job_was_offered():
     driven.step(2)
     old, new = driven.ledger.tracks[1], driven.ledger.tracks[2]
     assert (old.leased, old.end, new.first, new.leased[0]) == ([0, 1], 2, 2, 2)
+
+
+def test_no_step_is_offered_for_the_sake_of_a_job_that_is_still_loading():
+    driven = Driven(job(1))
+    driven.step(8)
+    driven.amend(job(1), job(2, 1, revision=2))
+    driven.hear(revision=2, adopted=2, loading=frozenset([2]))
+    driven.step(30)
+    assert driven.ledger.accepted == len(driven.ledger.tracks[1].leased) < 30
+    assert driven.notice.offers == []
+    driven.hear(loading=frozenset())
+    assert driven.notice.offers == [38, 39]
+
+
+def test_a_new_job_gets_the_steps_that_were_withheld_only_from_a_replaced_one():
+    driven = Driven(job(1))
+    driven.amend(job(1), job(2, revision=2, replaces=1))
+    driven.hear(revision=2, adopted=2)
+    driven.step(2, committing=[1, 2])
+    finished = replace(job(1), state="finished")
+    driven.amend(finished, job(2, revision=2), job(3, revision=2))
+    driven.hear(driven.notice.offers)
+    assert driven.ledger.tracks[3].leased == driven.ledger.tracks[2].leased == [2, 3]
+
+
+@pytest.mark.parametrize(("priority", "gets"), [(-1, False), (0, False), (1, True)])
+def test_a_new_job_shares_the_refusals_of_its_equals_and_betters(priority, gets):
+    driven = Driven(job(1, 2), job(2))
+    driven.step(40, committing=[1])
+    driven.amend(job(1, 2), job(2), job(3, priority, revision=2))
+    driven.hear(driven.notice.offers, revision=2, adopted=2)
+    assert driven.ledger.tracks[3].leased == [40, 41] * gets
+
+
+def test_a_rank_that_has_yet_to_report_in_a_new_epoch_is_not_said_to_be_at_step_0():
+    driven = Driven(job(1, 1), job(2))
+    driven.step(40, committing=[1])
+    driven.hear(reached=41, low=0, adopted=NO_REVISION)
+    assert "'job2' is behind" in driven.ledger.why_skipped(42, 2)[0]
+
+
+@pytest.mark.parametrize(("priority", "offers"), [(0, [0, 1]), (1, []), (2, [])])
+def test_the_first_step_waits_for_no_recipe_of_a_lower_priority(priority, offers):
+    admission = Admission(Ledger())
+    admission.install(Placement(1, run=RUN.id, jobs=[job(1, 1)], revision=1), budget([job(1)]))
+    admission.await_recipes([priority])
+    admission.absorb(Tally(1, ranks=PUTTING, revision=1, adopted=1, low=0), 0.0)
+    notice = admission.publish(0.0).notice
+    assert (notice.offers, notice.preparing) == (offers, bool(offers))
+    admission.publish(3.0)
+    assert not admission.ledger.notice.preparing
+
+
+@pytest.mark.parametrize("slowdown", [1.5, 2, 5])
+def test_a_window_gets_unbroken_stretches_beside_a_slow_analysis(slowdown):
+    windowed = job(1)
+    driven = Driven(replace(windowed, lanes=[replace(windowed.lanes[0], stretch=6)]), job(2))
+    given, work = set(), 0.0
+    for reached in range(1, 400):
+        backlog = [step for step in driven.ledger.tracks[2].uncommitted() if step < reached - 1]
+        work = work + 1 if backlog else 0.0
+        heads = {1: Head(reached)}
+        if work >= slowdown:
+            work, heads[2] = work - slowdown, Head(backlog[0] + 1)
+        driven.hear(driven.notice.offers, reached=reached, low=reached, heads=heads)
+        given.update(driven.notice.admitted)
+    full = [step for step in sorted(given) if given >= set(range(step - 5, step))]
+    assert len(given) >= 0.9 * 400 / slowdown
+    assert len(full) >= len(given) / 4
+    assert max(later - earlier for earlier, later in pairwise([*full, 400])) < 400 / 3
 
 
 def test_a_stuck_lane_is_suspended_only_once_the_window_is_full_and_only_until_it_moves():

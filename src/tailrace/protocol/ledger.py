@@ -81,6 +81,8 @@ class Notice(Message):
     """
     steering: dict[str, Numbers] = {}
     """The run's latest steering values. Of the ranks, only the first is sent them."""
+    preparing: bool = False
+    """A recipe is not ready for the first step yet, so `wait_for_analysis` waits a moment longer."""
 
     @property
     def version(self) -> tuple[int, int]:
@@ -111,6 +113,8 @@ class Ledger(Message):
     revision: int = 0
     """Every serving worker knows the jobs of this revision of the placement."""
     tracks: dict[int, Track] = {}
+    refused: dict[int, int] = {}
+    """For some offered and admitted steps: the highest priority that had no room for the step."""
     skips: list[Skip] = []
     latest_skip: Skip | None = None
     """The latest skip of any running lane, which the status shows."""
@@ -141,6 +145,19 @@ class Ledger(Message):
         skip = self.latest_skip
         is_recent = skip and self.end == FOREVER and self.notice.reached - skip.stop < RECENT_STEPS
         return skip.reason if skip and is_recent else ""
+
+    def asks(self, lane: Lane, step: int) -> bool:
+        """Whether the lane has started, and owes its readers a result for the step."""
+        track = self.tracks.get(lane.id)
+        return track is not None and track.first <= step < track.end and step in lane.steps
+
+    def gives(self, lane: Lane, step: int) -> bool:
+        """Whether the lane gets the step if that is admitted. Credits, leases and verdicts follow from it."""
+        return (
+            self.asks(lane, step)
+            and step >= self.tracks[lane.id].since
+            and lane.id not in self.notice.withheld.get(step, ())
+        )
 
     def why_skipped(self, step: int, lane: int) -> tuple[str, int]:
         """The reason, and the step up to which it holds."""

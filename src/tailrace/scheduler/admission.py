@@ -1,9 +1,9 @@
-"""Deciding steps before they happen: offers, votes and verdicts. This part writes the ledger.
+"""Deciding steps before they happen: offers, votes and verdicts. Nothing else writes the ledger.
 
 A step is offered to the lanes that have a credit for it, and admitted once every rank has voted for it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -11,10 +11,11 @@ from tailrace.protocol.arrays import name_ranks
 from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.ledger import LATE_OFFER, Ledger, Skip
 from tailrace.protocol.placement import JobEntry, Placement
+from tailrace.protocol.steering import Numbers
 from tailrace.protocol.tally import Attendance, Tally
 from tailrace.scheduler import leases, steering
 from tailrace.scheduler.budget import Budget
-from tailrace.scheduler.credit import SUSPENDED, Credit, Grant
+from tailrace.scheduler.credit import Cause, Credit, Grant, Refusal
 from tailrace.scheduler.pace import Pace
 
 MAX_LISTED = 512
@@ -35,21 +36,26 @@ FLOODED_BATCH_S = 0.025
 
 One ledger for each skipped step would take up the workers' time.
 """
+PREPARING_S = 2.0
+"""How long `wait_for_analysis` still waits for a recipe once a job of a higher priority is ready.
+
+Recipes are compiled side by side, so it would otherwise be chance whether the lower one gets the first step.
+"""
 RECOVERY = "recovery: the cluster was changing its placement"
 
 
 class Admission:
     def __init__(self, ledger: Ledger) -> None:
-        self.ledger = ledger
-        """The present state, which may be newer than what has been sent."""
+        self._ledger = ledger
         self.tally: Tally | None = None
         """The latest tally of this epoch, or None before the first."""
         self.awaited = ""
         """The workers without which the cluster may be unable to go on, in words."""
         self.bottleneck = ""
         """The link or the cores that have been measured to have no headroom, in words."""
-        self.paused = False
-        """No step is offered, because the run has yet to begin and a recipe is being made ready for it."""
+        self._awaited_priority: int | None = None
+        """The highest priority among the recipes that are still being made ready for the run's first step."""
+        self._first_offer_at: float | None = None
         self._sent, self._sent_at = ledger, 0.0
         self._jobs: Sequence[JobEntry] = []
         self._running: list[JobEntry] = []
@@ -58,11 +64,17 @@ class Admission:
         """By leased step: the budget under which ranks cut it into tiles, where that is an earlier one."""
         self.budget = Budget()
         self._pace = Pace()
-        self._refusal = Skip(0, 0, "")
-        """The latest steps that could be offered to no lane, and why."""
+        self._refusal: Refusal | None = None
+        self._refused_before = 0
+        """The end of the latest steps that could be offered to no lane. `_refusal` says why."""
         self._first_severed = frozenset[int]()
         """The ranks whose lifelines closed first, which are blamed if the run is aborted."""
         self._inherited_offers: set[int] = set()
+
+    @property
+    def ledger(self) -> Ledger:
+        """The present state, which may be newer than what has been sent."""
+        return self._ledger
 
     @property
     def verdicts_unknown(self) -> bool:
@@ -71,7 +83,7 @@ class Admission:
 
     def forget_verdicts(self) -> None:
         """Treats every verdict as unknown, until every rank has said how far it has come."""
-        self.ledger = replace(self.ledger, notice=replace(self.ledger.notice, unknown_before=FOREVER))
+        self._ledger = replace(self.ledger, notice=replace(self.ledger.notice, unknown_before=FOREVER))
 
     def inherit_offers(self) -> None:
         """Notes the offers that were open at a takeover.
@@ -107,7 +119,7 @@ class Admission:
         """Starts a new epoch, and returns its first ledger."""
         self.amend(placement, budget)
         before, running = self.ledger, {lane.id for job in placement.running() for lane in job.lanes}
-        self._sent = self.ledger = replace(
+        self._sent = self._ledger = replace(
             before,
             notice=replace(before.notice, epoch=placement.epoch, serial=0),
             revision=placement.revision,
@@ -148,7 +160,7 @@ class Admission:
         )
         passed = range(min(old.reached, old.decided), min(reached, notice.decided))
         accepted = sum(step in passed for step in notice.admitted)
-        self.ledger = replace(
+        self._ledger = replace(
             before,
             notice=notice,
             revision=tally.revision,
@@ -167,21 +179,43 @@ class Admission:
         ):
             # An earlier step still lacks a vote, so this one has yet to be counted, but it is skipped.
             skip = Skip(old.reached, reached, self._why_skipped(range(old.reached, reached), tally))
-            self.ledger = replace(self.ledger, latest_skip=skip)
+            self._ledger = replace(self.ledger, latest_skip=skip)
         if reached > old.reached:
             self._pace.passed(reached, now)
         self._pace.voted(admitted=len(won), late=bool(late) and self.tally is not None)
         self.tally = tally
-        self.ledger = steering.take_settings(self.ledger, tally)
+        self._ledger = steering.take_settings(self.ledger, tally)
         ledger = leases.start_jobs(leases.renew(self.ledger, self._jobs, tally, won), self._jobs, tally)
-        self.ledger = leases.summarise(ledger, self._running, self.budget, min(tally.low, passed.stop))
+        self._ledger = leases.summarise(ledger, self._running, self.budget, min(tally.low, passed.stop))
 
     def forsake(self, forsaken: bool) -> None:
         if forsaken != self.ledger.forsaken:
-            self.ledger = replace(self.ledger, forsaken=forsaken)
+            self._ledger = replace(self.ledger, forsaken=forsaken)
 
     def declare_complete(self) -> None:
-        self.ledger = replace(self.ledger, complete=True)
+        self._ledger = replace(self.ledger, complete=True)
+
+    def steer(self, name: str, numbers: Numbers) -> None:
+        self._ledger = steering.with_values(self.ledger, {name: numbers})
+
+    def hold_states(self, lanes: Iterable[int]) -> None:
+        """Has the workers keep these lanes' present states, even once the lanes move on."""
+        tracks = dict(self.ledger.tracks)
+        for lane in tracks.keys() & lanes:
+            tracks[lane] = replace(tracks[lane], held=sorted({*tracks[lane].held, *tracks[lane].head.bases}))
+        self._ledger = replace(self.ledger, tracks=tracks)
+
+    def release_states(self, *, keep: Set[int]) -> None:
+        """Ends `hold_states` for every lane but those in `keep`."""
+        tracks = self.ledger.tracks
+        if freed := {
+            n: replace(track, held=[]) for n, track in tracks.items() if track.held and n not in keep
+        }:
+            self._ledger = replace(self.ledger, tracks=tracks | freed)
+
+    def await_recipes(self, priorities: Iterable[int]) -> None:
+        """Delays the run's first step for recipes of these priorities, unless a higher job is ready."""
+        self._awaited_priority = max(priorities, default=None)
 
     def publish(self, now: float) -> Ledger | None:
         """Makes offers. Returns the ledger if it should go out: rarely, while verdicts are far ahead."""
@@ -189,6 +223,7 @@ class Admission:
         if self._is_flooded and now - self._sent_at < FLOODED_BATCH_S and not is_first_skip:
             return None
         self._offer(now)
+        self._note_preparing(now)
         if not self.has_news:
             return None
         rate = self._pace.steps_per_s(now)
@@ -197,7 +232,7 @@ class Admission:
         if not is_urgent and now - self._sent_at < min(runway_s / 4, BATCH_S):
             return None
         notice = replace(self.ledger.notice, serial=self.serial + 1)
-        self._sent = self.ledger = replace(self.ledger, notice=notice)
+        self._sent = self._ledger = replace(self.ledger, notice=notice)
         self._sent_at = now
         return self.ledger
 
@@ -206,7 +241,7 @@ class Admission:
         """Whether steps are being refused to every lane, and the workers have plenty to go on with."""
         notice = self._sent.notice
         backlog = sum(step < notice.reached for step in notice.kept)
-        return backlog >= MIN_BACKLOG and self._refusal.stop > notice.reached
+        return backlog >= MIN_BACKLOG and self._refused_before > notice.reached
 
     def _urgent(self, ledger: Ledger) -> tuple[object, ...]:
         """Returns the parts of a ledger whose changes are sent at once, without batching.
@@ -220,9 +255,13 @@ class Admission:
     def _offer(self, now: float) -> None:
         """Offers as many of the coming steps as the credit windows have room for."""
         notice, tally, running = self.ledger.notice, self.tally, self._running
-        started = any(job.lanes[0].id in self.ledger.tracks for job in running)
-        if tally is None or tally.ranks.left or notice.aborted or not started or self.paused:
+        started = [job.priority for job in running if job.lanes[0].id in self.ledger.tracks]
+        if tally is None or tally.ranks.left or notice.aborted or not started:
             return
+        if self._awaited_priority is not None and self._awaited_priority >= max(started):
+            return
+        if self._first_offer_at is None:
+            self._first_offer_at = now
         listed, rate = {*notice.offers, *notice.admitted}, self._pace.steps_per_s(now) or 0
         ahead = min(self.budget.ahead, max(MIN_AHEAD, int(rate * AHEAD_S)))
         # An unbroken row of offers is simply extended. Only a new row has to lead the ranks.
@@ -236,8 +275,14 @@ class Admission:
         credit = Credit(self.ledger, running, self.budget, most_steps, self._budgets)
         for step in candidates:
             if room > 0:
-                room -= self._record(step, credit.grant(step, tally.low))
+                room -= self._record(step, credit.grant(step, tally.low if tally.present else None))
         self._suspend(credit.full, tally)
+
+    def _note_preparing(self, now: float) -> None:
+        is_early = self._first_offer_at is not None and now - self._first_offer_at < PREPARING_S
+        preparing = is_early and self._awaited_priority is not None
+        if preparing != self.ledger.notice.preparing:
+            self._ledger = replace(self.ledger, notice=replace(self.ledger.notice, preparing=preparing))
 
     def _record(self, step: int, grant: Grant) -> bool:
         """Writes a grant into the ledger, and returns whether the step is offered.
@@ -245,20 +290,21 @@ class Admission:
         A step that no lane asks for is still offered, and costs nothing.
         """
         ledger, notice = self.ledger, self.ledger.notice
-        if grant.withheld and not grant.lanes:
-            reason = min(grant.withheld.values(), key=lambda reason: reason == SUSPENDED)
-            self._refusal = Skip(notice.reached, step + 1, reason)
+        if not grant.is_offered:
+            self._refusal = min(grant.withheld.values(), key=lambda each: each.cause is Cause.SUSPENDED)
+            self._refused_before = step + 1
             return False
         notice = replace(notice, offers=sorted([*notice.offers, step]))
         if left_out := sorted([*grant.withheld, *grant.replaced]):
             notice = replace(notice, withheld=notice.withheld | {step: left_out})
         tracks, latest = dict(ledger.tracks), ledger.latest_skip
         for lane in sorted(grant.withheld.keys() & tracks.keys()):
-            latest = Skip(step, step + 1, grant.withheld[lane])
+            latest = Skip(step, step + 1, grant.withheld[lane].reason)
             tracks[lane] = replace(
                 tracks[lane], skips=leases.with_skip(tracks[lane].skips, latest, MAX_LANE_REASONS)
             )
-        self.ledger = replace(ledger, notice=notice, tracks=tracks, latest_skip=latest)
+        refused = ledger.refused if grant.refused is None else ledger.refused | {step: grant.refused}
+        self._ledger = replace(ledger, notice=notice, tracks=tracks, refused=refused, latest_skip=latest)
         return True
 
     def _suspend(self, full: set[int], tally: Tally) -> None:
@@ -270,12 +316,12 @@ class Admission:
         hung = [lane for lane in tally.stuck if priorities.get(lane) in full and priorities[lane] >= lowest]
         if tracks := {n: replace(t, suspended=True) for n, t in self.ledger.tracks.items() if n in hung}:
             ledger = replace(self.ledger, tracks=self.ledger.tracks | tracks)
-            self.ledger = leases.summarise(ledger, self._running, self.budget, heard=0)
+            self._ledger = leases.summarise(ledger, self._running, self.budget, heard=0)
 
     def _note_skip(self, skip: Skip) -> None:
         skips = leases.with_skip(self.ledger.skips, skip, MAX_REASONS)
         refused = self.ledger.tracks and self._running
-        self.ledger = replace(self.ledger, skips=skips, latest_skip=skip if refused else None)
+        self._ledger = replace(self.ledger, skips=skips, latest_skip=skip if refused else None)
 
     def _why_skipped(self, steps: range, tally: Tally) -> str:
         if tally.ranks.left or self.ledger.notice.aborted:
@@ -286,11 +332,17 @@ class Admission:
             return f"overload: {self.budget.shortfall}"
         if self.tally is None or not (self.tally.present and tally.present):
             return RECOVERY
-        refused = steps.start < self._refusal.stop and steps.stop <= self._refusal.stop + self.budget.ahead
-        if not refused:
+        refused = (
+            steps.start < self._refused_before and steps.stop <= self._refused_before + self.budget.ahead
+        )
+        if self._refusal is None or not refused:
             return f"overload: {self.bottleneck}" if self.bottleneck else LATE_OFFER
-        behind = self.bottleneck and self._refusal.reason.endswith("is behind")
-        return f"{self._refusal.reason}, because {self.bottleneck}" if behind else self._refusal.reason
+        cause, reason = self._refusal
+        return (
+            f"{reason}, because {self.bottleneck}"
+            if self.bottleneck and cause is Cause.SLOW_ANALYSIS
+            else reason
+        )
 
     def _why_aborted(self, ranks: Attendance) -> str:
         """One rank's death often makes the others fail or be killed, so the first sign of trouble counts."""

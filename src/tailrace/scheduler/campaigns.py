@@ -115,12 +115,9 @@ class Campaigns:
         """Keeps the present states of the campaign's running lanes for a short time, even if the lanes move
         on.
         """
-        admission = self._catalogue.admission
-        tracks = dict(admission.ledger.tracks)
-        for lane in {lane.id for _, lane in self._live_lanes(campaign)} & tracks.keys():
-            tracks[lane] = replace(tracks[lane], held=sorted({*tracks[lane].held, *tracks[lane].head.bases}))
-            self._held_until[lane] = ticks + TIMEOUTS.install
-        admission.ledger = replace(admission.ledger, tracks=tracks)
+        lanes = [lane.id for _, lane in self._live_lanes(campaign)]
+        self._catalogue.admission.hold_states(lanes)
+        self._held_until |= dict.fromkeys(lanes, ticks + TIMEOUTS.install)
 
     def serve(self, placement: Placement, ticks: int) -> None:
         """Turns compiled recipes into jobs, and lets go of what is no longer needed."""
@@ -140,13 +137,9 @@ class Campaigns:
                 self._start(campaign, offer, placement)
             del self._offers[offer.compiled.campaign]
         self._drop_orphans(placement)
-        tracks = admission.ledger.tracks
         self._held_until = {lane: until for lane, until in self._held_until.items() if ticks < until}
-        if free := {
-            n: replace(t, held=[]) for n, t in tracks.items() if t.held and n not in self._held_until
-        }:
-            admission.ledger = replace(admission.ledger, tracks=tracks | free)
-        admission.paused = is_patient and self._delays_first_step()
+        admission.release_states(keep=self._held_until.keys())
+        admission.await_recipes(self._unready_priorities() if is_patient else ())
 
     def review(self) -> None:
         """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
@@ -275,13 +268,14 @@ class Campaigns:
         catalogue.jobs[job_id] = replace(job, lanes=lanes)
         catalogue.revision += 1
 
-    def _delays_first_step(self) -> bool:
-        """Whether offers should pause because the run has not begun and a recipe's job has yet to start."""
+    def _unready_priorities(self) -> list[int]:
+        """Until the run has begun: the priority of each recipe whose job has yet to start."""
         catalogue, run = self._catalogue, self._catalogue.run
         if run is None or catalogue.admission.ledger.notice.reached > run.first_step:
-            return False
-        starting = any(job.campaign and not catalogue.has_started(job) for job in catalogue.unfinished())
-        return starting or any(c.awaits(run.id) and not self._is_held_up(c) for c in self.entries.values())
+            return []
+        starting = [job for job in catalogue.unfinished() if job.campaign and not catalogue.has_started(job)]
+        compiling = [c for c in self.entries.values() if c.awaits(run.id) and not self._is_held_up(c)]
+        return [job.priority for job in starting] + [campaign.priority for campaign in compiling]
 
     def _start(self, campaign: Campaign, offer: _Offer, placement: Placement) -> None:
         compiled, packed, first_step = offer.compiled, offer.packed, self._first_step()

@@ -7,21 +7,59 @@ one priority share their verdicts, and a lower level can hold only the memory th
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence, Set
+from enum import Enum, auto
 from typing import NamedTuple
 
 from tailrace.protocol.ledger import Ledger
 from tailrace.protocol.placement import JobEntry, Lane
 from tailrace.scheduler.budget import MAX_CREDITS, Budget
 
-SUSPENDED = "suspended: one of its tasks has gone on for so long that other analyses would have to skip"
+
+class Cause(Enum):
+    """Why a lane does not get a step that it asks for."""
+
+    SLOW_ANALYSIS = auto()
+    SLOW_RANK = auto()
+    MEMORY = auto()
+    SUSPENDED = auto()
+    UNREADY = auto()
+
+
+class Refusal(NamedTuple):
+    cause: Cause
+    reason: str
+    """The same in words, for the result of the skipped step."""
+
+
+SUSPENDED = Refusal(
+    Cause.SUSPENDED,
+    "suspended: one of its tasks has gone on for so long that other analyses would have to skip",
+)
+UNREADY = Refusal(
+    Cause.UNREADY,
+    "late offer: the simulation began before the recipe was ready. "
+    "wait_for_analysis waits for the recipes of the highest priority.",
+)
+RESTART_SHARE = 3 / 4
+"""After a skip, a level with a time window waits until this share of its credits is free."""
 
 
 class Grant(NamedTuple):
+    """Who gets one step."""
+
     lanes: list[int]
-    withheld: dict[int, str]
-    """The other lanes that ask for the step, each with the reason."""
+    """The lanes that get it. One that is still loading is not listed, since it may never start in time."""
+    withheld: dict[int, Refusal]
+    """The other lanes that ask for the step, or will once they have loaded."""
     replaced: list[int]
     """The lanes whose terms still cover the step, though other jobs have taken over from theirs."""
+    refused: int | None
+    """The highest priority that had no room for it."""
+
+    @property
+    def is_offered(self) -> bool:
+        """Ranks may be told `accepted` only if some lane gets the step, or if none is left without it."""
+        return bool(self.lanes) or not self.withheld
 
 
 class Level(NamedTuple):
@@ -83,29 +121,34 @@ class Credit:
             self._levels.append(Level(priority, lanes, window, limit, room - self._reserve(room, lanes)))
             room -= (budget.ahead + 1) * budget.cost([lane.id for lane in lanes]) + 1
 
-    def grant(self, step: int, slowest_rank: int) -> Grant:
-        """Takes the credits of the lanes that get the step. `slowest_rank` is that rank's next step."""
+    def grant(self, step: int, slowest_rank: int | None) -> Grant:
+        """Takes the credits of the lanes that get the step.
+
+        `slowest_rank` is that rank's next step, or None while some rank has yet to say where it is.
+        """
+        ledger, tracks = self._ledger, self._ledger.tracks
         asking = {lane.id for lane in self._lanes if self._asks(lane, step)}
+        withheld = {n: SUSPENDED for n in asking & tracks.keys() if tracks[n].suspended}
+        withheld |= {n: UNREADY for n in asking & tracks.keys() if step < tracks[n].since}
         granted: list[int] = []
-        withheld, reason = dict.fromkeys(asking, SUSPENDED), ""
+        refused, refusal = None, None
         for level in self._levels:
-            if lanes := [lane for lane in level.lanes if lane.id in asking]:
-                if not reason and not self._has_room(level, lanes, step):
-                    self.full.add(level.priority)
-                    reason = self._explain(level, slowest_rank)
-                for lane in lanes:
-                    if reason:
-                        withheld[lane.id] = reason
-                    else:
-                        del withheld[lane.id]
+            lanes = [lane for lane in level.lanes if lane.id in asking and lane.id not in withheld]
+            if lanes and refusal is None and not self._has_room(level, lanes, step):
+                self.full.add(level.priority)
+                refused, refusal = level.priority, self._explain(level, slowest_rank)
+            for lane in lanes:
+                if refusal:
+                    withheld[lane.id] = refusal
+                else:
+                    level.window.add(step)
+                    self._held[lane.id].add(step)
+                    if ledger.gives(lane, step):
                         granted.append(lane.id)
-                        level.window.add(step)
-                        self._held[lane.id].add(step)
-        tracks = self._ledger.tracks
         replaced = [
             n.id for n in self._lanes if n.id in tracks and step in n.steps and step >= tracks[n.id].end
         ]
-        return Grant(granted, withheld, replaced)
+        return Grant(granted, withheld, replaced, refused)
 
     def _reserve(self, room: float, lanes: list[Lane]) -> int:
         """The memory that a level leaves unused, so that others can go on if one of its lanes hangs."""
@@ -117,36 +160,52 @@ class Credit:
         return max(1, left // 4) if left >= (2 if len(lanes) > 1 else 3) else 0
 
     def _asks(self, lane: Lane, step: int) -> bool:
-        track = self._ledger.tracks.get(lane.id)
-        return step in lane.steps and (track is None or track.first <= step < track.end)
+        """A lane that is still loading needs its credits too, because it may start before the step comes."""
+        return self._ledger.asks(lane, step) if lane.id in self._ledger.tracks else step in lane.steps
 
     def _open_steps(self, lane: Lane) -> list[int]:
-        notice, track = self._ledger.notice, self._ledger.tracks.get(lane.id)
-        # A lane that has yet to start will get the admitted steps that no rank has put.
-        promised = (
-            notice.offers if track else [s for s in notice.offers + notice.admitted if s >= notice.reached]
-        )
-        due = [s for s in promised if self._asks(lane, s) and lane.id not in notice.withheld.get(s, ())]
-        return due + (track.uncommitted() if track else [])
+        ledger, notice = self._ledger, self._ledger.notice
+        if track := ledger.tracks.get(lane.id):
+            return [step for step in notice.offers if ledger.gives(lane, step)] + track.uncommitted()
+        # A lane that has yet to start will get the promised steps that no rank has put.
+        coming = (step for step in notice.offers + notice.admitted if step >= notice.reached)
+        return [
+            step for step in coming if step in lane.steps and lane.id not in notice.withheld.get(step, ())
+        ]
 
     def _has_room(self, level: Level, asking: list[Lane], step: int) -> bool:
-        for lane in asking:  # After a skip, a lane with a time window waits until a long stretch will fit.
-            if (
-                lane.stretch > 1
-                and self._held[lane.id]
-                and step - lane.steps.stride not in self._held[lane.id]
-            ):
-                return False
         # Lanes of fewer steps each have a credit kept for them, or skips could hit all of theirs.
         rarest = max(lane.steps.stride for lane in asking)
         rarer = len({lane.steps.stride for lane in level.lanes if lane.steps.stride > rarest})
         needed = 1 + max(0, min(rarer, level.limit - 1, self._budget.credits - 1))
+        if level.window and (stretch := self._stretch_to_begin(level, asking, step)):
+            needed = max(needed, stretch, int(RESTART_SHARE * level.limit))
         cost = needed * self._budget.cost([lane.id for lane in asking])
         return (
             len(level.window) + needed <= level.limit
             and self._memory(level.priority) + cost <= level.room
             and (level is self._levels[0] or self._memory(None, but=step) + 1 <= self._budget.room)
         )
+
+    def _stretch_to_begin(self, level: Level, asking: list[Lane], step: int) -> int:
+        """The longest time window that would begin to fill again with this step, or 0 if none would.
+
+        Evenly spread skips would never let it fill. It is the whole level's backlog that has to shrink first,
+        since the window's own lane may be the quickest there.
+        """
+        ledger = self._ledger
+        return max(
+            (
+                lane.stretch
+                for lane in asking
+                if lane.stretch > 1 and ledger.asks(lane, before := step - lane.steps.stride)
+                if before not in level.window and not self._was_given(lane, before)
+            ),
+            default=0,
+        )
+
+    def _was_given(self, lane: Lane, step: int) -> bool:
+        return step in self._ledger.notice.admitted and self._ledger.gives(lane, step)
 
     def _memory(self, priority: int | None, but: int | None = None) -> float:
         """What the lanes of this priority and below hold, with the suspended ones. None stands for all."""
@@ -171,12 +230,15 @@ class Credit:
             for then in [self._earlier.get(step, now)]
         )
 
-    def _explain(self, level: Level, slowest_rank: int) -> str:
+    def _explain(self, level: Level, slowest_rank: int | None) -> Refusal:
         reached = self._ledger.notice.reached
         backlogs = {lane.id: [step for step in self._held[lane.id] if step < reached] for lane in level.lanes}
         behind = max(level.lanes, key=lambda lane: len(backlogs[lane.id]))
         if not backlogs[behind.id]:
-            return "overload: the workers' memory is taken up by other steps"
-        if slowest_rank <= min(backlogs[behind.id]):
-            return f"overload: the slowest rank is only at step {slowest_rank}"
-        return f"overload: analysis {behind.name!r} of job {self._jobs[behind.id].name!r} is behind"
+            return Refusal(Cause.MEMORY, "overload: the workers' memory is taken up by other steps")
+        if slowest_rank is not None and slowest_rank <= min(backlogs[behind.id]):
+            return Refusal(Cause.SLOW_RANK, f"overload: the slowest rank is only at step {slowest_rank}")
+        job = self._jobs[behind.id]
+        return Refusal(
+            Cause.SLOW_ANALYSIS, f"overload: analysis {behind.name!r} of job {job.name!r} is behind"
+        )

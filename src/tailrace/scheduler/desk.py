@@ -134,7 +134,7 @@ class Desk:
                 [request.name]
             ):
                 return m.Answer(refusal)
-            admission.ledger = steering.with_values(admission.ledger, {request.name: request.numbers})
+            admission.steer(request.name, request.numbers)
             self._steered[link] = (admission.ledger.notice.epoch, admission.serial + admission.has_news)
         tally = admission.tally
         return m.Answer() if tally and (tally.epoch, tally.serial) >= self._steered[link] else None

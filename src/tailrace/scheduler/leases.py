@@ -4,15 +4,13 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.ledger import Ledger, Skip, Track
 from tailrace.protocol.placement import Head, JobEntry, Lane
 from tailrace.protocol.tally import Tally
 from tailrace.scheduler.budget import Budget
-from tailrace.scheduler.credit import active_lanes, kept_lags
+from tailrace.scheduler.credit import UNREADY, active_lanes, kept_lags
 
 EARLIER_OVERLOAD = "overload: other analyses were behind when the job started"
-UNREADY = "late offer: the simulation began before the recipe was ready. Have it call wait_for_analysis."
 
 
 def start_jobs(ledger: Ledger, jobs: Sequence[JobEntry], tally: Tally) -> Ledger:
@@ -32,11 +30,12 @@ def start_jobs(ledger: Ledger, jobs: Sequence[JobEntry], tally: Tally) -> Ledger
             first = max([first, *(step + 1 for step in notice.offers + notice.admitted)])
             tracks |= {lane: replace(tracks[lane], end=min(first, tracks[lane].end)) for lane in replaced}
         due = first if replaced or job.due_from is None else job.due_from
-        ledger = _share_verdicts(ledger, job, jobs)
+        ledger = _share_verdicts(ledger, job)
         for lane in job.lanes:
-            skips = [Skip(due, first, UNREADY)] * (due < first) + _inherited_skips(ledger, lane)
-            track = Track(due, Head(due, lane.resume.base), skips=skips, since=first)
-            tracks[lane.id] = _lease(track, lane, ledger, notice.admitted)
+            skips = [Skip(due, first, UNREADY.reason)] * (due < first) + _inherited_skips(ledger, lane)
+            tracks[lane.id] = Track(due, Head(due, lane.resume.base), skips=skips, since=first)
+        ledger = replace(ledger, tracks=dict(tracks))
+        tracks |= {lane.id: _lease(lane, ledger, notice.admitted) for lane in job.lanes}
     return replace(ledger, tracks=tracks)
 
 
@@ -51,7 +50,7 @@ def renew(ledger: Ledger, jobs: Sequence[JobEntry], tally: Tally, won: Sequence[
             ):
                 continue
             head = max(track.head, tally.heads.get(lane.id, track.head), key=lambda head: head.step)
-            track = _lease(track, lane, ledger, [] if track.is_leftover else won)
+            track = _lease(lane, ledger, [] if track.is_leftover else won)
             committed = sum(step < head.step for step in track.leased)
             over = job.is_over or head.step >= ledger.end_of(lane)
             tracks[lane.id] = replace(
@@ -72,6 +71,7 @@ def summarise(ledger: Ledger, running: Sequence[JobEntry], budget: Budget, heard
     # A rank that was given up may yet wake, and must not take an admitted step for a skipped one.
     admitted = [step for step in notice.admitted if step in leased or step >= heard or notice.aborted]
     withheld = {s: lanes for s, lanes in notice.withheld.items() if s in admitted or s in notice.offers}
+    refused = {step: priority for step, priority in ledger.refused.items() if step in withheld}
     low = min((track.head.step for track in tracks), default=notice.reached)
     notice = replace(
         notice,
@@ -81,7 +81,8 @@ def summarise(ledger: Ledger, running: Sequence[JobEntry], budget: Budget, heard
         uncommitted=sorted(uncommitted),
         kept=_kept(ledger, running, budget),
     )
-    return replace(ledger, notice=notice, skips=[skip for skip in ledger.skips if skip.stop > low])
+    skips = [skip for skip in ledger.skips if skip.stop > low]
+    return replace(ledger, notice=notice, refused=refused, skips=skips)
 
 
 def with_skip(skips: Sequence[Skip], new: Skip, most: int) -> list[Skip]:
@@ -96,15 +97,12 @@ def with_skip(skips: Sequence[Skip], new: Skip, most: int) -> list[Skip]:
     return [*skips, new]
 
 
-def _share_verdicts(ledger: Ledger, job: JobEntry, jobs: Sequence[JobEntry]) -> Ledger:
-    """Withholds from a new job the steps on offer that a job of its own or a higher priority will not get."""
-    apart = {lane for lane, track in ledger.tracks.items() if track.suspended or track.end != FOREVER}
-    betters = {lane.id for other in jobs if other.priority >= job.priority for lane in other.lanes} - apart
-    own = {lane.id for lane in job.lanes}
-    withheld = {
-        step: lanes if betters.isdisjoint(lanes) else sorted({*lanes, *own})
-        for step, lanes in ledger.notice.withheld.items()
-    }
+def _share_verdicts(ledger: Ledger, job: JobEntry) -> Ledger:
+    """Withholds from a new job the promised steps that its own priority, or a higher one, had no room for."""
+    own, withheld = {lane.id for lane in job.lanes}, dict(ledger.notice.withheld)
+    for step, priority in ledger.refused.items():
+        if priority >= job.priority:
+            withheld[step] = sorted({*withheld[step], *own})
     return replace(ledger, notice=replace(ledger.notice, withheld=withheld))
 
 
@@ -113,14 +111,9 @@ def _inherited_skips(ledger: Ledger, lane: Lane) -> list[Skip]:
     return [Skip(min(steps), max(steps) + 1, EARLIER_OVERLOAD)] if steps else []
 
 
-def _lease(track: Track, lane: Lane, ledger: Ledger, admitted: Sequence[int]) -> Track:
-    fresh = [
-        step
-        for step in admitted
-        if max(track.first, track.since) <= step < track.end
-        and step in lane.steps
-        and lane.id not in ledger.notice.withheld.get(step, ())
-    ]
+def _lease(lane: Lane, ledger: Ledger, admitted: Sequence[int]) -> Track:
+    """Returns the lane's track, with a lease on each of these newly admitted steps that it gets."""
+    track, fresh = ledger.tracks[lane.id], [step for step in admitted if ledger.gives(lane, step)]
     return replace(track, leased=sorted(track.leased + fresh)) if fresh else track
 
 
