@@ -130,6 +130,21 @@ def test_a_step_that_is_waited_for_is_accepted_only_with_the_earlier_pieces_on_t
         assert [receipt.status for receipt in receipts] == [expected] * 2
 
 
+def test_a_step_that_sends_only_its_time_label_is_not_accepted_before_the_earlier_labels_are_safe():
+    driven = Driven(terms=[replace(WHOLE, steps=Steps(stride=2))], offers=[0, 1])
+    driven.rank.join.rank = 0
+    driven.hear("old", admitted(0, 1))
+    driven.put()
+    receipt, _ = driven.rank.begin()
+    driven.rank.finish(1, 0.0, [])
+    labels = [m.Key(m.Kind.STAMP, step, 0) for step in (0, 1)]
+    for keys, expected in (([labels[1]], "pending"), ([labels[0], piece(0)], "accepted")):
+        driven.flush()
+        driven.hear("old", m.Secured(keys))
+        driven.flush()
+        assert receipt.status == expected
+
+
 def test_a_step_is_not_accepted_before_an_earlier_one_has_its_verdict():
     driven = Driven(offers=[0, 1])
     driven.hear("old", admitted(1, offers=[0]))

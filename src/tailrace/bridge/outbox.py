@@ -1,8 +1,8 @@
 """The steps that a rank has put and still answers for, and the rule for calling one accepted.
 
 A step is accepted once it no longer needs this rank. Either every lane has committed it, or two workers hold
-its piece together with the earlier and static pieces that it may need. The first way costs no traffic, so the
-second is taken only when somebody waits, when a buffer is needed back, or when the rank leaves.
+its copies together with the static and earlier ones, which a lag may need. The first way costs no traffic, so
+the second is taken only when somebody waits, when a buffer is needed back, or when the rank leaves.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -24,7 +24,8 @@ class Parcel:
     receipt: Receipt | None = None
     copies: dict[Key, tuple[Copy, Payload]] | None = None
     """The copies that two workers are not yet known to hold. None while `put` is still copying."""
-    has_piece: bool = False
+    kinds: frozenset[Kind] = frozenset()
+    """The kinds of the copies that it was filled with."""
     unconfirmed: set[Key] = field(default_factory=set)
     """The keys of the copies that the primary is not yet known to hold."""
     admitted: bool = False
@@ -62,7 +63,7 @@ class Outbox:
         if parcel := self.parcels.get(step):
             parcel.copies = {copy.key: (copy, payload) for copy, payload in copies}
             parcel.unconfirmed = set(parcel.copies)
-            parcel.has_piece = any(key.kind is Kind.PIECE for key in parcel.copies)
+            parcel.kinds = frozenset(key.kind for key in parcel.copies)
 
     def judge(self, notice: Notice) -> None:
         """Applies the verdicts and the commits, and drops what is spent."""
@@ -81,12 +82,16 @@ class Outbox:
                     self._finish(step, status)
 
     def accept_secured(self) -> None:
-        """Accepts the steps that two workers hold, with everything that they may need from this rank."""
+        """Accepts the steps that two workers hold, with everything that they may need from this rank.
+
+        A step that sends only its time label may still lag to earlier labels. One that sends nothing at all
+        is read by no lane, so it needs nothing earlier.
+        """
         static_held = earlier_held = False
         for step, parcel in sorted(self.parcels.items()):  # Static arrays have the lowest numbers.
             if parcel.copies != {} or not parcel.admitted:
                 static_held, earlier_held = static_held or step < 0, True
-            elif not (static_held or (earlier_held and parcel.has_piece)):
+            elif not (static_held or (earlier_held and parcel.kinds)):
                 self._finish(step, "accepted")
 
     def push(self) -> None:
@@ -95,7 +100,7 @@ class Outbox:
             if parcel.copies and parcel.admitted and not parcel.sent:
                 parcel.sent = True
                 self.supply(list(parcel.copies))
-            if step <= self.awaited or parcel.receipt is None or not parcel.has_piece:
+            if step <= self.awaited or parcel.receipt is None or Kind.PIECE not in parcel.kinds:
                 self.secure([step])
 
     def supply(self, keys: list[Key]) -> None:
