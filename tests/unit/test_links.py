@@ -152,12 +152,13 @@ def test_the_kernel_does_not_give_a_lifeline_up():
 
 
 @every_use
+@pytest.mark.parametrize("fork", [os.fork, ctypes.PyDLL(None).fork], ids=["Python", "C"])
 @pytest.mark.filterwarnings("ignore:This process")
-def test_a_forked_child_does_not_keep_a_link_open(use):
+def test_a_forked_child_does_not_keep_a_link_open(use, fork):
     link = Link(use)
     theirs, mine = os.pipe()
-    if (child := os.fork()) == 0:
-        os.read(theirs, 1)
+    if (child := fork()) == 0:
+        ctypes.PyDLL(None).read(theirs, ctypes.create_string_buffer(1), 1)  # It keeps the GIL.
         os._exit(0)
     try:
         on_loop(link.connection.close)
@@ -165,6 +166,42 @@ def test_a_forked_child_does_not_keep_a_link_open(use):
     finally:
         os.write(mine, b"x")
         os.waitpid(child, 0)
+
+
+@pytest.mark.filterwarnings("ignore:This process")
+def test_a_forked_child_keeps_a_socket_that_took_the_number_of_a_closed_link():
+    link = Link(Use.PLAIN)
+    number = link.connection._socket.fileno()
+    ours, theirs = socket.socketpair()
+    on_loop(link.connection.close)
+    assert link.peer.recv(1) == b""
+    os.dup2(theirs.fileno(), number)
+    if (child := os.fork()) == 0:
+        with suppress(OSError):
+            os.write(number, b"x")
+        os._exit(0)
+    os.waitpid(child, 0)
+    os.close(number)
+    assert ours.recv(1, socket.MSG_DONTWAIT) == b"x"
+
+
+@pytest.mark.filterwarnings("ignore:This process")
+def test_a_lifeline_is_dialled_again_if_the_process_forked_while_it_was_connecting(monkeypatch):
+    made = connection.Connection.connection_made
+
+    def fork_first(self, transport):
+        if (child := os.fork()) == 0:
+            os._exit(0)
+        os.waitpid(child, 0)
+        made(self, transport)
+
+    monkeypatch.setattr(connection.Connection, "connection_made", fork_first)
+    link = Link(Use.PLAIN, listening=False)
+    assert link.next() is Ending.REFUSED
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        lifeline = connection.dial(link, "token", Use.LIFELINE, frames.allocate)
+        loops.call(lifeline.open(contact.join(*server.getsockname())))
+        assert link.next() is Ending.UNKNOWN
 
 
 @pytest.mark.parametrize("encoded", [b"\xc1", b"\x92\xa4Wait\xa2\xff\xfe", b"\x91" * 5000])

@@ -79,7 +79,8 @@ class Connection(asyncio.BufferedProtocol):
         self._queue: list[Payload] = []
         self._latest: dict[type[Message], Message] = {}
         """Messages that come after all of the queue, and that a later one of their kind still replaces."""
-        self._fds: list[int] = []
+        self._fd = -1
+        self._forks_before = _sender.forks()
         self._timer: asyncio.TimerHandle | None = None
 
     async def open(self, address: str) -> None:
@@ -150,9 +151,6 @@ class Connection(asyncio.BufferedProtocol):
         self._cancel_timer()
         if self._reader:
             self._reader.stopped = True
-        while self._fds:
-            if sockets.owned.get(fd := self._fds.pop()) == self._is_closing:
-                del sockets.owned[fd]
         if self._transport:
             self._transport.abort()
 
@@ -167,11 +165,15 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._fd = self._socket.fileno()
+        _sender.own(self._fd)
+        if self._use is Use.LIFELINE and _sender.forks() != self._forks_before:
+            # The child has the socket too, so this link would not close when this process dies.
+            self.fail("the process forked while it was connecting")
         if self._listener is None:
             self._transport.abort()
             return
         self._transport.set_write_buffer_limits(WRITE_BYTES)
-        self._own(self._socket.fileno())
         self._reader = frames.FrameReader(self._parse(self._transport))
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -201,7 +203,7 @@ class Connection(asyncio.BufferedProtocol):
         except ClusterError as error:
             self.fail(str(error))
         if self.fillers and not (self._held or self._is_closing()):
-            self._filling = self.fillers.fill(self._fds[0], self._reader.room()[:FILL_BYTES], self._filled)
+            self._filling = self.fillers.fill(self._fd, self._reader.room()[:FILL_BYTES], self._filled)
             if self._filling:
                 self._pause_or_resume()
 
@@ -304,10 +306,6 @@ class Connection(asyncio.BufferedProtocol):
             self._timer.cancel()
             self._timer = None
 
-    def _own(self, fd: int) -> None:
-        self._fds.append(fd)
-        sockets.owned[fd] = self._is_closing
-
     def _is_closing(self) -> bool:
         return not self._transport or self._transport.is_closing()
 
@@ -356,7 +354,7 @@ class BulkConnection(Connection):
     def _start_writing(self) -> None:
         try:
             asyncio.get_running_loop().add_reader(_sender.start(), _sender.release)
-            self._own(_sender.attach(self._native, self._socket.fileno()))
+            _sender.attach(self._native, self._fd)
         except OSError as error:
             raise ClusterError(f"this process cannot start sending: {error.strerror}") from None
         self.drain()

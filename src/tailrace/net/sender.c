@@ -6,6 +6,9 @@
  *
  * A borrowed buffer's pages go to the socket by way of a pipe, uncopied. pages.py has the rule for those.
  *
+ * It also keeps the process's sockets out of forked children, which would otherwise hide its death from the
+ * peers. That is done here because a C or Fortran host's `fork` runs none of Python's handlers.
+ *
  * One mutex guards everything. It is never held during a write or a wait, so no caller waits for a socket.
  */
 #define Py_LIMITED_API 0x030B0000
@@ -20,6 +23,7 @@
 #include <stdlib.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/timerfd.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -59,6 +63,9 @@ static Item *finished;
 static bool release_due; /* Python is woken once for each push, and not for each of its buffers. */
 static int alarm_fd = -1, nudge_fd = -1, finished_fd = -1;
 static int64_t alarm_ns = NEVER;
+static ino_t *owned; /* By descriptor: the inode of the socket that it was when it was last marked as ours. */
+static int owned_count;
+static unsigned long fork_count;
 
 static int64_t now_ns(void) {
     struct timespec now;
@@ -250,8 +257,35 @@ static int start_thread(void) {
     return error;
 }
 
+/* Returns the inode of a socket, or 0 if the descriptor is anything else. */
+static ino_t socket_inode(int fd) {
+    struct stat status;
+    return fstat(fd, &status) == 0 && S_ISSOCK(status.st_mode) ? status.st_ino : 0;
+}
+
+/* Has forked children let go of the socket. It needs the mutex, and returns false if memory runs out. */
+static bool mark_owned(int fd) {
+    if (fd >= owned_count) {
+        ino_t *grown = realloc(owned, 2 * (fd + 1) * sizeof *grown);
+        if (!grown) return false;
+        for (owned = grown; owned_count < 2 * (fd + 1); owned_count++) owned[owned_count] = 0;
+    }
+    owned[fd] = socket_inode(fd);
+    return true;
+}
+
+/* Puts /dev/null in the place of each of our sockets, since Python's objects still hold their numbers.
+ * A number that has been closed and used again has another inode, and is left alone. */
+static void disown_sockets(void) {
+    int nothing = open("/dev/null", O_RDONLY | O_CLOEXEC);
+    for (int fd = 0; fd < owned_count; fd++)
+        if (owned[fd] && owned[fd] == socket_inode(fd)) dup3(nothing, fd, O_CLOEXEC);
+    close(nothing);
+}
+
 static void before_fork(void) {
     pthread_mutex_lock(&mutex);
+    fork_count++;
 }
 
 static void after_fork_in_parent(void) {
@@ -266,6 +300,7 @@ static void after_fork_in_child(void) {
     alarm_fd = nudge_fd = finished_fd = -1;
     alarm_ns = NEVER;
     active = NULL;
+    disown_sockets();
     pthread_mutex_unlock(&mutex);
 }
 
@@ -330,15 +365,32 @@ static PyObject *attach(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Queue *queue;
     int socket_fd;
     if (!PyArg_ParseTuple(arguments, "O&i", as_queue, &queue, &socket_fd)) return NULL;
-    /* With a duplicate, the thread never writes to a number that has been closed and used again. */
-    int fd = fcntl(socket_fd, F_DUPFD_CLOEXEC, 0);
-    if (fd < 0) return PyErr_SetFromErrno(PyExc_OSError);
     pthread_mutex_lock(&mutex);
-    queue->fd = fd;
+    /* With a duplicate, the thread never writes to a number that has been closed and used again. */
+    queue->fd = fcntl(socket_fd, F_DUPFD_CLOEXEC, 0);
+    int error = queue->fd >= 0 && mark_owned(queue->fd) ? 0 : errno;
     bool is_due = activate(queue);
     pthread_mutex_unlock(&mutex);
     if (is_due) nudge();
-    return PyLong_FromLong(fd);
+    if ((errno = error)) return PyErr_SetFromErrno(PyExc_OSError);
+    Py_RETURN_NONE;
+}
+
+static PyObject *own(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    int fd;
+    if (!PyArg_ParseTuple(arguments, "i", &fd)) return NULL;
+    pthread_mutex_lock(&mutex);
+    bool is_marked = fd < 0 || mark_owned(fd);
+    pthread_mutex_unlock(&mutex);
+    if (!is_marked) return PyErr_NoMemory();
+    Py_RETURN_NONE;
+}
+
+static PyObject *forks(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    pthread_mutex_lock(&mutex);
+    unsigned long count = fork_count;
+    pthread_mutex_unlock(&mutex);
+    return PyLong_FromUnsignedLong(count);
 }
 
 static PyObject *push(PyObject *Py_UNUSED(module), PyObject *arguments) {
@@ -402,8 +454,9 @@ static PyMethodDef methods[] = {
      "Starts the thread if need be. Returns a descriptor that is readable when `release` has work."},
     {"release", release, METH_NOARGS, "Lets go of the buffers that have been written or dropped."},
     {"create", create, METH_NOARGS, "A new queue, which has no socket yet."},
-    {"attach", attach, METH_VARARGS,
-     "attach(queue, fd): gives an open queue its socket, once. Returns the queue's duplicate of `fd`."},
+    {"attach", attach, METH_VARARGS, "attach(queue, fd): gives an open queue its socket, once."},
+    {"own", own, METH_VARARGS, "own(fd): keeps a socket out of the children that are forked from now on."},
+    {"forks", forks, METH_NOARGS, "How many times this process has forked."},
     {"push", push, METH_VARARGS,
      "push(queue, frames, delay_s): empties a list of (head, payload, is_borrowed) into the queue, to be written "
      "no sooner than the delay. Returns the number of bytes."},

@@ -1,9 +1,7 @@
-"""TCP's side of a link: its options, what its end proves, and keeping it out of forked children."""
+"""TCP's side of a link: its options, and what its end proves."""
 
 import errno
-import os
 import socket
-from collections.abc import Callable
 from contextlib import suppress
 
 from tailrace.protocol.machine import Ending
@@ -17,9 +15,6 @@ LIFELINE_RETRY_MS = 2000
 TCP_THIN_LINEAR_TIMEOUTS = 16
 TCP_RTO_MAX_MS = 44
 TCP_CLOSE_WAIT = 8
-
-owned: dict[int, Callable[[], bool]] = {}
-"""The descriptors that a forked child must let go of, each with a test of whether it is already closed."""
 
 
 def tune(sock: socket.socket) -> None:
@@ -66,15 +61,3 @@ def ending_of_stream(sock: socket.socket) -> Ending:
     if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == TCP_CLOSE_WAIT:
         return Ending.CLOSED
     return ending_of_error(sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR))
-
-
-def _disown() -> None:
-    """Closes the sockets in a forked child, which would otherwise hide its parent's death from the peers."""
-    with open(os.devnull, "rb") as nothing:
-        while owned:
-            fd, is_closed = owned.popitem()
-            if not is_closed():
-                os.dup2(nothing.fileno(), fd, inheritable=False)
-
-
-os.register_at_fork(after_in_child=_disown)
