@@ -12,7 +12,7 @@ from tailrace.client.captures import HeldPortions
 from tailrace.executor.parcels import PackedState
 from tailrace.executor.runner import Emitted, Runner
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
-from tailrace.protocol import blobs, tasks
+from tailrace.protocol import blobs, dlpack, tasks
 from tailrace.protocol.arrays import Block, assemble
 from tailrace.protocol.jobs import AnalysisSpec, Part
 from tailrace.protocol.labels import Labels
@@ -58,6 +58,7 @@ class _Recording:
     def __init__(self, arrays: Mapping[Any, Any], time: ArrayLike | None, static: Collection[str]) -> None:
         if not isinstance(arrays, Mapping):
             raise TypeError('evaluate takes its arrays by name, as in {"phi": history}')
+        arrays = {name: dlpack.readable(x) for name, x in arrays.items()}
         self.arrays: dict[str, Any] = {
             str(name): x if hasattr(x, "dtype") else np.asarray(x) for name, x in arrays.items()
         }
@@ -134,7 +135,7 @@ class _Recording:
 
 def _times(given: Any, steps: int) -> NDArray[np.float64]:
     """Dates become the seconds since the first, and durations become seconds."""
-    times: NDArray[Any] = np.arange(steps) if given is None else np.asarray(given)
+    times: NDArray[Any] = np.arange(steps) if given is None else np.asarray(dlpack.readable(given))
     if times.dtype.kind in "Mm":
         times = (times - times[:1] if times.dtype.kind == "M" else times) / np.timedelta64(1, "s")
     if times.shape != (steps,) or times.dtype.kind not in "iuf":

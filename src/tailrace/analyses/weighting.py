@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from tailrace.analyses.request import Request
 from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
+from tailrace.protocol import dlpack
 
 
 class Inputs(NamedTuple):
@@ -32,7 +33,7 @@ def attach(x: VirtualArray, weights: Any, request: Request) -> Inputs:
     if weights is None:
         return Inputs(x, None)
     if not isinstance(weights, VirtualArray):
-        weights = np.ma.filled(weights, 0)
+        weights = np.ma.filled(dlpack.readable(weights), 0)
     elif not weights.static:
         raise TypeError("weights must be the same on every step: pass a static array, or a NumPy array")
     if weights.dtype.kind not in "biuf":

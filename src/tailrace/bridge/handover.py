@@ -11,6 +11,7 @@ from tailrace.bridge.blocks import BlockKey, Listed, all_blocks, array_name
 from tailrace.bridge.buffers import Reservation
 from tailrace.bridge.cutting import Arrays
 from tailrace.net.pool import Buffer, Pool
+from tailrace.protocol import dlpack
 from tailrace.protocol.arrays import Block, Declaration
 
 
@@ -57,6 +58,8 @@ class Handover:
             if not isinstance(held := self.require(name), list):
                 yield name, given
                 continue
+            if hasattr(given, "__dlpack__"):
+                given = _unmasked(name, given)
             is_stack = isinstance(given, np.ndarray) and all(given.ndim == len(b.shape) + 1 for b in held)
             is_list = is_stack or isinstance(given, list | tuple)
             if not is_list or len(given) != len(held):
@@ -121,7 +124,7 @@ def _address(array: NDArray[Any]) -> int:
 
 def _unmasked(name: BlockKey, given: Any) -> NDArray[Any]:
     """A netCDF4 variable shows its mask only when it is read, so this reads it as it prefers to be."""
-    array = np.asanyarray(given[...] if hasattr(given, "set_auto_mask") else given)
+    array = np.asanyarray(given[...] if hasattr(given, "set_auto_mask") else dlpack.readable(given))
     if np.ma.is_masked(array):
         raise TypeError(
             f"{name!r} has masked elements, and a mask does not travel: put `{name}[...].filled(np.nan)`"

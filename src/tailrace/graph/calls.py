@@ -13,6 +13,7 @@ from typing import Any, NoReturn
 import numpy as np
 
 from tailrace.executor import nested
+from tailrace.protocol import dlpack
 
 USE_APPLY = "run plain NumPy or SciPy code on each whole step with x.apply(f, shape=..., dtype=...)"
 
@@ -115,6 +116,7 @@ def without_masks(value: Any) -> Any:
 
 def _unmasked(leaf: Any) -> Any:
     """A stand-in for an array on disk, such as a netCDF variable, shows its mask once it is read."""
+    leaf = dlpack.readable(leaf)
     kind = type(leaf)
     if hasattr(kind, "__array__") and not hasattr(kind, "__array_ufunc__") and not np.isscalar(leaf):
         leaf = np.asanyarray(leaf)

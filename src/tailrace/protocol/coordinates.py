@@ -10,6 +10,7 @@ from zlib import crc32
 
 import numpy as np
 
+from tailrace.protocol import dlpack
 from tailrace.protocol.labels import MOST_COORDINATES, TIME_DIM, Coordinates
 
 Digest: TypeAlias = tuple[float, float, float]
@@ -43,7 +44,7 @@ def checked_units(units: Any) -> dict[str, str]:
 def unpacked(name: str, given: Any) -> tuple[Any, str | None]:
     """The values and the unit in any of xarray's spellings: values, a DataArray, (dim, values, attrs)."""
     attributes = getattr(given, "attrs", {})
-    if isinstance(given, tuple) and len(given) in (2, 3) and np.ndim(given[1]):
+    if isinstance(given, tuple) and len(given) in (2, 3) and np.ndim(dlpack.readable(given[1])):
         if given[0] not in (name, (name,), [name]):
             raise ValueError(f"the coordinates of {name!r} must lie along that axis, not along {given[0]!r}")
         given, attributes = given[1], given[2] if given[2:] else {}
@@ -57,7 +58,7 @@ def own_share(name: str, given: Any, length: int, span: slice) -> Coordinates:
             f"the axis {name!r} has {length:,} points, and only {MOST_COORDINATES:,} can have coordinates: "
             "leave it out of `coords`, and declare them as a static array"
         )
-    masked = np.asanyarray(given)
+    masked = np.asanyarray(dlpack.readable(given))
     values, own_length = np.asarray(masked), span.stop - span.start
     if values.shape not in ((length,), (own_length,)):
         raise ValueError(

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from tailrace.protocol import arrays
+from tailrace.protocol import arrays, dlpack
 
 MAX_VALUE_BYTES = 8 << 10
 MAX_NAMES = 64
@@ -55,7 +55,7 @@ def encode(value: Any) -> Numbers:
     """Raises TypeError or ValueError for anything but a number or a small array of numbers."""
     if np.ma.is_masked(value):
         raise ValueError("a steering value cannot have masked elements: pass its filled(np.nan)")
-    array = np.asarray(value)
+    array = np.asarray(dlpack.readable(value))
     if array.dtype.name not in _TYPES:
         raise TypeError(f"a steering value must be a number or an array of numbers, not {value!r:.80}")
     check_size(array.shape, array.dtype)
