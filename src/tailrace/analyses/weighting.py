@@ -1,6 +1,7 @@
 """The weights of a PCA's features, such as cell volumes: their checks, and their way to the chunks."""
 
 from collections.abc import Callable
+from functools import partial
 from itertools import product
 from typing import Any, NamedTuple
 
@@ -18,20 +19,45 @@ class Inputs(NamedTuple):
 
     x: VirtualArray
     weights: VirtualArray | NDArray[np.float64] | None
+    feature_axes: tuple[int, ...]
 
     def scan(self, advance: Callable[..., Any], initial: Callable[[da.Array], Any]) -> VirtualArray:
         """`advance` takes the state, a step and the weights, as a Dask array, a NumPy array or None."""
-        x, weights = self
+        x, weights, axes = self
+
+        def weighted(state: Any, step: da.Array, weights: Any) -> Any:
+            return advance(state, _without_gaps(step, weights, axes), weights)
+
         if isinstance(weights, VirtualArray):
             return scan(
-                lambda state, both: advance(state, *both), lambda both: initial(both[0]), (x, weights)
+                lambda state, both: weighted(state, *both), lambda both: initial(both[0]), (x, weights)
             )
-        return scan(lambda state, step: advance(state, step, weights), initial, x)
+        return scan(lambda state, step: weighted(state, step, weights), initial, x)
+
+
+def _without_gaps(step: da.Array, weights: Any, feature_axes: tuple[int, ...]) -> da.Array:
+    """NaN and infinity under a weight of 0, as on the land of an ocean model, count as 0."""
+    if weights is None or (isinstance(weights, np.ndarray) and weights.all()):
+        return step
+    spread = in_chunks(weights, tuple(step.chunks[axis] for axis in feature_axes))
+    axes = tuple(range(step.ndim))
+    fill = without_copies(partial(_fill_gaps, feature_axes))
+    meta = np.empty((0,) * step.ndim, step.dtype)
+    filled: da.Array = da.blockwise(fill, axes, step, axes, spread, feature_axes, meta=meta)
+    return filled
+
+
+def _fill_gaps(feature_axes: tuple[int, ...], chunk: NDArray[Any], weights: NDArray[Any]) -> NDArray[Any]:
+    if (finite := np.isfinite(chunk)).all():
+        return chunk
+    lined_up = weights.reshape(*weights.shape, *[1] * (chunk.ndim - weights.ndim))
+    counted = np.moveaxis(lined_up != 0, range(weights.ndim), feature_axes)
+    return np.where(finite | counted, chunk, chunk.dtype.type(0))
 
 
 def attach(x: VirtualArray, weights: Any, request: Request) -> Inputs:
     if weights is None:
-        return Inputs(x, None)
+        return Inputs(x, None, request.feature_axes)
     if not isinstance(weights, VirtualArray):
         weights = np.ma.filled(dlpack.readable(weights), 0)
     elif not weights.static:
@@ -49,7 +75,9 @@ def attach(x: VirtualArray, weights: Any, request: Request) -> Inputs:
             "slice them as x is sliced, and give them an axis of length 1 for each that they lack"
         )
     weights = weights[(None,) * (len(shape) - weights.ndim) + (...,)]
-    return Inputs(x, weights if isinstance(weights, VirtualArray) else checked(weights).astype(np.float64))
+    if not isinstance(weights, VirtualArray):
+        weights = checked(weights).astype(np.float64)
+    return Inputs(x, weights, request.feature_axes)
 
 
 def in_chunks(weights: da.Array | NDArray[Any], chunks: tuple[tuple[int, ...], ...]) -> da.Array:
