@@ -194,16 +194,14 @@ def test_a_wave_that_starts_late_is_found():
 
 @pytest.mark.parametrize("spare", [0, 8])
 def test_dropped_bounds_the_true_error_and_error_estimates_it(spare):
-    """The estimate is random, so it is judged over many steps."""
     phi = field(90, decay=0.95)
     sim = Simulation({"phi": phi})
-    ratios = []
     for value in sim.values(incremental_pca(sim["phi"], 4, spare=spare))[40::5]:
         batch = PCA(4, svd_solver="full").fit(as_rows(phi[: value.n_samples], None))
         shortfall = batch.explained_variance_ratio_ - value.explained_variance_ratio
         assert 0 < shortfall.min() < shortfall.sum() < value.dropped < 1
-        ratios.append(value.error / (shortfall / batch.explained_variance_ratio_).max())
-    assert 1 / 3 < np.median(ratios) < 3
+        worst = (shortfall / batch.explained_variance_ratio_).max()
+        assert worst / 5 < value.error < worst * 5
 
 
 def test_the_basis_stays_with_the_ranks_and_does_not_grow():
@@ -218,7 +216,7 @@ def test_the_basis_stays_with_the_ranks_and_does_not_grow():
             }
         )
         sent.append(max(size for _, size in sim.last_run.sent))
-    assert sent[0] == sent[1] == sent[2] < 20_000
+    assert sent[0] == sent[1] == sent[2] < 11_000
     assert sizes[0] == pytest.approx(sizes[1], abs=100)
     frozen_bytes, batch = 4 * 2 + 2 * (2 + TRIALS + PROBES) + 4 + 8, 5
     for rank, rows in enumerate([10, 10, 90, 90, 100, 100]):
@@ -267,7 +265,11 @@ def test_a_state_that_is_cut_into_other_chunks_goes_on_to_the_same_result():
         if step in (11, 39):
             batch = PCA(3, svd_solver="full").fit(phi[: step + 1, 0].astype(float))
             rows = basis.present_rows(stacks[0], tally, slice(None), np.arange(600))
-            np.testing.assert_allclose(tally.kept[:3] / step, batch.explained_variance_, rtol=1e-6)
+            # Each renewal rounds the rows as float32 would. That moves a singular value by no more than
+            # the size of the change (Weyl's inequality), and its square by twice as much in proportion.
+            change = (1 + step // 7) * np.finfo("f4").eps * np.sqrt(tally.kept.sum())
+            errors = abs(tally.kept[:3] / step / batch.explained_variance_ - 1)
+            assert (errors < 2 * change / batch.singular_values_).all()
             np.testing.assert_allclose(abs(np.vecdot(rows[:3], batch.components_)) ** 2, tally.kept[:3], 1e-6)
             np.testing.assert_allclose(rows[-1], batch.mean_, atol=1e-9)
 
@@ -313,6 +315,21 @@ def test_weights_forgetting_and_scores_equal_the_batch(shape, axes, dtype, kind,
     scores = (rows[-last:].mean(axis=0) - mean) * weights.ravel() @ components.conj().T
     np.testing.assert_allclose(value.scores, scores, atol=1e-4 * abs(scores).max())
     assert value.n_samples == len(rows)
+
+
+@pytest.mark.parametrize("axes", [(2, 1), (2,)], ids=["truncated", "exact"])
+@pytest.mark.parametrize("kind", ["numpy", "static"])
+def test_a_cell_without_weight_may_hold_nan(axes, kind):
+    phi = field(9, modes=5).astype("f4")
+    sea = np.random.default_rng(0).random([phi.shape[axis] for axis in axes]) > 0.3
+    masked = np.where(sea.T, phi, np.nan)
+    masked[4, *np.argwhere(np.broadcast_to(sea.T, phi.shape[1:]))[0]] = np.nan
+    sim = Simulation({"phi": masked, "sea": sea}, {"phi": (3, 2), "sea": (2,)}, static={"sea"})
+    value = sim.values(incremental_pca(sim["phi"], 3, axes, weights=sim["sea"] if kind == "static" else sea))[
+        -1
+    ]
+    assert value.steps_left_out == 1
+    assert_batch(value, np.delete(phi * sea.T, 4, axis=0), axes, 1e-5)
 
 
 def test_scores_without_components_keep_their_signs_from_step_to_step():

@@ -1,7 +1,9 @@
 """What one worker retains of its results, and how it answers readers."""
 
+import gc
 import pickle
 import tracemalloc
+from concurrent.futures import ProcessPoolExecutor
 from types import SimpleNamespace
 
 import numpy as np
@@ -85,14 +87,20 @@ def test_a_day_of_numbers_fits_in_a_thirtieth_of_the_room_of_a_2_gb_worker():
     assert len(worker.results) < 300
 
 
+def bytes_held_after_overfilling(value, room_bytes):
+    worker = Worker([1], room_bytes)
+    gc.collect()  # It empties Python's lists of free objects, which tracemalloc counts as in use.
+    tracemalloc.start()
+    worker.publish(1, value, 2 * room_bytes // len(value))
+    gc.collect()
+    return tracemalloc.get_traced_memory()[0]
+
+
 def test_the_room_is_filled_and_counts_true_memory():
-    for value in (NUMBER, bytes(10_000)):
-        worker = Worker([1], room_bytes := MIB)
-        tracemalloc.start()
-        worker.publish(1, value, 2 * room_bytes // len(value))
-        used_bytes = tracemalloc.get_traced_memory()[0]
-        tracemalloc.stop()
-        assert 0.8 * room_bytes < used_bytes < 1.02 * room_bytes
+    """Each value gets a fresh process, since tracemalloc would also count the threads of earlier tests."""
+    with ProcessPoolExecutor(1, max_tasks_per_child=1) as processes:
+        for used_bytes in processes.map(bytes_held_after_overfilling, [NUMBER, bytes(10_000)], [MIB] * 2):
+            assert 0.8 * MIB < used_bytes < 1.02 * MIB
 
 
 def test_one_analysis_may_use_the_whole_room_and_gives_way_to_smaller_ones():
