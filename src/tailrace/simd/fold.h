@@ -1,0 +1,107 @@
+/* The fold of a sketched POD: it adds each element of a field, with a sign, to one of SIDE x SIDE buckets.
+ *
+ * The field is cut into patches of SIDE x SIDE elements, in the planes of its first and its last axis. The
+ * hash of a patch's number gives it a cyclic shift along each of the two, and signs for its rows and columns.
+ * So a run of elements along either axis goes to a run of buckets, which suits both C and Fortran order.
+ *
+ * Saved states depend on every constant here. */
+
+#ifndef SIDE
+#define SIDE 256
+#define SIGN_STARTS 4096
+#define FOLD_AXES 64
+
+/* The output function of SplitMix64, for the state that the generator has after `number` + 1 draws. */
+INLINE uint64_t scramble(uint64_t number) {
+    uint64_t bits = (number + 1) * 0x9E3779B97F4A7C15u;
+    bits = (bits ^ bits >> 30) * 0xBF58476D1CE4E5B9u;
+    bits = (bits ^ bits >> 27) * 0x94D049BB133111EBu;
+    return bits ^ bits >> 31;
+}
+
+/* A patch's rows and columns each take a stretch of these. */
+static float signs[SIGN_STARTS + SIDE];
+
+static void draw_signs(void) {
+    for (int n = 0; n < SIGN_STARTS + SIDE; n++)
+        signs[n] = scramble(~(uint64_t)n) >> 63 ? -1 : 1;
+}
+
+/* One call's work. `_native.pyi` describes the fields. */
+typedef struct {
+    const Py_buffer *values, *scales;
+    const int64_t *starts, *patch_steps;
+    int transposed;
+    double *buckets;
+} Fold;
+
+#else
+
+/* `scales` may be NULL. Under a scale of 0 even NaN adds nothing. */
+TARGET INLINE void TYPED(add_run)(double *restrict buckets, const float *restrict run_signs, double factor,
+                                  const REAL *restrict values, Py_ssize_t stride, const double *restrict scales,
+                                  Py_ssize_t scale_stride, Py_ssize_t count) {
+    for (Py_ssize_t i = 0; i < count; i++) {
+        double scale = scales ? scales[i * scale_stride] : 1, value = values[i * stride] * run_signs[i];
+        buckets[i] += factor * scale * (scale != 0 ? value : 0);
+    }
+}
+
+/* Picks a loop whose strides are constants, which the compiler can vectorise. */
+TARGET INLINE void TYPED(add_any_run)(double *buckets, const float *run_signs, double factor, const REAL *values,
+                                      Py_ssize_t stride, const double *scales, Py_ssize_t scale_stride,
+                                      Py_ssize_t count) {
+    if (!scale_stride && !*scales)
+        return;
+    if (!scale_stride && stride == 1)
+        TYPED(add_run)(buckets, run_signs, factor * *scales, values, 1, NULL, 0, count);
+    else if (scale_stride == 1 && stride == 1)
+        TYPED(add_run)(buckets, run_signs, factor, values, 1, scales, 1, count);
+    else
+        TYPED(add_run)(buckets, run_signs, factor, values, stride, scales, scale_stride, count);
+}
+
+/* Folds one line along the last axis. `row` is its index on the first axis, and `patch` the part of its
+ * patches' numbers that the last axis does not change. */
+TARGET INLINE void TYPED(fold_line)(const Fold *fold, const REAL *values, const double *scales, int64_t row,
+                                    uint64_t patch) {
+    int last = fold->values->ndim - 1;
+    Py_ssize_t stride = fold->values->strides[last] / (Py_ssize_t)sizeof(REAL);
+    Py_ssize_t scale_stride = fold->scales->strides[last] / (Py_ssize_t)sizeof(double);
+    for (uint64_t column = fold->starts[last], stop = column + fold->values->shape[last]; column < stop;) {
+        /* Each half of the hash serves one axis: 8 bits of shift, then 12 that choose the signs. */
+        uint64_t hash = scramble(patch + column / SIDE * fold->patch_steps[last]);
+        uint32_t down = hash >> 32 * fold->transposed, across = hash >> 32 * !fold->transposed;
+        double factor = signs[down / SIDE % SIGN_STARTS + row % SIDE] * (1 - 2 * (int)(hash >> 63));
+        double *buckets = fold->buckets + (down + row) % SIDE * SIDE;
+        const float *run_signs = signs + across / SIDE % SIGN_STARTS + column % SIDE;
+        Py_ssize_t count = Py_MIN(SIDE - column % SIDE, stop - column), first = (across + column) % SIDE;
+        Py_ssize_t head = Py_MIN(count, SIDE - first);
+        if (stride == 1)
+            prefetch_ahead(values, count * sizeof(REAL));
+        TYPED(add_any_run)(buckets + first, run_signs, factor, values, stride, scales, scale_stride, head);
+        if (head < count)
+            TYPED(add_any_run)(buckets, run_signs + head, factor, values + head * stride, stride,
+                               scales + head * scale_stride, scale_stride, count - head);
+        column += count, values += count * stride, scales += count * scale_stride;
+    }
+}
+
+TARGET static void TYPED(fold)(const Fold *fold) {
+    const Py_buffer *view = fold->values;
+    Py_ssize_t index[FOLD_AXES] = {0};
+    for (int moved = 0; moved >= 0;) {
+        const char *values = view->buf, *scales = fold->scales->buf;
+        uint64_t patch = 0;
+        for (int axis = 0; axis < view->ndim - 1; axis++) {
+            uint64_t place = fold->starts[axis] + index[axis];
+            patch += (axis ? place : place / SIDE) * fold->patch_steps[axis];
+            values += index[axis] * view->strides[axis], scales += index[axis] * fold->scales->strides[axis];
+        }
+        TYPED(fold_line)(fold, (const REAL *)values, (const double *)scales, fold->starts[0] + index[0], patch);
+        for (moved = view->ndim - 2; moved >= 0 && ++index[moved] == view->shape[moved]; moved--)
+            index[moved] = 0;
+    }
+}
+
+#endif
