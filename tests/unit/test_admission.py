@@ -200,11 +200,11 @@ def test_no_step_is_offered_for_the_sake_of_a_job_that_is_still_loading():
     driven.step(8)
     driven.amend(job(1), job(2, 1, revision=2))
     driven.hear(revision=2, adopted=2, loading=frozenset([2]))
-    driven.step(30)
-    assert driven.ledger.accepted == len(driven.ledger.tracks[1].leased) < 30
+    driven.step(72)
+    assert driven.ledger.accepted == len(driven.ledger.tracks[1].leased) < 72
     assert driven.notice.offers == []
     driven.hear(loading=frozenset())
-    assert driven.notice.offers == [38, 39]
+    assert driven.notice.offers == [80, 81]
 
 
 def test_a_new_job_gets_the_steps_that_were_withheld_only_from_a_replaced_one():

@@ -127,10 +127,16 @@ class Bridge:
         atexit.register(self._leave_at_exit)
 
     def wait_for_analysis(self, timeout: float | None = 60) -> bool:
-        """True once the next step is admitted. Raises ValueError if the ranks' declarations clash."""
+        """True once the next step is admitted. Raises ValueError if the ranks' declarations clash.
+
+        It releases earlier answers of `wants` for the next step, so ask again afterwards.
+        """
         self._check_process()
         machine = self._machine
-        self._shell.wait(lambda: machine.admitted or machine.waiting.fatal, timeout)
+        with self._lock:
+            if machine.release_wants():
+                self._loop.call_soon_threadsafe(self._shell.flush)
+        self._shell.wait(lambda: machine.is_ready or machine.waiting.fatal, timeout)
         if machine.waiting.fatal:
             raise ValueError(machine.waiting.reason)
         return machine.admitted

@@ -67,6 +67,11 @@ class Rank(Machine):
         return self.position in notice.admitted and not (self.closing or notice.aborted)
 
     @property
+    def is_ready(self) -> bool:
+        """Whether the next step is admitted, and no recipe is about to ask for it too."""
+        return self.admitted and self.enrolment is not None and not self.enrolment.notice.preparing
+
+    @property
     def has_voted(self) -> bool:
         """Whether it has voted for the next step."""
         return self.enrolment is not None and self.position in self.enrolment.buffers.reserved
@@ -96,7 +101,7 @@ class Rank(Machine):
         return not firm and (cluster_gone or ticks > (TIMEOUTS.drain if draining else TIMEOUTS.abandon))
 
     def wants(self, name: str) -> bool:
-        """Whether the next step may read the array. A no is final: no later contract can change it."""
+        """Whether the next step may read the array. A no holds until `release_wants`, whatever job comes."""
         step, enrolment = self.position, self.enrolment
         if any(block.static for block in as_list(self.join.blocks[name])):
             return step == self.join.first_step
@@ -112,6 +117,11 @@ class Rank(Machine):
         if not wanted:
             self.promise.unwanted.add(name)
         return wanted
+
+    def release_wants(self) -> bool:
+        """Lets the next step read the arrays that `wants` has said no to. Returns whether there were any."""
+        released, self.promise.unwanted = self.promise.unwanted, set()
+        return bool(released)
 
     def lend(self, key: BlockKey) -> memoryview | None:
         """Returns the next step's piece from the block's offset on, if the block lies there as one part."""

@@ -57,7 +57,11 @@ class RankShell(Shell[Rank]):
         """What keeps the next step from being admitted. Empty if it is."""
         if self.machine.admitted:
             return ""
-        return f"the scheduler: {self.trouble}" if self.trouble else self.machine.waiting.awaited
+        if self.trouble:
+            return f"the scheduler: {self.trouble}"
+        if self.machine.connected and self.machine.has_voted:
+            return "the other ranks to reserve their buffers for the step"
+        return self.machine.waiting.awaited
 
     def start(self) -> None:
         super().start()
