@@ -50,13 +50,13 @@ def put_lent(bridge, step, order="C"):
 @pytest.fixture
 def copied(monkeypatch):
     """The bytes of each copy that `put` itself makes. Those are the ones that keep the GIL."""
-    sizes, gather = [], cutting._copy.gather
+    sizes, gather = [], cutting._native.gather
 
-    def noting(source, piece, gap, offset, hold_gil):
-        sizes.extend([source.nbytes] * hold_gil)
-        return gather(source, piece, gap, offset, hold_gil)
+    def noting(piece, parts, hold_gil):
+        sizes.extend([source.nbytes for source, *_ in parts] * hold_gil)
+        return gather(piece, parts, hold_gil)
 
-    monkeypatch.setattr(cutting._copy, "gather", noting)
+    monkeypatch.setattr(cutting._native, "gather", noting)
     return sizes
 
 

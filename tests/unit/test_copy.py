@@ -6,7 +6,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra import numpy as arrays
 
-from tailrace.bridge import _copy
+from tailrace.simd import _native
+
+
+def gather(source, piece, gap, offset, hold_gil):
+    return _native.gather(piece, [(source, gap, offset, None)], hold_gil)[0]
 
 
 @given(st.data(), st.sampled_from(["bool", "int16", "float32", "float64", "complex128", "longdouble"]))
@@ -16,7 +20,7 @@ def test_any_view_is_packed_in_its_own_order(data, dtype):
     whole = whole.transpose(data.draw(st.permutations(range(len(shape)))))
     source = whole[(*(data.draw(st.slices(length)) for length in whole.shape), ...)]
     piece = memoryview(bytearray(b"\xff" * (64 + source.nbytes + 3)))
-    fortran = _copy.gather(source, piece, 5, 64, data.draw(st.booleans()))
+    fortran = gather(source, piece, 5, 64, data.draw(st.booleans()))
     packed = np.ndarray(source.shape, dtype, piece, 64, order="F" if fortran else "C")
     np.testing.assert_array_equal(packed, source)
     assert bytes(piece[:64]) == b"\xff" * 5 + bytes(59)
@@ -34,15 +38,15 @@ def test_a_large_array_among_ghost_cells_is_packed_at_any_alignment(dtype, row, 
 
 def assert_packed(source, offset):
     piece = memoryview(bytearray(b"\xff" * (offset + source.nbytes + 64)))
-    assert not _copy.gather(source, piece, 0, offset, True)
+    assert not gather(source, piece, 0, offset, True)
     assert bytes(piece) == bytes(offset) + source.tobytes() + b"\xff" * 64
 
 
 def test_a_fortran_section_is_not_transposed():
     section = np.zeros((8, 9, 10), order="F")[1:-1, 2:, :]
-    assert _copy.gather(section, memoryview(bytearray(section.nbytes)), 0, 0, True)
+    assert gather(section, memoryview(bytearray(section.nbytes)), 0, 0, True)
 
 
 def test_a_piece_that_is_too_small_is_refused():
     with pytest.raises(ValueError, match="does not fit"):
-        _copy.gather(np.zeros(4), memoryview(bytearray(39)), 0, 8, True)
+        gather(np.zeros(4), memoryview(bytearray(39)), 0, 8, True)

@@ -228,7 +228,7 @@ def test_a_basis_is_stored_to_its_last_bit_and_the_rounding_is_measured(rng, kin
 
 def test_the_native_module_refuses_what_it_would_misread():
     with pytest.raises(ValueError, match="float32 or float64"):
-        _native.survey(np.zeros(4, np.int32), 0, 1)
+        _native.gather(bytearray(40), [(np.zeros(4, np.int16), 0, 0, (4, 4, bytes(16), 0, 0, 0))], True)
     with pytest.raises(ValueError, match="not valid"):
         _native.chain(bytes([0, 0, 1]), (np.zeros(4),), np.empty(4))
     with pytest.raises(ValueError, match="features"):

@@ -16,7 +16,7 @@ MAY_IMPORT = {
     "simd": set(),
     "protocol": set(),
     "net": {"errors", "protocol"},
-    "bridge": BASE,
+    "bridge": BASE | {"simd"},
     "worker": BASE,
     "scheduler": BASE,
     "campaign": {"storage", "protocol", "executor", "graph"},

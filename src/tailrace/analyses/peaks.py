@@ -4,7 +4,6 @@ import math
 from dataclasses import dataclass
 from fractions import Fraction
 from functools import cached_property
-from itertools import compress
 from numbers import Integral
 from operator import add
 from sys import float_info
@@ -13,8 +12,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.executor.summaries import summarise
 from tailrace.executor.tiles import TILE_ELEMENTS, tiles
-from tailrace.simd import _native
+from tailrace.protocol.summaries import LEVELS, BoxSummary, SummarySpec
 
 
 class Finding(NamedTuple):
@@ -51,17 +51,29 @@ class Levels:
         """Search a piece whose first element has the index `start`."""
         if piece.dtype.kind in "iu" and piece.itemsize == 8:
             return self._search_words(piece, start)
-        if piece.dtype == self.dtype and piece.flags.aligned and piece.flags.forc:
-            return self._search_contiguous(piece, start)
+        if piece.dtype == self.dtype:
+            return self.judge(summarise(piece, self.summary_spec), start)
         return self.merge(
             *(
-                self._search_contiguous(
-                    np.array(piece[tile], self.dtype, order="C"),
+                self.search(
+                    piece[tile].astype(self.dtype),
                     tuple(first + cut.start for first, cut in zip(start, tile, strict=True)),
                 )
                 for tile in tiles(piece.shape, TILE_ELEMENTS)
             )
         )
+
+    @cached_property
+    def summary_spec(self) -> SummarySpec:
+        return SummarySpec(LEVELS.pack(self.low, self.high), False, self.seeks_lowest, self.seeks_highest)
+
+    def judge(self, summary: BoxSummary, start: tuple[int, ...]) -> Finding:
+        """Picks the worse of a piece's two extremes."""
+        ends = (summary.lowest, summary.lowest_at), (summary.highest, summary.highest_at)
+        peak, flat = min(ends, key=lambda end: (self._calm(end[0]), end[1]))
+        if summary.lowest == summary.highest:  # They may be zeros of either sign.
+            peak = summary.lowest
+        return Finding(summary.outside, peak, _place(start, np.unravel_index(flat, summary.shape)))
 
     def merge(self, *findings: Finding) -> Finding:
         """Of equal peaks the first in C order wins, however the array is divided."""
@@ -74,28 +86,9 @@ class Levels:
     def _search_words(self, piece: NDArray[Any], start: tuple[int, ...]) -> Finding:
         """For 64-bit integers, which float64 would round."""
         beyond = int(np.count_nonzero((piece < self.low) | (piece > self.high)))
-        lowest, highest = (
-            Finding(0, piece.item(flat), _place(start, np.unravel_index(flat, piece.shape)))
-            for flat in (int(piece.argmin()), int(piece.argmax()))
-        )
-        return self.merge(lowest, highest)._replace(beyond=beyond)
-
-    def _search_contiguous(self, piece: NDArray[Any], start: tuple[int, ...]) -> Finding:
-        transposed = not piece.flags.c_contiguous
-        stored = piece.T if transposed else piece
-        beyond, *extremes = _native.survey(stored, self.low, self.high)
-        calms = [self._calm(stored.item(flat)) for flat, _ in extremes]
-        findings = []
-        for flat, tied in compress(extremes, [calm == min(calms) for calm in calms]):
-            peak = stored.item(flat)
-            index = np.unravel_index(flat, piece.shape, order="F" if transposed else "C")
-            # The survey goes in the order of memory, and tells -0.0 from 0.0 and one NaN from another.
-            if (tied and transposed) or peak == 0 or math.isnan(peak):
-                equal = np.isnan(piece) if math.isnan(peak) else piece == peak
-                index = np.unravel_index(equal.argmax(), piece.shape)
-            findings.append((_place(start, index), peak))
-        place, peak = min(findings)
-        return Finding(beyond, peak, place)
+        places = int(piece.argmin()), int(piece.argmax())
+        lowest, highest = map(piece.item, places)
+        return self.judge(BoxSummary(beyond, *places, lowest, highest, piece.shape), start)
 
     @cached_property
     def _middle(self) -> Fraction:

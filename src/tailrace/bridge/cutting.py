@@ -11,13 +11,13 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from tailrace.bridge import _copy
 from tailrace.bridge.blocks import BlockKey, all_blocks, array_name, blocks_of, first_blocks
 from tailrace.protocol import boxes, documents, tiles
 from tailrace.protocol.arrays import Block, Declaration
 from tailrace.protocol.jobs import Part, Read
 from tailrace.protocol.messages import Copy, Key, Kind
 from tailrace.protocol.tiles import Term, Tile
+from tailrace.simd import _native
 
 ALIGN_BYTES = 64
 """The alignment of each array's first part in a tile. Its other parts follow without a gap."""
@@ -92,12 +92,14 @@ class Cut:
 
     def fill(self, arrays: Arrays, piece: memoryview, hold_gil: bool) -> Orders:
         """Copies the parts of these arrays, but for one that was computed in its place."""
-        orders = {}
+        parts: list[Any] = []
+        offsets = []
         for key, selection, gap, offset in self._copies:
             if key in arrays:
                 source = arrays[key] if selection is None else arrays[key][selection]
-                orders[offset] = _copy.gather(source, piece, gap, offset, hold_gil)
-        return orders
+                parts.append((source, gap, offset, None))
+                offsets.append(offset)
+        return dict(zip(offsets, _native.gather(piece, parts, hold_gil), strict=True)) if parts else {}
 
     def tiles(self, orders: Orders, piece: memoryview, step: int, rank: int) -> list[tuple[Copy, memoryview]]:
         """The messages and payloads of a piece that has been filled."""

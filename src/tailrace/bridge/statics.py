@@ -4,12 +4,12 @@ from math import prod
 
 import numpy as np
 
-from tailrace.bridge import _copy
 from tailrace.bridge.blocks import all_blocks
 from tailrace.bridge.buffers import touched
 from tailrace.bridge.cutting import Arrays, Cut
 from tailrace.protocol.arrays import Declaration
 from tailrace.protocol.messages import Copy
+from tailrace.simd import _native
 
 
 class Statics:
@@ -27,7 +27,7 @@ class Statics:
     def keep(self, given: Arrays) -> None:
         kept = {}
         for key, room in self._room.items():
-            fortran = _copy.gather(given[key], room.data, 0, 0, True)
+            (fortran,) = _native.gather(room.data, [(given[key], 0, 0, None)], True)
             kept[key] = room.view(given[key].dtype).reshape(given[key].shape, order="F" if fortran else "C")
         self.arrays = kept
 

@@ -9,11 +9,17 @@ def chain(code: bytes, operands: tuple[Any, ...], out: NDArray[Any] | None, /) -
     contiguous, of one shape and order, and all float32 or all float64.
     """
 
-def survey(values: NDArray[Any], low: float, high: float, /) -> tuple[int, tuple[int, int], tuple[int, int]]:
-    """Count the C-contiguous floats that are not in [low, high], and find the extremes.
+_Reduction: TypeAlias = tuple[Any, ...]
+"""The bytes of a float before and after narrowing, then a `SummarySpec`'s fields, perhaps with no levels."""
 
-    Returns the count, then for the lowest and the highest value its first flat index and whether it
-    comes twice. NaN is an extreme beyond the infinity of its sign.
+def gather(
+    piece: memoryview, parts: list[tuple[NDArray[Any], int, int, _Reduction | None]], hold_gil: bool, /
+) -> list[bool]:
+    """Fill a piece in one pass over memory, and return for each part whether it is in Fortran order.
+
+    A part is an array of any strides, the offsets at which its padding and it begin, and its reduction.
+    The padding is cleared. `protocol/summaries.py` describes levels and summaries.
+    Unlike NumPy it can keep the GIL, which another thread could otherwise take and hold for 5 ms.
     """
 
 def moments(samples: NDArray[Any], sample_axes: int, rank: int, out: NDArray[Any], /) -> bool:

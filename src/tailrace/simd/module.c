@@ -21,27 +21,30 @@
 typedef struct {
     void (*chain32)(const Chain *, double *);
     void (*chain64)(const Chain *, double *);
-    Survey (*survey32)(const void *, Py_ssize_t, double, double);
-    Survey (*survey64)(const void *, Py_ssize_t, double, double);
+    void (*survey32)(Survey *, const char *, Py_ssize_t);
+    void (*survey64)(Survey *, const char *, Py_ssize_t);
     int (*moments32)(const Samples *, double *);
     int (*moments64)(const Samples *, double *);
     void (*project)(const Stack *, Py_ssize_t, Py_ssize_t, const double *, const double *, double *);
     void (*decode)(const Stack *, Py_ssize_t, Py_ssize_t, double *);
     void (*encode)(const Stack *, Py_ssize_t, Py_ssize_t, const double *, Py_ssize_t, double, const double *, float *);
+    Narrow *to_half32, *to_half64, *to_single;
 } Loops;
+
+#include "gather.h"
 
 /* Each loop is compiled once for each instruction set, and the processor picks at import. */
 #ifdef __x86_64__
-#include <xmmintrin.h>
+#include <immintrin.h>
 
 #define VARIANT(name) name##_avx512
-#define TARGET __attribute__((target("avx512f,avx512dq,avx512vl,fma")))
+#define TARGET __attribute__((target("avx512f,avx512dq,avx512vl,fma,f16c")))
 #define LANES 16
 #define BAND 8
 #include "variant.h"
 
 #define VARIANT(name) name##_avx2
-#define TARGET __attribute__((target("avx2,fma")))
+#define TARGET __attribute__((target("avx2,fma,f16c")))
 #define LANES 8
 #define BAND 4
 #include "variant.h"
@@ -122,21 +125,60 @@ static PyObject *chain(PyObject *module, PyObject *args) {
     return result;
 }
 
-static PyObject *survey(PyObject *module, PyObject *args) {
-    PyObject *array;
-    double low, high;
-    Py_buffer view;
-    if (!PyArg_ParseTuple(args, "Odd", &array, &low, &high) ||
-        PyObject_GetBuffer(array, &view, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT))
+/* Reads how a part is narrowed or surveyed. Returns whether there are loops for that. */
+static int read_reduction(PyObject *reduction, Move *move) {
+    const char *levels;
+    Py_ssize_t levels_bytes, item_bytes = move->source.itemsize;
+    move->real_bytes = move->narrow_bytes = move->is_surveyed = 0;
+    if (reduction == Py_None)
+        return 1;
+    if (!PyArg_ParseTuple(reduction, "iiy#ppp", &move->real_bytes, &move->narrow_bytes, &levels, &levels_bytes,
+                          &move->survey.of_magnitudes, move->survey.seeks, move->survey.seeks + 1))
+        return 0;
+    int real = move->real_bytes, narrow = move->narrow_bytes;
+    if ((real != 4 && real != 8) || (narrow != 2 && narrow != 4 && narrow != real))
+        return 0;
+    if (!(move->is_surveyed = levels_bytes > 0))
+        return item_bytes == real || item_bytes == 2 * real;
+    memcpy(move->survey.levels, levels, Py_MIN((size_t)levels_bytes, sizeof move->survey.levels));
+    return levels_bytes == sizeof move->survey.levels && item_bytes == real && narrow > 2 && move->source.len;
+}
+
+static PyObject *gather(PyObject *module, PyObject *args) {
+    PyObject *parts, *array, *reduction;
+    Py_buffer piece;
+    int holds_gil;
+    if (!PyArg_ParseTuple(args, "w*O!p", &piece, &PyList_Type, &parts, &holds_gil))
         return NULL;
-    int single = !strcmp(view.format, "f");
-    if (!view.len || !(single || !strcmp(view.format, "d"))) {
-        PyBuffer_Release(&view);
-        return PyErr_Format(PyExc_ValueError, "survey takes aligned float32 or float64 values, one at least");
+    Py_ssize_t count = PyList_Size(parts), held = 0;
+    Move *moves = PyMem_Malloc(count * sizeof(Move));
+    if (!moves)
+        PyErr_NoMemory();
+    for (Move *move = moves; held < count && !PyErr_Occurred(); move++) {
+        if (!PyArg_Parse(PyList_GetItem(parts, held), "(OnnO)", &array, &move->gap, &move->offset, &reduction) ||
+            PyObject_GetBuffer(array, &move->source, PyBUF_STRIDES))
+            break;
+        held++;
+        if (!read_reduction(reduction, move))
+            PyErr_SetString(PyExc_ValueError, "only float32 or float64 values can be narrowed or surveyed");
+        else if (move->gap < 0 || move->gap > move->offset || move->offset > piece.len - part_bytes(move))
+            PyErr_SetString(PyExc_ValueError, "the array does not fit in the piece");
     }
-    Survey found = (single ? loops->survey32 : loops->survey64)(view.buf, view.len / view.itemsize, low, high);
-    PyBuffer_Release(&view);
-    return Py_BuildValue("n(ni)(ni)", found.count, found.where[0], found.tied[0], found.where[1], found.tied[1]);
+    PyObject *orders = PyErr_Occurred() ? NULL : PyList_New(count);
+    if (orders) {
+        PyThreadState *thread = holds_gil ? NULL : PyEval_SaveThread();
+        gather_moves(loops, piece.buf, moves, count);
+        if (thread)
+            PyEval_RestoreThread(thread);
+    }
+    while (held--) {
+        if (orders)
+            PyList_SetItem(orders, held, PyBool_FromLong(moves[held].is_fortran));
+        PyBuffer_Release(&moves[held].source);
+    }
+    PyMem_Free(moves);
+    PyBuffer_Release(&piece);
+    return orders;
 }
 
 static PyObject *fill_moments(const Py_buffer *view, int sample_axes, Py_ssize_t rank, const Py_buffer *out) {
@@ -275,7 +317,7 @@ static PyObject *limit_lanes(PyObject *module, PyObject *args) {
 
 static PyMethodDef methods[] = {
     {"chain", chain, METH_VARARGS, NULL},
-    {"survey", survey, METH_VARARGS, NULL},
+    {"gather", gather, METH_VARARGS, NULL},
     {"moments", moments, METH_VARARGS, NULL},
     {"project", project, METH_VARARGS, NULL},
     {"decode", decode, METH_VARARGS, NULL},

@@ -1,9 +1,35 @@
 /* What the loops of all instruction sets share: their types, and the walk over a strided array. */
 
+/* What a survey finds, as it travels. Each pair has the lowest value's first, and then the highest's. */
 typedef struct {
-    Py_ssize_t count, where[2]; /* The lowest value's, then the highest's. */
-    int tied[2];
+    int64_t outside, places[2];
+    double extremes[2];
+} Summary;
+
+/* A survey that is under way. It sees its array as rows: those of a Fortran array's first axis, or else just one. */
+typedef struct {
+    double levels[2];
+    int of_magnitudes, seeks[2];
+    uint64_t floor, quiet_keys; /* The first key within the levels, and how many there are. */
+    const Py_buffer *fortran; /* The array, if it is walked in Fortran order. */
+    Py_ssize_t size, row, seen;
+    Py_ssize_t column_weight; /* How far apart a row's neighbours are in C order. */
+    int64_t keys[2], bars[2]; /* The extremes so far, and what a key must reach to tie with them. */
+    Summary summary;
 } Survey;
+
+typedef void Narrow(char *to, const char *stretch, Py_ssize_t size);
+
+/* Turns a position in the survey's walk into a flat index in C order. */
+static int64_t place_in_c_order(const Survey *survey, Py_ssize_t position) {
+    if (!survey->fortran) return position;
+    int64_t place = 0;
+    for (int axis = 0; axis < survey->fortran->ndim; axis++) {
+        Py_ssize_t length = survey->fortran->shape[axis];
+        place = place * length + position % length, position /= length;
+    }
+    return place;
+}
 
 /* Slots number a chain's operands and then its steps' results. A step is an operation and two slots. */
 enum { ADD, SUBTRACT, MULTIPLY, DIVIDE, SQUARE, NEGATE, ABSOLUTE, OPERATIONS };
@@ -20,7 +46,9 @@ typedef struct {
 } Chain;
 
 /* Turns a float's bits into an integer of the same order, and back. NaN lies beyond infinity. */
-#define KEY_OF(bits) ((bits) ^ (((bits) >> (8 * sizeof(KEY) - 1)) & KEY_MAX))
+#define KEY_OF(bits) FLIPPED(bits, KEY_MAX)
+/* Flips these bits of a negative float. Flipping its sign alone gives the key of its magnitude. */
+#define FLIPPED(bits, flip) ((bits) ^ (((bits) >> (8 * sizeof(KEY) - 1)) & (flip)))
 
 /* An array of any strides, read as a matrix. Its leading axes are rows, and the others features. */
 typedef struct {
@@ -30,8 +58,6 @@ typedef struct {
 } Samples;
 
 /* The processor's own prefetcher stops at each page's end. */
-#define STRETCH_BYTES 1024
-#define STRETCH (STRETCH_BYTES / (Py_ssize_t)sizeof(REAL))
 #define PREFETCH_BYTES 4096
 
 INLINE void prefetch_ahead(const void *current, int bytes) {

@@ -1,41 +1,116 @@
-/* Counts the values outside [low, high] and finds both extremes, in one pass over memory.
+/* What a gather can do to a stretch of floats besides copying it: survey it, or narrow it.
  *
+ * A survey counts the values outside its levels, and finds both extremes with their first places in C order.
  * Floats are compared through integer keys of the same order. Those put NaN beyond infinity, so it
- * needs no test of its own, and compilers vectorise an integer maximum where they may not a float one.
- * The pass only notes which stretch holds each extreme; that stretch alone is read again. */
+ * needs no test of its own, and compilers vectorise an integer maximum where they may not a float one. */
 
-TARGET static Survey TYPED(survey)(const void *data, Py_ssize_t size, double low, double high) {
-    const REAL *values = data, floor = (REAL)low, ceiling = (REAL)high;
-    const KEY __attribute__((may_alias)) *bits = data;
-    KEY best[2] = {KEY_MAX, -KEY_MAX - 1};
-    Py_ssize_t count = 0, where[2] = {0, 0};
-    int tied[2] = {0, 0};
-    for (Py_ssize_t start = 0; start < size; start += STRETCH) {
-        Py_ssize_t end = Py_MIN(size, start + STRETCH);
-        KEY least = KEY_MAX, most = -KEY_MAX - 1, inside = 0;
-        prefetch_ahead(values + start, STRETCH_BYTES);
-        for (Py_ssize_t i = start; i < end; i++) {
-            KEY key = KEY_OF(bits[i]);
-            least = key < least ? key : least;
-            most = key > most ? key : most;
-            inside += (values[i] >= floor) & (values[i] <= ceiling);
-        }
-        count += end - start - inside;
-        for (int side = 0; side < 2; side++) {
-            KEY key = side ? most : least;
-            if (side ? key > best[side] : key < best[side])
-                best[side] = key, where[side] = start, tied[side] = 0;
-            else
-                tied[side] |= key == best[side];
-        }
-    }
-    for (int side = 0; side < 2; side++) {
-        int matches = 0;
-        Py_ssize_t start = where[side];
-        for (Py_ssize_t i = Py_MIN(size, start + STRETCH) - 1; i >= start; i--)
-            if (KEY_OF(bits[i]) == best[side])
-                where[side] = i, matches++;
-        tied[side] |= matches > 1;
-    }
-    return (Survey){count, {where[0], where[1]}, {tied[0], tied[1]}};
+#define BITS TYPED(Bits)
+typedef KEY __attribute__((may_alias, aligned(1))) BITS;
+
+TARGET INLINE KEY TYPED(bits_of)(REAL value) { return (union { REAL value; KEY bits; }){value}.bits; }
+TARGET INLINE REAL TYPED(real_of)(KEY bits) { return (union { KEY bits; REAL value; }){bits}.value; }
+
+/* Gives the range of the keys that tie with this one. The two zeros tie, and so do all NaN of one sign. */
+TARGET INLINE void TYPED(ties)(KEY key, KEY *low, KEY *high) {
+    KEY infinity = TYPED(bits_of)(INFINITY);
+    *low = *high = key;
+    if (key > infinity) *low = infinity + 1, *high = KEY_MAX;
+    if (key < ~infinity) *low = ~KEY_MAX, *high = ~infinity - 1;
+    if (key == 0 || key == -1) *low = -1, *high = 0;
 }
+
+/* Returns the place of the stretch's first key from `low` to `high`, if that comes before `place` in C order. */
+TARGET INLINE int64_t TYPED(find)(const Survey *survey, const BITS *bits, Py_ssize_t size, KEY flip, KEY low,
+                                  KEY high, int64_t place) {
+    /* Places rise along a row, so only the start of each row can hold an earlier one. */
+    Py_ssize_t columns = Py_MIN(survey->row, place / survey->column_weight + 1), column = survey->seen % survey->row;
+    for (Py_ssize_t start = 0; start < size && place; start += survey->row - column, column = 0) {
+        KEY count = Py_MAX(0, Py_MIN(size - start, columns - column)), first = count;
+        for (KEY i = 0; i < count; i++) {
+            KEY key = FLIPPED(bits[start + i], flip), match = (key >= low) & (key <= high) ? i : count;
+            first = match < first ? match : first;
+        }
+        if (first < count) {
+            int64_t found = place_in_c_order(survey, survey->seen + start + first);
+            place = Py_MIN(place, found);
+        }
+    }
+    return place;
+}
+
+/* Takes in a stretch whose extreme on one side is at least as far out as any before. */
+TARGET static void TYPED(record)(Survey *survey, int side, KEY key, const BITS *bits, Py_ssize_t size, KEY flip) {
+    KEY low, high, best = survey->seen ? survey->keys[side] : key;
+    int64_t *place = survey->summary.places + side;
+    TYPED(ties)(key, &low, &high);
+    if (!survey->seen || best < low || best > high) *place = survey->size;
+    survey->bars[side] = side ? low : high;
+    survey->keys[side] = best = side ? Py_MAX(best, key) : Py_MIN(best, key);
+    survey->summary.extremes[side] = TYPED(real_of)(KEY_OF(best));
+    if (survey->seeks[side] || !isfinite(survey->summary.extremes[side]))
+        *place = TYPED(find)(survey, bits, size, flip, low, high, *place);
+}
+
+TARGET static void TYPED(survey)(Survey *survey, const char *stretch, Py_ssize_t size) {
+    const BITS *bits = (const BITS *)stretch;
+    const KEY flip = survey->of_magnitudes ? ~KEY_MAX : KEY_MAX;
+    KEY least = KEY_MAX, most = ~KEY_MAX, inside = 0;
+    if (!survey->seen) {
+        KEY floor, ceiling, unused;
+        TYPED(ties)(KEY_OF(TYPED(bits_of)(survey->levels[0])), &floor, &unused);
+        TYPED(ties)(KEY_OF(TYPED(bits_of)(survey->levels[1])), &unused, &ceiling);
+        survey->floor = floor, survey->quiet_keys = floor > ceiling ? 0 : (UNSIGNED)ceiling - floor + 1;
+        survey->bars[0] = KEY_MAX, survey->bars[1] = ~KEY_MAX;
+    }
+    const UNSIGNED floor = survey->floor, quiet_keys = survey->quiet_keys;
+    for (Py_ssize_t i = 0; i < size; i++) {
+        KEY key = FLIPPED(bits[i], flip);
+        least = key < least ? key : least;
+        most = key > most ? key : most;
+        inside += key - floor < quiet_keys;
+    }
+    survey->summary.outside += size - inside;
+    if (least <= survey->bars[0]) TYPED(record)(survey, 0, least, bits, size, flip);
+    if (most >= survey->bars[1]) TYPED(record)(survey, 1, most, bits, size, flip);
+    survey->seen += size;
+}
+
+#if LANES >= 8
+/* The processor's own conversion, which is several times faster, but may change the bits of a NaN. */
+TARGET INLINE int TYPED(to_half_unless_nan)(char *to, const char *stretch, Py_ssize_t size) {
+    typedef KEY Keys __attribute__((vector_size(8 * sizeof(KEY)), may_alias, aligned(1)));
+    typedef REAL Reals __attribute__((vector_size(8 * sizeof(REAL))));
+    /* The digits that float32 lacks are folded into its last one, so that a float64 is rounded only once. */
+    const KEY lacking = sizeof(REAL) == sizeof(float) ? 0 : (1 << (DBL_MANT_DIG - FLT_MANT_DIG)) - 1;
+    __m256 nans = _mm256_setzero_ps();
+    for (Py_ssize_t i = 0; i < size / 8; i++) {
+        Keys bits = ((const Keys *)stretch)[i];
+        __m256 singles = __builtin_convertvector((Reals)((bits | ((bits & lacking) + lacking)) & ~lacking), __m256);
+        nans = _mm256_or_ps(nans, _mm256_cmp_ps(singles, singles, _CMP_UNORD_Q));
+        _mm_storeu_si128((__m128i *)to + i, _mm256_cvtps_ph(singles, _MM_FROUND_TO_NEAREST_INT));
+    }
+    return size % 8 == 0 && !_mm256_movemask_ps(nans);
+}
+#endif
+
+/* Rounds to the nearest float16, with ties to even. As in NumPy, a NaN keeps the top of its payload. */
+TARGET static void TYPED(to_half)(char *to, const char *stretch, Py_ssize_t size) {
+#if LANES >= 8
+    if (TYPED(to_half_unless_nan)(to, stretch, size)) return;
+#endif
+    const int fraction = sizeof(REAL) == sizeof(float) ? FLT_MANT_DIG - 1 : DBL_MANT_DIG - 1, dropped = fraction - 10;
+    const KEY infinity = TYPED(bits_of)(INFINITY), least_normal = TYPED(bits_of)(0x1p-14);
+    const REAL rounder = (REAL)((KEY)1 << fraction) * 0x1p-24; /* Its last digit is that of a subnormal float16. */
+    for (Py_ssize_t i = 0; i < size; i++) {
+        KEY bits = ((const BITS *)stretch)[i], magnitude = bits & KEY_MAX;
+        KEY capped = Py_MIN(magnitude, TYPED(bits_of)(0x1p16)), payload = magnitude >> dropped & 0x3ff;
+        KEY nudge = ((KEY)1 << (dropped - 1)) - 1 + (capped >> dropped & 1);
+        KEY normal = ((capped - least_normal + nudge) >> dropped) + 0x400;
+        KEY subnormal = TYPED(bits_of)(TYPED(real_of)(capped) + rounder) - TYPED(bits_of)(rounder);
+        KEY is_small = -(KEY)(capped < least_normal), is_nan = -(KEY)(magnitude > infinity);
+        KEY half = (subnormal & is_small) | (normal & ~is_small) | (Py_MAX(payload, 1) & is_nan);
+        ((uint16_t *)to)[i] = half | (bits >> (8 * sizeof(KEY) - 16) & 0x8000);
+    }
+}
+
+#undef BITS

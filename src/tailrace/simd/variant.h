@@ -3,6 +3,7 @@
 #define TYPED(name) VARIANT(name##32)
 #define REAL float
 #define KEY int32_t
+#define UNSIGNED uint32_t
 #define KEY_MAX INT32_MAX
 #include "moments.h"
 #include "chain.h"
@@ -10,11 +11,13 @@
 #undef TYPED
 #undef REAL
 #undef KEY
+#undef UNSIGNED
 #undef KEY_MAX
 
 #define TYPED(name) VARIANT(name##64)
 #define REAL double
 #define KEY int64_t
+#define UNSIGNED uint64_t
 #define KEY_MAX INT64_MAX
 #include "moments.h"
 #include "chain.h"
@@ -22,14 +25,21 @@
 #undef TYPED
 #undef REAL
 #undef KEY
+#undef UNSIGNED
 #undef KEY_MAX
 
 #include "basis.h"
 
+TARGET static void VARIANT(to_single)(char *to, const char *stretch, Py_ssize_t size) {
+    typedef double __attribute__((may_alias, aligned(1))) Unaligned;
+    for (Py_ssize_t i = 0; i < size; i++)
+        ((float *)to)[i] = ((const Unaligned *)stretch)[i];
+}
+
 static const Loops VARIANT(loops) = {
     VARIANT(chain32),   VARIANT(chain64),   VARIANT(survey32), VARIANT(survey64),
     VARIANT(moments32), VARIANT(moments64), VARIANT(project),  VARIANT(decode),
-    VARIANT(encode),
+    VARIANT(encode),    VARIANT(to_half32), VARIANT(to_half64), VARIANT(to_single),
 };
 
 #undef VARIANT

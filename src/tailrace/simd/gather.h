@@ -1,0 +1,184 @@
+/* The pass that put makes over a rank's arrays, which is nearly all of the simulation's stall.
+ *
+ * It fills a piece with several parts. Each is made from one strided array, which is copied, narrowed or
+ * surveyed. The parts take turns, one short stretch at a time, and the one that is furthest behind in memory goes
+ * next. So elements that several parts need come from memory once, and after that from the cache.
+ *
+ * A worker makes the same pass over elements that came without their summary. */
+
+#define STREAM_BYTES (256 << 10) /* Less may well fit in the cache, and stay there until it is sent. */
+#define STRETCH_BYTES 1024
+#define SHORT_COPY_BYTES 64 /* Shorter runs are collected in the cache before they are copied. */
+#define SHORT_RUN_BYTES 512 /* The same, before they are narrowed or surveyed. */
+#define AHEAD_BYTES 2048
+
+typedef struct {
+    Py_ssize_t count, stride, index;
+} Axis;
+
+/* One part: how it is made, and how far that has come. Its array is walked as runs of neighbouring bytes. */
+typedef struct {
+    Py_buffer source;
+    Py_ssize_t gap, offset;
+    int real_bytes, narrow_bytes; /* The widths of a float before and after narrowing, or 0 for a plain copy. */
+    int is_surveyed, is_fortran, is_streamed, depth;
+    const char *from; /* The next byte to be read. */
+    char *to;
+    Py_ssize_t run_bytes, run_done_bytes, left_bytes;
+    Survey survey;
+    Axis axes[PyBUF_MAX_NDIM]; /* Those that lead from run to run, the slowest first. */
+} Move;
+
+#ifdef __SSE2__
+#include <emmintrin.h>
+
+INLINE void stream_word(char *to, const char *from) {
+    int word;
+    memcpy(&word, from, 4);
+    _mm_stream_si32((int *)to, word);
+}
+
+/* Writes whole 4-byte words past the cache. An ordinary store first reads its line from memory, which
+ * takes a third of the bandwidth that the ranks of a node compete for. */
+INLINE void stream(char *to, const char *from, size_t size) {
+    char *end = to + size;
+    for (; (uintptr_t)to % 16 && to < end; to += 4, from += 4) stream_word(to, from);
+    for (; end - to >= 64; to += 64, from += 64) {
+        __builtin_prefetch(from + AHEAD_BYTES);
+        for (int i = 0; i < 64; i += 16)
+            _mm_stream_si128((__m128i *)(to + i), _mm_loadu_si128((const __m128i *)(from + i)));
+    }
+    for (; end - to >= 16; to += 16, from += 16)
+        _mm_stream_si128((__m128i *)to, _mm_loadu_si128((const __m128i *)from));
+    for (; to < end; to += 4, from += 4) stream_word(to, from);
+}
+#else
+#define stream memcpy
+#define _mm_sfence()
+#endif
+
+#define PICK(size) \
+    for (Py_ssize_t i = 0; i < count; i++) memcpy(to + i * (size), from + i * stride, size)
+
+static void pick(char *to, const char *from, Py_ssize_t count, Py_ssize_t stride, Py_ssize_t run) {
+    if (run == 4 && stride == 8) PICK(4); /* With the stride known, the compiler makes vectors of it. */
+    else if (run == 4) PICK(4);
+    else if (run == 8) PICK(8);
+    else if (run == 16) PICK(16);
+    else PICK(run);
+}
+
+static Py_ssize_t part_bytes(const Move *move) {
+    if (move->is_surveyed) return sizeof(Summary);
+    return move->real_bytes ? move->source.len / move->real_bytes * move->narrow_bytes : move->source.len;
+}
+
+/* Plans the walk. It keeps the array's own order, C's or Fortran's, so that it never transposes. */
+static void begin_move(Move *move, char *piece) {
+    const Py_buffer *source = &move->source;
+    Axis found[PyBUF_MAX_NDIM], *axes = move->axes;
+    int count = 0, depth = 0;
+    for (int i = 0; i < source->ndim; i++)
+        if (source->shape[i] > 1) found[count++] = (Axis){source->shape[i], source->strides[i]};
+    move->is_fortran = count > 1 && llabs(found[0].stride) < llabs(found[count - 1].stride);
+    for (int i = 0; i < count; i++) {
+        Axis axis = found[move->is_fortran ? count - 1 - i : i];
+        if (depth && axes[depth - 1].stride == axis.count * axis.stride) axis.count *= axes[--depth].count;
+        axes[depth++] = axis;
+    }
+    move->run_bytes = source->itemsize;
+    if (depth && axes[depth - 1].stride == source->itemsize) move->run_bytes *= axes[--depth].count;
+    move->depth = depth, move->from = source->buf, move->to = piece + move->offset, move->run_done_bytes = 0;
+    int is_in_place = move->to == move->from && !depth && !move->real_bytes; /* The simulation computed it there. */
+    move->left_bytes = is_in_place ? 0 : source->len;
+    move->is_streamed = part_bytes(move) >= STREAM_BYTES;
+    if (move->is_surveyed) {
+        Survey *survey = &move->survey;
+        survey->fortran = move->is_fortran ? source : NULL, survey->size = source->len / source->itemsize;
+        survey->row = move->is_fortran ? found[0].count : survey->size;
+        survey->column_weight = survey->size / survey->row;
+        survey->seen = survey->summary.outside = 0;
+    }
+    memset(piece + move->gap, 0, move->offset - move->gap); /* The buffer may have held anything before. */
+}
+
+/* Goes on by some runs, which are no more than the fastest axis has left. */
+INLINE void skip_runs(Move *move, Py_ssize_t count) {
+    for (Axis *axis = move->axes + move->depth; axis-- > move->axes; count = 1) {
+        move->from += count * axis->stride;
+        if ((axis->index += count) < axis->count) return;
+        move->from -= axis->count * axis->stride, axis->index = 0;
+    }
+}
+
+/* Returns the array's next stretch: in place if its runs are long, and otherwise collected in `staged`. */
+INLINE const char *next_stretch(Move *move, char *staged, Py_ssize_t *size_bytes) {
+    Py_ssize_t run = move->run_bytes, size = 0;
+    const char *stretch = staged;
+    if (!move->depth || run >= (move->real_bytes ? SHORT_RUN_BYTES : SHORT_COPY_BYTES)) {
+        stretch = move->from, size = Py_MIN(STRETCH_BYTES, run - move->run_done_bytes);
+        if (move->real_bytes) prefetch_ahead(stretch, size);
+        move->from += size;
+        if ((move->run_done_bytes += size) == run) {
+            move->from -= run, move->run_done_bytes = 0;
+            skip_runs(move, 1);
+        }
+    } else {
+        const Axis *fastest = move->axes + move->depth - 1;
+        for (Py_ssize_t room = Py_MIN(STRETCH_BYTES, move->left_bytes) / run, count; room; room -= count) {
+            count = Py_MIN(room, fastest->count - fastest->index);
+            if (move->real_bytes && fastest->stride <= 2 * run) prefetch_ahead(move->from, count * fastest->stride);
+            pick(staged + size, move->from, count, fastest->stride, run);
+            size += count * run;
+            skip_runs(move, count);
+        }
+    }
+    move->left_bytes -= *size_bytes = size;
+    return stretch;
+}
+
+/* Takes one stretch of the array, and more until it has passed `limit`. */
+static void advance(const Loops *loops, Move *move, uintptr_t limit) {
+    _Alignas(CACHE_LINE_BYTES) char staged[STRETCH_BYTES], narrowed[STRETCH_BYTES / 2];
+    do {
+        Py_ssize_t size;
+        const char *stretch = next_stretch(move, staged, &size);
+        if (move->narrow_bytes < move->real_bytes) {
+            Narrow *to_half = move->real_bytes == sizeof(float) ? loops->to_half32 : loops->to_half64;
+            size /= move->real_bytes;
+            (move->narrow_bytes == sizeof(float) ? loops->to_single : to_half)(narrowed, stretch, size);
+            stretch = narrowed, size *= move->narrow_bytes;
+        }
+        if (move->is_surveyed) {
+            if (move->narrow_bytes == sizeof(float)) loops->survey32(&move->survey, stretch, size / sizeof(float));
+            else loops->survey64(&move->survey, stretch, size / sizeof(double));
+            continue;
+        }
+        if (move->is_streamed && !(((uintptr_t)move->to | size) % 4)) stream(move->to, stretch, size);
+        else memcpy(move->to, stretch, size);
+        move->to += size;
+    } while (move->left_bytes && (uintptr_t)move->from < limit);
+    if (move->is_surveyed && !move->left_bytes) memcpy(move->to, &move->survey.summary, sizeof(Summary));
+}
+
+static void gather_moves(const Loops *loops, char *piece, Move *moves, Py_ssize_t count) {
+    /* A solver may flush subnormal numbers to zero, round another way, or trap on NaN and overflow. */
+    fenv_t solvers;
+    int computes = 0;
+    for (Move *move = moves; move < moves + count; move++) begin_move(move, piece), computes |= move->real_bytes;
+    if (computes) fegetenv(&solvers), fesetenv(FE_DFL_ENV);
+    for (;;) {
+        Move *last = NULL;
+        uintptr_t limit = UINTPTR_MAX;
+        for (Move *move = moves; move < moves + count; move++) {
+            if (!move->left_bytes) continue;
+            Move *ahead = move;
+            if (!last || (uintptr_t)move->from < (uintptr_t)last->from) ahead = last, last = move;
+            if (ahead) limit = Py_MIN(limit, (uintptr_t)ahead->from);
+        }
+        if (!last) break;
+        advance(loops, last, limit);
+    }
+    if (computes) fesetenv(&solvers);
+    _mm_sfence(); /* Another thread sends the piece. */
+}
