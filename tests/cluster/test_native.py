@@ -1,6 +1,7 @@
 """The C library and the Fortran module, inside hosts that know nothing of Python."""
 
 import os
+import signal
 import subprocess
 import sys
 
@@ -23,7 +24,7 @@ from tests.cluster.native import (
     running,
     watch,
 )
-from tests.system import BIN
+from tests.system import BIN, eventually
 
 STRICT = ("-Wall", "-Wextra", "-Werror")
 
@@ -124,6 +125,18 @@ def test_exit_closes_the_bridge_and_a_forked_child_leaves_it_alone(cluster, clie
     assert seen["child"].startswith("-1 ") and "forked" in seen["child"]
 
 
+def test_a_child_that_lives_on_does_not_hide_the_death_of_its_rank(tmp_path):
+    program = build(HERE / "orphan.c", tmp_path, *STRICT)
+    with (
+        tailrace.LocalCluster(1, rank_timeout=1) as cluster,
+        tailrace.Client(cluster.address) as client,
+        running(program, cluster.address, env=BARE) as host,  # The child ends when its input closes.
+    ):
+        watch(client, "phi")
+        assert host.wait(PATIENCE_S) == -signal.SIGKILL
+        eventually(lambda: client.status().run.state == "aborted")
+
+
 def test_mistakes_are_named_and_use_up_no_step(tmp_path):
     seen = facts(run(build(HERE / "mistakes.c", tmp_path, *STRICT), tmp_path / "late.json", env=BARE))
     assert seen.pop("first") == "step 0 skipped 1"
@@ -136,7 +149,11 @@ def test_mistakes_are_named_and_use_up_no_step(tmp_path):
         "untyped": "no dtype",
         "outside": "does not lie inside",
         "ndim": "more axes than its ndim",
-        "twice": "declared twice",
+        "one of two": "declared 2 block(s) of 'phi', but gave 1",
+        "which buffer": "tailrace_block_buffer",
+        "three of two": "but gave 3",
+        "third buffer": "from 0 to 1",
+        "twice": "declared 1 block(s) of 'phi', but gave 2",
         "name": "'psi'",
         "null": "null pointer",
         "shape": "(3, 2)",

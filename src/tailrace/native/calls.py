@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from tailrace.bridge import Bridge, Receipt
 from tailrace.native import structs
 from tailrace.native.structs import CArray, CBlock, COptions, CReceipt, CTotals, Memory
+from tailrace.protocol.arrays import Block
 
 KEPT_RECEIPTS = 1024
 STATUSES = {"accepted": 0, "skipped": 1, "pending": 2}
@@ -25,7 +26,7 @@ SIGNATURES: dict[str, tuple[Any, ...]] = {
     "open": (c_char_p, c_int, c_int, POINTER(CBlock), c_int, POINTER(COptions)),
     "wait_for_analysis": (c_void_p, c_double),
     "wants": (c_void_p, c_char_p),
-    "buffer": (c_void_p, c_char_p, POINTER(c_void_p)),
+    "buffer": (c_void_p, c_char_p, POINTER(c_int), POINTER(c_void_p)),
     "put": (c_void_p, c_double, POINTER(CArray), c_int, c_int, POINTER(CReceipt)),
     "stage": (c_void_p, POINTER(CArray)),
     "wait_for_receipt": (c_void_p, POINTER(CReceipt), c_double),
@@ -38,27 +39,43 @@ SIGNATURES: dict[str, tuple[Any, ...]] = {
 """The members of `struct tailrace_calls`, in order. Each returns an int."""
 
 Pointer: TypeAlias = Any
+Values: TypeAlias = list[NDArray[Any]]
+"""An array for each of a rank's blocks of one name, in the order of their declaration."""
 
 
 @dataclass
 class OpenBridge:
     bridge: Bridge
-    memories: dict[str, Memory]
-    staged: dict[str, NDArray[Any]] = field(default_factory=dict)
+    memories: dict[str, list[Memory]]
+    staged: dict[str, Values] = field(default_factory=dict)
     receipts: deque[Receipt] = field(default_factory=lambda: deque(maxlen=KEPT_RECEIPTS))
-    lent: dict[str, NDArray[Any]] = field(default_factory=dict)
+    lent: dict[str, Values] = field(default_factory=dict)
     failure: str = ""
 
-    def is_lent(self, name: str, array: CArray) -> bool:
-        return name in self.lent and array.data == self.lent[name].ctypes.data
-
-    def view(self, array: CArray) -> tuple[str, NDArray[Any]]:
-        name = structs.text(array.name)
-        if name not in self.memories:
+    def add(self, step: dict[str, Values], array: CArray, copy: bool = False) -> None:
+        """Adds the array to a step's values, as the next block of its name, or as a stack of blocks."""
+        name, layout = structs.text(array.name), array.layout[0] if array.layout else None
+        if (memories := self.memories.get(name)) is None:
+            if layout and 0 in layout.shape[: layout.ndim]:  # The rank has no block, so its stack is empty.
+                return
             raise ValueError(f"{name!r} is not among the declared arrays, {list(self.memories)}")
-        if not array.layout and self.is_lent(name, array):  # It has no ghost cells.
-            return name, self.lent[name]
-        return name, structs.view(name, array, self.memories[name])
+        given = step.get(name, [])
+        if len(given) >= len(memories):
+            raise _miscounted(name, len(given) + 1, len(memories))
+        memory = memories[len(given)]
+        lent = [each for each in self.lent.get(name, ()) if each.ctypes.data == array.data and each.size]
+        view = lent[0] if lent and not layout else structs.view(name, array, memory)  # A loan has no ghosts.
+        if copy and not lent:
+            view = np.copy(view)
+        is_stack = view.ndim == len(memory.shape) + 1
+        step[name] = given + ([view[..., number] for number in range(view.shape[-1])] if is_stack else [view])
+
+    def arguments(self, step: dict[str, Values]) -> dict[str, Any]:
+        """A step's values as `Bridge.put` takes them."""
+        for name, values in step.items():
+            if len(values) != len(self.memories[name]):
+                raise _miscounted(name, len(values), len(self.memories[name]))
+        return _unlisted(step)
 
 
 class Calls:
@@ -72,15 +89,14 @@ class Calls:
     ) -> int:
         if not address:
             raise ValueError("the address is empty: pass tcp://host:port or the path of the contact file")
-        arrays, memories = {}, {}
+        declared: dict[str, list[Block]] = {}
+        memories: dict[str, list[Memory]] = {}
         for index in range(length):
             name = structs.text(blocks[index].name)
-            if name in arrays:
-                raise ValueError(
-                    f"{name!r} is declared twice, but in C and Fortran a rank holds one block of an array: "
-                    "declare one block that joins them, or open a bridge for each, with a rank of its own"
-                )
-            arrays[name], memories[name] = structs.declared(blocks[index])
+            block, memory = structs.declared(blocks[index])
+            declared.setdefault(name, []).append(block)
+            memories.setdefault(name, []).append(memory)
+        arrays = _unlisted(declared)
         given = options[0] if options else COptions()
         chosen = {"put_timeout": given.put_timeout_s, "buffer_bytes": given.buffer_bytes}
         settings = {name: value for name, value in chosen.items() if value}
@@ -101,24 +117,33 @@ class Calls:
     def wants(self, handle: int, name: bytes | None) -> int:
         return self._find(handle).bridge.wants(structs.text(name))
 
-    def buffer(self, handle: int, name: bytes | None, out: Pointer) -> int:
-        opened = self._find(handle)
-        lent = opened.lent[structs.text(name)] = opened.bridge.buffer(structs.text(name))
-        out[0] = lent.ctypes.data
+    def buffer(self, handle: int, given: bytes | None, number: Pointer, out: Pointer) -> int:
+        """`number` points to the block's place among those of its name, or is null for the only one."""
+        opened, name = self._find(handle), structs.text(given)
+        if name not in opened.lent:
+            lent = opened.bridge.buffer(name)
+            opened.lent[name] = lent if isinstance(lent, list) else [lent]
+        held = len(opened.lent[name])
+        if not (0 <= number[0] < held if number else held == 1):
+            raise ValueError(
+                f"this rank declared {held} block(s) of {name!r}, so name one: from 0 to {held - 1} with "
+                f"tailrace_block_buffer in C, or from 1 to {held} with `block=` in Fortran"
+            )
+        out[0] = opened.lent[name][number[0] if number else 0].ctypes.data
         return 0
 
     def put(self, handle: int, time: float, arrays: Pointer, length: int, wait: int, out: Pointer) -> int:
         opened = self._find(handle)
         if wait & ~CHECKPOINT not in WAITS:
             raise ValueError(f"`wait` must be one of enum tailrace_wait, not {wait}")
-        views, opened.staged = opened.staged, {}
+        step, opened.staged = opened.staged, {}
         for index in range(length):
-            name, view = opened.view(arrays[index])
-            if name in views:
-                raise ValueError(f"{name!r} is given twice for one step")
-            views[name] = view
+            opened.add(step, arrays[index])
         receipt = opened.bridge.put(
-            views, time=time, wait=WAITS[wait & ~CHECKPOINT], checkpoint=bool(wait & CHECKPOINT)
+            opened.arguments(step),
+            time=time,
+            wait=WAITS[wait & ~CHECKPOINT],
+            checkpoint=bool(wait & CHECKPOINT),
         )
         opened.lent.clear()
         opened.receipts.append(receipt)
@@ -126,8 +151,9 @@ class Calls:
 
     def stage(self, handle: int, array: Pointer) -> int:
         opened = self._find(handle)
-        name, view = opened.view(array[0])
-        opened.staged[name] = view if opened.is_lent(name, array[0]) else np.copy(view)
+        if len(opened.memories.get(name := structs.text(array[0].name), ())) == 1:
+            opened.staged.pop(name, None)  # Staging an array's only block again replaces it.
+        opened.add(opened.staged, array[0], copy=True)
         return 0
 
     def wait_for_receipt(self, handle: int, out: Pointer, timeout_s: float) -> int:
@@ -181,6 +207,18 @@ class Calls:
         if handle not in self._open:
             raise ValueError("the bridge is closed")
         return self._open[handle]
+
+
+def _unlisted(by_name: dict[str, list[Any]]) -> dict[str, Any]:
+    """The bridge takes the only block of an array by itself, which is its quickest path."""
+    return {name: held[0] if len(held) == 1 else held for name, held in by_name.items()}
+
+
+def _miscounted(name: str, given: int, declared: int) -> ValueError:
+    return ValueError(
+        f"this rank declared {declared} block(s) of {name!r}, but gave {given} for one step: "
+        "give each once, in the order of their declaration"
+    )
 
 
 def _limit(timeout_s: float) -> float | None:

@@ -57,7 +57,8 @@ typedef struct tailrace_axis {
     const char *units;    /* Of coords, or NULL. */
 } tailrace_axis;
 
-/* One rank's part of an array. The fields after `shape` may be left zero. */
+/* One rank's part of an array. The fields after `shape` may be left zero. A rank that holds several
+ * blocks of an array, up to 64, declares each under the same name. */
 typedef struct tailrace_block {
     const char *name;
     int dtype;
@@ -81,7 +82,10 @@ typedef struct tailrace_layout {
 } tailrace_layout;
 
 /* One step's values. With no layout, `data` is the start of a row-major array with the block's shape
- * and ghost cells. With one, it is the block's first element, and `ghosts` plays no part. */
+ * and ghost cells. With one, it is the block's first element, and `ghosts` plays no part.
+ *
+ * Several blocks of one name are given in the order of their declaration, those that were staged first.
+ * A layout with one more axis than the block gives several at once: its last axis counts them. */
 typedef struct tailrace_array {
     const char *name;
     const void *data;
@@ -119,14 +123,17 @@ tailrace_bridge *tailrace_open(const char *address, int rank, int size, const ta
  * is missing. Fails if the ranks' blocks overlap, leave a gap or disagree. */
 int tailrace_wait_for_analysis(tailrace_bridge *bridge, double timeout_s);
 
-/* Returns 1 if the next step may read this rank's block, and 0 if the next put does not need it. The
- * answer differs between ranks, so it must not guard a collective call. */
+/* Returns 1 if the next step may read any of this rank's blocks of the array, and 0 if the next put needs
+ * none. The answer differs between ranks, so it must not guard a collective call. */
 int tailrace_wants(tailrace_bridge *bridge, const char *name);
 
 /* Memory to compute the next step's block into: row-major, with no ghost cells, and with undefined
  * contents. Pass it to the next put, which takes it back without a copy. Ask again for each step.
  * It is NULL only for a wrong name or bridge. */
 void *tailrace_buffer(tailrace_bridge *bridge, const char *name);
+
+/* The same for one of several blocks of a name, counted from 0 in the order of their declaration. */
+void *tailrace_block_buffer(tailrace_bridge *bridge, const char *name, int number);
 
 /* Offers one step and returns its status. The arrays may be overwritten as soon as it returns.
  * A failed call uses up no step. `receipt` may be NULL. */

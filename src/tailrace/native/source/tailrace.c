@@ -111,11 +111,19 @@ int tailrace_wait_for_analysis(tailrace_bridge *bridge, double timeout_s) {
 
 int tailrace_wants(tailrace_bridge *bridge, const char *name) { FORWARD(wants, bridge, name); }
 
-static int lend(tailrace_bridge *bridge, const char *name, void **data) { FORWARD(buffer, bridge, name, data); }
+static int lend(tailrace_bridge *bridge, const char *name, const int *number, void **data) {
+    FORWARD(buffer, bridge, name, number, data);
+}
 
 void *tailrace_buffer(tailrace_bridge *bridge, const char *name) {
     void *data = NULL;
-    lend(bridge, name, &data);
+    lend(bridge, name, NULL, &data);
+    return data;
+}
+
+void *tailrace_block_buffer(tailrace_bridge *bridge, const char *name, int number) {
+    void *data = NULL;
+    lend(bridge, name, &number, &data);
     return data;
 }
 

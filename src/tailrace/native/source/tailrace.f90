@@ -124,6 +124,13 @@ module tailrace
       character(kind=c_char), intent(in) :: name(*)
     end function
 
+    type(c_ptr) function c_block_buffer(bridge, name, number) bind(c, name="tailrace_block_buffer")
+      import
+      type(c_ptr), value :: bridge
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: number
+    end function
+
     integer(c_int) function c_steering(bridge, name, values, count) bind(c, name="tailrace_steering")
       import
       type(c_ptr), value :: bridge
@@ -187,7 +194,8 @@ module tailrace
 contains
 
   ! One rank's part of an array. `mold` gives its type and shape, and is not read. `start` is the
-  ! number of global cells before it on each axis, as in MPI_Type_create_subarray.
+  ! number of global cells before it on each axis, as in MPI_Type_create_subarray. A rank that holds
+  ! several blocks of an array declares each under the same name.
   function block_like(name, mold, global_shape, start, every, static, units) result(block)
     character(*), intent(in) :: name
     type(*), target :: mold(..)
@@ -280,16 +288,24 @@ contains
   end function
 
   ! Memory to compute the next step's block into, for c_f_pointer with the block's shape. The next put
-  ! takes it back. It is a null pointer only for a wrong name or bridge.
-  type(c_ptr) function tailrace_buffer(bridge, name)
+  ! takes it back. It is a null pointer only for a wrong name, bridge or `block`, which chooses one of
+  ! several blocks of the name, counted from 1.
+  type(c_ptr) function tailrace_buffer(bridge, name, block)
     type(tailrace_bridge), intent(in) :: bridge
     character(*), intent(in) :: name
+    integer, intent(in), optional :: block
 
-    tailrace_buffer = c_buffer(bridge%handle, trim(name) // c_null_char)
+    if (present(block)) then
+      tailrace_buffer = c_block_buffer(bridge%handle, trim(name) // c_null_char, int(block - 1, c_int))
+    else
+      tailrace_buffer = c_buffer(bridge%handle, trim(name) // c_null_char)
+    end if
   end function
 
   ! Offers one step. The arrays are arguments of this one call because an expression's value, or a
   ! compiler's temporary, lives no longer than that. Any beyond eight go through tailrace_stage.
+  ! Several blocks of a name come in the order of their declaration, each under that name, or in one
+  ! array with a last axis that counts them.
   subroutine tailrace_put(bridge, time, name1, array1, name2, array2, name3, array3, name4, array4, &
                           name5, array5, name6, array6, name7, array7, name8, array8, wait, receipt, stat, &
                           checkpoint)

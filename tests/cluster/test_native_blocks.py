@@ -1,0 +1,70 @@
+"""C and Fortran ranks that hold several blocks of one array."""
+
+from contextlib import ExitStack, contextmanager
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose, assert_array_equal
+
+import tailrace
+from tests.cluster.native import BARE, HERE, PATIENCE_S, build, running
+from tests.cluster.playing import published, values
+
+PHI = np.fromfunction(lambda step, row, column: step**2 * 1000 + row * 10 + column, (14, 12, 5))
+
+
+def recipe(arrays):
+    phi = arrays["phi"]
+    return {
+        "whole": phi,
+        "part": phi[:, 1::3, ::-2],
+        "mean": tailrace.time_average(phi),
+        "event": tailrace.capture(phi, when=phi[:, 0, 0] > 20_000, before=3, after=1),
+    }
+
+
+@contextmanager
+def ranks(program, address, first_step, rows, held):
+    """Yields a function that has all ranks put some steps, each of which must be accepted."""
+
+    def put(steps):
+        for _ in range(steps):
+            for host in hosts:
+                print(file=host.stdin, flush=True)
+            assert [host.stdout.readline() for host in hosts] == ["0\n"] * len(hosts)
+
+    with ExitStack() as stack:
+        hosts = [
+            stack.enter_context(
+                running(program, address, *map(str, (rank, len(held), first_step, rows, *own)), env=BARE)
+            )
+            for rank, own in enumerate(held)
+        ]
+        yield put
+        for host in hosts:
+            host.stdin.close()
+        assert [host.wait(PATIENCE_S) for host in hosts] == [0] * len(hosts)
+
+
+@pytest.mark.parametrize("source", ["patches.c", "patches.f90"])
+def test_blocks_are_captured_through_a_fault_and_resume_under_another_decomposition(source, tmp_path):
+    program = build(HERE / source, tmp_path, "-Wall", "-Wextra", "-Werror")
+    with tailrace.LocalCluster(workers=3) as cluster, tailrace.Client(cluster.address) as client:
+        job = client.submit(recipe)
+        with ranks(program, cluster.address, 0, 2, [(4, 0, 1), (5, 2), (3,), ()]) as put:
+            put(4)
+            busiest = max(client.status().workers, key=lambda worker: worker.ranks)
+            next(each for each in cluster.workers if each.address == busiest.address).kill()
+            put(5)
+        (capture,) = job.captures()["event"]
+        assert_array_equal(capture.read(), PHI[2:7])
+        before = published(job.latest())
+
+        with ranks(program, cluster.address, 8, 1, [(11, 0, 2, 3, 4, 6, 7, 8, 9, 10), (5, 1)]) as put:
+            put(6)
+        after = published(job.latest())
+    unbroken = tailrace.evaluate(recipe, {"phi": PHI})
+    for found, steps in (before, np.s_[:9]), (after, np.s_[8:]):
+        assert_array_equal(values(found["whole"]), PHI[steps])
+        assert_array_equal(values(found["part"]), PHI[steps, 1::3, ::-2])
+        assert_allclose(values(found["mean"]), values(unbroken["mean"][steps]), rtol=1e-12)
