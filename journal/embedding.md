@@ -49,3 +49,18 @@ glibc's `on_exit` would give the exit status, so that only a clean end closed th
 stops because its fields blew up has just put the steps that matter most, and an `on_exit` handler outlives a plug-in
 that is unloaded. The handler stands back in a forked child, while a call is under way (a signal handler may have called
 `exit`), and once a host has finalized its own Python.
+
+## A child that outlives its rank
+
+A rank's death is known from its links closing, and a forked child holds them open. Python's `os.register_at_fork` closed
+them in the child, and we took that to cover every host. It does not: a C host's `fork` runs none of Python's handlers. A C
+rank that forked a checkpoint writer and then crashed was still `running` 15 s later.
+
+| Option | Consequence |
+|---|---|
+| Call `PyOS_AfterFork_Child` from the C library. | The host's `fork` would have to take the GIL first, and so wait for the bridge's thread. Extensions that fork inside a Python rank stay uncovered. |
+| One `pthread_atfork` handler, in the native sender. | Chosen. It serves every host, and replaces the Python handler. The same run is now aborted after 5 s, which is the rank's timeout. |
+
+The handler knows each socket by its number and its inode. So nothing has to be unregistered, and a number that the host has
+since used for a file of its own is left alone. The event loop shows us a socket only once it is connected, so a lifeline that
+was connecting during a fork is dropped before its handshake and dialled again. A raw `clone` runs no handler, and is not covered.

@@ -18,5 +18,19 @@ ranks' data, so the estimate now takes one hull for each block.
 
 `wants` gives one answer for the whole list, because a list of answers would be true in `if bridge.wants("phi")`.
 Working out a contract compares every read with every block, hence the limit of 64 blocks. That limit is a cautious
-guess, not a measurement. C and Fortran refuse a second block: their `buffer` and `stage` calls know an array by its name
-alone.
+guess, not a measurement.
+
+## C and Fortran
+
+At first they refused a second block, because their `buffer` and `stage` calls know an array by its name alone. We reasoned
+about three ways to tell blocks apart, and built the last.
+
+| Option | Consequence |
+|---|---|
+| A block's number in `tailrace_array`. | The struct grows, and `{"phi", data, NULL}` in an existing program then fails under `-Wextra -Werror`. Fortran's `put` needs eight more arguments. |
+| A name for each block, such as `phi#2`. | The host formats strings in its time loop, and `#` is no longer free in names. |
+| The order of declaration, as in Python's lists. | No struct changes. Only `buffer` needs a number, so C gets one more function. Two blocks of one shape that are swapped go unnoticed, as in Python. |
+
+Fortran's `put` takes eight arrays, and staging the rest costs a second copy inside the solver's step. Block-structured codes
+usually keep `phi(nx, ny, blocks)`, so an array with one more axis is taken as a stack. That axis is the last one in C too:
+the layout does not say which language it came from, and a C layout can give any axis any stride.
