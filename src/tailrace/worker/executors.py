@@ -5,6 +5,7 @@ import multiprocessing
 import os
 import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from importlib import import_module
 from multiprocessing.connection import Connection
@@ -40,6 +41,8 @@ ERRAND_MODULE = "tailrace.campaign.process"
 PRELOADED = ["tailrace.analyses.alerts", "tailrace.analyses.derivatives", "tailrace.analyses.pca"]
 
 _context = multiprocessing.get_context("forkserver")
+_starter = ThreadPoolExecutor(1, "tailrace-starter")
+"""The fork server starts one process at a time, so more threads would only take the GIL from the store."""
 
 
 def prepare() -> None:
@@ -58,7 +61,7 @@ def prepare() -> None:
     first.join()
 
 
-def _wake_helpers() -> None:
+def wake_fork_server() -> None:
     """Resumes the fork server in case a signal has stopped it, since no executor can start without it."""
     for helper in psutil.Process().children():
         with suppress(psutil.Error):
@@ -95,13 +98,17 @@ class Executor:
     async def start(self) -> None:
         """Starts the process from a thread, since that takes a second if the fork server must restart."""
         with suppress(OSError, EOFError, psutil.Error):  # Its socket closes, which reports the death.
-            await asyncio.to_thread(self._process.start)
+            await asyncio.wrap_future(_starter.submit(self._process.start))
             self._gauge = psutil.Process(self._process.pid)
             self._inherited_bytes = self._anonymous_bytes()
         for passed in self._passed:
             passed.close()
         if self._death:
             self.kill()
+
+    @property
+    def is_starting(self) -> bool:
+        return self._gauge is None
 
     @property
     def is_dead(self) -> bool:
@@ -188,7 +195,6 @@ class Executor:
     def _check(self) -> None:
         """Looks at an executor that has not moved on since the last check."""
         if not self._gauge:
-            _wake_helpers()
             return
         status = psutil.Process(self._progress.thread() or self._gauge.pid).status()
         if status == psutil.STATUS_STOPPED:

@@ -6,6 +6,7 @@ that it competes for, and a demoted thread still has all of a core that nobody e
 
 from collections.abc import Sequence
 from itertools import pairwise
+from math import inf
 from typing import NamedTuple
 
 from tailrace.net.progress import MOST_DEMOTION
@@ -37,12 +38,13 @@ def demotions(claims: Sequence[Contender]) -> list[int]:
     One that seems to hang goes last whatever its priority, or it would starve all below it.
     """
     moving = [claim for claim in claims if claim.stuck_s < HUNG_S]
+    cheapest_s: dict[int, float] = {}
+    for claim in moving:
+        cheapest_s[claim.priority] = min(claim.cost_s or inf, cheapest_s.get(claim.priority, inf))
 
     def class_of(claim: Contender) -> tuple[int, bool]:
-        costs_s = [each.cost_s for each in moving if each.priority == claim.priority and each.cost_s]
-        cheapest_s = min(costs_s, default=float("inf"))
         factor = STILL_COSTLY_FACTOR if claim.is_demoted else COSTLY_FACTOR
-        return -claim.priority, max(claim.cost_s, claim.stuck_s) > factor * cheapest_s
+        return -claim.priority, max(claim.cost_s, claim.stuck_s) > factor * cheapest_s[claim.priority]
 
     classes = {claim: class_of(claim) for claim in moving}
     order = sorted(set(classes.values()))

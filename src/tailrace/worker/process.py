@@ -242,6 +242,9 @@ class _StoreShell(Shell[Store]):
             executor.watch()
             if executor.is_dead:
                 self._bury(link)
+        is_check_due = self.machine.ticks % executors.CHECK_TICKS == 0
+        if is_check_due and any(executor.is_starting for executor in self._executors.values()):
+            executors.wake_fork_server()
         self._share_cpu()
         self._report_stuck()
         if self.machine.ticks % MEMORY_CHECK_TICKS == 0 and self._executors:
