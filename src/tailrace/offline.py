@@ -11,7 +11,7 @@ from tailrace.client import Result
 from tailrace.client.captures import HeldPortions
 from tailrace.executor.parcels import PackedState
 from tailrace.executor.runner import Emitted, Runner
-from tailrace.graph import Analysis, VirtualArray, compile_job, source
+from tailrace.graph import Analysis, VirtualArray, compile_job, labelling, source
 from tailrace.protocol import blobs, dlpack, tasks
 from tailrace.protocol.arrays import Block, assemble
 from tailrace.protocol.jobs import AnalysisSpec, Part
@@ -107,15 +107,7 @@ class _Recording:
         if not hasattr(x := self.arrays[name], "dims"):
             return None
         dims = x.dims if name in self.static else x.dims[1:]
-        axes = {
-            str(dim): x.coords[dim] for dim in dims if dim in x.coords and x.coords[dim].dtype.kind in "iufU"
-        }
-        return Labels(
-            tuple(map(str, dims)),
-            {dim: tuple(axis.values.tolist()) for dim, axis in axes.items()},
-            x.attrs.get("units"),
-            {dim: axis.attrs["units"] for dim, axis in axes.items() if "units" in axis.attrs},
-        )
+        return labelling.to_plain([labelling.of_constant(x, dim) for dim in dims], x.attrs.get("units"))
 
     def piece(self, spec: AnalysisSpec, step: int) -> Iterator[tuple[tasks.Arrived, Payload]]:
         """What an analysis reads of one step, with a tile for each box."""

@@ -29,7 +29,7 @@ def time_average(x: VirtualArray, *, version: int | str | None = None) -> Virtua
     require_numbers("time_average", x)
     if x.static:
         raise TypeError("a static array has no time axis, and so no time_average")
-    return scan(_advance, _initial, (x, x.time), version=version).labelled(x.labels)
+    return scan(_advance, _initial, (x, x.time), version=version).altered(axes=x.axes, units=x.units)
 
 
 def _initial(first: tuple[da.Array, da.Array]) -> State:

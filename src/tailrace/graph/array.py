@@ -19,7 +19,7 @@ from tailrace.executor import guards, nested
 from tailrace.graph import calls, dask_adapter, foreign, history, indexing, labelling, precision, trials
 from tailrace.graph.expressions import Expression, Places
 from tailrace.graph.fields import TIME, Source
-from tailrace.graph.labelled import Labelled
+from tailrace.graph.labelled import WINDOW_DIM, Labelled
 from tailrace.graph.labelling import Axis
 from tailrace.graph.methods import ArrayMethods
 from tailrace.graph.numpy_in_dask import with_numpy_meanings
@@ -137,8 +137,7 @@ class VirtualArray(ArrayMethods, Labelled):
     def window(self, n: int, hop: int = 1) -> "VirtualArray":
         """The last `n` steps as axis 1, oldest first, at the nth step and every `hop` steps from there."""
         self._require_time("window")
-        named = any(axis.name for axis in self.axes) or self.units is not None
-        axes = [Axis("window" if named else None), *self.axes]
+        axes = [Axis(WINDOW_DIM), *self.axes]
         return VirtualArray(history.window(self.expression, n, hop), self.timeline, axes, self.units)
 
     @public_call
@@ -246,6 +245,13 @@ class VirtualArray(ArrayMethods, Labelled):
             )
         return tuple(n - 1 for n in axes)
 
+    def aligned(self, other: Any, axes: Sequence[int]) -> Any:
+        """Arranges `other`, such as weights, along these axes of one step, by its names and coordinates.
+
+        A labelled constant comes back as a NumPy array. What has no labels comes back as it is.
+        """
+        return alignment.along(self, other, axes)
+
     def without(self, kept: Expression, axes: Sequence[int], keepdims: bool = False) -> "VirtualArray":
         """Wraps the result of a reduction that kept its axes."""
         labels = [axis.name_only() if n in axes else axis for n, axis in enumerate(self.axes)]
@@ -329,4 +335,4 @@ def scan(
 
 
 # NumPy's functions are written in terms of the class above, so they are imported after it.
-from tailrace.graph import dispatch  # noqa: E402
+from tailrace.graph import alignment, dispatch  # noqa: E402

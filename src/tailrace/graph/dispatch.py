@@ -8,7 +8,8 @@ import numpy as np
 from dask.delayed import delayed
 
 from tailrace.executor import nested
-from tailrace.graph import calls, labelling, operations
+from tailrace.graph import alignment, calls, labelling, operations
+from tailrace.graph.alignment import has_time
 from tailrace.graph.array import PASS_IT, VirtualArray, common_timeline
 from tailrace.graph.calls import FUNCTIONS, USE_APPLY, public_name
 from tailrace.graph.tracing import LAZY
@@ -48,6 +49,11 @@ def call_function(function: Any, args: Sequence[Any], options: dict[str, Any]) -
                 "pass several virtual arrays to plain NumPy code with x.apply(f, y, shape=..., dtype=...)"
             )
     arrays = virtual_among([positional, named])
+    with_labels = partial(nested.apply, partial(alignment.with_labels, run=arrays[0].timeline.run))
+    if implementation.virtual is None and function is not np.polyval:  # Its coefficients meet no axis.
+        positional, named = with_labels((positional, named))
+    else:
+        named |= {name: with_labels(named[name]) for name in implementation.virtual or () if name in named}
     if function not in _AXES_OF_SEVERAL_ARRAYS:
         named |= {name: arrays[0].axis_numbers(named[name]) for name in _AXIS_PARAMETERS if name in named}
     return _with_units(function, arrays, implementation.run(function, *positional, **named))
@@ -96,53 +102,36 @@ def _with_units(function: Any, operands: Sequence[VirtualArray], result: Any) ->
 
 
 def apply_elementwise(function: Callable[..., Any], *operands: Any) -> VirtualArray:
-    """Broadcasts as NumPy does, except that one number a step goes with an array of any shape.
-
-    An array that has only some of another's named axes is lined up with it by their names.
-    """
+    """Broadcasts as NumPy does, once the axes are aligned. One number a step goes with any shape."""
     arrays = [x for x in operands if isinstance(x, VirtualArray)]
     if any(x.picked for x in arrays):
         return _on_whole_values(function, operands)
     timeline = common_timeline(arrays)
-    lead = max(arrays, key=lambda x: (len(x.axes), not x.static))
-    operands = tuple(_lined_up(_operand(x), getattr(x, "dims", ()), lead) for x in operands)
-    ndims = {x.ndim - 1 for x in operands if isinstance(x, VirtualArray) and not x.static}
-    if ndim := max(ndims, default=0):
-        operands = tuple(x[0, ...] if _stands_for_every_step(x, ndim) else x for x in operands)
-        if len(ndims - {0}) > 1 or any(np.ndim(x) - _has_time(x) > ndim for x in operands):
-            shapes = " and ".join(str(np.shape(x)) for x in operands if np.ndim(x))
-            raise ValueError(
-                f"the shapes {shapes} would line time up with another axis: "
-                "reduce with keepdims=True, or add axes as in x[:, None]"
-            )
-    step = operations.elementwise(function, [getattr(x, "expression", x) for x in operands])
-    labels = [(x.axes, x.expression.shape) for x in operands if isinstance(x, VirtualArray)]
-    labelling.refuse_crossed(labels)
-    return VirtualArray(step, timeline, labelling.broadcast(labels, step.shape))
-
-
-def _has_time(x: Any) -> bool:
-    return isinstance(x, VirtualArray) and not x.static
+    given = [_operand(alignment.with_labels(x, timeline.run)) for x in operands]
+    if ndim := max((len(x.axes) for x in arrays if not x.static), default=0):
+        given = [x[0, ...] if _stands_for_every_step(x, ndim) else x for x in given]
+    aligned = alignment.broadcast(given)
+    ndims = {x.ndim - 1 for x in aligned if has_time(x)} - {0}
+    if ndims and any(np.ndim(x) - has_time(x) > min(ndims) for x in aligned):
+        shapes = " and ".join(str(np.shape(x)) for x in aligned if np.ndim(x))
+        raise ValueError(
+            f"the shapes {shapes} would line time up with another axis: "
+            "reduce with keepdims=True, or add axes as in x[:, None]"
+        )
+    step = operations.elementwise(function, [getattr(x, "expression", x) for x in aligned])
+    labelled = [(x, alignment.is_constant(x)) for x in aligned if isinstance(x, VirtualArray)]
+    axes = []
+    for n in range(-len(step.shape), 0):
+        meeting = [(x.axes[n], x.shape[n], is_constant) for x, is_constant in labelled if len(x.axes) >= -n]
+        axes.append(labelling.of_result(meeting, step.shape[n]))
+    return VirtualArray(step, timeline, axes)
 
 
 def _stands_for_every_step(x: Any, ndim: int) -> bool:
-    """Whether it lacks a time axis, but has an axis of length 1 where a step with `ndim` axes has time."""
-    return not _has_time(x) and np.ndim(x) == ndim + 1 and np.shape(x)[0] == 1
-
-
-def _lined_up(x: Any, dims: Sequence[Any], lead: VirtualArray) -> Any:
-    """Arranges an operand's axes to match those of `lead` by name.
-
-    `dims` are the names that came with `x`, which may have been an xarray.
-    """
-    own, wanted = list(dims[_has_time(x) :]), [axis.name for axis in lead.axes]
-    if not own or None in own or not set(own) <= set(wanted):
-        return x
-    if isinstance(x, VirtualArray) and len(own) == len(wanted):
-        return x
-    order = [own.index(name) + _has_time(x) for name in wanted if name in own]
-    key = [slice(None) if name in own else None for name in wanted]
-    return np.transpose(x, [*[0] * _has_time(x), *order])[(*[slice(None)] * _has_time(x), *key)]
+    """Whether it lacks a time axis, but has a nameless one of length 1 where `ndim` axes have time."""
+    if has_time(x) or np.ndim(x) != ndim + 1 or np.shape(x)[0] != 1:
+        return False
+    return not isinstance(x, VirtualArray) or x.dims[0] is None
 
 
 def _operand(x: Any) -> Any:

@@ -1,18 +1,25 @@
 """The part of a virtual array's interface that speaks of axis names and coordinates, as xarray's does."""
 
 from collections.abc import Mapping
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any, cast
 
+import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.executor import nested
 from tailrace.graph import labelling, selecting
+from tailrace.graph.axis_arrays import AxisArray
+from tailrace.graph.calls import constant
+from tailrace.graph.expressions import with_axis
 from tailrace.graph.labelling import Axis
 from tailrace.protocol.labels import TIME_DIM, Labels
 from tailrace.protocol.public_calls import public_call
 
 if TYPE_CHECKING:
     from tailrace.graph.array import VirtualArray
+
+WINDOW_DIM = "window"
 
 
 class Labelled:
@@ -33,7 +40,9 @@ class Labelled:
 
     @property
     def coords(self) -> dict[str, NDArray[Any]]:
-        return {axis.name: axis.coords.copy() for axis in self.axes if axis.name and axis.coords is not None}
+        """A NumPy array for each axis that has coordinates. In maths with `x` it meets that axis."""
+        located = [(axis.name, axis.coords) for axis in self.axes if axis.name and axis.coords is not None]
+        return {name: AxisArray.along((name,), coords.copy()) for name, coords in located}
 
     @property
     def labels(self) -> Labels:
@@ -54,7 +63,7 @@ class Labelled:
 
     def published_labels(self) -> dict[str, Labels]:
         """What `AnalysisSpec.labels` holds for this analysis."""
-        labelled = self.units is not None or any(axis.name for axis in self.axes)
+        labelled = self.units is not None or any(axis.name not in (None, WINDOW_DIM) for axis in self.axes)
         return {"": self.labels} if labelled else dict(self.item_labels)
 
     def axis_numbers(self, axis: Any) -> Any:
@@ -70,13 +79,16 @@ class Labelled:
         return self.dims.index(name)
 
     @public_call
-    def isel(self, indexers: Mapping[str, Any] | None = None, /, **named: Any) -> "VirtualArray":
-        """Indexes by axis name. Each list chooses along its own axis, apart from any other list."""
-        x = self._array
-        keys = {self._axis_number(name): key for name, key in {**(indexers or {}), **named}.items()}
-        for axis in sorted(keys, reverse=True):
-            x = x[(*[slice(None)] * axis, keys[axis])]
-        return x
+    def isel(
+        self, indexers: Mapping[str, Any] | None = None, /, drop: bool = False, **named: Any
+    ) -> "VirtualArray":
+        """Indexes by axis name. Each list chooses along its own axis, apart from any other list.
+
+        As in xarray, DataArrays that share a dimension choose points, and the result has that dimension.
+        `drop` changes nothing, since an axis that is indexed away leaves no coordinate behind.
+        """
+        given = {**(indexers or {}), **named}
+        return self._chosen(given, given)
 
     @public_call
     def sel(
@@ -85,16 +97,60 @@ class Labelled:
         /,
         method: str | None = None,
         tolerance: float | None = None,
+        drop: bool = False,
         **named: Any,
     ) -> "VirtualArray":
         """Indexes by coordinate. A slice includes both of its ends."""
+        given = {**(indexers or {}), **named}
         keys = {}
-        for name, wanted in {**(indexers or {}), **named}.items():
-            spatial = self._axis_number(name) - (not self._array.static)
-            if spatial < 0:
+        for name, wanted in given.items():
+            if (spatial := self._spatial_number(name)) < 0:
                 raise ValueError(
                     "the times of future steps are not known: choose step numbers, as in "
                     "x.isel(time=slice(100, None)), or compare with x.time in np.where"
                 )
             keys[name] = selecting.index_of(self.axes[spatial], wanted, method, tolerance)
-        return self.isel(keys)
+        x = self._chosen(keys, given)
+        # Two lists of coordinates are no stencil, so they must agree where they meet.
+        listed = [name for name, key in keys.items() if isinstance(key, np.ndarray)]
+        return x.altered(axes=tuple(replace(a, taken_from=None) if a.name in listed else a for a in x.axes))
+
+    def _spatial_number(self, name: str) -> int:
+        return self._axis_number(name) - (not self._array.static)
+
+    def _chosen(self, keys: Mapping[str, Any], given: Mapping[str, Any]) -> "VirtualArray":
+        """`keys` are the indices, and `given` is what the analyst wrote for each, maybe a DataArray."""
+        x = self._array
+        by_dim: dict[str, dict[str, Any]] = {}
+        for name in sorted(keys, key=self._axis_number):
+            dim, key = name, keys[name]
+            if _is_data_array(given[name]):
+                if given[name].ndim > 1:
+                    raise IndexError(
+                        "a DataArray of indices has one dimension at most: flatten it with stack"
+                    )
+                if given[name].dtype == bool:
+                    key = x.aligned(given[name], [self._spatial_number(name)])
+                else:
+                    dim, key = str((*given[name].dims, name)[0]), constant(key)
+            by_dim.setdefault(dim, {})[name] = key
+        for dim, chosen in by_dim.items():
+            first, *others = chosen
+            if dim != first and dim in x.dims and dim not in chosen:
+                raise IndexError(
+                    f"the indices for {first!r} lie along {dim!r}, which is another axis: rename it"
+                )
+            axis = x._axis_number(first)
+            if others:
+                x = x.transpose(*range(axis + 1), *others, ...)
+            x = x[(*[slice(None)] * axis, *chosen.values())]
+            if others or dim != first:
+                points = next(given[name] for name in chosen if _is_data_array(given[name]))
+                x = x.altered(
+                    axes=with_axis(x.axes, axis - (not x.static), labelling.of_constant(points, dim))
+                )
+        return x
+
+
+def _is_data_array(value: Any) -> bool:
+    return hasattr(type(value), "variable")

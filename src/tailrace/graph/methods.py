@@ -13,6 +13,8 @@ if TYPE_CHECKING:
     from tailrace.graph.array import VirtualArray
 
 _IN_PLACE = ("sort", "partition", "fill", "put", "resize")
+_GIVE_DATA = ("compute", "persist", "load", "values", "to_numpy", "item", "tolist", "plot")
+_GET_DATA = "client.peek(x) gives its value at the next step, and client.submit its value at every step"
 
 
 def _method(function: Callable[..., Any]) -> Callable[..., "VirtualArray"]:
@@ -31,6 +33,7 @@ class ArrayMethods(NDArrayOperatorsMixin):
     sum, prod, mean = _method(np.sum), _method(np.prod), _method(np.mean)
     var, std = _method(np.var), _method(np.std)
     min, max, any, all = _method(np.min), _method(np.max), _method(np.any), _method(np.all)
+    median, quantile = _method(np.median), _method(np.quantile)
     conj = conjugate = _method(np.conjugate)
     flatten = _method(np.ravel)
     real, imag = property(_method(np.real)), property(_method(np.imag))
@@ -43,6 +46,11 @@ class ArrayMethods(NDArrayOperatorsMixin):
         return np.reshape(self, shape[0] if len(shape) == 1 else shape, **options)
 
     def transpose(self: Any, *axes: Any) -> Any:
+        """As in xarray, `...` stands for the axes that are not named."""
+        if any(axis is ... for axis in axes):
+            at, named = axes.index(...), [self.axis_numbers(axis) for axis in axes if axis is not ...]
+            rest = [n for n in range(self.ndim) if n not in named and n - self.ndim not in named]
+            return np.transpose(self, [*named[:at], *rest, *named[at:]])
         return np.transpose(self, axes[0] if len(axes) == 1 else axes or None)
 
     def __getattr__(self, name: str) -> Any:
@@ -51,6 +59,15 @@ class ArrayMethods(NDArrayOperatorsMixin):
             raise TypeError(
                 "a masked array cannot take a virtual array as its operand: write mine.filled(np.nan) for it"
             )
+        if name == "variable":  # A DataArray asks for this, and never gives way either.
+            raise TypeError(
+                "a DataArray cannot take a virtual array as its operand: put the virtual array first, as in "
+                "x * weights, or -x + mine for a difference"
+            )
+        if name in _GIVE_DATA:
+            raise AttributeError(f"a virtual array holds no data, so it has no {name!r}: {_GET_DATA}")
+        if any(axis.name == name for axis in vars(self).get("axes", ())):
+            raise AttributeError(f"the coordinates of the axis {name!r} are x.coords[{name!r}]")
         if name in _IN_PLACE:
             raise AttributeError(
                 f"x.{name} would change a virtual array, which cannot be written to: "
@@ -81,15 +98,9 @@ class ArrayMethods(NDArrayOperatorsMixin):
     __iand__ = __ior__ = __ixor__ = __ilshift__ = __irshift__ = __imatmul__ = _rebind
 
     def __array__(self, *_: Any, **__: Any) -> NoReturn:
-        raise TypeError(
-            f"a virtual array holds no data to hand to this function: {USE_APPLY}, "
-            "or submit the array with client.submit and read the job's results"
-        )
+        raise TypeError(f"a virtual array holds no data to hand to this function: {USE_APPLY}; {_GET_DATA}")
 
     def _no_data(self) -> NoReturn:
-        raise TypeError(
-            "a virtual array holds no data: submit it with client.submit and read the job's results; "
-            "for a condition use np.where, & and |"
-        )
+        raise TypeError(f"a virtual array holds no data: {_GET_DATA}; for a condition use np.where, & and |")
 
     __bool__ = __float__ = __int__ = __iter__ = _no_data

@@ -1,73 +1,107 @@
-"""Turns coordinates into indices, by the rules of xarray's `sel`."""
+"""Turns coordinates into indices. pandas looks them up, as it does for xarray's `sel`.
 
-from numbers import Real
+It is imported on first use, since that takes a third of a second.
+"""
+
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.graph.calls import constant
-from tailrace.graph.labelling import Axis
-
-ROUNDING = 1e-9
-"""A coordinate matches a number that differs from it by this share of the axis' extent."""
+from tailrace.graph.labelling import Axis, same_coordinates
+from tailrace.protocol.coordinates import canonical
 
 
 def index_of(axis: Axis, wanted: Any, method: str | None, tolerance: float | None) -> Any:
-    """An integer, a slice or a list of integers, for one coordinate, a slice of them or a list of them."""
-    if method not in (None, "nearest") or (tolerance is not None and method is None):
-        raise ValueError('the only method of sel is "nearest", and a tolerance needs that method')
+    """An integer, a slice or an array of integers, for one coordinate, a slice of them or a list of them."""
     if axis.coords is None:
         raise ValueError(
             f"the axis {axis.name!r} has no coordinates here: choose by index with isel, or select before "
             "the operation that dropped them; a simulation declares them with Block(..., coords=)"
         )
     if isinstance(wanted, slice):
+        if method is not None or tolerance is not None:
+            raise ValueError(
+                "a slice takes all that lies between its ends: leave `method` and `tolerance` out"
+            )
         return _between(axis.name, axis.coords, wanted)
     labels = constant(wanted)
-    if labels.ndim > 1 or labels.dtype == bool:
-        raise TypeError("sel takes a coordinate, a slice or a flat list of them; isel takes a mask")
-    found = [_find(axis.name, axis.coords, label, method, tolerance) for label in labels.ravel().tolist()]
-    return found if labels.ndim else found[0]
+    if labels.ndim > 1:
+        raise TypeError("sel takes a coordinate, a slice, a flat list of coordinates, or a mask")
+    if labels.dtype == bool and labels.ndim:
+        return labels
+    found = _find(axis.name, axis.coords, _as_declared(labels.ravel(), axis.coords), method, tolerance)
+    return found if labels.ndim else int(found[0])
 
 
-def _find(name: str | None, coords: NDArray[Any], label: Any, method: str | None, tolerance: Any) -> int:
-    if coords.dtype.kind == "U" or not isinstance(label, Real):
-        matches = [n for n, each in enumerate(coords.tolist()) if each == label]
-        advice = f"it runs from {coords[0].item()!r} to {coords[-1].item()!r}"
-    else:
-        distances = abs(coords - float(label))
-        # Of two coordinates that are equally near, xarray takes the larger.
-        nearest = coords[np.lexsort((-coords, distances))[0]]
-        reach = ROUNDING * np.ptp(coords) if method is None else np.inf if tolerance is None else tolerance
-        matches = np.flatnonzero((coords == nearest) & (distances <= reach)).tolist()
-        advice = f"the nearest is {nearest}" + ', which method="nearest" would take' * (method is None)
-    if not matches:
+def cover(coords: NDArray[Any], wanted: NDArray[Any]) -> NDArray[Any] | None:
+    """Where the wanted coordinates lie among `coords`, if each is there once, to within rounding."""
+    are_numbers = "U" not in (coords.dtype.kind, wanted.dtype.kind)
+    try:
+        found = _find(None, coords, wanted, "nearest" if are_numbers else None, None)
+    except KeyError:
+        return None
+    return found if same_coordinates(coords[found], wanted) else None
+
+
+def _as_declared(labels: NDArray[Any], coords: NDArray[Any]) -> NDArray[Any]:
+    """On an axis with no more digits than float32 has, a number that rounds to a coordinate stands for it."""
+    if not labels.dtype.kind == coords.dtype.kind == "f":
+        return labels
+    with np.errstate(over="ignore"):
+        if not np.array_equal(canonical(coords.astype(np.float32)), coords):
+            return labels
+        rounded = canonical(labels.astype(np.float32))
+    return np.where(np.isin(rounded, coords), rounded, labels)
+
+
+def _find(name: str | None, coords: NDArray[Any], labels: Any, method: Any, tolerance: Any) -> NDArray[Any]:
+    import pandas as pd
+
+    distinct, places, counts = np.unique(coords, return_index=True, return_counts=True)
+    # pandas can find the nearest only on an axis that is in order. Its other methods follow the axis' order.
+    order = np.arange(len(places)) if method == "nearest" else np.argsort(places)
+    found = pd.Index(distinct[order]).get_indexer(pd.Index(labels), method, tolerance=tolerance)
+    if (found < 0).any():
+        label = labels[found < 0].tolist()[0]
+        if coords.dtype.kind == "U" or labels.dtype.kind not in "iuf":
+            advice = f"it runs from {coords[0].item()!r} to {coords[-1].item()!r}"
+        else:
+            advice = f"the nearest is {coords[abs(coords - float(label)).argmin()]}"
+            advice += ', which method="nearest" would take' * (method is None)
         raise KeyError(f"the axis {name!r} has no coordinate {label!r}: {advice}")
-    if len(matches) > 1:
+    if (repeated := counts[order[found]] > 1).any():
+        label = labels[repeated].tolist()[0]
         raise KeyError(f"the axis {name!r} has the coordinate {label!r} more than once: choose with isel")
-    return matches[0]
+    return np.asarray(places[order[found]])
 
 
 def _between(name: str | None, coords: NDArray[Any], wanted: slice) -> slice:
     """Both ends are included, and they are given in the axis' own direction."""
-    rising = bool((coords[1:] >= coords[:-1]).all())
-    if coords.dtype.kind == "U" or not (rising or (coords[1:] <= coords[:-1]).all()):
+    import pandas as pd
+
+    ends = [None if end is None else _end(name, coords, end) for end in (wanted.start, wanted.stop)]
+    if len(coords) == 1 and None not in ends:  # One point has no direction.
+        ends.sort()
+    try:
+        inside: slice = pd.Index(coords).slice_indexer(ends[0], ends[1], wanted.step)
+    except KeyError:
         raise ValueError(
-            f"the coordinates of {name!r} are not numbers in order, so a slice of them has no meaning: "
-            "pass a list, or use isel"
-        )
-    if not all(end is None or isinstance(end, Real) for end in (wanted.start, wanted.stop)):
-        raise TypeError(f"the ends of a slice of {name!r} must be plain numbers; use np.where for others")
-    if wanted.step is not None and wanted.step < 1:
-        raise ValueError("the step of a slice in sel counts indices, and must be 1 or more")
-    low, high = (wanted.start, wanted.stop) if rising else (wanted.stop, wanted.start)
-    inside = np.flatnonzero(
-        (coords >= (-np.inf if low is None else low)) & (coords <= (np.inf if high is None else high))
-    )
-    if not inside.size:
+            f"the coordinates of {name!r} are not numbers in order, so each end of a slice must be among "
+            "them, once: pass a list, or use isel"
+        ) from None
+    if not range(len(coords))[inside]:
         raise IndexError(
             f"no coordinate of {name!r} lies from {wanted.start} to {wanted.stop}: "
             f"they run from {coords[0]} to {coords[-1]}, and a slice must run the same way"
         )
-    return slice(int(inside[0]), int(inside[-1]) + 1, wanted.step)
+    return inside
+
+
+def _end(name: str | None, coords: NDArray[Any], given: Any) -> Any:
+    is_text = coords.dtype.kind == "U"
+    if np.ndim(given) or (end := constant(given)).dtype.kind not in ("U" if is_text else "iuf"):
+        kind = "text" if is_text else "plain numbers; use np.where for others"
+        raise TypeError(f"the ends of a slice of {name!r} must be {kind}")
+    return _as_declared(end.ravel(), coords).item()

@@ -65,15 +65,21 @@ def own_share(name: str, given: Any, length: int, span: slice) -> Coordinates:
             f"the coordinates of {name!r} have the shape {values.shape}: give {length} for the whole axis or "
             f"{own_length} for this block, without ghost cells; a mesh of several axes is a static array"
         )
-    values = values[span] if len(values) == length else values
-    if values.dtype.kind in "SO" and all(isinstance(each, str | bytes) for each in values):
-        values = values.astype(str)
-    if values.dtype.kind == "f" and values.itemsize != 8:
-        values = values.astype(str).astype(float)  # A float32 0.9 must match the 0.9 that an analyst writes.
+    values = canonical(values[span] if len(values) == length else values)
     numeric = values.dtype.kind in "iuf" and np.isfinite(values).all() and not np.ma.is_masked(masked)
     if not numeric and values.dtype.kind != "U":
         raise ValueError(f"the coordinates of {name!r} must all be finite real numbers, or all be text")
     return tuple(values.tolist())
+
+
+def canonical(given: Any) -> np.ndarray[Any, Any]:
+    """Coordinates in the form in which they are kept: text as `str`, and floats as float64."""
+    values = np.asarray(given)
+    if values.dtype.kind in "SOT" and all(isinstance(each, str | bytes) for each in values):
+        return np.array(values.tolist(), str)
+    if values.dtype.kind == "f" and values.itemsize != 8:
+        return values.astype(str).astype(float)  # A float32 0.9 must match the 0.9 that an analyst writes.
+    return values
 
 
 def digest(share: Sequence[Any]) -> Digest:

@@ -105,7 +105,7 @@ def _squeeze(_: Any, x: VirtualArray, axis: Any = None) -> VirtualArray:
 def _repeat(_: Any, x: VirtualArray, repeats: Any, axis: Any = None) -> VirtualArray:
     x, spatial = one_spatial_axis(x, axis, "repeat")
     length = x.expression.shape[spatial]
-    if not (chosen := np.repeat(np.arange(length), constant(repeats))).size:
+    if not (chosen := np.repeat(np.arange(length), constant(x.aligned(repeats, [spatial])))).size:
         raise ValueError("these `repeats` leave no element, and a virtual array cannot be empty")
     field = Repeated(x.expression, spatial, np.bincount(chosen, minlength=length))
     return x.derive(field.view(), with_axis(x.axes, spatial, x.axes[spatial].take(chosen)))

@@ -4,6 +4,7 @@ from typing import Any
 
 import numpy as np
 
+from tailrace.graph.alignment import has_time
 from tailrace.graph.array import VirtualArray, common_timeline
 from tailrace.graph.calls import constant, implements
 from tailrace.graph.dispatch import virtual_among
@@ -26,7 +27,7 @@ def _diff(
         x = extended(x, axis, prepend, append)
     for _ in range(n):
         later, earlier = along(x, axis, slice(1, None)), along(x, axis, slice(-1)).labelled(None)
-        x = later != earlier if x.dtype == bool else later - earlier
+        x = (later != earlier if x.dtype == bool else later - earlier).altered(axes=later.axes)
     return x
 
 
@@ -38,7 +39,10 @@ def _trapezoid(_: Any, y: VirtualArray, x: Any = None, dx: Any = 1.0, axis: int 
     widths = dx
     if x is not None:
         trailing = [None] * (len(y.axes) - spatial - 1)
-        widths = np.diff(x)[:, *trailing] if np.ndim(x) == 1 else np.diff(x, axis=-1 - len(trailing))
+        if np.ndim(x) - has_time(x) == 1:
+            widths = np.diff(y.aligned(x, [spatial]))[..., *[None] * spatial, :, *trailing]
+        else:
+            widths = np.diff(y.aligned(x, range(len(y.axes))), axis=-1 - len(trailing))
     return ((along(y, axis, slice(1, None)) + along(y, axis, slice(-1))) * widths / 2.0).sum(axis)
 
 
@@ -47,6 +51,8 @@ def _gradient(_: Any, x: VirtualArray, *spacings: Any, axis: Any = None, edge_or
     axes = x.spatial_axes(axis, "gradient")
     x = x.astype(float) if x.dtype == bool else x
     timeline = common_timeline([x, *virtual_among(spacings)])
+    if len(spacings) == len(axes):
+        spacings = tuple(x.aligned(each, [n]) for each, n in zip(spacings, axes, strict=True))
     steps = [*map(_spacing, spacings or [1.0])]
     if len(steps) == 1 and not steps[0].shape:
         steps *= len(axes)

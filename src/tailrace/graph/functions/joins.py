@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
-from tailrace.graph import labelling
+from tailrace.graph import alignment, labelling
 from tailrace.graph.array import VirtualArray, common_timeline
 from tailrace.graph.calls import USE_APPLY, implements, public_name
 from tailrace.graph.expressions import with_axis
@@ -42,7 +42,9 @@ def _join(
             f"{public_name(function)} takes a list of virtual arrays that all have a time axis, or all lack "
             "one: give a constant or a static array the steps of x with np.zeros_like(x) + it"
         )
-    labelling.refuse_crossed([(x.axes, x.expression.shape) for x in arrays])
+    if axis is not None and all(x.ndim == arrays[0].ndim for x in arrays):
+        joined = None if function is np.stack else normalize_axis_index(axis, arrays[0].ndim) - arrays[0].ndim
+        arrays = alignment.broadcast(arrays, joined)
     dtype = np.concatenate([np.empty(0, x.dtype) for x in arrays], dtype=dtype, casting=casting).dtype
     arrays = [x.astype(dtype) for x in arrays]
     if function is np.stack:
@@ -106,7 +108,7 @@ def extended(x: VirtualArray, axis: int, before: Any, after: Any) -> Any:
 
     def plane(value: Any) -> Any:
         if isinstance(value, VirtualArray) and value.ndim:
-            return value
+            return alignment.broadcast([x, value], axis - x.ndim)[1] if value.ndim == x.ndim else value
         if np.ndim(value):
             raise TypeError(f"`prepend` and `append` take one number or a virtual array: {USE_APPLY}")
         dtype = value.dtype if isinstance(value, VirtualArray) else np.asarray(value).dtype

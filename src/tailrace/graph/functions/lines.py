@@ -61,6 +61,8 @@ def reduce_lines(
             f"several levels would put their axis before time: np.stack one {function.__name__} for each"
         )
     weighted = options.get("weights") is not None
+    if weighted:
+        options["weights"] = x.aligned(options["weights"], axes)
     if weighted and np.shape(options["weights"]) != tuple(x.expression.shape[n] for n in axes):
         raise ValueError(f"the `weights` must have the shape of the axes that are reduced: {USE_APPLY}")
     line = partial(function, axis=axes[0] if len(axes) == 1 else axes, keepdims=True, **deepcopy(options))

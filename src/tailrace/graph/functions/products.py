@@ -8,7 +8,7 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
-from tailrace.graph import labelling
+from tailrace.graph import alignment, labelling
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.calls import USE_APPLY, constant, implements, public_name
 from tailrace.graph.spellings import tensordot_terms
@@ -23,6 +23,13 @@ def _operand(x: Any) -> Any:
 
 def _numbers(x: Any, axis: Any) -> Any:
     return x.axis_numbers(axis) if isinstance(x, VirtualArray) else axis
+
+
+def _vectors(a: Any, b: Any, axis: Any) -> list[Any]:
+    """Where the vectors' axis is given by a name that both operands have, their other axes go by name too."""
+    operands = [_operand(a), _operand(b)]
+    is_named = isinstance(axis, str) and all(axis in getattr(x, "dims", ()) for x in operands)
+    return alignment.broadcast(operands) if is_named else operands
 
 
 @implements(np.matmul, virtual=None)
@@ -53,7 +60,7 @@ def _tensordot(function: Any, a: Any, b: Any, axes: Any = 2) -> Any:
 
 @implements(np.vecdot, virtual=None)
 def _vecdot(function: Any, a: Any, b: Any, axis: Any = -1) -> Any:
-    a, b = _operand(a), _operand(b)
+    a, b = _vectors(a, b, axis)
     terms: list[Term] = [[*range(1 - x.ndim, 0)] for x in (a, b)]
     kept: Term = [*range(1 - max(a.ndim, b.ndim), 0)]
     for x, term in zip((a, b), terms, strict=True):
@@ -90,11 +97,12 @@ def _term(text: str, ndim: int) -> Term:
 
 def _contract(function: Any, operands: Sequence[Any], terms: Sequence[Term], kept: Term) -> Any:
     """The operands' product, summed over the axes whose symbols are not `kept`."""
+    operands = alignment.paired(operands, terms)
     name, shapes = public_name(function), " and ".join(str(x.shape) for x in operands)
     timed = [not getattr(x, "static", True) for x in operands]
     symbols = list(dict.fromkeys([*kept, *(symbol for term in terms for symbol in term)]))
     lengths: dict[Hashable, list[Any]] = {symbol: [] for symbol in symbols}
-    labels: dict[Hashable, list[tuple[Any, int]]] = {symbol: [] for symbol in symbols}
+    labels: dict[Hashable, list[tuple[Any, int, bool]]] = {symbol: [] for symbol in symbols}
     aligned = []
     for term, x, has_time in zip(terms, operands, timed, strict=True):
         if any(timed) and (not kept or (term[0] != kept[0] if has_time else kept[0] in term)):
@@ -106,7 +114,7 @@ def _contract(function: Any, operands: Sequence[Any], terms: Sequence[Term], kep
         for n, symbol in enumerate(term):
             lengths[symbol].append(x.shape[n])
             if isinstance(x, VirtualArray) and n >= has_time:
-                labels[symbol].append((x.axes[n - has_time], x.shape[n]))
+                labels[symbol].append((x.axes[n - has_time], x.shape[n], alignment.is_constant(x)))
         order = sorted(range(len(term)), key=lambda n: symbols.index(term[n]))
         key = [slice(None) if symbol in term else None for symbol in symbols[any(timed) and not has_time :]]
         aligned.append(np.transpose(x.labelled(None) if isinstance(x, VirtualArray) else x, order)[*key, ...])
@@ -114,10 +122,7 @@ def _contract(function: Any, operands: Sequence[Any], terms: Sequence[Term], kep
         if len(set(each) - ({1} if symbol in kept or function is np.einsum else set())) > 1:
             raise ValueError(f"the shapes {shapes} do not line up for {name}")
     total = _sum_of_products(aligned, tuple(range(len(kept), len(symbols))))
-    axes = [
-        labelling.common([axis for axis, length in labels[symbol] if length == max(lengths[symbol])])
-        for symbol in kept[any(timed) :]
-    ]
+    axes = [labelling.of_result(labels[symbol], max(lengths[symbol])) for symbol in kept[any(timed) :]]
     return total.derive(total.step, axes)
 
 
@@ -138,18 +143,23 @@ def _sum_of_products(factors: Sequence[Any], axes: tuple[int, ...]) -> Any:
 def _cross(
     _: Any, a: Any, b: Any, axisa: Any = -1, axisb: Any = -1, axisc: Any = -1, axis: Any = None
 ) -> Any:
-    a, b = _operand(a), _operand(b)
+    a, b = _vectors(a, b, axis)
     if axis is not None:
         axisa = axisb = axisc = axis
     if isinstance(axisc, str):
         axisc = _numbers(a if isinstance(a, VirtualArray) else b, axisc)
     dtype = np.result_type(a, b)
-    u, v = _components(a.astype(dtype), axisa), _components(b.astype(dtype), axisb)
-    return np.stack([u[n - 2] * v[n - 1] - u[n - 1] * v[n - 2] for n in range(3)], axisc)
+    a, b = _components_last(a.astype(dtype), axisa), _components_last(b.astype(dtype), axisb)
+    a, b = alignment.paired([a, b], [[*[None] * (x.ndim - 1), "component"] for x in (a, b)])
+    components = labelling.common([x.axes[-1] for x in (a, b) if isinstance(x, VirtualArray)])
+    product: Any = np.stack(
+        [a[..., n - 2] * b[..., n - 1] - a[..., n - 1] * b[..., n - 2] for n in range(3)], -1
+    )
+    return np.moveaxis(product.derive(product.step, [*product.axes[:-1], components]), -1, axisc)
 
 
-def _components(x: Any, axis: Any) -> list[Any]:
+def _components_last(x: Any, axis: Any) -> Any:
     axis = -1 if isinstance(axis, str) and not isinstance(x, VirtualArray) else _numbers(x, axis)
     if x.shape[axis] != 3:
         raise ValueError(f"np.cross needs vectors of 3 components, not {x.shape[axis]}: {USE_APPLY}")
-    return [np.take(x, n, axis) for n in range(3)]
+    return np.moveaxis(x, axis, -1)

@@ -154,14 +154,18 @@ def _average(
     else:
         x = x if x.dtype.kind in "fc" else x.astype(float)
         weights = weights if isinstance(weights, VirtualArray) else constant(weights)
-        if getattr(weights, "static", True) and weights.ndim == len(axes) and weights.shape != x.shape:
+        names = getattr(weights, "dims", (None,))
+        by_position = getattr(weights, "static", True) and (None in names or not set(names) <= set(x.dims))
+        if by_position and weights.ndim == len(axes) and weights.shape != x.shape:
             total = count // prod(weights.shape) * weights.astype(precision.double(weights.dtype)).sum()
             if not isinstance(total, VirtualArray) and total == 0:
                 raise ZeroDivisionError("the weights of an average add up to zero")
             others = [n for n in range(len(x.axes)) if n not in axes]
             weights = np.expand_dims(np.transpose(weights, np.argsort(axes)), others)
+        elif (spread := np.ones_like(x, float) * weights).shape == x.shape:
+            total = spread.sum(axis, keepdims=keepdims)
         else:
-            total = (np.ones_like(x, float) * weights).sum(axis, keepdims=keepdims)
+            raise ValueError(f"weights of the shape {weights.shape} do not fit the shape {x.shape}")
         average = (x * weights).sum(axis, keepdims=keepdims) / total
     average = average.altered(units=units)
     return (average, np.zeros_like(average) + total) if returned else average
