@@ -1,5 +1,6 @@
 """Recordings, written from made-up jobs. `tests/cluster/test_submit.py` records real ones."""
 
+import errno
 import shutil
 from dataclasses import replace
 from itertools import count
@@ -12,15 +13,15 @@ import zarr.storage
 from numpy.testing import assert_array_equal
 
 import tailrace
-from tailrace import Result, ResultsMissed
+from tailrace import Result, ResultsMissed, storage
 from tailrace.analyses.values import Alert
 from tailrace.client.tables import to_xarray
 from tailrace.protocol.jobs import Steps
 from tailrace.protocol.labels import Labels
-from tailrace.recording import archive
+from tailrace.recording import archive, shards
 from tailrace.recording.recorder import Recorder
 
-SAMPLE = Path(__file__).parent / "samples" / "recording-1"
+SAMPLES = Path(__file__).parent / "samples"
 RADIUS = Labels(("r",), {"r": (0.5, 1.0)}, "V", {"r": "m"})
 
 
@@ -40,8 +41,9 @@ class Stream:
 
 
 class Job:
-    def __init__(self, run, analyses, labels=None, batch=100):
+    def __init__(self, run, analyses, labels=None, batch=100, definition=""):
         self.run, self.analyses, self.batch, self._labels = run, analyses, batch, labels or {}
+        self.definition = lambda analysis: definition
 
     def labels(self, analysis):
         return self._labels
@@ -74,11 +76,46 @@ def write_sample(directory):
     record(directory, Job("second", {"profile": ok([[7.0, 8.0]], 3)}, {"": RADIUS}), first_step=3)
 
 
+def write_sample_2(directory):
+    first = [replace(each, since=0) for each in ok([np.full((40, 40), 1.0), np.full((40, 40), 2.0)])]
+    labels = {"": Labels(("r/a", "z"), {"r/a": tuple(range(40))})}
+    results = [first[0], Result(1, None, "skipped", reason="overload"), replace(first[1], step=2)]
+    record(directory, Job("first", {"edge::picture": results}, labels, definition="0123"))
+
+
+def test_the_sample_of_format_2_opens_as_a_new_recording_does(tmp_path):
+    write_sample_2(tmp_path)
+    data = tailrace.open_results(SAMPLES / "recording-2")["edge::picture"]
+    xr.testing.assert_identical(data, tailrace.open_results(tmp_path)["edge::picture"])
+    assert_array_equal(data.value.sel({"r/a": 39}).mean("z"), [1, np.nan, 2])
+    assert_array_equal(data.since, [0, np.nan, 0])
+    assert set(data.definition.values) == {"0123"}
+
+
+def test_the_names_that_format_1_mangled_or_did_not_reserve_open_and_take_more_rows(tmp_path):
+    old = shutil.copytree(SAMPLES / "recording-1-names", tmp_path / "old")
+    (old / "x.zarr").rename(old / "edge::x.zarr")  # Not every file system could hold the sample under it.
+    labels = {"a/b": Labels(("r/a",), {"r/a": (0.5, 1.0)}, "V", {"r/a": "m"})}
+    values = [
+        {"a/b": np.array([s, s + 1.0]), "since": s, "picture": np.full((200, 200), s, float)}
+        for s in range(4)
+    ]
+    for rows in (2, 3, 4):
+        data = tailrace.open_results(old)["edge::x"]
+        assert set(data) == {"a/b", "value.since", "picture"}
+        for column in data["a/b"].sel({"r/a": 0.5}), data["value.since"], data.picture[:, 0, 0]:
+            assert_array_equal(column, range(rows))
+        assert (data["r/a"].units, list(data.definition.values)) == ("m", ["", "", "new", "new"][:rows])
+        assert data.since.isnull().all() and set(data.reason.values) == {""}
+        record(old, Job("first", {"edge::x": ok(values[: rows + 1])}, labels, definition="new"))
+
+
 def test_the_sample_of_format_1_opens_and_takes_more_rows(tmp_path):
     write_sample(tmp_path / "new")
-    old = shutil.copytree(SAMPLE, tmp_path / "old")
+    old = shutil.copytree(SAMPLES / "recording-1", tmp_path / "old")
     data = tailrace.open_results(old)["profile"]
-    xr.testing.assert_identical(data, tailrace.open_results(tmp_path / "new")["profile"])
+    new = tailrace.open_results(tmp_path / "new")["profile"]
+    xr.testing.assert_identical(data.assign_attrs(tailrace_format=2), new)
     assert_array_equal(data.value, [[1, 2], [3, 4], [np.nan, np.nan], [7, 8]])
     assert list(data.run.values) == ["first"] * 3 + ["second"]
     assert (data.value.sel(step=1, r=1.0), data.value.units, data.r.units) == (4, "V", "m")
@@ -90,7 +127,16 @@ def test_plain_xarray_opens_it(tmp_path):
     alerts = [Result(0, 0.0, "warmup"), *ok([Alert(True, 3, 2.5, (4, 5))], 1)]
     record(tmp_path, Job("a", {"blobs": alerts}, batch=1))
     data = xr.open_zarr(tmp_path / "blobs.zarr")
-    assert set(data.coords) == {"step", "time", "status", "reason", "run", "superseded"}
+    assert set(data.coords) == {
+        "step",
+        "time",
+        "status",
+        "reason",
+        "run",
+        "since",
+        "definition",
+        "superseded",
+    }
     assert list(data.status.values) == ["warmup", "ok"]
     assert_array_equal(data.fired, [False, True])
     assert_array_equal(data["index"], [[np.nan, np.nan], [4, 5]])
@@ -156,13 +202,81 @@ def test_any_name_and_any_value_is_recorded(tmp_path):
     assert [each.name for each in tmp_path.iterdir()] == ["kept"]
     data = tailrace.open_results(tmp_path / "kept")["../é %2F"].sel(step=0)
     assert {name: each.values.tolist() for name, each in data.items()} == {
-        "value...%2Fa": 1j,
+        "value.../a": 1j,
         "value.row": 255,
         "value.zarr.json": "=text",
         "value.step": "{1}",
         "value...": [],
         "f": 2,
     }
+
+
+@pytest.mark.parametrize(
+    "name", ["r/a", "a::b", "s3://x", "..", "__x", "zarr.json", "c", "a b%20", "\n", "é" * 500]
+)
+def test_any_name_of_a_directory_an_analysis_a_field_or_an_axis_comes_back(tmp_path, name):
+    directory, labels = tmp_path / "run::1", {f"f{name}": Labels((name,), {name: (0.5, 1.0)})}
+    for step in range(2):
+        results = ok([{f"f{name}": np.array([0.0, step])}], step)
+        record(directory, Job(f"run {step}", {name: results, f"{name}.": []}, labels), step)
+    found = tailrace.open_results(directory)
+    assert set(found) == {name, f"{name}."}
+    assert_array_equal(found[name][f"f{name}"].sel({name: 1.0}), [0, 1])
+
+
+def test_each_row_has_its_definition_and_a_change_is_pointed_out(tmp_path, caplog):
+    record(tmp_path, Job("a", {"x": ok([1.0, 2.0])}, definition="mean"))
+    tailrace.open_results(tmp_path)
+    assert not caplog.text
+    later = [Result(2, 1.0, "warmup"), *ok([7.0, 8.0], 3)]
+    record(tmp_path, Job("b", {"x": later}, batch=1, definition="max"), first_step=2)
+    data = tailrace.open_results(tmp_path)["x"]
+    assert list(data.definition.values) == ["mean"] * 2 + ["max"] * 3
+    assert list(data.reason.values) == ["", "", "", archive.REDEFINED, ""]
+    assert "The definition of 'x' changed at step 3." in caplog.text
+
+
+@pytest.mark.parametrize("dtype", ["f8", ">f4", "c8", "i2", "?"])
+def test_large_rows_share_files_that_plain_xarray_reads(tmp_path, monkeypatch, dtype):
+    monkeypatch.setattr(shards, "SHARD_ROWS", 8)
+    pictures = np.random.default_rng(0).integers(0, 2, (20, 100, 100)).astype(dtype)
+    results = ok([picture.T for picture in pictures])
+    results[9] = Result(9, None, "skipped")
+    record(tmp_path, Job("a", {"x": results}, batch=3))
+    values = xr.open_zarr(tmp_path / "x.zarr").value.values
+    assert_array_equal(np.delete(values, 9, 0), np.delete(pictures, 9, 0).swapaxes(1, 2))
+    assert not values[9].any() if dtype == "?" else np.isnan(values[9]).all()
+    assert len(list((tmp_path / "x.zarr" / "value").rglob("*"))) == 1 + 3
+
+
+@pytest.mark.parametrize("failing", range(8))
+def test_a_disk_that_is_full_for_a_while_costs_no_row(tmp_path, monkeypatch, failing):
+    replace_file, written = storage.replace_file, count()
+
+    def fail_twice(path, contents):
+        if next(written) in (failing, failing + 1):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        replace_file(path, contents)
+
+    monkeypatch.setattr(storage, "replace_file", fail_twice)
+    monkeypatch.setattr(storage, "RETRY_S", 0.01)
+    record(tmp_path, Job("a", {"x": ok([np.full(2000, step, float) for step in range(6)])}, batch=2))
+    assert next(written) > failing + 1
+    assert_array_equal(tailrace.open_results(tmp_path)["x"].value.mean(axis=1), range(6))
+
+
+def test_a_store_that_cannot_be_seen_is_not_replaced(tmp_path, monkeypatch):
+    record(tmp_path, Job("a", {"x": ok([0, 1])}))
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="not empty"):
+        patch.setattr("tailrace.recording.stores.paths", lambda directory: [])
+        record(tmp_path, Job("a", {"x": ok([0, 1, 2])}))
+    assert_array_equal(tailrace.open_results(tmp_path)["x"].value, [0, 1])
+
+
+def test_the_steps_of_a_replaced_job_that_the_cluster_has_dropped_are_marked(tmp_path):
+    record(tmp_path, Job("a", {"x": ok([0, 1])}))
+    record(tmp_path, Job("a", {"x": ok([4], 4)}))
+    assert list(tailrace.open_results(tmp_path)["x"].status.values) == ["ok", "ok", "missed", "missed", "ok"]
 
 
 def test_a_value_that_changes_its_shape_type_or_coordinates_gets_another_variable(tmp_path, monkeypatch):
@@ -183,7 +297,9 @@ def test_to_xarray_labels_the_axes_and_keeps_different_coordinates_apart():
     assert (data.outer.sel(step=0, outer_r=3.0), data.inner.units, data.r.units) == (1, "V", "m")
 
 
-def test_what_is_not_this_recorders_is_refused(tmp_path):
+def test_what_is_not_this_recorders_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(storage, "LEASE_S", 1.0)
+    monkeypatch.setattr(storage, "RENEWAL_S", 0.1)
     with pytest.raises(FileNotFoundError, match="--keep"):
         tailrace.open_results(tmp_path)
     with Recorder(tmp_path / "busy"), pytest.raises(OSError, match="another recorder"):
@@ -191,8 +307,8 @@ def test_what_is_not_this_recorders_is_refused(tmp_path):
     (tmp_path / "theirs.zarr").mkdir()
     with pytest.raises(ValueError, match=r"has theirs\.zarr"):
         Recorder(tmp_path)
-    (tmp_path / "recording.json").write_text('{"format": 2, "runs": 0}')
-    with pytest.raises(ValueError, match="has format 2"):
+    (tmp_path / "recording.json").write_text('{"format": 3, "runs": 0}')
+    with pytest.raises(ValueError, match="has format 3"):
         tailrace.open_results(tmp_path)
 
 

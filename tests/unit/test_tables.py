@@ -75,5 +75,5 @@ def test_changing_shapes_name_the_steps():
 
 
 def test_no_results_make_empty_tables():
-    assert list(to_pandas([]).columns) == ["time", "status", "reason", "run"]
+    assert list(to_pandas([]).columns) == ["time", "status", "reason", "run", "since"]
     assert to_xarray([]).sizes == {"step": 0}

@@ -249,10 +249,16 @@ def watch(
 )
 @click.option(
     "--until",
-    type=click.Choice(["closed", "ended", "cancelled"]),
+    type=click.Choice(["closed", "ended", "stopped", "cancelled"]),
     default="closed",
     help="With --keep: stay until a run has closed (the default), until one has ended even if it was "
-    "aborted, or until the job is cancelled.",
+    "aborted, until one has stopped (the same, but an abort is no error), or until the job is cancelled.",
+)
+@options.size(
+    "--keep-captures", default="50GB", help="With --keep: the room for captures. Later ones are left out."
+)
+@click.option(
+    "--priority", type=int, default=0, metavar="N", help="No job of a lower priority can hold this one back."
 )
 @flag("--replace", help="Take over from the job of that name. Unchanged analyses keep their states.")
 @options.timeout(default=60)
@@ -262,20 +268,22 @@ def submit(
     name: str | None,
     keep: Path | None,
     until: "Until",
+    keep_captures: int,
+    priority: int,
     replace: bool,
     timeout: float,
 ) -> None:
     """Submit the analyses that FILE's function analyses(arrays) returns, for this and every later run."""
     _interrupt_once()
     log_as("submit")
-    from tailrace.cli.submit import load_recipe, submit, submit_and_keep
+    from tailrace.cli.submit import Keep, Submission, load_recipe, submit, submit_and_keep
 
-    recipe, name = load_recipe(file), name or file.stem
+    wanted = Submission(file, load_recipe(file), name or file.stem, priority, replace)
     with _connect(address, timeout) as client:
         if keep is None:
-            submit(client, recipe, name, replace)
+            submit(client, wanted)
         else:
-            submit_and_keep(client, recipe, name, replace, file, keep, until)
+            submit_and_keep(client, wanted, Keep(keep, until, keep_captures))
 
 
 @app.command(epilog=f"{ADDRESS} JOB is the name that the job was submitted under.")

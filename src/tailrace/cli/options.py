@@ -44,14 +44,13 @@ def listen_on(host: str | None, interface: str | None) -> str | None:
 flag = partial(click.option, is_flag=True)
 seconds = partial(click.option, type=parse_seconds, metavar="SECONDS")
 number = partial(click.option, type=IntRange(min=1), metavar="N")
+size = partial(click.option, type=memory.parse_limit, metavar="SIZE")
 
 host = click.option("--host", metavar="ADDRESS", help="The name or IP address to listen on.")
 interface = click.option(
     "--interface", metavar="NAME", help="Listen on the address of this network interface, such as ib0."
 )
-memory_limit = click.option(
-    "--memory-limit", type=memory.parse_limit, metavar="SIZE", help="Each worker's memory, such as 4GB."
-)
+memory_limit = size("--memory-limit", help="Each worker's memory, such as 4GB.")
 port = partial(number, "--port", type=IntRange(0, 65535), help="The port to listen on; 0 takes a free one.")
 workers = partial(number, "--workers", help="How many workers to start.")
 timeout = partial(seconds, "--timeout", help="How long to wait for the cluster to answer.")

@@ -1,20 +1,24 @@
 """`tailrace submit` and `tailrace cancel`."""
 
 import hashlib
+import logging
 import runpy
 import sys
+import time
 import traceback
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from importlib.util import find_spec
+from itertools import dropwhile
 from pathlib import Path
 from threading import Event, Thread
-from typing import TYPE_CHECKING, Literal, TypeAlias
+from typing import TYPE_CHECKING, Literal, NamedTuple, TypeAlias
 
 import cloudpickle
 
-from tailrace.campaign.files import MANIFEST
-from tailrace.cli.text import note, plain, say
+from tailrace import storage
+from tailrace.campaign import files
+from tailrace.cli.text import note, say
 from tailrace.cli.watch import fail_if_aborted
 from tailrace.client import Client, Job
 from tailrace.client.campaign import RecipeJob
@@ -23,13 +27,33 @@ from tailrace.errors import ClusterError
 
 if TYPE_CHECKING:
     from tailrace.graph import Analysis, VirtualArray
-    from tailrace.recording.recorder import Recorder
+    from tailrace.recording.manifest import Contents
 
 Recipe: TypeAlias = Callable[[Mapping[str, "VirtualArray"]], Mapping[str, "Analysis"]]
-Until: TypeAlias = Literal["closed", "ended", "cancelled"]
+Until: TypeAlias = Literal["closed", "ended", "stopped", "cancelled"]
+
+logger = logging.getLogger("tailrace")
 
 STATES = "states"
 """The folder of a `--keep` directory that has the analyses' states."""
+LONGEST_RETRY_S = 60.0
+"""A save that failed is tried again after a pause, which doubles up to this long."""
+
+
+class Submission(NamedTuple):
+    file: Path
+    recipe: Recipe
+    name: str
+    priority: int
+    replace: bool
+
+
+class Keep(NamedTuple):
+    """`--keep` and the options that go with it."""
+
+    directory: Path
+    until: Until
+    captures_bytes: int
 
 
 def load_recipe(path: Path) -> Recipe:
@@ -47,15 +71,15 @@ def load_recipe(path: Path) -> Recipe:
     return function
 
 
-def submit(client: Client, recipe: Recipe, name: str, replace: bool, resume: Path | None = None) -> RecipeJob:
+def submit(client: Client, wanted: Submission, resume: Path | None = None) -> RecipeJob:
     """While a run is open, it waits to tell whether the recipe can serve that run."""
-    state = _state(client, name)
-    if state in ("waiting", "starting", "running") and not replace:
+    name = wanted.name
+    if _state(client, name) in ("waiting", "starting", "running") and not wanted.replace:
         raise ValueError(
             f"a job named {name!r} is running: pass --replace or another --name, or use `tailrace cancel`"
         )
     try:
-        job = client.submit(recipe, name=name, replace=True, resume=resume)
+        job = client.submit(wanted.recipe, name=name, priority=wanted.priority, replace=True, resume=resume)
     except TypeError as error:
         raise ValueError(str(error)) from None
     assert isinstance(job, RecipeJob)
@@ -65,37 +89,62 @@ def submit(client: Client, recipe: Recipe, name: str, replace: bool, resume: Pat
     return job
 
 
-def submit_and_keep(
-    client: Client, recipe: Recipe, name: str, replace: bool, source: Path, directory: Path, until: Until
-) -> None:
+def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     """If the same command was run before and its job is still there, it goes on with that job."""
     if not (find_spec("xarray") and find_spec("zarr")):
         raise ValueError("--keep needs xarray and zarr: install tailrace[tables]")
+    from tailrace.recording.captures import CaptureSaver
     from tailrace.recording.recorder import Recorder
 
-    digest, states = hashlib.sha256(source.read_bytes()).hexdigest(), directory / STATES
-    with Recorder(directory) as recorder:
+    digest, states = hashlib.sha256(wanted.file.read_bytes()).hexdigest(), keep.directory / STATES
+    with Recorder(keep.directory) as recorder:
         before = recorder.manifest
-        earlier = {job.id: job for job in client.jobs()}.get(before.job_id)
-        stands = isinstance(earlier, RecipeJob) and earlier.campaign().state == "standing"
-        if stands and before.job != name:
+        earlier = _jobs_of_recording(client, before)
+        standing = next((job for job in earlier if job.campaign().state == "standing"), None)
+        if standing and standing.id == before.job_id and before.job != wanted.name:
             raise ValueError(
-                f"{directory} records the running job {before.job!r}: pass that as --name, "
+                f"{keep.directory} records the running job {before.job!r}: pass that as --name, "
                 "end it with `tailrace cancel`, or use another directory"
             )
-        if isinstance(earlier, RecipeJob) and stands and before.recipe == digest and not replace:
-            job, earlier = earlier, None
+        over: list[str] = []
+        if standing and _is_same(standing, wanted, before, digest):
+            job, run = standing, client.status().run
+            over = [
+                a.run for a in job.campaign().attempts if run and (a.run != run.id or run.state != "running")
+            ]
         else:
-            job = submit(client, recipe, name, replace, states if (states / MANIFEST).exists() else None)
-            recorder.note(job=name, recipe=digest, job_id=job.id)
-        run = client.status().run
-        past_run = run.id if run and run.state != "running" else ""
-        over = [each.run for each in job.campaign().attempts if run and (each.run != run.id or past_run)]
-        note(f"Recording job {name!r} in {directory}. Ctrl-C stops the recording, and not the job.")
-        if isinstance(earlier, RecipeJob):
-            for each in earlier.runs():
-                _record(recorder, earlier, each)
-        _keep(job, recorder, states, until, over)
+            job = submit(client, wanted, states if files.has_history(states) else None)
+            replaced_id = earlier[0].id if earlier else 0
+            recorder.note(job=wanted.name, recipe=digest, job_id=job.id, replaced_id=replaced_id)
+        logger.info(
+            "Recording job %r in %s. Ctrl-C stops the recording, and not the job.", job.name, keep.directory
+        )
+        captures = CaptureSaver(keep.directory, keep.captures_bytes)
+
+        def record(recipe: RecipeJob, of_run: Job) -> None:
+            leg, savers = recipe.leg(of_run.run), captures.start(of_run)
+            asked = {name: analysis.steps for name, analysis in of_run.spec.by_name().items()}
+            recorder.record(of_run, leg.first_step, leg.follows, asked)
+            for saver in savers:
+                saver.join()
+
+        for replaced in (each for each in earlier if each.campaign().state != "standing"):
+            for of_run in replaced.runs():
+                record(replaced, of_run)
+        recorder.note(replaced_id=0)
+        _follow(job, record, keep, over)
+
+
+def _jobs_of_recording(client: Client, contents: "Contents") -> list[RecipeJob]:
+    """The jobs that may have results which the recording lacks, oldest first."""
+    named = [job for job in client.jobs() if isinstance(job, RecipeJob) and job.name == contents.job]
+    return list(dropwhile(lambda job: job.id not in (contents.replaced_id, contents.job_id), named))
+
+
+def _is_same(job: RecipeJob, wanted: Submission, contents: "Contents", digest: str) -> bool:
+    """Whether the job is the one that this command would submit."""
+    found = (job.id, contents.recipe, job.campaign().priority)
+    return found == (contents.job_id, digest, wanted.priority) and not wanted.replace
 
 
 def cancel(client: Client, name: str) -> None:
@@ -107,7 +156,7 @@ def cancel(client: Client, name: str) -> None:
         note(f"Job {name!r} is cancelled. Its results stay readable.")
 
 
-def _keep(job: RecipeJob, recorder: "Recorder", states: Path, until: Until, over: list[str]) -> None:
+def _follow(job: RecipeJob, record: Callable[[RecipeJob, Job], None], keep: Keep, over: list[str]) -> None:
     """Records and saves run after run. Those that were `over` before the command began do not end it."""
     attempt = None
     while attempt := job.next_attempt(attempt, None):
@@ -115,48 +164,64 @@ def _keep(job: RecipeJob, recorder: "Recorder", states: Path, until: Until, over
             if attempt.run not in over:
                 raise job.refusal(attempt)
             continue
-        with _saving(job, of_run, states):
+        with _saving(job, of_run, keep):
             try:
-                _record(recorder, job, of_run)
+                record(job, of_run)
             except ClusterError as error:
                 raise job.late_refusal(attempt) or error from None
-        if job.campaign().state == "standing":
-            job.save(states)
-        if attempt.run in over or until == "cancelled":
+        if attempt.run in over or keep.until == "cancelled":
             continue
-        if until == "ended" or not of_run.aborted:
+        if keep.until == "stopped":
+            return
+        if keep.until == "ended" or not of_run.aborted:
             fail_if_aborted(of_run)
             return
-        note("Waiting for the simulation to restart.")
-
-
-def _record(recorder: "Recorder", job: RecipeJob, of_run: Job) -> None:
-    leg = job.leg(of_run.run)
-    asked = {name: analysis.steps for name, analysis in of_run.spec.by_name().items()}
-    recorder.record(of_run, leg.first_step, leg.follows, asked)
+        logger.info("Waiting for the simulation to restart.")
 
 
 @contextmanager
-def _saving(job: RecipeJob, of_run: Job, states: Path) -> Iterator[None]:
-    """Saves as the run begins, and whenever its analyses have passed a checkpoint."""
+def _saving(job: RecipeJob, of_run: Job, keep: Keep) -> Iterator[None]:
+    """Saves as the run begins, whenever its analyses have passed a checkpoint, and at its end.
+
+    A save that fails is tried again: while the run goes on without limit, and at its end for a minute.
+    """
     stopped = Event()
 
-    def save_all() -> None:
-        for checkpoint in job.checkpoints(of_run, stopped):
-            try:
-                job.save(states)
-                if checkpoint is not None:
-                    note(f"Saved the states after step {checkpoint}.")
-            except (ClusterError, OSError, ValueError) as error:
-                note(f"The analyses go on, but their states are not saved: {plain(str(error))}")
+    def save() -> None:
+        if job.campaign().state == "standing":
+            job.save(keep.directory / STATES)
 
-    thread = Thread(target=save_all, daemon=True)
+    def has_saved(pause_s: float) -> bool:
+        try:
+            save()
+        except (ClusterError, OSError, ValueError) as error:
+            logger.warning("The states are not saved, and it is tried again in %g s: %s", pause_s, error)
+            return False
+        return True
+
+    def save_at_checkpoints() -> None:
+        for checkpoint in job.checkpoints(of_run, stopped):
+            pause_s = storage.RETRY_S
+            while not has_saved(pause_s):
+                if stopped.wait(pause_s):
+                    return
+                pause_s = min(2 * pause_s, LONGEST_RETRY_S)
+            if checkpoint is not None:
+                logger.info("Saved the states after step %d.", checkpoint)
+
+    thread = Thread(target=save_at_checkpoints, daemon=True)
     thread.start()
     try:
         yield
     finally:
         stopped.set()
     thread.join()
+    give_up_at = time.monotonic() + LONGEST_RETRY_S
+    while time.monotonic() < give_up_at:
+        if has_saved(storage.RETRY_S):
+            return
+        time.sleep(storage.RETRY_S)
+    save()
 
 
 def _state(client: Client, name: str) -> str:

@@ -29,6 +29,6 @@ class _PlainFormatter(logging.Formatter):
 
 def log_as(role: str, level: int = logging.INFO) -> None:
     handler = logging.StreamHandler()
-    handler.setFormatter(_PlainFormatter(f"%(asctime)s {role}: %(message)s", "%H:%M:%S"))
+    handler.setFormatter(_PlainFormatter(f"%(asctime)s {role}: %(message)s", "%Y-%m-%d %H:%M:%S"))
     logging.basicConfig(handlers=[handler], force=True)
     logging.getLogger("tailrace").setLevel(level)

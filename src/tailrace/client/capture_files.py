@@ -1,5 +1,6 @@
 """A saved capture: a Zarr store with the variable `value`, and the coordinates `step` and `time`."""
 
+import os
 import shutil
 import tempfile
 import threading
@@ -14,7 +15,9 @@ import dask.array as da
 import numpy as np
 import xarray as xr
 import zarr
+from zarr.storage import LocalStore
 
+from tailrace import storage
 from tailrace.client.captures import Sink, place
 from tailrace.client.columns import Axes
 from tailrace.protocol.captures import Portions
@@ -32,14 +35,14 @@ def writing(path: Path, portions: Portions, event_step: int, steps: Sequence[int
     The store appears at `path` only once it is complete, and never replaces existing files.
     """
     path = path.expanduser()
-    if path.exists() and not (path.is_dir() and not any(path.iterdir())):
+    if storage.exists(path) and (not os.path.isdir(path) or os.listdir(path)):
         raise FileExistsError(f"{path} exists: remove it, or save the capture under another name")
     path.parent.mkdir(parents=True, exist_ok=True)
     folder = Path(tempfile.mkdtemp(".partial", f"{path.name}.", path.parent))
     try:
         draft = folder / "store"
         _lay_out(draft, portions, event_step, steps)
-        values, times = (zarr.open_array(draft / name, mode="r+") for name in ("value", "time"))
+        values, times = (zarr.open_array(LocalStore(draft / name), mode="r+") for name in ("value", "time"))
         values = values.with_config({"write_empty_chunks": True})  # Looking for empty ones is slow.
         by_step: dict[int, float] = {}
         lock = threading.Lock()  # Portions of uneven sizes share Zarr's chunks.
@@ -76,14 +79,19 @@ def _lay_out(path: Path, portions: Portions, event_step: int, steps: Sequence[in
     axes, shape = Axes(), (len(steps), *portions.shape)
     dims = axes.name("value", portions.shape, portions.labels, reserved={"value", "step", "time"})
     coords: dict[str, Any] = {"step": list(steps), "time": ("step", np.zeros(len(steps)))}
-    coords |= {dim: (dim, list(axis.coords), axis.attrs) for dim, axis in axes.known.items() if axis.coords}
+    for dim, axis in axes.known.items():
+        if axis.coords:  # The axis keeps its name, even if the array of its coordinates cannot have it.
+            coords[storage.file_name(dim)] = (dim, list(axis.coords), axis.attrs)
     units = {"units": portions.labels.units} if portions.labels.units else {}
     dataset = xr.Dataset(
         {"value": (("step", *dims), da.zeros(shape, dtype=portions.dtype, chunks=-1), units)},
         coords,
         {"tailrace_capture_format": FORMAT, "event_step": event_step},
     )
-    encoding = {"value": {"chunks": (1, *_chunk_shape(portions)), "compressors": None}}
+    flat = {"name": "default", "separator": "."}  # A slash costs a folder for each axis.
+    encoding = {
+        "value": {"chunks": (1, *_chunk_shape(portions)), "compressors": None, "chunk_key_encoding": flat}
+    }
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "Consolidated metadata is currently not part")
-        dataset.to_zarr(path, zarr_format=3, encoding=encoding, compute=False, safe_chunks=False)
+        dataset.to_zarr(LocalStore(path), zarr_format=3, encoding=encoding, compute=False, safe_chunks=False)

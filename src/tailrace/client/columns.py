@@ -12,7 +12,15 @@ from tailrace.protocol.labels import Coordinates, Labels
 if TYPE_CHECKING:
     from tailrace.client.job import Result
 
-ROW_LABELS = {"step": np.int64, "time": np.float64, "status": np.str_, "reason": np.str_, "run": np.str_}
+ROW_LABELS = {
+    "step": np.int64,
+    "time": np.float64,
+    "status": np.str_,
+    "reason": np.str_,
+    "run": np.str_,
+    "since": np.float64,
+}
+"""A missing `time` or `since` is NaN."""
 
 
 class ValueField(NamedTuple):

@@ -18,12 +18,12 @@ def encode(description: Versioned) -> bytes:
 
 
 def decode(text: bytes, kind: type[Described], known_format: int, path: object) -> Described:
-    """Raises ValueError, which names the `path`, for a file that is damaged or has another format."""
+    """Raises ValueError, which names the `path`, for a file that is damaged or has a later format."""
     try:
-        if (found := msgspec.json.decode(text, type=Versioned).format) == known_format:
+        if 1 <= (found := msgspec.json.decode(text, type=Versioned).format) <= known_format:
             return msgspec.json.decode(text, type=kind)
     except msgspec.DecodeError as error:
         raise ValueError(f"{path} is damaged ({error}): restore it, or use another directory") from None
     raise ValueError(
-        f"{path} has format {found}, and this Tailrace reads format {known_format}: upgrade Tailrace"
+        f"{path} has format {found}, and this Tailrace reads up to {known_format}: upgrade Tailrace"
     )

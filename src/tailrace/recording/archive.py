@@ -1,14 +1,11 @@
 """One analysis' results as a Zarr group that only grows, with a row for each result.
 
-Zarr replaces each file atomically. The group's consolidated metadata is one file that holds the length of
-every array, and it is written last, so it commits the new rows. Readers see no row beyond it, and a recorder
-that starts again overwrites whatever lies beyond it.
+Nothing is ever removed from it. A recorder that starts again overwrites whatever lies beyond the last commit.
 """
 
 import hashlib
+import json
 import logging
-import shutil
-import warnings
 from collections.abc import Mapping, Sequence
 from math import prod
 from pathlib import Path
@@ -18,49 +15,69 @@ import msgspec
 import numpy as np
 import zarr
 from numpy.typing import NDArray
+from zarr.storage import LocalStore
 
+from tailrace import storage
 from tailrace.client import Result
 from tailrace.client.columns import ROW_LABELS, Axes, ColumnAxis, ValueField, fields_of, row_labels
 from tailrace.protocol.labels import Labels
-from tailrace.recording import manifest
-from tailrace.recording.manifest import ROW, SUPERSEDED, RecordedRun
+from tailrace.recording import manifest, shards, stores
+from tailrace.recording.manifest import DEFINITION, MISSED, ROW, SUPERSEDED, RecordedRun
+from tailrace.recording.stores import Commit
 
 logger = logging.getLogger("tailrace")
 
 CHUNK_ROWS = 1024
-CHUNK_BYTES = 256 << 10
-"""An append writes the last chunk again, so a chunk is small, or holds one row."""
+CHUNK_BYTES = 1 << 20
+"""An append writes the last chunk again, so a chunk is small."""
+SHARDED_ROW_BYTES = 8 << 10
+"""Rows larger than this are appended to shards, since too few of them would fit in a chunk's file."""
 MOST_FORMS = 16
 """A field gets a variable for each shape, type and set of coordinates that it takes, up to this many."""
+REDEFINED = "the analysis has another definition than in the rows before"
 
 _TEXT = np.dtypes.StringDType()
-_LABEL_TYPES = {name: _TEXT if kind is np.str_ else kind for name, kind in ROW_LABELS.items()} | {
-    SUPERSEDED: bool
+_LABEL_TYPES: dict[str, Any] = {
+    name: _TEXT if kind is np.str_ else kind for name, kind in ROW_LABELS.items()
+} | {
+    SUPERSEDED: bool,
+    DEFINITION: _TEXT,
 }
-_RESERVED = {ROW, *_LABEL_TYPES, "zarr.json"}
+_RESERVED = {ROW, *_LABEL_TYPES}
 _Array: TypeAlias = "zarr.Array[Any]"
 
 
 class Archive:
     def __init__(self, path: Path) -> None:
-        self._path = path
-        if not path.exists():
-            _create(path)
-        committed = dict(zarr.open_group(path, mode="r", use_consolidated=True).arrays())
-        self.rows = committed["step"].shape[0]
-        for leftover in [each for each in path.iterdir() if each.name not in (*committed, "zarr.json")]:
-            shutil.rmtree(leftover) if leftover.is_dir() else leftover.unlink()
-        self._group = zarr.open_group(path, mode="r+", use_consolidated=False)
-        self._arrays = dict(self._group.arrays())
+        self._path, self._store = path, LocalStore(path)
+        self._attributes, self._members = commit = stores.read_commit(path)
+        keys = commit.keys_by_name()
+        self._arrays = {name: zarr.open_array(self._store, path=key, mode="r+") for name, key in keys.items()}
+        self.rows: int = self._members[keys["step"]]["shape"][0] if keys else 0
         for array in self._along_rows().values():
             if array.shape[0] != self.rows:
                 array.resize((self.rows, *array.shape[1:]))
+        if lacking := [name for name in _LABEL_TYPES if name not in keys]:  # It is new, or of format 1.
+            for name in lacking:
+                self._add_rows(name, np.dtype(_LABEL_TYPES[name]), (), [], {})
+            self._commit()
+        self._definition: str | None = None
+        """That of the last surviving row with a value, once it has been looked up."""
         self._axes = Axes()
         self._left_out: set[str] = set()
         for array in self._arrays.values():
             for dim, size in zip(_dims(array), array.shape, strict=True):
-                coords = self._arrays.get(dim)
+                coords = None if dim in _RESERVED else self._arrays.get(dim)
                 self._axes.known[dim] = ColumnAxis(size) if coords is None else _axis(coords)
+
+    @classmethod
+    def create(cls, path: Path, analysis: str) -> "Archive":
+        """The store gets its name only once it can be opened."""
+        draft = path.with_name(f"{path.name}.partial")
+        draft.mkdir(exist_ok=True)
+        stores.write_commit(draft, Commit({storage.TRUE_NAME: analysis}, {}))
+        cls(draft)
+        return cls(draft.rename(path))
 
     def next_step(self, run: str) -> int:
         """The step after the last that is recorded of this run, which must be the latest run."""
@@ -79,9 +96,14 @@ class Archive:
         if (flags != self._read(SUPERSEDED)).any():
             self._arrays[SUPERSEDED][: self.rows] = flags
 
-    def append(self, results: Sequence[Result], labels: Mapping[str, Labels]) -> None:
+    def append(self, results: Sequence[Result], labels: Mapping[str, Labels], definition: str) -> None:
         cells = {name: dict(enumerate(column)) for name, column in row_labels(results).items()}
+        cells[DEFINITION] = {row: definition for row, result in enumerate(results) if result.status != MISSED}
         for row, result in enumerate(results):
+            if result.status == "ok" and self._last_definition() != definition:
+                if self._definition and definition:
+                    cells["reason"][row] = "; ".join(filter(None, [REDEFINED, result.reason]))
+                self._definition = definition
             fields = list(fields_of(result.value, labels))
             for field in fields:
                 value = _storable(field.value)
@@ -90,9 +112,22 @@ class Archive:
                 else:
                     cells["reason"][row] = self._leave_out(field.name)
         for name, array in self._along_rows().items():
-            _extend(array, self.rows, len(results), cells.get(name, {}))
-        _commit(self._path)
+            self._extend(array, range(self.rows, self.rows + len(results)), cells.get(name, {}))
+        self._commit()
         self.rows += len(results)
+
+    def _last_definition(self) -> str:
+        if self._definition is None:
+            with_value = self._read(DEFINITION)[~self._read(SUPERSEDED) & (self._read("status") == "ok")]
+            self._definition = str(with_value[-1]) if len(with_value) else ""
+        return self._definition
+
+    def _commit(self) -> None:
+        for array in self._arrays.values():
+            self._members[array.path] = json.loads((self._path / array.path / stores.METADATA).read_bytes())
+        labels = " ".join(self._arrays[name].path for name in _LABEL_TYPES)
+        attributes = self._attributes | {"tailrace_format": manifest.FORMAT, "coordinates": labels}
+        stores.write_commit(self._path, Commit(attributes, self._members))
 
     def _along_rows(self) -> dict[str, _Array]:
         return {name: array for name, array in self._arrays.items() if _dims(array)[0] == ROW}
@@ -103,8 +138,9 @@ class Archive:
     def _variable(self, field: ValueField, siblings: set[str]) -> str | None:
         """The name of the variable that can hold the field without loss. It is made if there is none."""
         form = hashlib.sha256(msgspec.msgpack.encode((field.value.shape, field.labels))).hexdigest()[:16]
-        base = manifest.escape(field.name)
-        base = f"value.{base}" if base in _RESERVED or base.startswith((".", "__")) else base
+        # Format 1 gave these names a prefix too, and its variables are continued.
+        is_reserved = field.name in (*_RESERVED, stores.METADATA) or field.name.startswith((".", "__"))
+        base = f"value.{field.name}" if is_reserved else field.name
         for name in [base, *(f"{base}#{number}" for number in range(2, MOST_FORMS + 1))]:
             array = self._arrays.get(name)
             if array is None and name not in self._axes.known:
@@ -121,15 +157,62 @@ class Archive:
         for dim in dims:
             if (axis := self._axes.known[dim]).coords and dim not in self._arrays:
                 data = _storable(axis.coords)
-                self._arrays[dim] = self._group.create_array(
-                    dim, data=data, dimension_names=[dim], attributes=axis.attrs
-                )
+                self._add_array(dim, [dim], axis.attrs, data=data)
         attributes: dict[str, Any] = {"tailrace_form": form}
         if labels and labels.units:
             attributes["units"] = labels.units
         if value.dtype.kind in "iu":  # xarray then shows a missing integer as NaN.
             attributes["_FillValue"] = _missing(value.dtype)
-        self._arrays[name] = _add_rows(self._group, name, value.dtype, value.shape, dims, attributes)
+        self._add_rows(name, value.dtype, value.shape, dims, attributes)
+
+    def _add_rows(
+        self,
+        name: str,
+        dtype: np.dtype[Any],
+        shape: tuple[int, ...],
+        dims: list[str],
+        attributes: dict[str, Any],
+    ) -> None:
+        cell = [max(1, size) for size in shape]
+        row_bytes = prod(cell) * dtype.itemsize
+        layout: dict[str, Any] = {"chunks": (min(CHUNK_ROWS, max(1, CHUNK_BYTES // row_bytes)), *cell)}
+        if row_bytes > SHARDED_ROW_BYTES and dtype != _TEXT and all(shape):
+            layout = shards.layout(cell)
+        options = {"shape": (self.rows, *shape), "dtype": dtype, "fill_value": _missing(dtype)}
+        self._add_array(name, [ROW, *dims], attributes, **options, **layout)
+
+    def _add_array(self, name: str, dims: list[str], attributes: dict[str, Any], **options: Any) -> None:
+        key = storage.file_name(name)
+        while key in self._members or any(array.path == key for array in self._arrays.values()):
+            key += "_"
+        self._arrays[name] = zarr.create_array(
+            self._store,
+            name=key,
+            dimension_names=dims,
+            attributes=attributes | {storage.TRUE_NAME: name},
+            chunk_key_encoding={"name": "default", "separator": "."},  # A slash costs a folder for each axis.
+            overwrite=True,
+            **options,
+        )
+
+    def _extend(self, array: _Array, rows: range, cells: Mapping[int, Any]) -> None:
+        """Adds these rows. `cells` counts from the first, and a row without a cell is missing."""
+        array.resize((rows.stop, *array.shape[1:]))
+        file_rows = (array.shards or array.chunks)[0]
+        for first in range(rows.start - rows.start % file_rows, rows.stop, file_rows):
+            own = range(max(first, rows.start), min(first + file_rows, rows.stop))
+            given = {row: cells[row - rows.start] for row in own if row - rows.start in cells}
+            if array.shards:
+                key = array.metadata.encode_chunk_key((first // file_rows, *[0] * (array.ndim - 1)))
+                values = {row - first: np.asarray(cell, array.dtype) for row, cell in given.items()}
+                shards.append(
+                    self._path / array.path / key, range(own.start - first, own.stop - first), values
+                )
+            elif given or file_rows > 1:  # A row that has a file to itself is missing if the file is.
+                block = np.full((len(own), *array.shape[1:]), array.fill_value, array.dtype)
+                for row, cell in given.items():
+                    block[row - own.start, ...] = cell
+                array[own.start : own.stop] = block
 
     def _leave_out(self, field: str) -> str:
         reason = (
@@ -139,57 +222,6 @@ class Archive:
             self._left_out.add(field)
             logger.warning("%s: %s", self._path, reason)
         return reason
-
-
-def _create(path: Path) -> None:
-    """The store gets its name only once it can be opened."""
-    draft = path.with_name(f"{path.name}.partial")
-    attributes: dict[str, Any] = {"tailrace_format": manifest.FORMAT, "coordinates": " ".join(_LABEL_TYPES)}
-    group = zarr.open_group(draft, mode="w", zarr_format=3, attributes=attributes)
-    for name, kind in _LABEL_TYPES.items():
-        _add_rows(group, name, np.dtype(kind), (), [], {})
-    _commit(draft)
-    draft.rename(path)
-
-
-def _add_rows(
-    group: zarr.Group,
-    name: str,
-    dtype: np.dtype[Any],
-    shape: tuple[int, ...],
-    dims: list[str],
-    attributes: dict[str, Any],
-) -> _Array:
-    cell = [max(1, size) for size in shape]
-    chunk_rows = min(CHUNK_ROWS, max(1, CHUNK_BYTES // (prod(cell) * dtype.itemsize)))
-    return group.create_array(
-        name,
-        shape=(0, *shape),
-        dtype=dtype,
-        chunks=(chunk_rows, *cell),
-        fill_value=_missing(dtype),
-        dimension_names=[ROW, *dims],
-        attributes=attributes,
-    )
-
-
-def _extend(array: _Array, rows: int, count: int, cells: Mapping[int, Any]) -> None:
-    """Puts `count` rows after the first `rows`. Those without a cell hold the missing value."""
-    array.resize((rows + count, *array.shape[1:]))
-    chunk_rows = array.chunks[0]
-    # A row that is a chunk of its own need not be written to be missing.
-    for start in cells if chunk_rows == 1 else range(0, count, chunk_rows):
-        block = np.full((min(chunk_rows, count - start), *array.shape[1:]), array.fill_value, array.dtype)
-        for row in range(len(block)):
-            if start + row in cells:
-                block[row, ...] = cells[start + row]
-        array[rows + start : rows + start + len(block)] = block
-
-
-def _commit(path: Path) -> None:
-    with warnings.catch_warnings():
-        warnings.filterwarnings("ignore", "Consolidated metadata is currently not part")
-        zarr.consolidate_metadata(path)
 
 
 def _storable(value: Any) -> NDArray[Any]:

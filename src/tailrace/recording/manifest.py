@@ -2,19 +2,25 @@
 
 from collections.abc import Sequence
 from pathlib import Path
-from urllib.parse import quote, unquote
+from typing import cast
 
 from msgspec import Struct
 
+from tailrace import storage
 from tailrace.protocol import formats, snapshots
+from tailrace.protocol.jobs import ResultStatus
 from tailrace.protocol.snapshots import Leg
 
-FORMAT = 1
+FORMAT = 2
 FILE_NAME = "recording.json"
 ROW = "row"
 """The dimension that results are appended along."""
 SUPERSEDED = "superseded"
 """The flag of each row that a later run has gone back over."""
+MISSED = cast(ResultStatus, "missed")
+"""The status of a step whose result the cluster had dropped before the recorder came for it."""
+DEFINITION = "definition"
+"""The digest of the analysis that made each row. It is empty where that is not known."""
 
 
 class RecordedRun(Struct, frozen=True):
@@ -33,6 +39,8 @@ class Contents(formats.Versioned, frozen=True):
     recipe: str = ""
     """A digest of that job's source file."""
     job_id: int = 0
+    replaced_id: int = 0
+    """The first of the jobs before that one whose results may not all be recorded yet."""
 
 
 def surviving(runs: Sequence[RecordedRun]) -> dict[str, int]:
@@ -48,7 +56,7 @@ def surviving(runs: Sequence[RecordedRun]) -> dict[str, int]:
 
 def read(directory: Path) -> Contents:
     path = directory / FILE_NAME
-    if not path.exists():
+    if not storage.exists(path):
         raise FileNotFoundError(
             f"{directory} has no {FILE_NAME}: name a directory that was given to `tailrace submit --keep`"
         )
@@ -56,22 +64,4 @@ def read(directory: Path) -> Contents:
 
 
 def write(directory: Path, manifest: Contents) -> None:
-    draft = directory / f"{FILE_NAME}.partial"
-    draft.write_bytes(formats.encode(manifest))
-    draft.replace(directory / FILE_NAME)
-
-
-def store_path(directory: Path, analysis: str) -> Path:
-    return directory / f"{escape(analysis)}.zarr"
-
-
-def stores(directory: Path) -> dict[str, Path]:
-    """By the name of the analysis."""
-    return {unquote(path.name.removesuffix(".zarr")): path for path in sorted(directory.glob("*.zarr"))}
-
-
-def escape(name: str) -> str:
-    """The name as one component of a path, with the characters that cannot be in one written as in a URL."""
-    return "".join(
-        quote(char, safe="") if char in "/\\%" or not char.isprintable() else char for char in name
-    )
+    storage.replace_file(directory / FILE_NAME, formats.encode(manifest))

@@ -1,14 +1,20 @@
 """A recording as xarray datasets."""
 
+import logging
 import os
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
-from tailrace.recording import manifest
-from tailrace.recording.manifest import ROW, SUPERSEDED
+import numpy as np
+
+from tailrace import storage
+from tailrace.recording import manifest, stores
+from tailrace.recording.manifest import DEFINITION, ROW, SUPERSEDED
 
 if TYPE_CHECKING:
     import xarray as xr
+
+logger = logging.getLogger("tailrace")
 
 
 def open_results(directory: str | os.PathLike[str], superseded: bool = False) -> dict[str, "xr.Dataset"]:
@@ -17,16 +23,52 @@ def open_results(directory: str | os.PathLike[str], superseded: bool = False) ->
     With `superseded=True` the datasets also have the results that a later run went back over. A step can then
     occur twice, so they lie along `row`, in the order in which they were recorded.
     """
-    import xarray as xr
+    datasets = read_datasets(Path(directory).expanduser(), superseded)
+    for analysis, data in datasets.items():
+        known = (data[DEFINITION].values != "") & (data["status"].values == "ok")
+        definitions, steps = data[DEFINITION].values[known], data["step"].values[known]
+        if changes := steps[1:][definitions[1:] != definitions[:-1]].tolist():
+            logger.warning(
+                "The definition of %r changed at step %s. Its rows are told apart by `definition`.",
+                analysis,
+                ", ".join(map(str, changes)),
+            )
+    return datasets
 
-    directory = Path(directory).expanduser()
+
+def read_datasets(directory: Path, superseded: bool = False) -> dict[str, "xr.Dataset"]:
+    """As `open_results`, but silent about changed definitions, for a reader that comes again and again."""
     manifest.read(directory)
     datasets = {}
-    for analysis, path in manifest.stores(directory).items():
-        data = xr.open_dataset(
-            path, engine="zarr", consolidated=True, decode_times=False, decode_timedelta=False
-        )
+    for analysis, path in stores.by_analysis(directory).items():
+        data = _open_store(path)
         if not superseded:
             data = data.isel({ROW: ~data[SUPERSEDED].values}).drop_vars(SUPERSEDED).swap_dims({ROW: "step"})
         datasets[analysis] = data
     return datasets
+
+
+def _open_store(path: Path) -> "xr.Dataset":
+    """The store's rows, in the latest format and under the names that the analyst gave."""
+    import xarray as xr
+    import zarr
+
+    # A bare path with `::` would be taken for a URL. xarray takes a store, though its types do not say so.
+    store: Any = zarr.storage.LocalStore(path, read_only=True)
+    data = xr.open_dataset(
+        store, engine="zarr", consolidated=True, decode_times=False, decode_timedelta=False
+    )
+    variables: dict[str, xr.Variable] = {}
+    coords: dict[str, xr.Variable] = {}
+    for name, key in stores.read_commit(path).keys_by_name().items():
+        if key in data.variables:
+            variable = data.variables[key]
+            variable.attrs.pop(storage.TRUE_NAME, None)
+            (coords if key in data.coords or ROW not in variable.dims else variables)[name] = variable
+        elif key in data.dims:  # Format 1 put the coordinates of an axis like `r/a` in a group of their own.
+            array = zarr.open_array(store, path=key, mode="r")
+            coords[name] = xr.Variable([key], array[:], dict(array.attrs))
+    unknown = {"since": np.array(np.nan), DEFINITION: np.array("", np.dtypes.StringDType())}
+    blank = {name: xr.Variable([ROW], np.repeat(value, data.sizes[ROW])) for name, value in unknown.items()}
+    data.attrs.pop(storage.TRUE_NAME, None)
+    return xr.Dataset(variables, blank | coords, data.attrs)

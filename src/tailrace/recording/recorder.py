@@ -1,58 +1,57 @@
 """Follows a job's analyses, and appends their results to a recording."""
 
-import fcntl
+import errno
 import logging
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from itertools import chain
 from pathlib import Path
-from typing import Any, Self, cast
+from typing import Any, Self
 
 from msgspec.structs import replace
 
+from tailrace import storage
 from tailrace.client import Job, Result
 from tailrace.client.columns import fields_of
 from tailrace.client.job import Results
 from tailrace.client.streams import merged, with_gaps
 from tailrace.errors import ResultsMissed
-from tailrace.protocol.jobs import ResultStatus, Steps
-from tailrace.protocol.labels import Labels
-from tailrace.recording import manifest
+from tailrace.protocol.jobs import Steps
+from tailrace.recording import manifest, stores
 from tailrace.recording.archive import Archive
-from tailrace.recording.manifest import Contents, RecordedRun
+from tailrace.recording.manifest import MISSED, Contents, RecordedRun
 
 logger = logging.getLogger("tailrace")
 
+LOCK = "recording.lease"
 BATCH_ROWS = 4096
 BATCH_BYTES = 16 << 20
-MISSED = cast(ResultStatus, "missed")
-"""The status of a step whose result the cluster had dropped before the recorder came for it."""
 UNRECORDED = "the run before the restart ended before this result was recorded"
+REPLACED = "its job was replaced before this result was recorded"
 MOST_GAP_ROWS = 100_000
 """A longer gap comes from a wrong `first_step`, and only its beginning is marked."""
 
 
 class Recorder:
-    """The only writer of a directory. If it is killed, another goes on where it stopped."""
+    """The only writer of a directory. If it is killed, another goes on where it stopped.
+
+    It does the same itself after the disk was full or failed: it starts again from what is committed.
+    """
 
     def __init__(self, directory: str | os.PathLike[str]) -> None:
         self._directory = Path(directory).expanduser()
-        self._directory.mkdir(parents=True, exist_ok=True)
-        self._lock = (self._directory / "recording.lock").open("a")
+        self._lock: storage.WriterLock | None = None
+        self.manifest = Contents(manifest.FORMAT)
         try:
-            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            self.manifest = self._open_manifest()
-        except BlockingIOError:
-            self.close()
-            raise OSError(f"another recorder is writing to {directory}: stop it, or use another") from None
+            self.note(format=manifest.FORMAT)
         except BaseException:
             self.close()
             raise
 
     def note(self, **changes: Any) -> None:
         """Changes fields of the manifest."""
-        self.manifest = replace(self.manifest, **changes)
-        manifest.write(self._directory, self.manifest)
+        self._persist(lambda: self._write_manifest(replace(self.manifest, **changes)))
 
     def record(
         self, job: Job, first_step: int = 0, follows: str = "", asked: Mapping[str, Steps] = {}
@@ -63,26 +62,12 @@ class Recorder:
         `follows` is the run that it restarted from, by default the latest that is recorded.
         `asked` has the steps of each analysis that does not ask for all.
         """
-        if all(run.id != job.run for run in self.manifest.runs):
-            self.note(runs=[*self.manifest.runs, RecordedRun(job.run, first_step, follows)])
-        if self.manifest.runs[-1].id != job.run:
-            return
-        paths = {name: manifest.store_path(self._directory, name) for name in job.analyses}
-        archives = {name: Archive(path) for name, path in (manifest.stores(self._directory) | paths).items()}
-        for archive in archives.values():
-            archive.supersede(self.manifest.runs)
-        labels = {name: job.labels(name) for name in job.analyses}
-        for name in job.analyses:
-            self._fill_gap(archives[name], asked.get(name, Steps()), labels[name])
-        streams = {
-            name: _batches(job.results(name, start=archives[name].next_step(job.run)), job.run)
-            for name in job.analyses
-        }
-        for name, batch in merged(streams):
-            archives[name].append(batch, labels[name])
+        self._persist(partial(self._record, job, RecordedRun(job.run, first_step, follows), asked))
 
     def close(self) -> None:
-        self._lock.close()
+        if self._lock:
+            self._lock.release()
+        self._lock = None
 
     def __enter__(self) -> Self:
         return self
@@ -90,41 +75,105 @@ class Recorder:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _fill_gap(self, archive: Archive, asked: Steps, labels: Mapping[str, Labels]) -> None:
-        """Marks the steps before the latest run's first that the run before it left unrecorded."""
+    def _persist(self, write: Callable[[], None]) -> None:
+        def attempt() -> None:
+            if not (self._lock and self._lock.is_held()):
+                self._take_directory()
+            write()
+
+        storage.despite_disk_faults(attempt, f"The recording in {self._directory} is held up")
+
+    def _take_directory(self) -> None:
+        directory = self._directory
+        self.close()
+        directory.mkdir(parents=True, exist_ok=True)
+        try:
+            self._lock = storage.WriterLock(directory / LOCK, wait=False)
+        except storage.LockedError:
+            raise OSError(f"another recorder is writing to {directory}: stop it, or use another") from None
+        try:
+            if storage.exists(directory / manifest.FILE_NAME):
+                self.manifest = manifest.read(directory)
+            elif foreign := stores.paths(directory):
+                raise ValueError(
+                    f"{directory} has {foreign[0].name}, but is no recording: use another directory"
+                )
+        except OSError:
+            self.close()  # The next try must not write a manifest in place of one that it has not read.
+            raise
+
+    def _write_manifest(self, contents: Contents) -> None:
+        manifest.write(self._directory, contents)
+        self.manifest = contents
+
+    def _record(self, job: Job, run: RecordedRun, asked: Mapping[str, Steps]) -> None:
+        if all(each.id != run.id for each in self.manifest.runs):
+            self._write_manifest(replace(self.manifest, runs=[*self.manifest.runs, run]))
+        if self.manifest.runs[-1].id != run.id:
+            return
+        archives = {name: Archive(path) for name, path in stores.by_analysis(self._directory).items()}
+        for name in job.analyses:
+            archives[name] = archives.get(name) or Archive.create(
+                stores.new_path(self._directory, name), name
+            )
+        for archive in archives.values():
+            archive.supersede(self.manifest.runs)
+        streams = {}
+        for name in job.analyses:
+            steps = asked.get(name, Steps())
+            if gap := self._gap_before_run(name, archives[name], steps):
+                archives[name].append(gap, {}, "")
+            start = archives[name].next_step(run.id)
+            streams[name] = _batches(name, job.results(name, start=start), run.id, steps, start)
+        for name, batch in merged(streams):
+            if not (self._lock and self._lock.is_held()):
+                raise OSError(errno.ESTALE, "its lock has lapsed")
+            archives[name].append(batch, job.labels(name), job.definition(name))
+
+    def _gap_before_run(self, analysis: str, archive: Archive, asked: Steps) -> list[Result]:
+        """A row for each step before the latest run's first that the run before it left unrecorded."""
         runs, last = self.manifest.runs, archive.last_surviving_step()
         earlier = list(manifest.surviving(runs))[1:]
         if last is None or not earlier:
-            return
-        gap = asked.between(last + 1, runs[-1].first_step)[:MOST_GAP_ROWS]
-        if gap:
-            logger.warning("steps %d to %d are recorded as missed: %s", gap[0], gap[-1], UNRECORDED)
-            archive.append([Result(step, None, MISSED, None, UNRECORDED, earlier[0]) for step in gap], labels)
-
-    def _open_manifest(self) -> Contents:
-        if not (self._directory / manifest.FILE_NAME).exists():
-            if foreign := [path.name for path in manifest.stores(self._directory).values()]:
-                raise ValueError(
-                    f"{self._directory} has {foreign[0]}, but is no recording: use another directory"
-                )
-            manifest.write(self._directory, Contents(manifest.FORMAT))
-        return manifest.read(self._directory)
+            return []
+        return _missed(analysis, asked.between(last + 1, runs[-1].first_step), UNRECORDED, earlier[0])
 
 
-def _batches(results: Results, run: str) -> Iterator[list[Result]]:
-    """Waits for one result, and adds those that are published already. So a slow disk gets larger writes."""
+def _batches(analysis: str, results: Results, run: str, asked: Steps, start: int) -> Iterator[list[Result]]:
+    """Waits for one result, and adds those that are published already. So a slow disk gets larger writes.
+
+    If an earlier job has recorded the run up to `start`, the steps between that and this job's are marked.
+    """
     for first in with_gaps(results):
         batch: list[Result] = []
         size_bytes = 0
-        for each in chain([first], with_gaps(results.so_far())):
+        if start:
+            stop = first.steps[0] if isinstance(first, ResultsMissed) else first.step
+            batch, start = _missed(analysis, asked.between(start, stop), REPLACED, run), 0
+        for each in chain([first], _so_far(results)):
             if isinstance(each, ResultsMissed):
-                logger.warning("steps %d to %d are recorded as missed", each.steps[0], each.steps[-1])
-                batch += [
-                    Result(step, None, MISSED, reason="no longer retained", run=run) for step in each.steps
-                ]
+                batch += _missed(analysis, each.steps, "no longer retained", run)
             else:
                 batch.append(each)
                 size_bytes += sum(getattr(field.value, "nbytes", 0) for field in fields_of(each.value, {}))
             if len(batch) >= BATCH_ROWS or size_bytes >= BATCH_BYTES:
                 break
         yield batch
+
+
+def _so_far(results: Results) -> Iterator[Result | ResultsMissed]:
+    """A gap ends `so_far`, so it is called again after each."""
+    while True:
+        try:
+            yield from results.so_far()
+            return
+        except ResultsMissed as missed:
+            yield missed
+
+
+def _missed(analysis: str, steps: range, reason: str, run: str) -> list[Result]:
+    if steps:
+        logger.warning(
+            "Steps %d to %d of %r are recorded as missed: %s", steps[0], steps[-1], analysis, reason
+        )
+    return [Result(step, None, MISSED, reason=reason, run=run) for step in steps[:MOST_GAP_ROWS]]

@@ -1,0 +1,91 @@
+"""Saves a job's captures in a recording's directory as they come, within a quota."""
+
+import logging
+import os
+import shutil
+import threading
+from collections.abc import Iterator
+from itertools import chain
+from pathlib import Path
+
+from tailrace import storage
+from tailrace.client import Job, Result
+from tailrace.client.captures import Capture
+from tailrace.client.streams import with_gaps
+from tailrace.errors import ClusterError
+
+logger = logging.getLogger("tailrace")
+
+FOLDER = "captures"
+PATIENCE_S = 60.0
+"""How long one capture waits for a disk that fails, while later ones wait behind it."""
+
+
+class CaptureSaver:
+    """A saved capture is never removed. So once the quota is used up, the later ones are left out."""
+
+    def __init__(self, directory: Path, quota_bytes: int) -> None:
+        self._folder, self._quota_bytes = directory / FOLDER, quota_bytes
+        self._lock = threading.Lock()
+        self._used_bytes = 0
+        for path in _entries(self._folder):
+            for entry in _entries(path):
+                if entry.name.endswith(".partial"):  # A recorder was killed while it wrote this.
+                    shutil.rmtree(entry)
+            self._used_bytes += _size_bytes(path)
+
+    def start(self, job: Job) -> list[threading.Thread]:
+        """Returns a thread for each analysis that captures. It ends once its last capture is saved."""
+        threads = [
+            threading.Thread(target=self._follow, args=(job, analysis, held), daemon=True)
+            for analysis, held in job.captures().items()
+        ]
+        for thread in threads:
+            thread.start()
+        return threads
+
+    def _follow(self, job: Job, analysis: str, held: list[Capture]) -> None:
+        """The cluster may hold a capture whose result it has dropped, so those that it holds come first."""
+        seen: set[int] = set()
+        try:
+            results = (each for each in with_gaps(job.results(analysis)) if isinstance(each, Result))
+            for capture in chain(held, (each.value for each in results if each.value is not None)):
+                if capture.step not in seen:
+                    seen.add(capture.step)
+                    self._save(capture, analysis, job.run)
+        except ClusterError as error:
+            logger.warning("No more captures of %r are saved: %s", analysis, error)
+
+    def _save(self, capture: Capture, analysis: str, run: str) -> None:
+        path = self._folder / storage.file_name(analysis) / f"step-{capture.step}-{run}.zarr"
+        what, reserved_bytes = f"The capture of {analysis!r} at step {capture.step}", 0
+        try:
+            if storage.exists(path):
+                return
+            reserved_bytes = self._reserve(capture.nbytes)
+            storage.despite_disk_faults(lambda: capture.save(path), f"{what} is not yet saved", PATIENCE_S)
+            logger.info("%s is saved in %s.", what, path)
+        except (ClusterError, OSError) as error:
+            with self._lock:
+                self._used_bytes -= reserved_bytes
+            logger.warning("%s is not saved: %s", what, error)
+
+    def _reserve(self, size_bytes: int) -> int:
+        with self._lock:
+            if (free_bytes := self._quota_bytes - self._used_bytes) < size_bytes:
+                raise OSError(
+                    f"it takes {size_bytes / 1e6:,.1f} MB, and --keep-captures leaves "
+                    f"{max(0, free_bytes) / 1e6:,.1f} MB"
+                )
+            self._used_bytes += size_bytes
+        return size_bytes
+
+
+def _entries(folder: Path) -> Iterator[Path]:
+    """The folders in a folder that may not exist."""
+    if storage.exists(folder):
+        yield from (Path(each) for each in list(os.scandir(folder)) if each.is_dir())
+
+
+def _size_bytes(folder: Path) -> int:
+    return sum(Path(root, name).stat().st_size for root, _, names in os.walk(folder) for name in names)

@@ -1,0 +1,46 @@
+"""Appends rows to a sharded Zarr array in place. Zarr's own writer would copy the whole shard for each row.
+
+A shard is one file. It begins with an index, with the offset and the size of each row's compressed bytes.
+An append changes neither the bytes nor the entries of earlier rows, so it cannot damage a committed row.
+"""
+
+import os
+import struct
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from numcodecs import Zstd  # type: ignore[import-untyped]
+from numpy.typing import NDArray
+from zarr.codecs import BytesCodec, ShardingCodec, ZstdCodec
+
+from tailrace import storage
+
+SHARD_ROWS = 1024
+_ENTRY = struct.Struct("<QQ")
+_NO_ROW = b"\xff" * _ENTRY.size
+
+
+def layout(row_shape: list[int]) -> dict[str, Any]:
+    """The arguments of `create_array` for an array that `append` can write."""
+    codec = ShardingCodec(
+        chunk_shape=(1, *row_shape),
+        codecs=[BytesCodec(endian="little"), ZstdCodec()],
+        index_codecs=[BytesCodec(endian="little")],  # A checksum would change with every row.
+        index_location="start",
+    )
+    return {"chunks": (SHARD_ROWS, *row_shape), "serializer": codec, "compressors": None}
+
+
+def append(path: Path, places: range, rows: Mapping[int, NDArray[Any]]) -> None:
+    """Sets these places of one shard to the given rows, and the others among them to missing."""
+    if not storage.exists(path):
+        storage.replace_file(path, _NO_ROW * SHARD_ROWS)
+    with path.open("r+b") as file:
+        entries = dict.fromkeys(places, _NO_ROW)
+        for place, row in rows.items():
+            data = Zstd().encode(row.astype(row.dtype.newbyteorder("<"), copy=False).tobytes())
+            entries[place] = _ENTRY.pack(file.seek(0, os.SEEK_END), len(data))
+            file.write(data)
+        file.seek(places.start * _ENTRY.size)
+        file.write(b"".join(entries.values()))

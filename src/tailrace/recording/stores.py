@@ -1,0 +1,66 @@
+"""The Zarr store of each analysis: where it lies, what it has committed, and what its arrays are called.
+
+A store's `zarr.json` has a copy of every array's metadata, which Zarr calls consolidated. That holds each
+array's length, and is written last, so it commits new rows. Readers see no row or array beyond it.
+"""
+
+import json
+import os
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any, NamedTuple
+from urllib.parse import unquote
+
+from tailrace import storage
+from tailrace.recording.manifest import DEFINITION
+
+ENDING = ".zarr"
+METADATA = "zarr.json"
+ADDED_LABELS = ("since", DEFINITION)
+"""The labels of a row that format 1 lacks."""
+
+
+class Commit(NamedTuple):
+    attributes: dict[str, Any]
+    members: dict[str, Any]
+    """Zarr's metadata of each array, by its key, which is its path in the store."""
+
+    def keys_by_name(self) -> dict[str, str]:
+        arrays = {key: each for key, each in self.members.items() if each["node_type"] == "array"}
+        return {_name(key, metadata): key for key, metadata in arrays.items()}
+
+
+def read_commit(store: Path) -> Commit:
+    group = json.loads((store / METADATA).read_bytes())
+    return Commit(group["attributes"], group["consolidated_metadata"]["metadata"])
+
+
+def write_commit(store: Path, commit: Commit) -> None:
+    """Zarr's own function would list the directory, and so commit whatever it happens to see there."""
+    by_key = {key: commit.members[key] for key in sorted(commit.members, key=str.casefold)}
+    members = {"kind": "inline", "must_understand": False, "metadata": by_key}
+    group = {"zarr_format": 3, "node_type": "group", "attributes": commit.attributes}
+    storage.replace_file(store / METADATA, json.dumps(group | {"consolidated_metadata": members}).encode())
+
+
+def paths(directory: Path) -> list[Path]:
+    return [directory / name for name in sorted(os.listdir(directory)) if name.endswith(ENDING)]
+
+
+def by_analysis(directory: Path) -> dict[str, Path]:
+    return {
+        read_commit(path).attributes.get(storage.TRUE_NAME, unquote(path.name.removesuffix(ENDING))): path
+        for path in paths(directory)
+    }
+
+
+def new_path(directory: Path, analysis: str) -> Path:
+    return directory / f"{storage.file_name(analysis)}{ENDING}"
+
+
+def _name(key: str, metadata: Mapping[str, Any]) -> str:
+    """Format 1 has no attribute for an array's name. It escapes a variable's, but not an axis'."""
+    name = key if metadata["dimension_names"] == [key] else unquote(key)
+    return str(
+        metadata["attributes"].get(storage.TRUE_NAME, f"value.{name}" if name in ADDED_LABELS else name)
+    )
