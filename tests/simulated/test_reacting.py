@@ -101,11 +101,13 @@ def test_rank_0_is_steered_by_published_values_alone_in_their_order(seed):
     assert seen[-1]["salted"] == run.results[-1].value
 
 
-def test_a_job_with_a_finished_analysis_can_be_cancelled_after_losing_a_worker_with_the_scheduler():
+def test_a_job_with_a_finished_analysis_can_be_cancelled_after_losing_its_keepers():
     run = Run(1, {"always": X.sum(axis=1), "early": X[:3, 0]})
     run.cluster.add_worker()
     run.flow(4)
-    run.world.kill(run.cluster.workers[0])
+    placement = run.cluster.scheduler.machine.placement
+    for keeper in placement.lanes()[JOB + 1].keepers:
+        run.world.kill(run.world.nodes[placement.members[keeper].address])
     run.world.kill(run.cluster.scheduler)
     run.cluster.restart_scheduler()
     run.flow(1)

@@ -115,7 +115,7 @@ class Missing(Driver):
 
     def __init__(self, present, lost_timeout_ticks=None):
         super().__init__(Idle())
-        self.custody, self.placement = Custody(self.machine, lost_timeout_ticks), placed(present)
+        self.custody, self.placement = Custody(self.machine, lost_timeout_ticks, lambda: 1), placed(present)
         self.custody.regroup(placed("abcd"), set(present))
         self.flush()
 

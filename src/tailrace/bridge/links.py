@@ -75,6 +75,14 @@ class Links:
         self._refusing &= set(holders)
         self._dial_missing()
 
+    def check_epoch(self, link: Link, check: m.CheckEpoch, assigned_epoch: int) -> None:
+        """Answers a new scheduler. A rank that has stayed turns away from the earlier scheduler's workers."""
+        if link in self._lifelines:
+            stayed = assigned_epoch <= check.latest_known
+            if stayed:
+                self.follow(check.epoch, [self._lifelines[link].address])
+            self._machine.send(link, m.EpochChecked(check, stayed))
+
     def assigned(self, link: Link, epoch: int) -> bool:
         """Returns whether the assignment is that of the present primary."""
         if epoch != self.epoch or not self.is_primary(link):

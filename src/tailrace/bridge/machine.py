@@ -243,12 +243,14 @@ class Rank(Machine):
                     self.intake_s = message.intake_s
             case m.Want() if link == links.bulk:
                 self.outbox.supply(message.keys)
-            case m.Secured():
+            case m.Secured() if links.is_primary(link):
                 self.outbox.secured(message.keys)
             case m.Route(epoch, None, replaced) if epoch >= links.epoch:
                 self._start_over(replaced)
             case m.Route(epoch, list(holders)):
                 links.follow(epoch, holders)
+            case m.CheckEpoch():
+                links.check_epoch(link, message, enrolment.assignment.epoch)
             case m.Assignment() if links.assigned(link, message.epoch):
                 enrolment.assign(message)
                 self._inquiry.succeeded()

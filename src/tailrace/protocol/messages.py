@@ -359,6 +359,35 @@ class Report(Message):
     """The time labels that it holds, once the run's ranks have left."""
 
 
+class CheckEpoch(Message):
+    """From a new scheduler, by way of the sealed workers: has the rank worked under a later placement?
+
+    A rank that has not promises to follow no epoch before this one, so its answer stays true.
+    """
+
+    epoch: int
+    latest_known: int
+    """The epoch of the latest placement that the scheduler knows of."""
+
+
+class EpochChecked(Message):
+    """A rank's answer to `CheckEpoch`."""
+
+    check: CheckEpoch
+    stayed: bool
+
+
+class CheckedRanks(Message):
+    """A worker's answer to `CheckEpoch`. It leaves out the ranks that have moved on, and those of others."""
+
+    check: CheckEpoch
+    stayed: frozenset[int]
+    closed: frozenset[int]
+    """The ranks that ended while they still had a lifeline to this worker."""
+    silent: frozenset[int]
+    """The ranks that have a lifeline to this worker, and have yet to answer."""
+
+
 class Install(Message):
     """Starts a new epoch on a worker."""
 
@@ -575,6 +604,9 @@ class Slice(Message):
 class Probe(Message):
     """Asks a worker for its `Vitals`. Any answer also shows that the worker can be reached."""
 
+    epoch: int = 0
+    """From a scheduler that misses the worker: its epoch."""
+
 
 class Vitals(Message):
     running: bool
@@ -615,7 +647,7 @@ Wire: TypeAlias = (
     | Attach | Detach | Route | Assignment | Complaint | Standing | Notice | Secure | Secured
     | Hello | Sightings | Alive | Padding | Routed | Saved | Ended | Turn | Ledger | Tally
     | Enlist | Seal | Report | Install | Redirect | Pull | Amend | Fetch | Fetched
-    | Accuse | Unreachable | Unfit | Drained
+    | Accuse | Unreachable | Unfit | Drained | CheckEpoch | EpochChecked | CheckedRanks
     | Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Answer
     | Poll | Records | Take | Slice | Upload | Uploaded | Probe | Vitals
     | errands.Wire | tasks.Input | tasks.Output

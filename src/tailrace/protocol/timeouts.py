@@ -34,6 +34,8 @@ class Timeouts:
     """One link is silent, while others to the same peer are heard. This allows TCP five timeouts in a row."""
     farewell: int = 90
     """A closing rank with no step left waits until even its lone complaint would have had an answer."""
+    rejoin: int = 100
+    """A scheduler that has been out of touch leaves nobody out until no worker has returned for this long."""
     stuck: int = 200
     """An analysis whose task has run or slept for this long may be suspended."""
     abandon: int = 300

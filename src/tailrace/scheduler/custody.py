@@ -4,7 +4,7 @@ Everything that is safe lies on a primary and its standby. While both of such a 
 declared lost. Silence never ends that wait. A refusal from the worker's machine does, or an operator's word.
 """
 
-from collections.abc import Iterable, Set
+from collections.abc import Callable, Iterable, Set
 
 from tailrace.protocol import messages as m
 from tailrace.protocol.machine import TICK_S, Ending, Link, Machine, Message
@@ -17,13 +17,13 @@ REMEMBERED = 64
 
 
 class Custody:
-    def __init__(self, machine: Machine, lost_timeout_ticks: int | None) -> None:
+    def __init__(self, machine: Machine, lost_timeout_ticks: int | None, epoch: Callable[[], int]) -> None:
         """If `lost_timeout_ticks` is set, a worker that is absent for that long is given up."""
         self.pairs: set[tuple[str, str]] = set()
         """The pairs of primary and standby of every epoch since all copies were last in their places."""
         self.dead: set[str] = set()
         """Members of the present placement that are known to be dead, or were given up."""
-        self._machine, self._lost_timeout_ticks = machine, lost_timeout_ticks
+        self._machine, self._lost_timeout_ticks, self._epoch = machine, lost_timeout_ticks, epoch
         self._absent: dict[str, tuple[Member, int]] = {}
         """By member id, each absent worker and the tick at which it was first missed."""
         self._probes: dict[Link, str] = {}
@@ -109,4 +109,4 @@ class Custody:
     def _probe(self, member: Member) -> None:
         link = self._machine.dial(member.address)
         self._probes[link] = member.id
-        self._machine.send(link, m.Probe())
+        self._machine.send(link, m.Probe(self._epoch()))

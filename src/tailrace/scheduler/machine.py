@@ -5,6 +5,9 @@ every worker of a change of the jobs.
 
 `Sealing`: the workers change, or ranks have to move. Every worker stops and reports, and the next placement
 is installed. A restarted scheduler begins here, and learns everything from the reports.
+
+A seal normally leaves out a silent worker within a second. If too few workers answer, the fault may be the
+scheduler's own. It is then out of touch, as a new scheduler is, and gives every worker time to return.
 """
 
 from collections.abc import Set
@@ -39,6 +42,7 @@ class Sealing:
     """The tick of the latest report, or of the seal itself."""
     placements: dict[tuple[int, int], Placement] = field(default_factory=dict)
     """By version, the placements that have been seen, which no further report needs to repeat."""
+    is_out_of_touch: bool = False
 
 
 @dataclass
@@ -62,7 +66,7 @@ class Scheduler(Machine):
         self.placement = Placement()
         self.roster = Roster()
         self.catalogue = Catalogue()
-        self.custody = Custody(self, lost_timeout_ticks)
+        self.custody = Custody(self, lost_timeout_ticks, lambda: self._epoch)
         self.epochs = 0
         self.unix_time = 0.0
         """Set by the shell, to label runs with."""
@@ -85,6 +89,8 @@ class Scheduler(Machine):
             return "a worker"
         if awaited := self._awaited():
             return f"{name_workers(awaited)}, which may hold the only copies of some data"
+        if self._takeover.awaits_ranks(self.placement):
+            return "a rank, to show whether the lost workers went on alone"
         if isinstance(self.phase, Sealing):
             return "the workers to take up their work"
         if self.catalogue.run is None or self.catalogue.ended:
@@ -141,14 +147,8 @@ class Scheduler(Machine):
     def advance(self, now: float) -> None:
         if isinstance(self.phase, Running):
             self._run(self.phase, now)
-        if isinstance(self.phase, Sealing) and (reports := self.roster.reports()):
-            if inherited := self._takeover.catch_up(reports, self.placement, self._ledger):
-                self.placement, self._ledger = inherited
-                self.custody.inherit(self.placement)
-            if not self._takeover.is_fetching and self._has_heard_enough(self.phase):
-                self.custody.miss(member for member in self.placement.members if member.id not in reports)
-                if not self._awaited():
-                    self._install(reports)
+        if isinstance(self.phase, Sealing):
+            self._gather(self.phase)
 
     def seal(self) -> None:
         """Ends the epoch, unless that is already under way."""
@@ -157,8 +157,9 @@ class Scheduler(Machine):
 
     def _begin_seal(self) -> None:
         self._epoch += 1
-        seen = self.phase.placements if isinstance(self.phase, Sealing) else {}
-        self.phase = Sealing(self.ticks, seen | {self.placement.version: self.placement})
+        before = self.phase if isinstance(self.phase, Sealing) else Sealing(self.ticks)
+        seen = before.placements | {self.placement.version: self.placement}
+        self.phase = Sealing(self.ticks, seen, before.is_out_of_touch)
         for worker in self.roster.workers.values():
             worker.report = None
             self.send(worker.link, m.Seal(self._epoch, list(self.phase.placements)))
@@ -175,6 +176,8 @@ class Scheduler(Machine):
                 placement = sealing.placements.setdefault(report.placement.version, report.placement)
                 worker.report, sealing.reported_at = replace(report, placement=placement), self.ticks
                 self.roster.accuse(name, report.suspects)
+            case m.CheckedRanks() as checked, Sealing():
+                self._takeover.note_checked(worker.link, checked)
             case Tally(epoch=self._epoch) as tally, Running() as running:
                 running.tallies.append(tally)
                 self._desk.revision = tally.revision
@@ -225,7 +228,7 @@ class Scheduler(Machine):
     def _enlist(self, link: Link, enlist: m.Enlist) -> None:
         if stale := self.roster.find(enlist.member.id):
             self.hangup(self.roster.workers.pop(stale.link).link)
-        self.roster.workers[link] = Worker(link, enlist.member, enlist.leaving)
+        self.roster.workers[link] = Worker(link, enlist.member, enlist.leaving, enlisted_epoch=enlist.epoch)
         self.roster.departed.discard(enlist.member.id)
         if enlist.epoch > self._epoch:
             self._epoch = enlist.epoch
@@ -340,8 +343,47 @@ class Scheduler(Machine):
                     m.Amend(placement.epoch, placement.revision, placement.jobs, placement.campaigns),
                 )
 
+    def _gather(self, phase: Sealing) -> None:
+        """Takes in the reports on a seal, and installs the next placement once that is safe."""
+        takeover, reports = self._takeover, self.roster.reports()
+        if reports and (inherited := takeover.catch_up(reports, self.placement, self._ledger)):
+            self.placement, self._ledger = inherited
+            self.custody.inherit(self.placement)
+            phase.is_out_of_touch = True
+        if takeover.is_fetching or not self._has_heard_enough(phase):
+            return
+        placement = self.placement
+        missing = [member for member in placement.members + placement.benched if member.id not in reports]
+        if reports:  # While nobody answers, the silence counts against no worker.
+            self.custody.miss(missing)
+        if not self._is_in_touch(reports.keys()):
+            phase.is_out_of_touch = True
+        if may_be_outdated := takeover.may_be_outdated(placement):
+            takeover.check_ranks(placement, self._epoch)
+        if phase.is_out_of_touch:
+            # The accusations date from the same trouble. Any that still holds will be made again.
+            self.roster.drop_charges()
+            # A later placement may have workers of which this scheduler has never heard.
+            more_may_come = may_be_outdated or any(member.id not in self.custody.dead for member in missing)
+            if more_may_come and self.ticks - phase.reported_at < TIMEOUTS.rejoin:
+                return
+        is_replaced = self._lobby.has_run and self._is_simulation_restarted
+        are_ranks_given_up = is_replaced or self.ticks < self._forsaking_until
+        if reports and not self._awaited() and (are_ranks_given_up or not takeover.awaits_ranks(placement)):
+            self._install(reports)
+
+    def _is_in_touch(self, reported: Set[str]) -> bool:
+        """Whether those that have not reported are to blame for that, and not the scheduler's own links."""
+        silent = {member.id for member in self.placement.members} - reported
+        is_borne_out = recovery.is_majority(self.placement, reported) or self.roster.is_any_accused(silent)
+        return not silent or (is_borne_out and not self._awaited())
+
+    @property
+    def _is_simulation_restarted(self) -> bool:
+        return any(not join.cohort for join in self._lobby.joins.values())
+
     def _has_heard_enough(self, phase: Sealing) -> bool:
-        """Whether to stop waiting for reports."""
+        """Whether every report has come that a scheduler in touch with its workers would wait for."""
         quiet_ticks, patience = self.ticks - phase.reported_at, self.placement.patience
         # A closing rank does not wait long for its next primary.
         grace_ticks = min(TIMEOUTS.report, TIMEOUTS.suspect_report * patience)
@@ -350,7 +392,7 @@ class Scheduler(Machine):
         )
         if expected and quiet_ticks < TIMEOUTS.report * patience:
             return False
-        # The workers of an earlier scheduler get a moment to come back, before a new cluster may form.
+        # Only the workers of an earlier scheduler know of each other, so they get a moment to come back.
         comeback_ticks = TIMEOUTS.failover if self.has_predecessor else TIMEOUTS.report
         return self.ticks >= comeback_ticks or bool(self.placement.run)
 
@@ -358,11 +400,16 @@ class Scheduler(Machine):
         """The silent workers without which the cluster cannot safely go on."""
         if isinstance(self.phase, Running):
             return self.custody.awaited(self.placement)
-        reported = self.roster.reports().keys()
-        if not recovery.may_miss_decisions(self.placement, reported, inherited=self._takeover.inherited):
-            return []
-        missing = {member.id for member in self.placement.members} - reported
-        return [member for member in self.custody.absent if member.id in missing]
+        placement, reported = self.placement, self.roster.reports().keys()
+        missing = {member.id for member in placement.members} - reported
+        silent = [member for member in self.custody.absent if member.id in missing]
+        if silent and (
+            (placement.documents() and recovery.is_majority(placement, {member.id for member in silent}))
+            or recovery.may_miss_results(placement, reported)
+            or self._takeover.may_be_outdated(placement)
+        ):
+            return silent
+        return []
 
     def _install(self, reports: dict[str, m.Report]) -> None:
         """Ends a seal: chooses the workers that serve, places the ranks and lanes, and tells every worker."""
@@ -402,8 +449,7 @@ class Scheduler(Machine):
         catalogue, tally = self.catalogue, self.catalogue.admission.tally
         over = catalogue.ended or catalogue.admission.ledger.notice.aborted
         # A simulation may be restarted before the old one is known to be dead. Then the new arrays are meant.
-        restarted = any(not join.cohort for join in self._lobby.joins.values())
-        dying = tally and (tally.ranks.severed or (restarted and not tally.present))
+        dying = tally and (tally.ranks.severed or (self._is_simulation_restarted and not tally.present))
         is_open = catalogue.run and catalogue.run.id == self.placement.run and not (over or dying)
         rejected = self._lobby.state.reason if self._lobby.state.fatal else ""
         placement = None if self.placement.version == known else self.placement

@@ -1,6 +1,8 @@
 """What the workers' reports on a sealed epoch add up to. These functions change nothing."""
 
+from collections import Counter
 from collections.abc import Mapping, Set
+from fractions import Fraction
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -28,18 +30,22 @@ def newest(reports: Mapping[str, Report]) -> tuple[str, Placement, Ledger]:
     return worker, placement, max(ledgers, key=lambda ledger: ledger.notice.serial)
 
 
-def may_miss_decisions(placement: Placement, reported: Set[str], *, inherited: bool) -> bool:
-    """Whether there may be results or verdicts that no reporting worker knows of."""
-    members = placement.members
+def is_majority(placement: Placement, workers: Set[str]) -> bool:
+    """Whether these workers are more than half of the placement's.
+
+    Each machine counts as one, split evenly among its workers, so the loss of one machine is never a majority
+    unless it is the only one. No scheduler goes on while a majority is silent. A majority that still has a
+    placement therefore proves that there is no later one.
+    """
+    sizes = Counter(member.machine for member in placement.members)
+    here = Counter(member.machine for member in placement.members if member.id in workers)
+    return 2 * sum(Fraction(count, sizes[machine]) for machine, count in here.items()) > len(sizes)
+
+
+def may_miss_results(placement: Placement, reported: Set[str]) -> bool:
+    """Whether both keepers of some lane are missing, so that nobody knows what it has published."""
     lanes = [lane for job in placement.jobs if not job.is_over for lane in job.lanes]
-    here = [[members[keeper].id in reported for keeper in lane.keepers] for lane in lanes]
-    if inherited and lanes:
-        # Under an earlier scheduler the missing workers could have gone on by themselves. And steps can
-        # be admitted without a worker that has no rank, since it has no votes to pass on.
-        voters = {members[primary].id for primary in placement.primaries}
-        if not any(map(all, here)) or voters.isdisjoint(reported):
-            return True
-    return not all(map(any, here))
+    return any(all(placement.members[each].id not in reported for each in lane.keepers) for lane in lanes)
 
 
 def resumed(

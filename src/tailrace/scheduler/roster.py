@@ -31,6 +31,8 @@ class Worker:
     member: Member
     leaving: bool
     report: Report | None = None
+    enlisted_epoch: int = 0
+    """The latest epoch that it had heard of when it came to this scheduler."""
     errors: dict[int, str] = field(default_factory=dict)
     """By lane: why it cannot load the program."""
     is_veteran: bool = False
@@ -62,6 +64,14 @@ class Roster:
         """Records accusations, ignoring those of benched workers. An empty `accuser` is the scheduler."""
         if not accuser or accuser in self._serving:
             self._charges.update((accuser, suspect) for suspect in suspects)
+
+    def is_any_accused(self, names: Set[str]) -> bool:
+        """Whether a worker that has reported has lost touch with one of these."""
+        reported = self.reports()
+        return any(accuser in reported and suspect in names for accuser, suspect in self._charges)
+
+    def drop_charges(self) -> None:
+        self._charges.clear()
 
     def disqualify(self, worker: Worker, lane: int, error: str) -> None:
         if lane not in worker.errors:

@@ -34,6 +34,13 @@ class Lifelines:
         """Whether the rank's machine closed its latest lifeline."""
         return (self._view.placement.run, rank) in self._closed
 
+    def open(self) -> dict[int, Link]:
+        """The latest lifeline of each rank of the present run that has one."""
+        return {rank: link for (run, rank), link in self._latest.items() if run == self._view.placement.run}
+
+    def closed_ranks(self) -> frozenset[int]:
+        return frozenset(rank for run, rank in self._closed if run == self._view.placement.run)
+
     def install(self, view: View) -> None:
         self._view, self._told, self._changed = view, {}, True
         self._closed = {(run, rank) for run, rank in self._closed if run == view.placement.run}

@@ -23,6 +23,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.worker import voiding
 from tailrace.worker.borrower import Borrower
 from tailrace.worker.downloads import Downloads
+from tailrace.worker.epoch_check import EpochCheck
 from tailrace.worker.errands import Errands
 from tailrace.worker.feeder import Feeder, Surroundings
 from tailrace.worker.keeper import Keeper
@@ -69,6 +70,7 @@ class Store(Machine):
             self, self._replicas, self._ranks, self._programs, self._errands, self._stamps, self._tell
         )
         self._relay: Relay | None = None
+        self._epoch_check: EpochCheck | None = None
         self._keepers: dict[int, Keeper] = {}
         self._executors: dict[Link, Feeder] = {}
         self._incoming: dict[Link, blobs.Incoming] = defaultdict(blobs.Incoming)
@@ -102,7 +104,9 @@ class Store(Machine):
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         self._stirred = self._stirred or type(message) not in (m.Copy, m.Standing, m.Beat, m.Take)
-        if self._ranks.owns(link):
+        if isinstance(message, m.EpochChecked) and self._epoch_check:
+            self._epoch_check.answered(link, message)
+        elif self._ranks.owns(link):
             self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._adrift)
         elif link in self._executors:
             self._from_executor(self._executors[link], message, payload)
@@ -164,6 +168,8 @@ class Store(Machine):
         if not (self._stirred or (self._relay and self._ranks.has_news)):
             return
         self._replicas.announce_more()
+        if self._epoch_check and (checked := self._epoch_check.advance()):
+            self._uplink.tell(checked)
         if self.running:
             self._errands.advance(self._uplink.link)
         for keeper in self._keepers.values():
@@ -200,6 +206,8 @@ class Store(Machine):
             case m.Amend() if self.running and message.epoch == self.view.epoch:
                 placement = replace(self.view.placement, revision=message.revision, jobs=message.jobs)
                 self._amend(replace(placement, campaigns=message.campaigns))
+            case m.CheckEpoch() if message.epoch == self._sealed and not self.running:
+                self._epoch_check = EpochCheck(self, self._lifelines, message)
             case m.Wait():
                 self.refusal = message.reason
             case m.Fetch():
@@ -285,8 +293,15 @@ class Store(Machine):
                 self.send(link, *slice_of(self._replicas.get(message.key), message.offset, complete_in))
             case errands.Write():
                 self._errands.write(link, message, self.running)
-            case m.Probe():
+            case m.Probe(epoch):
                 self.send(link, self._vitals())
+                if (
+                    epoch > self._sealed
+                    and self._uplink.note_missed(epoch)
+                    and (stalled := self._uplink.link)
+                ):
+                    self.hangup(stalled)
+                    self.closed(stalled, Ending.UNKNOWN)
 
     def _vitals(self) -> m.Vitals:
         """Returns the answer to a `Probe`. The shell fills in the memory and the CPU time."""
@@ -326,6 +341,7 @@ class Store(Machine):
 
     def _seal(self, epoch: int) -> None:
         self._sealed, self._relay, self._keepers = epoch, None, {}
+        self._epoch_check = None
         self._uplink.forget_told()
         self._peers.seal()
         self._incoming.clear()
@@ -334,6 +350,7 @@ class Store(Machine):
 
     def _install(self, install: m.Install) -> None:
         placement, before, self._installed = install.placement, self.view, install
+        self._epoch_check = None
         self._open_documents(placement)
         runs = {
             name: before.runs.get(name) or documents.unpack(self._documents[name], Run)

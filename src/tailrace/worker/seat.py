@@ -60,6 +60,7 @@ def is_news(seats: Mapping[int, Seat], before: m.Standing | None, standing: m.St
 
 
 def count_votes(seats: Mapping[int, Seat], offers: frozenset[int]) -> Tally:
+    """A worker without ranks votes too, so that every worker knows of each step that may be admitted."""
     yes, no = offers, frozenset[int]()
     reached, low, since, stall_s, answered, adopted = 0, FOREVER, 0, 0.0, FOREVER, FOREVER
     putting = active = left = False
@@ -92,7 +93,7 @@ def count_votes(seats: Mapping[int, Seat], offers: frozenset[int]) -> Tally:
     return Tally(
         reached=reached,
         low=low,
-        yes=yes if seats else None,
+        yes=yes,
         no=no & offers,
         answered=answered,
         adopted=adopted,

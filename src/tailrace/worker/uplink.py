@@ -12,7 +12,7 @@ class Uplink:
         """The ticks since the worker last ran an epoch with a scheduler that had answered it."""
         self._machine = machine
         self._answered = False
-        self._dial_at = 0
+        self._dial_at = self._missed_in = 0
         self._told: list[Message] = []
 
     def dial_if_due(self, enlist: Enlist) -> None:
@@ -26,6 +26,14 @@ class Uplink:
     def closed(self) -> None:
         self.link, self._answered, self._told = None, False, []
         self._dial_at = self._machine.ticks + TIMEOUTS.retry
+
+    def note_missed(self, epoch: int) -> bool:
+        """Notes that a scheduler misses this worker in an epoch. Returns whether to give up the link.
+
+        After a cut, TCP may take many seconds to try the old connection again, while a new one opens at once.
+        """
+        is_news, self._missed_in = epoch > self._missed_in, max(epoch, self._missed_in)
+        return is_news and self._answered
 
     def watch(self, running: bool) -> None:
         self.adrift_ticks = 0 if running and self._answered else self.adrift_ticks + 1
