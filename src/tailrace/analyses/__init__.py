@@ -1,4 +1,4 @@
-"""The built-in analyses. They use nothing of a virtual array that an analyst could not.
+"""The built-in analyses. Only the sketched POD uses more of a virtual array than an analyst could.
 
 Only their values are imported here, so that reading a result needs no Dask.
 """

@@ -81,8 +81,8 @@ def take_step(
     overlaps[:, height:] = (_project_natively if is_plain else _project)(rows, samples, flat_weights)
     overlaps[height:, :height] = overlaps[:height, height:].conj().T
     age = uniform(np.uint8(rows.ages[0] + 1), stack.age.shape) if len(rows.ages) == 1 else stack.age + 1
-    snapshots = tuple(map(_read_only, (snapshot, *stack.snapshots[:-1])))
-    return Stack._make([*map(_read_only, stack[:4]), age, snapshots]), overlaps
+    snapshots = tuple(map(read_only, (snapshot, *stack.snapshots[:-1])))
+    return Stack._make([*map(read_only, stack[:4]), age, snapshots]), overlaps
 
 
 def present_rows(stack: Stack, tally: Bookkeeping, wanted: slice, points: NDArray[np.intp]) -> NDArray[Any]:
@@ -151,7 +151,7 @@ class _Rows:
         return values
 
 
-def _read_only(array: NDArray[Any]) -> NDArray[Any]:
+def read_only(array: NDArray[Any]) -> NDArray[Any]:
     """Such an array of a scan's state is copied to a second worker once, and not on each step."""
     view = array.view()
     view.flags.writeable = False

@@ -66,7 +66,7 @@ def _describe(request: Request, updated: tuple[Any, Any, NDArray[Any]], weights:
         offset, total = weights * offset, weights @ table[1:].diagonal().real
     leading = leading * orientation(pivots(leading))
     answer = request.answer(scatters, float(total), counts, leading.conj() @ offset)
-    if request.strides is None:
+    if request.points is None:
         return answer
     rows = np.vstack([leading, table[0]]).reshape(-1, *request.feature_shape)[:, *request.thinning]
     return replace(answer, components=rows[:-1].reshape(request.n_components, -1), mean=rows[-1].flatten())

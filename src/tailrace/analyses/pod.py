@@ -1,8 +1,9 @@
 """The PCA of many features: the graph that runs `sketch` on a basis chunked as the field is."""
 
 import math
+from bisect import bisect_left
 from functools import partial
-from itertools import accumulate, product
+from itertools import accumulate, pairwise, product
 from operator import attrgetter
 from typing import Any, NamedTuple, TypeAlias
 
@@ -31,44 +32,66 @@ _SAMPLE = -1
 
 State: TypeAlias = tuple[Stack, da.Array]
 """The chunked arrays, and the tally's record."""
+_Chunks: TypeAlias = tuple[tuple[int, ...], ...]
 _Place: TypeAlias = tuple[tuple[int, ...], tuple[range, ...]]
 """A chunk's shape, and its published points along each axis."""
 
 
-class _Taken(NamedTuple):
+class Taken(NamedTuple):
     """What taking a step gives for one chunk."""
 
     stack: Stack
     overlaps: NDArray[Any]
 
 
-def truncated_pca(inputs: weighting.Inputs, request: Request, spare: int) -> VirtualArray:
-    dtype = np.promote_types(inputs.x.dtype, np.float32)
-    directions = min(request.features, request.n_components + spare) + sketch.TRIALS
-    return inputs.scan(partial(_advance, request), partial(_initial, request, dtype, directions))
+class Form(NamedTuple):
+    """What the state's arrays depend on, besides the request and the chunks."""
+
+    dtype: np.dtype[Any]
+    """That of the kept snapshots."""
+    directions: int
+    batch: int
+
+    @classmethod
+    def of(cls, request: Request, given: np.dtype[Any], spare: int) -> "Form":
+        dtype, count = np.promote_types(given, np.float32), request.n_components
+        directions = min(request.features, count + spare) + sketch.TRIALS
+        frozen = _frozen_rows(dtype, count, directions)
+        feature_bytes = sum(np.dtype(kind).itemsize * math.prod(rows) for kind, rows in frozen)
+        steps = feature_bytes / (request.samples_a_step * dtype.itemsize)
+        return cls(dtype, directions, next((n for n in BATCHES if steps / n <= BASIS_TRAFFIC), BATCHES[-1]))
 
 
-def _initial(request: Request, dtype: np.dtype[Any], directions: int, step: da.Array) -> State:
-    chunks = tuple(step.chunks[axis] for axis in request.feature_axes)
-
-    def zeros(dtype: Any, *rows: int) -> da.Array:
-        own = (*((count,) for count in rows), *chunks)
-        blank = without_copies(partial(basis.uniform, np.dtype(dtype).type(0)))
-        return map_chunks(blank, chunks=own, dtype=dtype, labels=product(*own))
-
-    parts, leading, samples = 2 if dtype.kind == "c" else 1, request.n_components, request.samples_a_step
+def _frozen_rows(dtype: np.dtype[Any], count: int, directions: int) -> list[tuple[Any, tuple[int, ...]]]:
+    """For the first four arrays of a `Stack`: the type, and the shape that one feature has."""
+    parts = 2 if dtype.kind == "c" else 1
     fine, coarse = ("i4", "i2") if dtype.itemsize == 4 * parts else ("f8", "i4")
-    frozen = [
-        zeros(fine, parts * leading),
-        zeros(coarse, parts * (directions + sketch.PROBES - leading)),
-        zeros(np.float32),
-        zeros(precise(dtype)),
-    ]
-    steps = sum(map(_nbytes, frozen)) / (samples * request.features * dtype.itemsize)
-    batch = next((batch for batch in BATCHES if steps / batch <= BASIS_TRAFFIC), BATCHES[-1])
-    stack = Stack._make([*frozen, zeros(np.uint8), (zeros(dtype, samples),) * batch])
-    empty = partial(_empty_record, directions, samples, batch, precise(dtype))
+    others = directions + sketch.PROBES - count
+    return [(fine, (parts * count,)), (coarse, (parts * others,)), (np.float32, ()), (precise(dtype), ())]
+
+
+def truncated_pca(inputs: weighting.Inputs, request: Request, spare: int) -> VirtualArray:
+    form = Form.of(request, inputs.x.dtype, spare)
+    return inputs.scan(partial(_advance, request), partial(initial, request, form))
+
+
+def initial(request: Request, form: Form, step: da.Array) -> State:
+    chunks, samples = tuple(step.chunks[axis] for axis in request.feature_axes), request.samples_a_step
+    empty = partial(_empty_record, form.directions, samples, form.batch, precise(form.dtype))
+    stack = empty_stack(request.n_components, samples, form, chunks)
     return stack, map_chunks(empty, chunks=((1,),), dtype=empty().dtype)
+
+
+def empty_stack(count: int, samples: int, form: Form, chunks: _Chunks) -> Stack:
+    frozen = [zeros(kind, chunks, *rows) for kind, rows in _frozen_rows(form.dtype, count, form.directions)]
+    return Stack._make([*frozen, zeros(np.uint8, chunks), (zeros(form.dtype, chunks, samples),) * form.batch])
+
+
+def zeros(dtype: Any, chunks: _Chunks, *rows: int) -> da.Array:
+    """They take no memory."""
+    own = (*((count,) for count in rows), *chunks)
+    blank = without_copies(partial(basis.uniform, np.dtype(dtype).type(0)))
+    return map_chunks(blank, chunks=own, dtype=dtype, labels=product(*own))
 
 
 def _empty_record(directions: int, samples: int, batch: int, dtype: np.dtype[Any]) -> NDArray[np.void]:
@@ -76,12 +99,32 @@ def _empty_record(directions: int, samples: int, batch: int, dtype: np.dtype[Any
 
 
 def _advance(request: Request, state: State, step: da.Array, weights: Any) -> tuple[State, PCA]:
+    snapshot = _snapshot(request, step, state[0].snapshots[0].dtype)
+    following, taken, record = take(request.forget, state, snapshot, weights)
+    return following, _result(request, taken, record, state[0].mean.chunks, snapshot.dtype)
+
+
+def take(forget: float, state: State, snapshot: da.Array, weights: Any) -> tuple[State, da.Array, Delayed]:
+    """Returns the next state, each chunk's `Taken`, and the next record in one piece."""
     stack, record = state
-    snapshot = _snapshot(request, step, stack.snapshots[0].dtype)
+    taken = take_in_chunks(stack, whole(record), snapshot, weights)
+    height = record.dtype["gram"].shape[0] + len(snapshot)
+    overlaps = reduce_chunks(
+        attrgetter("overlaps"),
+        without_copies(sketch.add_overlaps),
+        taken,
+        nbytes=height**2 * stack.mean.dtype.itemsize,
+    )
+    updated = delayed(without_copies(partial(_next_record, forget)))(whole(record), overlaps)
+    next_record = map_chunks(np.asarray, updated, chunks=record.chunks, dtype=record.dtype)
+    return (next_stack(stack, taken), next_record), taken, updated
+
+
+def take_in_chunks(stack: Stack, record: Delayed, snapshot: da.Array, weights: Any) -> da.Array:
     chunks, arrays = stack.mean.chunks, [*stack[:-1], *stack.snapshots]
-    taken = map_chunks(
+    return map_chunks(
         without_copies(partial(_take_step, len(arrays))),
-        _whole(record),
+        record,
         snapshot,
         *arrays,
         *([] if weights is None else [weighting.in_chunks(weights, chunks)]),
@@ -89,19 +132,9 @@ def _advance(request: Request, state: State, step: da.Array, weights: Any) -> tu
         dtype=object,
         labels=range(math.prod(stack.mean.numblocks)),
     )
-    height = record.dtype["gram"].shape[0] + request.samples_a_step
-    overlaps = reduce_chunks(
-        attrgetter("overlaps"),
-        without_copies(sketch.add_overlaps),
-        taken,
-        nbytes=height**2 * stack.mean.dtype.itemsize,
-    )
-    updated = delayed(without_copies(partial(_next_record, request.forget)))(_whole(record), overlaps)
-    next_record = map_chunks(np.asarray, updated, chunks=record.chunks, dtype=record.dtype)
-    return (_next_stack(stack, taken), next_record), _result(request, taken, updated, chunks, snapshot.dtype)
 
 
-def _next_stack(stack: Stack, taken: da.Array) -> Stack:
+def next_stack(stack: Stack, taken: da.Array) -> Stack:
     batch = len(stack.snapshots)
 
     def part(old: da.Array, function: Any, renewed: float, held: float) -> da.Array:
@@ -138,15 +171,15 @@ def _samples(feature_axes: tuple[int, ...], dtype: np.dtype[Any], chunk: NDArray
     return np.ascontiguousarray(moved, dtype).reshape(-1, *moved.shape[-len(feature_axes) :])
 
 
-def _take_step(count: int, record: NDArray[np.void], snapshot: NDArray[Any], *others: Any) -> _Taken:
+def _take_step(count: int, record: NDArray[np.void], snapshot: NDArray[Any], *others: Any) -> Taken:
     """`others` are the `count` arrays of the state, the weights if there are any, and the chunk's number."""
     single = len(Stack._fields) - 1
     stack, weights = Stack._make([*others[:single], others[single:count]]), others[count:-1]
     tally = Bookkeeping.from_record(record)
-    return _Taken(*basis.take_step(stack, snapshot, weights[0] if weights else None, tally, others[-1]))
+    return Taken(*basis.take_step(stack, snapshot, weights[0] if weights else None, tally, others[-1]))
 
 
-def _kept_snapshot(age: int, taken: _Taken) -> Any:
+def _kept_snapshot(age: int, taken: Taken) -> Any:
     return taken.stack.snapshots[age]
 
 
@@ -157,14 +190,11 @@ def _next_record(forget: float, record: NDArray[np.void], overlaps: NDArray[Any]
 def _result(request: Request, taken: da.Array, record: Delayed, chunks: Any, dtype: np.dtype[Any]) -> PCA:
     """Only the published points of the components are ever worked out, so those decide their signs."""
     answer = delayed(without_copies(partial(_describe, request)))(record)
-    if request.strides is None:
+    if request.points is None:
         return request.by_field(answer, precise(dtype), dtype)
     points = [
-        [
-            range(-start % cut.step, size, cut.step)
-            for start, size in zip(accumulate((0, *sizes)), sizes, strict=False)
-        ]
-        for sizes, cut in zip(chunks, request.thinning, strict=True)
+        [_within(axis, *ends) for ends in pairwise(accumulate(sizes, initial=0))]
+        for sizes, axis in zip(chunks, request.points, strict=True)
     ]
 
     def at_points(function: Any, rows: int, dtype: np.dtype[Any]) -> da.Array:
@@ -179,7 +209,7 @@ def _result(request: Request, taken: da.Array, record: Delayed, chunks: Any, dty
 
     count = request.n_components
     components = at_points(partial(_components, count, dtype), count, dtype)
-    fields = {"mean": delayed(np.ravel)(_whole(at_points(_mean, 1, precise(dtype))))}
+    fields = {"mean": delayed(np.ravel)(whole(at_points(_mean, 1, precise(dtype))))}
     signs: Any = np.ones((count, 1))
     if _nbytes(components) < MAX_RESULT_BYTES:
         largest = reduce_chunks(
@@ -187,15 +217,21 @@ def _result(request: Request, taken: da.Array, record: Delayed, chunks: Any, dty
         )
         signs = delayed(without_copies(orientation))(largest)
         fields["scores"] = delayed(without_copies(_oriented_scores))(answer, signs)
-    fields["components"] = delayed(without_copies(_oriented_components))(_whole(components), signs)
+    fields["components"] = delayed(without_copies(_oriented_components))(whole(components), signs)
     return request.by_field(answer, precise(dtype), dtype, **fields)
+
+
+def _within(points: range, start: int, stop: int) -> range:
+    """Those of the points that lie in a chunk, counted from its start."""
+    own = points[bisect_left(points, start) : bisect_left(points, stop)]
+    return range(own.start - start, own.stop - start, own.step)
 
 
 def _nbytes(array: da.Array) -> int:
     return int(math.prod(array.shape) * array.dtype.itemsize)
 
 
-def _whole(array: da.Array) -> Delayed:
+def whole(array: da.Array) -> Delayed:
     """Passing the array itself to `delayed` would copy the graph behind it, which slows `submit` down."""
     return reduce_chunks(np.asarray, np.asarray, array.rechunk(-1, method="tasks"))
 
@@ -205,7 +241,7 @@ def _describe(request: Request, record: NDArray[np.void]) -> PCA:
 
 
 def _components(
-    count: int, dtype: np.dtype[Any], taken: _Taken, record: NDArray[np.void], place: _Place
+    count: int, dtype: np.dtype[Any], taken: Taken, record: NDArray[np.void], place: _Place
 ) -> NDArray[Any]:
     """The leading rows at unit length, which are not oriented yet."""
     tally = Bookkeeping.from_record(record)
@@ -213,7 +249,7 @@ def _components(
     return np.asarray(rows.T / np.sqrt(np.where(scatters, scatters, 1)), dtype).T
 
 
-def _mean(taken: _Taken, record: NDArray[np.void], place: _Place) -> NDArray[Any]:
+def _mean(taken: Taken, record: NDArray[np.void], place: _Place) -> NDArray[Any]:
     return _at(place, taken.stack, Bookkeeping.from_record(record), slice(-1, None))
 
 

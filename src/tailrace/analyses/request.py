@@ -1,7 +1,6 @@
 """What an analyst asked of a PCA, checked against the array."""
 
 import math
-from collections.abc import Sequence
 from dataclasses import dataclass, fields
 from operator import attrgetter
 from typing import Any, NamedTuple
@@ -43,10 +42,12 @@ class Request:
     shape: tuple[int, ...]
     feature_axes: tuple[int, ...]
     n_components: int
-    strides: Sequence[int] | None
-    """How the components and the mean are thinned along each feature axis. None leaves them out."""
+    points: tuple[range, ...] | None
+    """Where the components and the mean are published, along each feature axis. None leaves them out."""
     forget: float = 1.0
     """The factor by which each step multiplies the weight of the earlier samples."""
+    picked: tuple[int, ...] = ()
+    """Which of the feature axes are published at one index, and so are left out of the published shape."""
 
     @property
     def feature_shape(self) -> tuple[int, ...]:
@@ -62,11 +63,14 @@ class Request:
 
     @property
     def thinning(self) -> tuple[slice, ...]:
-        return tuple(slice(None, None, stride) for stride in self.strides or [1] * len(self.feature_axes))
+        """The published points as an index. Without any, it takes all the features."""
+        points = self.points or map(range, self.feature_shape)
+        return tuple(slice(axis.start, axis.stop, axis.step) for axis in points)
 
     @property
     def published_shape(self) -> tuple[int, ...]:
-        return tuple(len(range(n)[cut]) for n, cut in zip(self.feature_shape, self.thinning, strict=True))
+        points = self.points or map(range, self.feature_shape)
+        return tuple(len(axis) for n, axis in enumerate(points) if n not in self.picked)
 
     def answer(
         self,
@@ -91,6 +95,7 @@ class Request:
             dropped=float(dropped / total),
             steps_left_out=int(counts.steps_left_out),
             scores=scores[: self.n_components].copy(),
+            n_mode_samples=int(counts.samples),
         )
 
     def by_field(
@@ -104,7 +109,7 @@ class Request:
         lazy: dict[str, Any] = {name: delayed(attrgetter(name))(answer) for name in names} | others
         count, points = (self.n_components,), (math.prod(self.published_shape),)
         lazy["scores"] = map_chunks(np.asarray, lazy["scores"], chunks=(count,), dtype=dtype)
-        if self.strides is not None:
+        if self.points is not None:
             lazy["mean"] = map_chunks(np.asarray, lazy["mean"], chunks=(points,), dtype=dtype)
             lazy["components"] = map_chunks(
                 np.asarray, lazy["components"], chunks=(count, points), dtype=components_dtype

@@ -40,7 +40,7 @@ class PCA:
     mean: NDArray[Any] | None = field(metadata={"dims": ("feature",)})
     n_samples: int
     feature_shape: tuple[int, ...] = field(metadata={"dims": ("feature_axis",)})
-    """The shape that `mean` and each component have on the grid, after thinning."""
+    """The shape that `mean` and each component have on the grid, at the published points."""
     error: float
     """An estimate of the largest relative error of an explained variance. 0 for the exact method."""
     dropped: float
@@ -52,3 +52,7 @@ class PCA:
 
     They are NaN for a step that is left out.
     """
+    method: str = "full"
+    """Whether it was worked out from the whole field, "full", or from a "sketch" of it."""
+    n_mode_samples: int | None = None
+    """How many samples are behind `components` and `mean`: all, or those since a sketch's points changed."""

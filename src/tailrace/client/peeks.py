@@ -48,7 +48,8 @@ def with_state_of_job(directory: Directory, placement: Placement, spec: JobSpec,
         raise JobRefused(
             f"this has a scan, such as a time average or a PCA, and no running job{called} carries all of "
             "its state. Submit a job with the same scan of the same array. It may publish a thinned or "
-            "reduced value, as long as that takes something from every rank's block."
+            "reduced value, as long as that takes something from every rank's block. A sketched POD keeps "
+            'its modes only at the points that its job publishes: for others, give that job method="full".'
         )
     return found.popitem()[1]
 

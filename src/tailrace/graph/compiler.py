@@ -11,7 +11,7 @@ import numpy as np
 
 from tailrace.executor import kernels, nested, outcomes, program
 from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS, Record
-from tailrace.graph import foreign, history, scans, sharing, turnover
+from tailrace.graph import fallbacks, foreign, history, scans, sharing, turnover
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, Selection
 from tailrace.graph.fields import JOIN_BYTES, MOST_STAGES
@@ -46,8 +46,9 @@ def compile_job(
     reactions = {label: x if isinstance(x, Reaction) else Reaction(x) for label, x in analyses.items()}
     run = one_run([reaction.array.timeline for reaction in reactions.values()])
     dtypes: dict[str, str] = {}
-    lanes = sharing.lanes(reactions) if share else [[label] for label in reactions]
-    specs = [_compile({label: reactions[label] for label in labels}, dtypes) for labels in lanes]
+    with fallbacks.settled([x for reaction in reactions.values() for x in reaction.expressions]):
+        lanes = sharing.lanes(reactions) if share else [[label] for label in reactions]
+        specs = [_compile({label: reactions[label] for label in labels}, dtypes) for labels in lanes]
     read_bytes = sum(
         boxes.size(read.box) * np.dtype(dtypes[read.array]).itemsize
         for rank in {rank for spec in specs for rank in spec.reads}
@@ -63,9 +64,7 @@ def _compile(analyses: Mapping[str, Reaction], dtypes: dict[str, str]) -> Analys
     """Compiles one lane. Notes in `dtypes` those of the arrays that it reads."""
     (name, reaction), is_shared = next(iter(analyses.items())), len(analyses) > 1
     array, arrays = reaction.array, {label: each.array for label, each in analyses.items()}
-    _, expressions = nested.split([each.step for each in arrays.values()], Expression)
-    if reaction.capturing:
-        expressions.append(reaction.capturing.array.expression)
+    expressions = [x for each in analyses.values() for x in each.expressions]
     steps, warmup = array.timeline.steps, together(x.warmup for x in expressions)
     graph = Graph(steps.stride, max((x.read_bytes for x in expressions), default=0))
     graph.leased_lag = history.longest_leased_lag(graph, expressions)

@@ -37,6 +37,12 @@ class Reaction:
     def acts(self) -> bool:
         return bool(self.steers or self.capturing)
 
+    @property
+    def expressions(self) -> list[Expression]:
+        """All that it reads: those of its value, and then the one that it captures."""
+        captured = [self.capturing.array.expression] if self.capturing else []
+        return [*nested.split(self.array.step, Expression)[1], *captured]
+
 
 Analysis: TypeAlias = VirtualArray | Reaction
 

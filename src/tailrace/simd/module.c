@@ -15,6 +15,7 @@
 #define CACHE_LINE_BYTES 64
 #define INLINE static inline __attribute__((always_inline))
 
+#include "fold.h"
 #include "samples.h"
 #include "stack.h"
 
@@ -29,6 +30,8 @@ typedef struct {
     void (*decode)(const Stack *, Py_ssize_t, Py_ssize_t, double *);
     void (*encode)(const Stack *, Py_ssize_t, Py_ssize_t, const double *, Py_ssize_t, double, const double *, float *);
     Narrow *to_half32, *to_half64, *to_single;
+    void (*fold32)(const Fold *);
+    void (*fold64)(const Fold *);
 } Loops;
 
 #include "gather.h"
@@ -307,6 +310,33 @@ static PyObject *encode(PyObject *module, PyObject *args) {
     return release(fits, &stack, &rows, &weights, &out, NULL);
 }
 
+static int can_fold(const Py_buffer *values, const Py_buffer *scales, const Py_buffer *places, const Py_buffer *out) {
+    int axes = values->ndim;
+    int fits = values->len && axes >= 2 && axes <= FOLD_AXES && scales->ndim == axes &&
+               (!strcmp(values->format, "f") || !strcmp(values->format, "d")) && !strcmp(scales->format, "d") &&
+               places->len == 2 * axes * (Py_ssize_t)sizeof(int64_t) && doubles(out) == SIDE * SIDE;
+    return fits && !memcmp(values->shape, scales->shape, axes * sizeof(Py_ssize_t));
+}
+
+static PyObject *fold(PyObject *module, PyObject *args) {
+    PyObject *array, *scale_array;
+    Py_buffer values = {0}, scales = {0}, places, out;
+    int transposed;
+    if (!PyArg_ParseTuple(args, "OOy*pw*", &array, &scale_array, &places, &transposed, &out))
+        return NULL;
+    int fits = !PyObject_GetBuffer(array, &values, PyBUF_RECORDS_RO) &&
+               !PyObject_GetBuffer(scale_array, &scales, PyBUF_RECORDS_RO) && can_fold(&values, &scales, &places, &out);
+    Fold work = {&values, &scales, places.buf, (int64_t *)places.buf + values.ndim, transposed, out.buf};
+    Py_BEGIN_ALLOW_THREADS
+    if (fits)
+        (values.itemsize == sizeof(float) ? loops->fold32 : loops->fold64)(&work);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&values), PyBuffer_Release(&scales), PyBuffer_Release(&places), PyBuffer_Release(&out);
+    if (fits || PyErr_Occurred())
+        return fits ? Py_NewRef(Py_None) : NULL;
+    return PyErr_Format(PyExc_ValueError, "fold takes aligned floats with two axes or more, and arrays that fit them");
+}
+
 static PyObject *limit_lanes(PyObject *module, PyObject *args) {
     long lanes;
     if (!PyArg_ParseTuple(args, "l", &lanes))
@@ -322,6 +352,7 @@ static PyMethodDef methods[] = {
     {"project", project, METH_VARARGS, NULL},
     {"decode", decode, METH_VARARGS, NULL},
     {"encode", encode, METH_VARARGS, NULL},
+    {"fold", fold, METH_VARARGS, NULL},
     {"limit_lanes", limit_lanes, METH_VARARGS, NULL},
     {NULL},
 };
@@ -330,5 +361,6 @@ static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, 
 
 PyMODINIT_FUNC PyInit__native(void) {
     loops = widest_loops(LONG_MAX);
+    draw_signs();
     return PyModule_Create(&definition);
 }

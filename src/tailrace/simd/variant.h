@@ -8,6 +8,7 @@
 #include "moments.h"
 #include "chain.h"
 #include "survey.h"
+#include "fold.h"
 #undef TYPED
 #undef REAL
 #undef KEY
@@ -22,6 +23,7 @@
 #include "moments.h"
 #include "chain.h"
 #include "survey.h"
+#include "fold.h"
 #undef TYPED
 #undef REAL
 #undef KEY
@@ -40,6 +42,7 @@ static const Loops VARIANT(loops) = {
     VARIANT(chain32),   VARIANT(chain64),   VARIANT(survey32), VARIANT(survey64),
     VARIANT(moments32), VARIANT(moments64), VARIANT(project),  VARIANT(decode),
     VARIANT(encode),    VARIANT(to_half32), VARIANT(to_half64), VARIANT(to_single),
+    VARIANT(fold32),    VARIANT(fold64),
 };
 
 #undef VARIANT
