@@ -2,6 +2,9 @@
 
 Most seeds bring one fault at a time, each after the repair of the last, and nothing may be lost. In a
 storm faults overlap and may destroy every copy, so losses are allowed, but wrong answers are not.
+
+Seeds from `EXTENDED` on draw more kinds of trouble. Lower ones make none of those draws, so that a seed which
+once found a fault keeps its story.
 """
 
 import random
@@ -14,16 +17,18 @@ from msgspec.structs import replace
 from tailrace.protocol import fragments, memory
 from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.placement import Member
-from tailrace.scheduler.machine import Scheduler
+from tailrace.scheduler.machine import Running, Scheduler
 from tailrace.worker import programs, relay
 from tailrace.worker.machine import Store
 from tests.checker.judge import USED, Violation, judge
 from tests.checker.records import Excuses, Record
 from tests.simulated import users
 from tests.simulated.invariants import Invariants
+from tests.simulated.outages import Outages, machine_with_scheduler
 from tests.simulated.users import Canceller, Reader, Simulation, Submitter
 from tests.simulated.world import World
 
+EXTENDED = 1_000_000
 RANK_TIMEOUT_TICKS = 50
 MACHINE_BYTES = 1 << 40
 LONG_S = 45
@@ -58,7 +63,8 @@ class Cluster:
         placement, tally = scheduler.placement, scheduler.catalogue.admission.tally
         stores = [node.machine for node in self.live_workers()]
         return (
-            {member.id for member in placement.members} == {store.member.id for store in stores}
+            isinstance(scheduler.phase, Running)
+            and {member.id for member in placement.members} == {store.member.id for store in stores}
             and all(store.running and store.view.epoch == placement.epoch for store in stores)
             and not any(store.suspects for store in stores)
             and tally is not None
@@ -163,6 +169,15 @@ class Faults:
         self.world.kill(self.cluster.scheduler)
         return self.cluster.restart_scheduler
 
+    def lose_machine_with_scheduler(self):
+        """Only extended storms draw it."""
+        if not (self.cluster.scheduler.alive and self.cluster.live_workers()):
+            return None
+        workers, lost = machine_with_scheduler(self.cluster, self.rng)
+        for node in lost:
+            self.world.kill(node)
+        return lambda: (self.cluster.restart_scheduler(), [self.cluster.add_worker() for _ in workers])
+
     def _cut(self, victim, others):
         ways = self.rng.choice([(1,), (-1,), (1, -1)])
         cuts = {(victim, other)[::way] for other in others for way in ways}
@@ -180,12 +195,13 @@ def run(seed, trace=None):
             patches.enter_context(mock.patch.object(memory, "DATA_SHARE", data_bytes / MACHINE_BYTES))
         if rng.random() < 0.2:  # Every program is large enough to go to its keepers in fragments.
             patches.enter_context(mock.patch.multiple(fragments, INLINE_BYTES=0, FRAGMENT_BYTES=300))
-        return _Scenario(rng, trace).run()
+        return _Scenario(rng, trace, seed >= EXTENDED).run()
 
 
 class _Scenario:
-    def __init__(self, rng, trace):
-        self.rng, self.note = rng, trace or (lambda *_: None)
+    def __init__(self, rng, trace, extended):
+        self.rng, self.note, self.extended = rng, trace or (lambda *_: None), extended
+        with_sparse = self._draws_extra(0.2)
         self.storm = rng.random() < 0.3
         self.world = world = World(rng, rng.choice([0.0005, 0.005, 0.02]), rng.choice([0.001, 0.01, 0.1]))
         world.trace = trace
@@ -198,12 +214,14 @@ class _Scenario:
             rng.choice([None, 300, 600]),
             holds_gil=rng.random() < 0.25,
             waits=rng.random() < 0.4,
+            with_sparse=with_sparse,
         )
         self.invariants = Invariants(self.cluster, self.simulation, self.storm)
         self.cut_short = False
         """Whether the run ended amid a fault that may outlast `close`, or with a rank dead."""
         self.faults = Faults(self.cluster, self.simulation)
-        self.names = tuple(sorted(rng.sample(ANALYSES, 3)))
+        self.outages = Outages(self.cluster, self.simulation)
+        self.names = ("even", "slope") if with_sparse else tuple(sorted(rng.sample(ANALYSES, 3)))
         users.job_spec(self.size, self.names)  # Tracing draws too, but only the first time.
         users.job_spec(self.size, ("total",))
         users.draws.seed(rng.random())
@@ -211,13 +229,21 @@ class _Scenario:
     def run(self):
         return self._run() + self.invariants.violations
 
+    def _draws_extra(self, chance):
+        """Whether to do something that only extended seeds do."""
+        return self.extended and self.rng.random() < chance
+
     def _run(self):
         world, cluster, simulation, rng = self.world, self.cluster, self.simulation, self.rng
+        sleeper = self._faults_while_idle() if self._draws_extra(0.4) else None
         submitter = cluster.submit(100, self.size, self.names)
         if not world.run(20, lambda: submitter.done) or submitter.refusal:
             return [Violation("progress", None, f"the job did not start: {submitter.refusal}")]
         readers = cluster.read(100, self.names)
         simulation.start()
+        if sleeper:
+            world.run(rng.uniform(1, 5))
+            self._act_out(self.outages.restart_scheduler)
         (self._storm if self.storm else self._faults_in_turn)()
         if not world.run(300, cluster.is_repaired):
             return [Violation("progress", None, "the cluster was never repaired")]
@@ -242,7 +268,7 @@ class _Scenario:
             return [Violation("progress", None, f"no result after step {calm_from}")]
         if rng.random() < 0.1:
             return self._cancel_the_last_job(readers)
-        self._end_the_run()
+        (self._die_with_a_backlog if self._draws_extra(0.25) else self._end_the_run)()
         world.run(200, lambda: all(r.done for r in readers) and not any(n.alive for n in simulation.nodes))
         if hanging := [node for node in simulation.nodes if node.alive]:
             return [Violation("progress", None, f"{hanging} never finished closing")]
@@ -264,7 +290,7 @@ class _Scenario:
         accepted = {put.step for log in record.ranks for put in log.puts if put.final == "accepted"}
         accepted |= {got.step for reader in readers for got in reader.reading.results if got.status in USED}
         # A lost step was admitted, so a lag counts it, even if no rank lived to hear that.
-        accepted |= {got.step for reader in readers for got in reader.reading.results if got.status == "lost"}
+        lost = {got.step for reader in readers for got in reader.reading.results if got.status == "lost"}
         excuses = Excuses(lost=self.storm, failed=frozenset(self.names if self.storm else ()))
         unknown = self.storm and all(
             step < unknown_before < FOREVER
@@ -273,7 +299,7 @@ class _Scenario:
         )
         if self.cut_short or unknown:  # `close` gave up, or nobody is left who knows those steps' verdicts.
             excuses = replace(excuses, undelivered=True)
-        return judge(record, users.models(self.size, sorted(accepted), self.storm), excuses)
+        return judge(record, users.models(self.size, sorted(accepted | lost), self.storm, lost), excuses)
 
     def _end_the_run(self):
         world, simulation, rng = self.world, self.simulation, self.rng
@@ -282,13 +308,46 @@ class _Scenario:
         dying = rng.choice([[], [], [], [rng.choice(simulation.nodes)], simulation.nodes])
         gap_s = rng.choice([0, rng.uniform(-1, 1)])
         for node in dying:
-            world.after(max(0, gap_s), self._kill_rank, node)
+            world.after(max(0, gap_s), self._kill, node)
         world.run(max(0, -gap_s))
         if rng.random() < 0.6:
             simulation.close_limit_s += 1.5 * LONG_S
             self.cut_short = self._one_fault() > LONG_S / 2
 
-    def _kill_rank(self, node):
+    def _die_with_a_backlog(self):
+        """Some ranks wait for their verdicts while the analyses lag. Then all die, and a worker with them."""
+        world, simulation, rng = self.world, self.simulation, self.rng
+        task_s, world.task_s = world.task_s, 3 * simulation.period_s
+        simulation.waits, simulation.hasty = True, {rank for rank in range(self.size) if rng.random() < 0.4}
+        world.run(rng.uniform(1, 6) * simulation.period_s)
+        for node in simulation.nodes:
+            self._kill(node)
+        self._kill(rng.choice(self.cluster.live_workers()))
+        world.task_s = task_s
+
+    def _faults_while_idle(self):
+        """The run has formed, and has no job. Returns a worker that stays paused, if there is one."""
+        world, cluster = self.world, self.cluster
+        world.run(300, lambda: cluster.scheduler.machine.placement.run and cluster.is_repaired())
+        self._one_fault(with_other_job=False)
+        world.run(0.5)
+        world.run(300, cluster.is_repaired)
+        if len(cluster.live_workers()) < 3 or self.rng.random() < 0.5:
+            return None
+        sleeper = self.rng.choice(cluster.live_workers())
+        self.note(world.now, None, f"pause {sleeper}")
+        sleeper.paused = True
+        world.run(5)
+        return sleeper
+
+    def _act_out(self, outage):
+        """Returns how long it took."""
+        self.note(began := self.world.now, None, outage.__name__)
+        outage()
+        self.note(self.world.now, None, f"end of {outage.__name__}")
+        return self.world.now - began
+
+    def _kill(self, node):
         if node.alive:
             self.note(self.world.now, None, f"kill {node}")
             self.world.kill(node)
@@ -326,10 +385,12 @@ class _Scenario:
             self._one_fault()
             self.world.run(0.5)
 
-    def _one_fault(self):
-        if self.rng.random() < 0.3:  # Another job comes or goes, so that the fault may hit a recovery.
+    def _one_fault(self, with_other_job=True):
+        if with_other_job and self.rng.random() < 0.3:  # The fault may then hit a change of the jobs.
             self._come_and_go()
             self.world.run(self.rng.uniform(0, 10 * self.world.delay_s))
+        if self._draws_extra(0.4):
+            return self._act_out(self.outages.draw())
         name, undo = self.faults.draw()
         self.note(self.world.now, None, name)
         lasting_s = self.rng.choice([0.05, 1.5, 4] * 3 + [LONG_S]) * self.rng.uniform(0.7, 1.5)
@@ -342,7 +403,10 @@ class _Scenario:
     def _storm(self):
         for _ in range(self.rng.randint(2, 8)):
             self.world.run(self.rng.choice([0.01, 0.3, 2]) * self.rng.random())
-            name, undo = self.faults.draw()
+            if self._draws_extra(0.15):
+                name, undo = "lose the scheduler's machine", self.faults.lose_machine_with_scheduler()
+            else:
+                name, undo = self.faults.draw()
             self.note(self.world.now, None, name)
             if undo:
                 self.world.after(self.rng.choice([0.1, 2, 4]) * self.rng.uniform(0.5, 1.5), undo)

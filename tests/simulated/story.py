@@ -1,7 +1,6 @@
 """A small simulated run that a test steers by hand."""
 
 import random
-from itertools import product
 
 from tailrace.protocol.machine import TICK_S
 from tests.checker.judge import USED, judge
@@ -99,8 +98,3 @@ class Story:
         )
         used = [got.step for got in self.results if got.status in USED]
         return judge(Record(simulation.logs(), [self.reader.reading]), users.models(SIZE, used))
-
-
-def both_ways(some, others):
-    """The cuts between two groups of nodes."""
-    return {pair[::way] for pair in product(some, others) for way in (1, -1)}

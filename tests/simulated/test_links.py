@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from tailrace.protocol.messages import Kind
 from tailrace.scheduler.patience import MAX_FACTOR, Patience
 from tailrace.worker.replicas import Replicas
-from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Story, both_ways
+from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Story
 from tests.simulated.users import Simulation
-from tests.simulated.world import World
+from tests.simulated.world import World, both_ways
 
 
 @pytest.mark.parametrize(("ways", "stall_s"), [((1,), 20), ((1, -1), 5)])

@@ -18,6 +18,11 @@ def test_the_promises_hold(first):
     assert {seed: found for seed in range(first, first + BATCH) if (found := scenario.run(seed))} == {}
 
 
+@pytest.mark.parametrize("first", range(scenario.EXTENDED, scenario.EXTENDED + 30, 10))
+def test_the_promises_hold_under_the_extended_draws(first):
+    assert {seed: found for seed in range(first, first + 10) if (found := scenario.run(seed))} == {}
+
+
 def test_a_rank_that_is_dismissed_from_a_replaced_run_finds_the_one_that_it_has_joined():
     assert scenario.run(8526) == []
 

@@ -6,9 +6,9 @@ import pytest
 
 from tailrace.protocol import messages as m
 from tests.simulated.scenario import LONG_S, Cluster
-from tests.simulated.story import SIZE, Story, both_ways
+from tests.simulated.story import SIZE, Story
 from tests.simulated.users import Operator, Simulation
-from tests.simulated.world import World
+from tests.simulated.world import World, both_ways
 
 
 @pytest.mark.parametrize("fault", ["pause", "kill", "power loss"])

@@ -22,9 +22,9 @@ from tests.checker.judge import judge
 from tests.checker.records import Record
 from tests.simulated import users
 from tests.simulated.scenario import Cluster
-from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Haltable, Story, both_ways
+from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Haltable, Story
 from tests.simulated.users import Canceller, Simulation
-from tests.simulated.world import CLOSE, Executor, World
+from tests.simulated.world import CLOSE, Executor, World, both_ways
 
 
 @pytest.mark.parametrize("change", ["job", "worker"])

@@ -39,15 +39,20 @@ def total(size, step):
 
 
 @cache
-def declarations(size):
+def declarations(size, with_sparse=False):
+    """The array "sparse" is put only on even steps."""
     starts = np.cumsum([0, *map(length, range(size))])
-    return [
+    declared = [
         {
             "x": tailrace.Block((starts[-1],), (starts[rank],), (length(rank),), "int64"),
             "mesh": tailrace.Block((starts[-1],), (starts[rank],), (length(rank),), "int64", static=True),
         }
         for rank in range(size)
     ]
+    for blocks in declared if with_sparse else ():
+        x = blocks["x"]
+        blocks["sparse"] = tailrace.Block(x.global_shape, x.start, x.shape, "int64", every=2)
+    return declared
 
 
 @contextmanager
@@ -71,7 +76,7 @@ def _accumulate(state, x):
 
 @cache
 def job_spec(size, names):
-    layouts = arrays.assemble(declarations(size))
+    layouts = arrays.assemble(declarations(size, "even" in names))
     x, mesh = source("", layouts["x"]), source("", layouts["mesh"])
     analyses = {
         "total": tailrace.scan(_accumulate, np.int64(0), x.sum(axis=1)),
@@ -81,27 +86,31 @@ def job_spec(size, names):
         "corner": x[:, :1].sum(axis=1),
         "salted": x.map_blocks(_salted, dtype="int64").sum(axis=1),
     }
+    if "even" in names:  # Only "even" reads rank 0, so on odd steps that rank sends just the time.
+        analyses["even"] = source("", layouts["sparse"]).sum(axis=1)
+        analyses["slope"] = tailrace.derivative(x[:, -1:]).sum(axis=1)
     return compile_job("", {name: analyses[name] for name in names}, None)
 
 
 class OfStep(NamedTuple):
     expected: object
-    may_warm_up: bool = False
+    may_warm_up: object = lambda step: False
     initial: None = None
 
     def advance(self, state, step):
         return self.expected(step)
 
     def objection(self, state, got):
-        if self.may_warm_up and got.status == "warmup":
+        if self.may_warm_up(got.step) and got.status == "warmup":
             return None
         return None if got.value == state else f"got {got.value}, and expected {state}"
 
 
-def models(size, accepted, lossy=False):
+def models(size, accepted, lossy=False, lost=()):
     """`accepted` has the job's steps that were not skipped, which are the ones that a lag counts.
 
-    A lag that is carried as state warms up again after a loss, which only a `lossy` run may have.
+    A lag that is carried as state warms up again if a step that it looks back to is `lost`, and at any step
+    of a `lossy` run.
     """
     whole = cache(lambda step: total(size, step))
     two_before = dict(zip(accepted[2:], accepted, strict=False))
@@ -109,8 +118,10 @@ def models(size, accepted, lossy=False):
         "total": RunningSum(whole),
         "chunked": RunningSum(whole),
         "change": OfStep(
-            lambda step: whole(step) - whole(two_before[step]) if step in two_before else None, lossy
+            lambda step: whole(step) - whole(two_before[step]) if step in two_before else None,
+            lambda step: lossy or any(two_before.get(step, step) <= each < step for each in lost),
         ),
+        "even": OfStep(whole),
         "rare": OfStep(lambda step: 3 * whole(step)),
         "corner": OfStep(lambda step: cell(0, step)),
     }
@@ -120,7 +131,7 @@ class Simulation:
     """Ranks that step at the same pace, but apart by up to a `spread` of a step.
 
     With `holds_gil`, a rank's thread runs only inside `put` and `close`.
-    With `waits`, each put asks for its verdict.
+    With `waits`, each put asks for its verdict, except on the ranks in `hasty`.
     """
 
     def __init__(
@@ -134,13 +145,15 @@ class Simulation:
         waits=False,
         spread=0.5,
         name="rank",
+        with_sparse=False,
     ):
         self.world, self.size, self.period_s = world, size, period_s
         self.holds_gil, self.waits, self.spread = holds_gil, waits, spread
+        self.hasty = set()
         self.last_step, self.close_limit_s, self.unknown_before = None, 60.0, [0] * size
         self.nodes, self.receipts, self.closed = [], [[] for _ in range(size)], [None] * size
         for rank in range(size):
-            blocks, machine = declarations(size)[rank], f"sim{rank // 3}"
+            blocks, machine = declarations(size, with_sparse)[rank], f"sim{rank // 3}"
             join = m.Join(f"{name}{rank}", "", rank, size, blocks, buffer_bytes, 0.2, machine)
             self.nodes.append(world.start(f"{name}{rank}", Rank(join)))
 
@@ -182,9 +195,9 @@ class Simulation:
     def _finish(self, rank, due, step, reservation):
         node = self.nodes[rank]
         if reservation and node.alive:
-            arrays = {"x": np.full(length(rank), cell(rank, step))}
+            arrays = dict.fromkeys(("x", "sparse"), np.full(length(rank), cell(rank, step)))
             node.machine.finish(step, step / 2, reservation.cut.copy(arrays, reservation.piece, step, rank))
-            if self.waits:
+            if self.waits and rank not in self.hasty:
                 node.machine.outbox.awaited = step
         if self.holds_gil and node.alive:
             self.world.give_turn(node)

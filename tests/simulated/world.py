@@ -7,7 +7,7 @@ up, unless it is a lifeline.
 
 import heapq
 from collections import deque
-from itertools import count
+from itertools import count, product
 
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
@@ -20,6 +20,11 @@ CONNECT_TIMEOUT_S, HANDSHAKE_TIMEOUT_S, KEEPALIVE_S = 3.0, 20.0, 30.0
 CLOSE = Ending.CLOSED
 OPEN = "open"
 """A link carries these, the other endings, and pairs of a message and a payload."""
+
+
+def both_ways(some, others):
+    """The cuts between two groups of nodes."""
+    return {pair[::way] for pair in product(some, others) for way in (1, -1)}
 
 
 class End:
@@ -138,6 +143,13 @@ class World:
                 self._close(end)
         for executor in node.executors:
             executor.alive = False
+
+    def lose_power(self, node):
+        """Like a silent kill, but its peers' keepalives also end their links in time."""
+        self.kill(node, silently=True)
+        for end in node.ends.values():
+            if end.use is not Use.LIFELINE and not end.other.node.host:
+                self.after(KEEPALIVE_S, self._give_up, end.other)
 
     def reboot(self, node):
         """Its machine is back, and resets whatever is sent to the dead process."""
