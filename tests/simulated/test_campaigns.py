@@ -29,8 +29,7 @@ def test_a_planted_bug_is_found(monkeypatch, owner, name, bug):
             Campaign(seed).play()
 
 
-@pytest.mark.parametrize(("hangs_s", "base"), [(40, 7), (1000, 3)])
-def test_the_next_run_waits_a_while_for_an_analysis_that_hangs_before_its_checkpoint(hangs_s, base):
+def test_an_analysis_that_hangs_before_its_checkpoint_delays_neither_the_next_run_nor_the_others():
     campaign = Campaign(0)
     world, campaign.world.task_s = campaign.world, 0.001
     campaign.propose()
@@ -41,15 +40,14 @@ def test_the_next_run_waits_a_while_for_an_analysis_that_hangs_before_its_checkp
     world.run(3.9)
     hung = campaign.placement.jobs[0].by_name()["chunked"].id
     world.hung.add(hung)
-    world.after(hangs_s, world.hung.remove, hung)
-    world.run(5)
+    world.run(25)
     first.end(killed=False)
     second = Run(world, "second", 8, 1.0)
-    assert world.run(60, second.is_admitted)
+    assert world.run(5, second.is_admitted)
     (job,) = campaign.placement.fed()
     assert {lane.name: lane.past.origin.base for lane in job.lanes} == {
-        "chunked": base,
+        "chunked": 3,
         "total": 7,
         "rare": 6,
     }
-    assert [lane.name for lane in job.lanes if not lane.past.is_whole] == ["chunked"] * (base < 7)
+    assert [lane.name for lane in job.lanes if not lane.past.is_whole] == ["chunked"]

@@ -5,7 +5,7 @@ A worker's errand compiles the recipe. All that is known here is in the placemen
 
 import hashlib
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Literal, NamedTuple
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -18,20 +18,13 @@ from tailrace.protocol.placement import RESUMED, Attempt, Campaign, Head, JobEnt
 from tailrace.protocol.snapshots import History
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.scheduler import lineages
+from tailrace.scheduler.catalogue import Catalogue
+from tailrace.scheduler.job_table import NAME_TAKEN, NUMBER_TAKEN, JobTable
 
-if TYPE_CHECKING:
-    from tailrace.scheduler.catalogue import Catalogue
-
-NUMBER_TAKEN = "its number is taken. Submit it again."
-NAME_TAKEN = "a job of that name is running. Cancel it, choose another name, or pass replace=True."
-"""The refusals that recipes and plain jobs have in common."""
 RETAINED_CAMPAIGNS = 32
 RETAINED_ATTEMPTS = 32
 PATIENCE_TICKS = TIMEOUTS.abandon
-"""The longest that a run's first step waits for a recipe to be compiled.
-
-A recipe waits equally long for a stuck analysis of the previous run.
-"""
+"""The longest that a run's first step waits for a recipe to be compiled."""
 
 
 class _Offer(NamedTuple):
@@ -47,8 +40,7 @@ class _Offer(NamedTuple):
 
 
 class Campaigns:
-    def __init__(self, catalogue: "Catalogue") -> None:
-        self.entries: dict[int, Campaign] = {}
+    def __init__(self, catalogue: Catalogue) -> None:
         self._catalogue = catalogue
         self._offers: dict[int, _Offer] = {}
         self._held_until: dict[int, int] = {}
@@ -56,39 +48,35 @@ class Campaigns:
         self._wanted_since: dict[str, int] = {}
         """By run id, the tick at which the run first needed a recipe. Only the present run has an entry."""
 
-    def standing(self, name: str) -> Campaign | None:
-        return next((c for c in self.entries.values() if c.name == name and c.state == "standing"), None)
+    @property
+    def _table(self) -> JobTable:
+        return self._catalogue.table
 
     def propose(self, request: Propose, recipe: Payload) -> str:
         """Takes a recipe on, or returns why not."""
-        catalogue, old = self._catalogue, self.standing(request.name)
+        catalogue, old = self._catalogue, self._table.standing(request.name)
         if str(request.campaign) in catalogue.documents:
             return NUMBER_TAKEN
-        if (old or self._running(request.name)) and not request.replace:
+        if (old or self._catalogue.running(request.name)) and not request.replace:
             return NAME_TAKEN
         new = Campaign(request.campaign, request.name, request.priority, request.deadline_s, request.resume)
         if catalogue.run and catalogue.admission.ledger.notice.reached > catalogue.run.first_step:
             new = replace(new, joined=catalogue.run.id)
         if old:
             new = replace(new, history=old.history, saved=new.saved or old.saved)
-            self.retire(old.name, "replaced")
-        self._update(new)
+            self._table.retire_campaign(old.name, "replaced")
+        self._table.put_campaign(new)
         catalogue.documents[new.document] = recipe
         return ""
 
-    def retire(self, name: str, state: Literal["replaced", "cancelled"]) -> None:
-        """The recipe of that name serves no more runs. Its running job is left as it is."""
-        if old := self.standing(name):
-            self._update(replace(old, state=state, history=History(old.history.legs)))
-
     def cancel(self, campaign_id: int) -> int:
         """Returns the job whose end the analyst should wait for."""
-        if (campaign := self.entries.get(campaign_id)) is None:
+        if (campaign := self._table.campaigns.get(campaign_id)) is None:
             return campaign_id
         ids = [attempt.job for attempt in campaign.attempts]
         if campaign.state == "standing":
-            self.retire(campaign.name, "cancelled")
-            ids += [job.id for job in self._running(campaign.name)]
+            self._table.retire_campaign(campaign.name, "cancelled")
+            ids += [job.id for job in self._catalogue.running(campaign.name)]
         for job_id in ids:
             self._catalogue.cancel(job_id)
         return ids[-1] if ids else campaign_id
@@ -97,16 +85,17 @@ class Campaigns:
         self._offers[compiled.campaign] = _Offer(compiled, packed, worker, epoch)
 
     def fail(self, job: JobEntry, reason: str) -> None:
-        if campaign := self.entries.get(job.campaign):
+        if campaign := self._table.campaigns.get(job.campaign):
             attempts = [replace(a, error=reason) if a.job == job.id else a for a in campaign.attempts]
-            self._update(replace(campaign, attempts=attempts))
+            self._table.put_campaign(replace(campaign, attempts=attempts))
 
     def pin(self, request: Pin, ticks: int) -> Pinned:
-        campaign = self.entries.get(request.campaign)
+        self._review()
+        campaign = self._table.campaigns.get(request.campaign)
         if campaign is None or campaign.state != "standing":
             return Pinned(History(), "it was cancelled or replaced, which lets go of its states")
         if request.saved:
-            self._update(replace(campaign, saved=request.saved))
+            self._table.put_campaign(replace(campaign, saved=request.saved))
             return Pinned(History())
         self._pin_states(campaign, ticks)
         return Pinned(self._with_live_states(campaign, self._catalogue.admission.ledger.notice.reached))
@@ -122,16 +111,21 @@ class Campaigns:
     def serve(self, placement: Placement, ticks: int) -> None:
         """Turns compiled recipes into jobs, and lets go of what is no longer needed."""
         catalogue, admission = self._catalogue, self._catalogue.admission
-        if not self.entries or catalogue.run is None or catalogue.run.id != placement.run:
+        self._review()  # A job that has just ended may have the state that the next one needs.
+        if not self._table.campaigns or catalogue.run is None or catalogue.run.id != placement.run:
             return
         run = catalogue.run.id
         self._wanted_since = {run: self._wanted_since.get(run, ticks)}
         is_patient = ticks - self._wanted_since[run] < PATIENCE_TICKS
-        self.review()  # A job that has just ended may have the state that the next one needs.
         for offer in list(self._offers.values()):
-            campaign = self.entries.get(offer.compiled.campaign)
-            if campaign and campaign.awaits(run) and offer.is_for(self._open_run(), placement.epoch):
-                if self._first_step() is None or (is_patient and self._is_held_up(campaign)):
+            campaign = self._table.campaigns.get(offer.compiled.campaign)
+            if (
+                campaign
+                and campaign.awaits(run)
+                and catalogue.open_run
+                and offer.is_for(run, placement.epoch)
+            ):
+                if self._first_step() is None:
                     continue
                 self._pin_states(campaign, ticks)
                 self._start(campaign, offer, placement)
@@ -141,46 +135,37 @@ class Campaigns:
         admission.release_states(keep=self._held_until.keys())
         admission.await_recipes(self._unready_priorities() if is_patient else ())
 
-    def review(self) -> None:
+    def _review(self) -> None:
         """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
         catalogue = self._catalogue
         for job in [job for job in catalogue.jobs.values() if job.campaign]:
             for lane in job.lanes:
                 self._settle_origin(job.id, lane)
         for job in [job for job in catalogue.jobs.values() if job.holds_states and job.is_over]:
-            campaign = self.standing(job.name) if self._is_inherited(job) else None
-            catalogue.jobs[job.id] = replace(job, holds_states=False)
-            catalogue.revision += 1
+            campaign = self._table.standing(job.name) if self._is_inherited(job) else None
+            self._table.put(replace(job, holds_states=False))
             if campaign:
                 ended = [each for lane in job.lanes for each in lineages.states_of(job, lane, lane.resume)]
                 history = History(campaign.history.legs, [*campaign.history.snapshots, *ended])
-                self._update(replace(campaign, history=history))
-        for campaign in [each for each in self.entries.values() if each.state == "standing"]:
-            if (history := self._pruned(campaign)) != campaign.history:
-                self._update(replace(campaign, history=history))
+                self._table.put_campaign(replace(campaign, history=history))
+        for campaign in [each for each in self._table.campaigns.values() if each.state == "standing"]:
+            self._table.put_campaign(replace(campaign, history=self._pruned(campaign)))
         in_use = {job.campaign for job in catalogue.unfinished()}
-        retired = [c.id for c in self.entries.values() if c.state != "standing" and c.id not in in_use]
+        retired = [
+            c.id for c in self._table.campaigns.values() if c.state != "standing" and c.id not in in_use
+        ]
         for campaign_id in retired[:-RETAINED_CAMPAIGNS]:
-            del self.entries[campaign_id]
+            self._table.remove_campaign(campaign_id)
 
     def _drop_orphans(self, placement: Placement) -> None:
         """A job is compiled again if the only worker that has its large programs is gone."""
-        for campaign in list(self.entries.values()):
+        for campaign in list(self._table.campaigns.values()):
             for attempt in campaign.attempts[-1:]:
                 if self._catalogue.awaits_upload(attempt.job) and all(
                     each.id != attempt.compiler for each in placement.members
                 ):
                     self._catalogue.discard(attempt.job)
-                    self._update(replace(campaign, attempts=campaign.attempts[:-1]))
-
-    def _update(self, campaign: Campaign) -> None:
-        self._catalogue.revision += 1
-        self.entries[campaign.id] = replace(campaign, revision=self._catalogue.revision)
-
-    def _open_run(self) -> str:
-        catalogue = self._catalogue
-        over = catalogue.ended or catalogue.admission.ledger.notice.aborted
-        return "" if over or catalogue.run is None else catalogue.run.id
+                    self._table.put_campaign(replace(campaign, attempts=campaign.attempts[:-1]))
 
     def _first_step(self) -> int | None:
         """Returns the step from which the present run supersedes earlier runs.
@@ -192,19 +177,9 @@ class Campaigns:
             return run.first_step
         return admission.ledger.notice.reached if admission.tally and admission.tally.present else None
 
-    def _running(self, name: str) -> list[JobEntry]:
-        jobs = (job for job in self._catalogue.jobs.values() if not job.lanes[0].leftover)
-        return [job for job in jobs if job.state == "running" and job.name == name]
-
-    def _is_held_up(self, campaign: Campaign) -> bool:
-        """Whether a stuck analysis of an earlier run has yet to reach the state that this run starts from."""
-        run, tracks = self._catalogue.run, self._catalogue.admission.ledger.tracks
-        left = (tracks[n.id] for _, n in self._live_lanes(campaign) if n.leftover and n.id in tracks)
-        return run is not None and any(step < run.first_step for each in left for step in each.uncommitted())
-
     def _is_inherited(self, job: JobEntry) -> bool:
         """Whether its states belong to the standing recipe of its name: its own, or one that replaced it."""
-        own = self.entries.get(job.campaign)
+        own = self._table.campaigns.get(job.campaign)
         return own is not None and own.state != "cancelled"
 
     def _live_lanes(self, campaign: Campaign) -> Iterator[tuple[JobEntry, Lane]]:
@@ -263,10 +238,8 @@ class Campaigns:
                 origin = next(
                     (each for each in lineages.states_of(job, old, head) if not each.is_checkpoint), None
                 )
-        job, past = catalogue.jobs[job_id], replace(past, origin=origin, awaits=0)
-        lanes = [replace(each, past=past) if each.id == lane.id else each for each in job.lanes]
-        catalogue.jobs[job_id] = replace(job, lanes=lanes)
-        catalogue.revision += 1
+        past, lanes = replace(past, origin=origin, awaits=0), catalogue.jobs[job_id].lanes
+        self._table.put_lanes(job_id, [replace(n, past=past) if n.id == lane.id else n for n in lanes])
 
     def _unready_priorities(self) -> list[int]:
         """Until the run has begun: the priority of each recipe whose job has yet to start."""
@@ -274,7 +247,7 @@ class Campaigns:
         if run is None or catalogue.admission.ledger.notice.reached > run.first_step:
             return []
         starting = [job for job in catalogue.unfinished() if job.campaign and not catalogue.has_started(job)]
-        compiling = [c for c in self.entries.values() if c.awaits(run.id) and not self._is_held_up(c)]
+        compiling = [c for c in self._table.campaigns.values() if c.awaits(run.id)]
         return [job.priority for job in starting] + [campaign.priority for campaign in compiling]
 
     def _start(self, campaign: Campaign, offer: _Offer, placement: Placement) -> None:
@@ -313,9 +286,9 @@ class Campaigns:
                 for lane, past in zip(job.lanes, pasts, strict=True)
             ]
             due_from = None if campaign.joined == run.id else first_step
-            catalogue.jobs[job_id] = replace(job, lanes=lanes, holds_states=True, due_from=due_from)
+            self._table.put(replace(job, lanes=lanes, holds_states=True, due_from=due_from))
             # The simulation has shown that it can restart here, and it may have to again.
             origins = [past.origin for past in pasts if past and past.origin and past.origin.run != run.id]
             kept = kept + [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins]
         attempts = [*campaign.attempts, Attempt(run.id, job_id, error, offer.worker)][-RETAINED_ATTEMPTS:]
-        self._update(replace(campaign, attempts=attempts, history=History(history.legs, kept)))
+        self._table.put_campaign(replace(campaign, attempts=attempts, history=History(history.legs, kept)))

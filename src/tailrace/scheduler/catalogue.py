@@ -1,7 +1,7 @@
 """The run and its jobs: taking jobs on, ending them, and the placement that they call for."""
 
 from collections.abc import Iterable, Mapping, Sequence, Set
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -16,8 +16,8 @@ from tailrace.protocol.messages import Report, Submit
 from tailrace.protocol.placement import PEEK_PRIORITY, Head, JobEntry, Lane, Member, Placement
 from tailrace.scheduler import budget, leftovers, placing, quotas, recovery, vetting
 from tailrace.scheduler.admission import Admission
-from tailrace.scheduler.campaigns import NAME_TAKEN, NUMBER_TAKEN, Campaigns
 from tailrace.scheduler.demand import Bytes, Claim
+from tailrace.scheduler.job_table import NAME_TAKEN, NUMBER_TAKEN, JobTable
 
 RETAINED_JOBS = 32
 RETAINED_FENCES = 16
@@ -27,21 +27,36 @@ WORTHWHILE_SHARE = 0.2
 this many bytes, and this share, off the busiest worker's step."""
 
 
+class _Plan(NamedTuple):
+    """What taking a job on would come to."""
+
+    first_step: int
+    rooms: dict[int, Room]
+    """By lane: the room for its captures."""
+    emptied: list[JobEntry]
+    """Jobs that are over, as they will be once their captures have made way."""
+
+
 class Catalogue:
     def __init__(self) -> None:
         self.run: Run | None = None
-        self.jobs: dict[int, JobEntry] = {}
-        """A job moves to the end when it stops, so that the longest stopped is forgotten first."""
-        self.revision = 0
-        """Counts the changes of `jobs`."""
+        self.table = JobTable(Placement())
         self.documents: dict[str, Payload] = {}
         self.admission = Admission(Ledger())
-        self.campaigns = Campaigns(self)
         self._specs: dict[int, JobSpec] = {}
         """By job id, the specification of each running job that receives this run's steps."""
         self._barred: Mapping[str, Set[int]] = {}
         self._latest_demand: quotas.DemandWithCaptures | None = None
         self._quotas = quotas.Quotas()
+
+    @property
+    def jobs(self) -> Mapping[int, JobEntry]:
+        return self.table.jobs
+
+    @property
+    def open_run(self) -> Run | None:
+        """The run, unless it has ended or was aborted."""
+        return None if self.ended or self.admission.ledger.notice.aborted else self.run
 
     @property
     def ended(self) -> bool:
@@ -65,12 +80,11 @@ class Catalogue:
     def restore(self, placement: Placement, ledger: Ledger) -> None:
         """Takes over from an earlier scheduler. The documents must be here already."""
         self.run = documents.unpack(self.documents[placement.run], Run) if placement.run else None
-        self.jobs, self.revision = {job.id: job for job in placement.jobs}, placement.revision
+        self.table = JobTable(placement)
         self._specs = {
             job.id: documents.unpack(self.documents[job.document], JobSpec) for job in placement.fed()
         }
         self.admission = Admission(ledger)
-        self.campaigns.entries = {campaign.id: campaign for campaign in placement.campaigns}
 
     def may_make_way(self) -> bool:
         """Whether another run may take this one's place."""
@@ -90,7 +104,8 @@ class Catalogue:
             if job.is_peek or job.state == "cancelling":
                 self._end(job, "cancelled", [ledger.tracks[lane.id].head for lane in job.lanes])
             else:
-                self.jobs[job.id], its_tracks = leftovers.leave_over(job, ledger, self._demand())
+                leftover, its_tracks = leftovers.leave_over(job, ledger, self._demand())
+                self.table.put(leftover)
                 tracks |= its_tracks
         self._specs = {}
         self.run, self.admission = run, Admission(Ledger(Notice(reached=run.first_step), tracks=tracks))
@@ -98,71 +113,90 @@ class Catalogue:
 
     def submit(self, request: Submit, packed: Payload, placement: Placement, campaign: int = 0) -> str:
         """Takes a job on, or returns why not. `campaign` is the recipe that it was compiled from."""
-        notice = self.admission.ledger.notice
-        spec = vetting.open_job(packed, None if self.ended or notice.aborted else self.run)
-        if isinstance(spec, str):
+        if isinstance(spec := self._validate(request, packed), str):
             return spec
-        assert self.run
+        if isinstance(plan := self._plan(request, spec, placement, is_recipe=bool(campaign)), str):
+            return plan
+        self._apply(request, spec, plan, placement.epoch, campaign)
+        self.documents[str(request.job)] = packed
+        return ""
+
+    def _validate(self, request: Submit, packed: Payload) -> JobSpec | str:
+        """The job, or why it cannot run beside the others however much room there is."""
+        if isinstance(spec := vetting.open_job(packed, self.open_run), str):
+            return spec
         ids = range(request.job, request.job + len(spec.analyses))
-        if str(request.job) in self.documents or any(
-            lane.id in ids for j in self.jobs.values() for lane in j.lanes
-        ):
+        lanes = (lane for job in self.jobs.values() for lane in job.lanes)
+        if str(request.job) in self.documents or any(lane.id in ids for lane in lanes):
             return NUMBER_TAKEN
-        namesake = [job for job in self._own() if job.state == "running" and job.name == spec.name][-1:]
-        if (namesake or self.campaigns.standing(spec.name)) and not request.replace:
+        if (self.running(spec.name) or self.table.standing(spec.name)) and not request.replace:
             return NAME_TAKEN
-        if refusal := self.why_not_steer([each.steers for each in spec.analyses]):
-            return refusal
-        claims = [Claim(lane, request.priority, each) for lane, each in zip(ids, spec.analyses, strict=True)]
-        rooms, plan = self._make_room(claims, placement)
+        return self.why_not_steer([each.steers for each in spec.analyses]) or spec
+
+    def _plan(self, request: Submit, spec: JobSpec, placement: Placement, is_recipe: bool) -> _Plan | str:
+        """Finds room and a first step for a job, or returns why there is none. It changes no job."""
+        assert self.run
+        claims = [Claim(lane, request.priority, each) for lane, each in enumerate(spec.analyses, request.job)]
+        rooms, plan, emptied = self._make_room(claims, placement)
         if plan.shortfall:
             return ("together with the running jobs, " if self._specs else "") + plan.shortfall
-        if refusal := self._why_unfair(claims, plan, placement):
+        if refusal := self._why_unfair(claims, plan, placement, emptied):
             return refusal
         first = self.admission.first_step_within(plan)
         past = [each.name for each in spec.analyses if not each.steps.between(first)]
-        if past and not campaign:
+        if past and not is_recipe:
             return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
-        if campaign and first == notice.reached:  # No promised step is in the way, so none is cut off.
-            first = self.run.first_step
+        if is_recipe and first == self.admission.ledger.notice.reached:
+            first = self.run.first_step  # No promised step is in the way, so none is cut off.
+        return _Plan(first, rooms, emptied)
+
+    def _apply(self, request: Submit, spec: JobSpec, plan: _Plan, epoch: int, campaign: int) -> None:
+        assert self.run
         lanes = [
             Lane(
                 lane,
                 each.name,
-                replace(each.steps, start=each.steps.between(first).start),
+                replace(each.steps, start=each.steps.between(plan.first_step).start),
                 each.depth,
                 [sharer.name for sharer in each.sharers],
-                fences=[(placement.epoch, 0)],
+                fences=[(epoch, 0)],
                 stretch=each.stretch,
-                room=rooms.get(lane),
+                room=plan.rooms.get(lane),
                 lender=each.loan.lane if each.loan else None,
             )
-            for lane, _, each in claims
+            for lane, each in enumerate(spec.analyses, request.job)
         ]
-        whole = sum(each.nbytes for each in self.run.layouts.values())
-        self.revision += 1
-        job = self.jobs[request.job] = JobEntry(
-            request.job,
-            spec.name,
-            self.run.id,
-            "running",
-            spec.read_bytes,
-            spec.read_bytes / max(1, whole),
-            lanes,
-            request.priority,
-            self.revision,
-            namesake[0].id if namesake else None,
-            order=spec.order,
-            campaign=campaign,
-        )
-        if not campaign:
-            self.campaigns.retire(spec.name, "replaced")
-        self.documents[job.document], self._specs[job.id] = packed, spec
-        for old in namesake:
+        replaces = None
+        for old in self.running(spec.name)[-1:]:
+            replaces = old.id
             if not self.has_started(old):  # The new job takes its place in line.
-                self.jobs[job.id] = replace(job, replaces=old.replaces)
+                replaces = old.replaces
                 self.cancel(old.id)
-        return ""
+        if not campaign:
+            self.table.retire_campaign(spec.name, "replaced")
+        for job in plan.emptied:
+            self.table.put(job)
+        whole = sum(each.nbytes for each in self.run.layouts.values())
+        self._specs[request.job] = spec
+        self.table.put(
+            JobEntry(
+                request.job,
+                spec.name,
+                self.run.id,
+                "running",
+                spec.read_bytes,
+                spec.read_bytes / max(1, whole),
+                lanes,
+                request.priority,
+                replaces=replaces,
+                order=spec.order,
+                campaign=campaign,
+            )
+        )
+
+    def running(self, name: str) -> list[JobEntry]:
+        """The present run's running jobs of that name. While one replaces another, the newer comes last."""
+        return [job for job in self._own() if job.state == "running" and job.name == name]
 
     def why_not_steer(self, names: Sequence[str]) -> str:
         """Why the run cannot take these steering names too. Nothing if it can."""
@@ -173,14 +207,12 @@ class Catalogue:
         """Begins to cancel a job. It ends once its keepers have reported where its results stop."""
         self._specs.pop(job_id, None)
         if job_id in self.jobs and self.jobs[job_id].state == "running":
-            self.revision += 1
-            self.jobs[job_id] = replace(self.jobs[job_id], state="cancelling", revision=self.revision)
+            self.table.put(replace(self.jobs[job_id], state="cancelling"))
 
     def discard(self, job_id: int) -> None:
         """Forgets a job that has not started, or is over."""
-        del self.jobs[job_id]
+        self.table.remove(job_id)
         self._specs.pop(job_id, None)
-        self.revision += 1
 
     def end_jobs(self) -> None:
         """Ends the jobs whose results are all committed, and the cancelled jobs that have stopped."""
@@ -245,7 +277,7 @@ class Catalogue:
                 job = leftovers.with_stamps(job, reports)
             lanes = [recovery.resumed(lane, before, reports, ledger, verdicts_unknown) for lane in job.lanes]
             lanes = [replace(n, fences=[*n.fences, (epoch, n.resume.step)][-RETAINED_FENCES:]) for n in lanes]
-            job = self.jobs[job.id] = replace(job, lanes=lanes)
+            self.table.put(job := replace(job, lanes=lanes))
             if job.state == "cancelling":
                 self._end(job, "cancelled", [lane.resume for lane in lanes])
         return self._with_jobs(placement, placing.new_places(before, placement.members))
@@ -258,9 +290,7 @@ class Catalogue:
     def set_errors(self, errors: Mapping[int, str]) -> None:
         """By lane: why its steps are to fail."""
         for job in self.unfinished():
-            self.jobs[job.id] = replace(
-                job, lanes=[replace(n, error=errors.get(n.id, "")) for n in job.lanes]
-            )
+            self.table.put_lanes(job.id, [replace(n, error=errors.get(n.id, "")) for n in job.lanes])
 
     def _own(self) -> list[JobEntry]:
         """The unfinished jobs of the present run."""
@@ -271,20 +301,18 @@ class Catalogue:
         for lane, head in zip(job.lanes, heads, strict=True):
             track = ledger.tracks.get(lane.id)
             lanes.append(replace(lane, resume=head, span=(track.first if track else head.step, head.step)))
-        self.revision += 1
         self._specs.pop(job.id, None)
-        del self.jobs[job.id]
         aborted = ledger.notice.aborted if state == "finished" and self.ended else ""
         aborted = job.aborted if job.lanes[0].leftover else aborted
-        self.jobs[job.id] = replace(job, state=state, lanes=lanes, revision=self.revision, aborted=aborted)
+        self.table.put(replace(job, state=state, lanes=lanes, aborted=aborted))
 
     def _with_jobs(self, placement: Placement, moved: Sequence[int | None]) -> Placement:
         """Gives each lane its keepers. `moved` has the new place of each worker that the lanes name."""
-        self.campaigns.review()
-        placement = replace(placement, jobs=self.unfinished(), campaigns=[*self.campaigns.entries.values()])
+        placement = replace(placement, jobs=self.unfinished(), campaigns=[*self.table.campaigns.values()])
         over = [job.id for job in self.jobs.values() if job.is_over and not job.is_peek][:-RETAINED_JOBS]
         for job_id in set(over) - {snapshot.job for snapshot in placement.snapshots()}:
-            del self.jobs[job_id]
+            if not self.jobs[job_id].holds_states:
+                self.table.remove(job_id)
         lanes = [lane for job in self.jobs.values() for lane in job.lanes]
         before = [[moved[k] for k in lane.keepers] for lane in lanes]
         chosen = placing.keepers(before, [lane.span is None for lane in lanes], placement)
@@ -297,18 +325,18 @@ class Catalogue:
                 replace(lane, keepers=placement.pair(keepers[lane.id]), at_once=at_once.get(lane.id, 1))
                 for lane in job.lanes
             ]
-            self.jobs[job.id] = replace(job, lanes=placed)
+            self.table.put_lanes(job.id, placed)
         jobs = sorted(
             self.jobs.values(), key=lambda job: not job.is_over
         )  # The last of a name is the latest.
-        placement = replace(placement, revision=self.revision, jobs=jobs)
+        placement = replace(placement, revision=self.table.revision, jobs=jobs)
         self.documents = {name: self.documents[name] for name in placement.documents()}
         return placement
 
     def _make_room(
         self, claims: Sequence[Claim], placement: Placement
-    ) -> tuple[dict[int, Room], budget.Budget]:
-        """The budget with a new job's lanes, and their room for captures. Older captures may have to go."""
+    ) -> tuple[dict[int, Room], budget.Budget, list[JobEntry]]:
+        """The new lanes' room for captures, the budget with them, and the jobs whose captures have to go."""
         assert self.run
         run, demand, is_peek = self.run, self._demand(claims), claims[0].priority == PEEK_PRIORITY
         # A peek moves no rank while other jobs run.
@@ -324,19 +352,24 @@ class Catalogue:
 
             return quotas.grant(claims, run, plan_with)
 
-        granted = grant(self.jobs.values())
-        for job in [] if is_peek else list(quotas.emptied(self.jobs.values())):
+        granted, emptied = grant(self.jobs.values()), {}
+        for job in [] if is_peek else quotas.emptied(self.jobs.values()):
             if quotas.is_cramped(granted[1], ideal=grant(self.unfinished())[1]):
-                self.jobs[job.id], self.revision = job, self.revision + 1
-                granted = grant(self.jobs.values())
-        return granted
+                emptied[job.id] = job
+                granted = grant({**self.jobs, **emptied}.values())
+        return *granted, list(emptied.values())
 
-    def _why_unfair(self, claims: Sequence[Claim], plan: budget.Budget, placement: Placement) -> str:
+    def _why_unfair(
+        self, claims: Sequence[Claim], plan: budget.Budget, placement: Placement, emptied: Sequence[JobEntry]
+    ) -> str:
         """Why some jobs would leave one of a higher priority too little room, whichever came first."""
         assert self.run
         if min(plan.slots, plan.credits) >= documents.LEAST_SLOTS:
             return ""
         demand = self._demand(claims)
+        demand.captured = self._reserved(
+            self.run, ({**self.jobs} | {job.id: job for job in emptied}).values()
+        )
         levels = sorted({claim.priority for claim in demand.claims})
         for level in (each for each in levels[1:] if each >= claims[0].priority):
             higher = quotas.DemandWithCaptures(

@@ -8,6 +8,7 @@ from tailrace.protocol.machine import Link, Machine, Payload
 from tailrace.protocol.placement import JobEntry, Placement
 from tailrace.protocol.tally import Tally
 from tailrace.scheduler import steering
+from tailrace.scheduler.campaigns import Campaigns
 from tailrace.scheduler.catalogue import Catalogue
 from tailrace.scheduler.peeks import Peeks
 
@@ -17,8 +18,8 @@ Request: TypeAlias = m.Submit | Propose | Pin | m.Cancel | m.Hold | m.Steer
 
 
 class Desk:
-    def __init__(self, machine: Machine, catalogue: Catalogue) -> None:
-        self._machine, self._catalogue = machine, catalogue
+    def __init__(self, machine: Machine, catalogue: Catalogue, campaigns: Campaigns) -> None:
+        self._machine, self._catalogue, self._campaigns = machine, catalogue, campaigns
         self._peeks = Peeks(machine, catalogue)
         self._requests: dict[Link, tuple[Request, Payload]] = {}
         self.revision = 0
@@ -58,7 +59,7 @@ class Desk:
 
     def refuse(self, job: JobEntry, reason: str) -> None:
         self._catalogue.discard(job.id)
-        self._catalogue.campaigns.fail(job, reason)
+        self._campaigns.fail(job, reason)
         self._refusals = dict([*self._refusals.items(), (job.id, reason)][-REMEMBERED_REFUSALS:])
 
     def serve(self, placement: Placement) -> None:
@@ -72,7 +73,7 @@ class Desk:
                 case Propose():
                     answer = self._propose(request, packed)
                 case Pin():
-                    answer = self._catalogue.campaigns.pin(request, self._machine.ticks)
+                    answer = self._campaigns.pin(request, self._machine.ticks)
                 case m.Cancel():
                     answer = self._cancel(request)
                 case m.Hold(job, keep):
@@ -100,17 +101,16 @@ class Desk:
         return m.Answer() if ids.isdisjoint(tally.loading) and not catalogue.has_started(job) else None
 
     def _propose(self, request: Propose, recipe: Payload) -> m.Answer | None:
-        campaigns = self._catalogue.campaigns
-        if (campaign := campaigns.entries.get(request.campaign)) is None:
-            refusal = campaigns.propose(request, recipe)
+        if (campaign := self._catalogue.table.campaigns.get(request.campaign)) is None:
+            refusal = self._campaigns.propose(request, recipe)
             return m.Answer(refusal) if refusal else None
         return m.Answer() if self.revision >= campaign.revision else None
 
     def _cancel(self, request: m.Cancel) -> m.Answer | None:
         catalogue = self._catalogue
-        job_id = catalogue.campaigns.cancel(request.job)
+        job_id = self._campaigns.cancel(request.job)
         catalogue.cancel(job_id)
-        if (campaign := catalogue.campaigns.entries.get(request.job)) and self.revision < campaign.revision:
+        if (campaign := catalogue.table.campaigns.get(request.job)) and self.revision < campaign.revision:
             return None
         if (job := catalogue.jobs.get(job_id)) is None:
             return m.Answer()

@@ -27,6 +27,7 @@ from tailrace.scheduler import recovery
 from tailrace.scheduler.balance import Balance
 from tailrace.scheduler.borders import Borders
 from tailrace.scheduler.broadcast import Broadcast
+from tailrace.scheduler.campaigns import Campaigns
 from tailrace.scheduler.catalogue import Catalogue
 from tailrace.scheduler.custody import Custody
 from tailrace.scheduler.desk import Desk
@@ -75,7 +76,8 @@ class Scheduler(Machine):
         self._epoch, self._rank_timeout_ticks = incarnation, rank_timeout_ticks
         self._ledger = Ledger()
         """The latest ledger that was sent under the present placement."""
-        self._lobby, self._desk = Lobby(self), Desk(self, self.catalogue)
+        self._campaigns = Campaigns(self.catalogue)
+        self._lobby, self._desk = Lobby(self), Desk(self, self.catalogue, self._campaigns)
         self._takeover = Takeover(self, self.roster, self.catalogue)
         self._detours, self._balance, self._borders = Detours(), Balance(self.catalogue), Borders()
         self._applicants: dict[Link, tuple[Link, m.Enlist]] = {}
@@ -186,7 +188,7 @@ class Scheduler(Machine):
             case m.Pull() as pull, Running() as running:
                 running.broadcast.answer(worker.link, pull)
             case errands.Compiled() as compiled, _:
-                self.catalogue.campaigns.note_compiled(compiled, payload, name, self.placement.epoch)
+                self._campaigns.note_compiled(compiled, payload, name, self.placement.epoch)
             case m.Accuse(self._epoch, suspects), Running():
                 self.roster.accuse(name, suspects)
                 self.seal()
@@ -319,8 +321,8 @@ class Scheduler(Machine):
         admission.forsake(self._lobby.has_run or self.ticks < self._forsaking_until)
         catalogue.end_jobs()
         self._desk.serve(self.placement)
-        catalogue.campaigns.serve(self.placement, self.ticks)
-        if catalogue.revision != self.placement.revision:
+        self._campaigns.serve(self.placement, self.ticks)
+        if catalogue.table.revision != self.placement.revision:
             if catalogue.needs_new_epoch(self.placement):
                 self.seal()
                 return
@@ -447,10 +449,9 @@ class Scheduler(Machine):
 
     def _overview(self, known: tuple[int, int] | None) -> m.Overview:
         catalogue, tally = self.catalogue, self.catalogue.admission.tally
-        over = catalogue.ended or catalogue.admission.ledger.notice.aborted
         # A simulation may be restarted before the old one is known to be dead. Then the new arrays are meant.
         dying = tally and (tally.ranks.severed or (self._is_simulation_restarted and not tally.present))
-        is_open = catalogue.run and catalogue.run.id == self.placement.run and not (over or dying)
+        is_open = catalogue.open_run and catalogue.open_run.id == self.placement.run and not dying
         rejected = self._lobby.state.reason if self._lobby.state.fatal else ""
         placement = None if self.placement.version == known else self.placement
         open_run = self.placement.run if is_open else ""
