@@ -134,7 +134,7 @@ def test_a_second_job_is_an_amendment_and_is_answered_once_its_keeper_has_starte
 
 def test_a_silent_rank_delays_a_jobs_start_but_not_the_answer(cluster):
     cluster.submit(2)
-    cluster.tally(adopted=cluster.placement.revision - 1)
+    cluster.tally(adopted=cluster.placement.jobs[-1].revision - 1)
     assert cluster.take("analyst2", m.Answer) == [m.Answer()]
     assert 2 not in cluster.machine.catalogue.admission.ledger.tracks
 
