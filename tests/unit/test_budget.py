@@ -1,5 +1,7 @@
 """How many steps are let in, and which jobs are refused."""
 
+from bisect import bisect_left
+
 import pytest
 from msgspec.structs import replace
 
@@ -60,6 +62,27 @@ def test_workers_whose_memory_differs_a_little_all_hold_second_copies():
     assert (sorted(placement.standbys), placement.weights) == ([0, 1, 2, 3], [1.0] * 4)
 
 
+@pytest.mark.parametrize(("limit", "credits"), [(2200 * MB, 1), (4300 * MB, 3), (6300 * MB, 4)])
+def test_haldens_main_job_is_charged_one_copy_of_each_step_that_the_ranks_keep(limit, credits):
+    reads = {rank: [Read("x", ((rank, rank + 1, 1), (0, 48 * MB, 1)))] for rank in range(4096)}
+    run = Run("run", {"x": Layout("x", (4096, 48 * MB), "uint8", {})}, [""] * 4096, [None] * 4096, 0.2)
+    demand = Demand(run, [Claim(0, 0, reading(reads=reads, depth=1))])
+    members = [Member(str(number), "", "", 0, limit) for number in range(256)]
+    found = budget.plan(placing.arrange(Placement(), members, demand, {}), demand)
+    assert (found.credits, found.shortfall, found.is_lean) == (credits, "", True)
+
+
+@pytest.mark.parametrize("workers", [2, 3, 4, 7])
+@pytest.mark.parametrize("changes", [{}, {"depth": 3}, {"state_bytes": dict.fromkeys(range(RANKS), 5 * MB)}])
+def test_a_job_that_only_just_fits_goes_on_without_cover_after_a_loss(workers, changes):
+    analyses = [reading(10 * MB, **changes)]
+    limits = range(110 * MB, 3000 * MB, MB)
+    least = limits[bisect_left(limits, True, key=lambda n: not plan(analyses, [n] * workers).shortfall)]
+    before, after = plan(analyses, [least] * workers), plan(analyses, [least] * (workers - 1))
+    assert (before.is_covered, after.credits >= 1) == (True, True)
+    assert after.is_covered == (workers == 2)
+
+
 def test_lagged_steps_are_reserved_once_for_analyses_of_the_same_steps():
     assert plan([reading(depth=3), reading(depth=5)]).credits == plan().credits - 5
 
@@ -82,7 +105,7 @@ def test_offers_leave_a_rank_buffers_for_the_steps_in_flight():
 @pytest.mark.parametrize(
     ("options", "words"),
     [
-        ({"analyses": [reading(50 * MB)]}, "would need a memory limit of 1,489.5 MB and has 1,000.0 MB"),
+        ({"analyses": [reading(100 * MB)]}, "would need a memory limit of 1,229.9 MB and has 1,000.0 MB"),
         ({"analyses": [reading(scratch_bytes={KEEPER: 300 * MB})]}, "executors would need 306.3 MB"),
         ({"analyses": [reading()] * 100}, "100 executors would need"),
         ({"analyses": [reading(40, depth=2000)]}, "lags by 2000 steps"),
@@ -105,5 +128,7 @@ def test_a_large_state_runs_one_step_at_a_time_and_is_reserved_twice():
     small, large = (reading(state_bytes=dict.fromkeys(range(RANKS), size)) for size in (100, 25 * MB))
     assert [budget.steps_at_once(*placed([each], limits))[0] for each in (small, large)] == [64, 1]
     # After a loss a worker has 4 homes and may have a fifth, and as many second copies.
-    room_bytes = memory.divide(1000 * MB).data_bytes - 2 * 10 * 25 * MB
+    # The executors have seven more versions, which is enough to take some of the data's share.
+    executors_bytes = memory.EXECUTOR_BASE_BYTES + 7 * 25 * MB
+    room_bytes = memory.divide(1000 * MB).common_bytes - executors_bytes - 2 * 10 * 25 * MB
     assert plan([large], limits).credits == room_bytes // (10 * 2 * MB)

@@ -101,7 +101,9 @@ class Enrolment:
         leaving = now.phase is not m.RankPhase.PUTTING or bool(self.notice.aborted)
         if self._add_static():  # No step may be accepted without them.
             outbox.accept_secured()
-        if leaving and not self.said_farewell and not outbox.pending():
+        # A suspended analysis must not delay `close`, so steps that the workers cannot secure stay pending.
+        gives_up = now.phase is m.RankPhase.OVERDUE and outbox.is_stranded(self.notice)
+        if leaving and not self.said_farewell and (gives_up or not outbox.pending()):
             self._say_farewell(now)
         if self.links.primary is None:
             return
@@ -122,7 +124,7 @@ class Enrolment:
             outbox.offer_again()
         outbox.push()
         if leaving:
-            outbox.hand_over()
+            outbox.hand_over(self.notice)
         elif shortage or buffers.slots <= len(outbox.held()) + len(buffers.reserved):
             # The next offer will need a buffer too, but the latest steps are likely to be spent by then.
             held = outbox.held() if shortage else outbox.held()[:-2]

@@ -56,6 +56,13 @@ class Outbox:
     def pending(self) -> list[int]:
         return [step for step, parcel in self.parcels.items() if parcel.is_pending]
 
+    def is_stranded(self, notice: Notice) -> bool:
+        """Whether the primary has every pending step, and only room for their second copies is lacking."""
+        waiting = [(step, p) for step, p in self.parcels.items() if p.is_pending and p.copies != {}]
+        return bool(waiting) and all(
+            notice.is_stranded(step) and parcel.sent and not parcel.unconfirmed for step, parcel in waiting
+        )
+
     def undelivered(self) -> list[int]:
         return sorted(self.abandoned + self.pending())
 
@@ -134,7 +141,7 @@ class Outbox:
                 parcel.securing = True
                 self._ship(Secure(list(parcel.copies)), b"")
 
-    def hand_over(self) -> None:
+    def hand_over(self, notice: Notice) -> None:
         """Has the workers take over the steps of a rank that is leaving.
 
         The newest go first, since the older ones are mostly spent before their turn and then need no second
@@ -142,7 +149,7 @@ class Outbox:
         """
         moving_bytes = 0
         for step, parcel in sorted(self.parcels.items(), reverse=True):
-            if parcel.sent and moving_bytes < HANDOVER_BYTES:
+            if parcel.sent and step not in notice.unreplicated and moving_bytes < HANDOVER_BYTES:
                 self.secure([step])
                 moving_bytes += sum(len(payload) for _, payload in (parcel.copies or {}).values())
 

@@ -32,6 +32,8 @@ def show(status: Status, as_json: bool) -> None:
             console.print(table(subject, rows), "")
     if status.run and status.run.reason:
         console.print(Text(f"The run was aborted: {plain(status.run.reason)}", "red"))
+    if status.degradation:
+        console.print(Text(f"Degraded: {plain(status.degradation)}. Add a worker.", "yellow"))
     if status.bottleneck:
         console.print(Text(f"Steps are being skipped: {plain(status.bottleneck)}", "yellow"))
     for job in status.jobs:

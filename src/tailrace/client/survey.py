@@ -48,10 +48,11 @@ class Survey:
         stall_s = max((each.stall_s for each in current), default=0.0)
         run = _run(await self._directory.run(placement.run), ledger, stall_s) if placement.run else None
         bottleneck = ledger.bottleneck if placement.fed() else ""
+        degradation = _degradation(placement, ledger)
         state: Literal["healthy", "overloaded", "degraded", "recovering"] = "healthy"
         if not _is_current(placement, vitals) or not (ledger.complete or run is None or not absent):
             state = "recovering"
-        elif any(worker == standby for worker, standby in enumerate(placement.standbys)):
+        elif degradation:
             state = "degraded"
         elif bottleneck:
             state = "overloaded"
@@ -61,7 +62,9 @@ class Survey:
         ]
         workers = _workers(placement, vitals)
         silent = _silent(absent, workers, current)
-        return Status(state, placement.epoch, waiting_for, run, jobs, workers, bottleneck, silent)
+        return Status(
+            state, placement.epoch, waiting_for, run, jobs, workers, bottleneck, silent, degradation
+        )
 
     async def _probe(self, placement: Placement) -> list[m.Vitals | None]:
         async def probe(member: Member) -> m.Vitals | None:
@@ -78,6 +81,14 @@ def _is_current(placement: Placement, vitals: list[m.Vitals | None]) -> bool:
     return bool(serving) and all(
         each and each.running and each.version[0] == placement.epoch and not each.adrift for each in serving
     )
+
+
+def _degradation(placement: Placement, ledger: Ledger) -> str:
+    if any(worker == standby for worker, standby in enumerate(placement.standbys)):
+        return "one worker is left, so state and results have one copy"
+    if placement.fed() and not ledger.is_covered:
+        return "cover for a lost worker is gone: the jobs would not fit in the memory of one worker fewer"
+    return ""
 
 
 def _tells_all(placement: Placement, vitals: list[m.Vitals | None]) -> bool:

@@ -72,6 +72,8 @@ class Notice(Message):
     """The admitted steps that some lane has yet to commit."""
     kept: list[int] = []
     """The leased steps that will soon be spent. A rank keeps their second copy, to save the traffic."""
+    unreplicated: list[int] = []
+    """The offered and leased steps whose second copy must stay on the ranks, for want of workers' memory."""
     aborted: str = ""
     """Which rank failed first, and how."""
     unknown_before: int = 0
@@ -102,6 +104,10 @@ class Notice(Message):
     def is_past(self, step: int) -> bool:
         """Whether the step has been reached and has its verdict, so that no lane can still be given it."""
         return step < self.reached and step not in self.offers
+
+    def is_stranded(self, step: int) -> bool:
+        """Whether a lane will need the step for long, and the workers have no room to take it over."""
+        return step in self.unreplicated and step in self.leased and step not in self.kept
 
     def is_spent(self, step: int) -> bool:
         """Whether nobody will ever read the step's pieces."""
@@ -138,6 +144,8 @@ class Ledger(Message):
     """
     forsaken: bool = False
     """Silent ranks are no longer waited for: another simulation is ready to run, or an operator said so."""
+    is_covered: bool = True
+    """The running jobs would still fit in the workers' memory after the loss of one more worker."""
 
     @property
     def bottleneck(self) -> str:

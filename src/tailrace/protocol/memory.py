@@ -7,8 +7,9 @@ BASE_BYTES = 100 << 20
 """The interpreters and libraries of the store and of the process that executors are forked from."""
 EXECUTOR_BASE_BYTES = 6 << 20
 """What an executor copies of that process before it has run anything."""
-DATA_SHARE = 0.65
+DATA_SHARE = 0.8
 TASK_SHARE = 0.3
+"""The most that data and the executors may each take. Together they have what the results leave."""
 RESULT_SHARE = 0.05
 LEAST_MEMORY_BYTES = 10**6
 _SIZE = re.compile(r"(\d+\.?\d*(?:e\d{1,2})?|\.\d+) *(?:([kmgt])(b|ib|i|)|b|)")
@@ -20,6 +21,8 @@ class Shares(NamedTuple):
     task_bytes: int
     """All executors together."""
     result_bytes: int
+    common_bytes: int
+    """Data and executors together, which is less than the sum of their shares."""
 
 
 def parse_limit(text: str) -> int:
@@ -37,4 +40,12 @@ def parse_limit(text: str) -> int:
 
 def divide(limit_bytes: int | None) -> Shares:
     usable_bytes = max(0, (limit_bytes or 0) - BASE_BYTES)
-    return Shares(*(int(share * usable_bytes) for share in (DATA_SHARE, TASK_SHARE, RESULT_SHARE)))
+    return Shares(
+        *(int(share * usable_bytes) for share in (DATA_SHARE, TASK_SHARE, RESULT_SHARE, 1 - RESULT_SHARE))
+    )
+
+
+def limit_for(data_bytes: float, task_bytes: float) -> float:
+    """The least memory limit that has room for both."""
+    together = (data_bytes + task_bytes) / (1 - RESULT_SHARE)
+    return BASE_BYTES + max(data_bytes / DATA_SHARE, task_bytes / TASK_SHARE, together)

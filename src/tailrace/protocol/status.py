@@ -90,7 +90,7 @@ class Silence(Struct, frozen=True):
 
 class Status(Struct, frozen=True):
     state: Literal["healthy", "overloaded", "degraded", "recovering"]
-    """Overloaded: steps are being skipped. Degraded: one worker serves, so everything has one copy."""
+    """Overloaded: steps are being skipped. Degraded: the loss of one more worker would stop the jobs."""
     epoch: int
     waiting_for: str
     """What must happen before steps can flow, in words. Empty while they can."""
@@ -100,6 +100,8 @@ class Status(Struct, frozen=True):
     bottleneck: str = ""
     """Why steps are being skipped, if they are."""
     silent: list[Silence] = []
+    degradation: str = ""
+    """Why the cluster could not go on after the loss of one more worker, if it could not."""
 
 
 class SchedulerStatistics(Struct, frozen=True):

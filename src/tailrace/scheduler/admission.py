@@ -3,7 +3,7 @@
 A step is offered to the lanes that have a credit for it, and admitted once every rank has voted for it.
 """
 
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Collection, Iterable, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -14,7 +14,7 @@ from tailrace.protocol.placement import JobEntry, Placement
 from tailrace.protocol.steering import Numbers
 from tailrace.protocol.tally import Attendance, Tally
 from tailrace.scheduler import leases, steering
-from tailrace.scheduler.budget import Budget
+from tailrace.scheduler.budget import MAX_CREDITS, Budget
 from tailrace.scheduler.credit import Cause, Credit, Grant, Refusal
 from tailrace.scheduler.pace import Pace
 
@@ -114,6 +114,7 @@ class Admission:
         cut = [step for step in self.ledger.notice.leased if step < self.ledger.notice.reached]
         self._budgets = {step: self._budgets.get(step, self.budget) for step in cut if self._running}
         self._jobs, self._running, self.budget = placement.jobs, placement.fed(), budget
+        self._ledger = replace(self.ledger, is_covered=budget.is_covered)
 
     def install(self, placement: Placement, budget: Budget) -> Ledger:
         """Starts a new epoch, and returns its first ledger."""
@@ -223,6 +224,7 @@ class Admission:
         if self._is_flooded and now - self._sent_at < FLOODED_BATCH_S and not is_first_skip:
             return None
         self._offer(now)
+        self._admit_copies()
         self._note_preparing(now)
         if not self.has_news:
             return None
@@ -276,7 +278,19 @@ class Admission:
         for step in candidates:
             if room > 0:
                 room -= self._record(step, credit.grant(step, tally.low if tally.present else None))
-        self._suspend(credit.full, tally)
+        self._suspend(self._in_the_way(credit.full, tally))
+
+    def _admit_copies(self) -> None:
+        """Lets the workers make the second copies that they have room for."""
+        notice, tally = self.ledger.notice, self.tally
+        if not notice.unreplicated or tally is None:
+            return
+        is_ending = bool(notice.aborted) or tally.ranks.left or not tally.ranks.putting
+        if is_ending:  # Closing ranks do not wait for the steps of a suspended lane.
+            self._suspend(tally.stuck)
+        credit = Credit(self.ledger, self._running, self.budget, MAX_CREDITS, self._budgets)
+        notice = replace(self.ledger.notice, unreplicated=credit.admit_copies(is_ending=is_ending))
+        self._ledger = replace(self.ledger, notice=notice)
 
     def _note_preparing(self, now: float) -> None:
         is_early = self._first_offer_at is not None and now - self._first_offer_at < PREPARING_S
@@ -295,6 +309,8 @@ class Admission:
             self._refused_before = step + 1
             return False
         notice = replace(notice, offers=sorted([*notice.offers, step]))
+        if self.budget.is_lean:
+            notice = replace(notice, unreplicated=[*notice.unreplicated, step])
         if left_out := sorted([*grant.withheld, *grant.replaced]):
             notice = replace(notice, withheld=notice.withheld | {step: left_out})
         tracks, latest = dict(ledger.tracks), ledger.latest_skip
@@ -307,13 +323,15 @@ class Admission:
         self._ledger = replace(ledger, notice=notice, tracks=tracks, refused=refused, latest_skip=latest)
         return True
 
-    def _suspend(self, full: set[int], tally: Tally) -> None:
-        """Suspends the stuck lanes whose backlog is keeping steps from a lane that could use them."""
+    def _in_the_way(self, full: set[int], tally: Tally) -> list[int]:
+        """Returns the stuck lanes whose backlog is keeping steps from a lane that could use them."""
         priorities = {lane.id: job.priority for job in self._running for lane in job.lanes}
         lowest = min(
             (level for lane, level in priorities.items() if lane not in tally.stuck), default=FOREVER
         )
-        hung = [lane for lane in tally.stuck if priorities.get(lane) in full and priorities[lane] >= lowest]
+        return [lane for lane in tally.stuck if priorities.get(lane) in full and priorities[lane] >= lowest]
+
+    def _suspend(self, hung: Collection[int]) -> None:
         if tracks := {n: replace(t, suspended=True) for n, t in self.ledger.tracks.items() if n in hung}:
             ledger = replace(self.ledger, tracks=self.ledger.tracks | tracks)
             self._ledger = leases.summarise(ledger, self._running, self.budget, heard=0)

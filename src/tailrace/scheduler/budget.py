@@ -2,10 +2,14 @@
 
 Each worker has its own memory. A step's cost is the largest share that it takes of any worker's room, now or
 after the loss of another worker.
+
+Where memory is ample, each step has room for its second copy from the start. Otherwise the budget is lean:
+the steps of the highest priority are charged for one copy, since the ranks hold the other, and a second copy
+on the workers is admitted like a step, when there is room for it.
 """
 
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from statistics import median_high
 
 import numpy as np
@@ -14,7 +18,7 @@ from tailrace.protocol import memory
 from tailrace.protocol.documents import COPY_BYTES_PER_S, LEAST_SLOTS, MOST_STEPS, buffer_slots
 from tailrace.protocol.jobs import KEEPER, AnalysisSpec
 from tailrace.protocol.placement import Member, Placement
-from tailrace.scheduler.demand import Bytes, Demand
+from tailrace.scheduler.demand import Bytes, Claim, Demand
 
 MAX_CREDITS = MOST_STEPS
 AMPLE_CREDITS = 8
@@ -47,6 +51,23 @@ class Budget:
     """Why these analyses should not be taken on, with the figures."""
     step_bytes: float = 1.0
     """The bytes that all ranks together send for one whole step."""
+    copy_cost: float = 0.0
+    """What a second copy adds to a step's cost, as a share of that. It is 0 where the cost includes it."""
+    lagging: frozenset[int] = frozenset()
+    """The lanes whose latest lagged step has no room reserved for its second copy."""
+    is_covered: bool = True
+    """Whether all of this would still fit after the loss of a worker."""
+
+    @property
+    def is_lean(self) -> bool:
+        return self.copy_cost > 0
+
+    def forwarding_room(self, room: float) -> float:
+        """How much of `room` is kept back to take one step off the ranks, if an analysis hangs.
+
+        It is needed only where there is room for enough steps to fill the ranks' buffers.
+        """
+        return min(self.copy_cost, max(0.0, room - (LEAST_SLOTS - 1)))
 
     def cost(self, lanes: Collection[int]) -> float:
         return min(1.0, sum(self.costs.get(lane, 0.0) for lane in lanes))
@@ -55,8 +76,9 @@ class Budget:
 class _Loads:
     """Turns bytes by home into bytes by worker."""
 
-    def __init__(self, placement: Placement, demand: Demand) -> None:
-        self._demand, count = demand, len(placement.members)
+    def __init__(self, placement: Placement, demand: Demand, *, with_cover: bool = True) -> None:
+        self._with_cover, self._count = with_cover, len(placement.members)
+        self._demand, count = demand, self._count
         self._primaries = np.array(placement.primaries)
         self._standbys = np.array(placement.standbys)[self._primaries]
         self._weights = np.array(placement.weights or [1.0] * count)
@@ -65,16 +87,17 @@ class _Loads:
         shares = [memory.divide(limit) for limit in self.limits.tolist()]
         self.data: Bytes = np.array([share.data_bytes for share in shares], np.float64)
         self.tasks: Bytes = np.array([share.task_bytes for share in shares], np.float64)
+        self.common: Bytes = np.array([share.common_bytes for share in shares], np.float64)
         self.working = (self._weights > 0) | self._stands_by
 
     def of_ranks(self, sizes: Bytes, copies: int) -> Bytes:
-        """The most that each worker holds, now or after the loss of another."""
+        """The most that each worker holds now and, with cover, after the loss of another."""
         count, weights = len(self._weights), self._weights
         now = np.bincount(self._primaries, sizes, count)
         if copies > 1:
             now = now + np.bincount(self._standbys, sizes, count)
         survivors = max(weights.sum() - weights.max(), weights.max())
-        after_loss = (sizes.sum() * weights / survivors + sizes.max()) * (weights > 0)
+        after_loss = (sizes.sum() * weights / survivors + sizes.max()) * (weights > 0) * self._with_cover
         after_loss *= np.where(self._stands_by, copies, 1)
         loads: Bytes = np.minimum(sizes.sum(), np.maximum(now, after_loss))
         return loads
@@ -102,6 +125,27 @@ class _Loads:
         by_state = RUN_AHEAD_SHARE * self.data / lanes / (self.of_homes(spec.state_bytes, copies=2) + 1)
         return max(1, int(min(MAX_CREDITS, np.minimum(by_scratch, by_state)[self.working].min())))
 
+    def fixed(self) -> tuple[Bytes, Bytes]:
+        """What the analyses take whatever their backlog: as state in the store, and in the executors."""
+        state, tasks, scratch = (np.zeros(self._count) for _ in range(3))
+        for _, _, spec in self._demand.claims:
+            state += (1 + spec.snapshots) * self.of_homes(spec.state_bytes, copies=2)
+            state += self.steps_at_once(spec) * self.renewed(spec, copies=2)
+            # An executor keeps what it renews, and has two more versions of the state that it is updating.
+            tasks += memory.EXECUTOR_BASE_BYTES + 2 * max(spec.state_bytes.values(), default=0)
+            tasks += self.renewed(spec, copies=1)
+            if spec.manifest:  # The keepers hold the whole program, and each executor unpacks its own share.
+                state += self.of_homes({KEEPER: round(spec.manifest.nbytes, -6)}, copies=2)
+                tasks += 3 * spec.manifest.nbytes / max(1, self._count - 1)
+            scratch = np.maximum(scratch, self.of_homes(spec.scratch_bytes, copies=1))
+        return state, tasks + scratch
+
+    def second_copy(self, sizes: Bytes) -> Bytes:
+        return self.of_ranks(sizes, copies=2) - self.of_ranks(sizes, copies=1)
+
+    def steps_in(self, room_bytes: Bytes, step: Bytes) -> Bytes:
+        return np.where(self.working, room_bytes / np.maximum(1, step), np.inf)
+
 
 def steps_at_once(placement: Placement, demand: Demand) -> dict[int, int]:
     """By lane: how many steps its executors may have under way."""
@@ -112,38 +156,44 @@ def steps_at_once(placement: Placement, demand: Demand) -> dict[int, int]:
 def plan(placement: Placement, demand: Demand) -> Budget:
     """Works out how many steps fit in the workers' memory and the ranks' buffers.
 
-    If the analyses do not fit at all, the budget's `shortfall` says why.
+    If the analyses should not be taken on, the budget's `shortfall` says why. Those that are already running
+    then go on without cover for a lost worker, if they can.
     """
-    loads, run, specs = _Loads(placement, demand), demand.run, [claim.spec for claim in demand.claims]
-    step, lagged = loads.of_ranks(demand.whole, copies=2), loads.of_ranks(demand.lagged(), copies=2)
-    state, tasks, scratch = (np.zeros_like(step) for _ in range(3))
-    for spec in specs:
-        state += (1 + spec.snapshots) * loads.of_homes(spec.state_bytes, copies=2)
-        state += loads.steps_at_once(spec) * loads.renewed(spec, copies=2)
-        # An executor keeps what it renews, and has two more versions of the state that it is updating.
-        tasks += memory.EXECUTOR_BASE_BYTES + 2 * max(spec.state_bytes.values(), default=0)
-        tasks += loads.renewed(spec, copies=1)
-        if spec.manifest:  # The keepers hold the whole program, and each executor unpacks its own share.
-            state += loads.of_homes({KEEPER: round(spec.manifest.nbytes, -6)}, copies=2)
-            tasks += 3 * spec.manifest.nbytes / max(1, len(placement.members) - 1)
-        scratch = np.maximum(scratch, loads.of_homes(spec.scratch_bytes, copies=1))
-    tasks += scratch
-    rooms = np.where(loads.working, (loads.data - state - lagged) / np.maximum(1, step), np.inf)
-    room, tight = max(0.0, float(rooms.min())), int(rooms.argmin())
-    credits = int(min(MAX_CREDITS, room))
-    cramped = int(np.where(loads.working, loads.tasks - tasks, np.inf).argmin())
-    pieces = [int(size) for size in demand.whole]
+    covered = _plan(_Loads(placement, demand), demand)
+    if not covered.shortfall:
+        return covered
+    uncovered = _plan(_Loads(placement, demand, with_cover=False), demand)
+    return replace(uncovered, shortfall=covered.shortfall, is_covered=False)
+
+
+def _plan(loads: _Loads, demand: Demand) -> Budget:
+    run, specs, pieces = demand.run, [claim.spec for claim in demand.claims], [int(n) for n in demand.whole]
     slots, rank = min((buffer_slots(size, run.buffer_bytes[rank]), rank) for rank, size in enumerate(pieces))
+    state, tasks = loads.fixed()
+    data = np.minimum(loads.data, loads.common - np.minimum(tasks, loads.tasks))
+    step, lagged = loads.of_ranks(demand.whole, copies=2), loads.of_ranks(demand.lagged(), copies=2)
+
+    second, copy_cost, lagging = loads.second_copy(demand.whole), 0.0, []
+    is_tight = loads.steps_in(data - state - lagged, step).min() < LEAST_SLOTS
+    # The backlog that fills a time window would not fit in the ranks' buffers.
+    if is_tight and second.any() and all(claim.spec.stretch == 1 for claim in demand.top()):
+        step = np.maximum(step - second, second)  # One worker may stand by for several.
+        copy_cost = float((second / np.maximum(1, step)).max())
+        lagging = _lagging_on_ranks(demand, slots)
+        lagged = lagged - loads.second_copy(demand.pinned_by(lagging))
+    rooms = loads.steps_in(data - state - lagged, step)
+    room, tight = max(0.0, float(rooms.min())), int(rooms.argmin())
+    cramped = int(np.where(loads.working, loads.tasks - tasks, np.inf).argmin())
     depth = max((spec.depth for spec in specs), default=0)
 
     shortfall = ""
-    if credits < 1:
-        needed_bytes = memory.BASE_BYTES + (step + lagged + state)[tight] / memory.DATA_SHARE
+    if room < 1:
+        needed_bytes = memory.limit_for((step + lagged + state)[tight], tasks[tight])
         shortfall = (
             f"a worker would need a memory limit of {_mb(needed_bytes)} and has {_mb(loads.limits[tight])}: "
-            f"a step of {_mb(step[tight])} (with second copies and cover for a lost worker), "
+            f"a step of {_mb(step[tight])} (with cover for a lost worker), "
             f"{_mb(lagged[tight])} of earlier steps and {_mb(state[tight])} of state "
-            f"must fit in {_mb(loads.data[tight])} of it. {WAY_OUT}"
+            f"must fit in {_mb(data[tight])} of it. {WAY_OUT}"
         )
     elif tasks[cramped] > loads.tasks[cramped]:
         shortfall = (
@@ -162,15 +212,33 @@ def plan(placement: Placement, demand: Demand) -> Budget:
             f"a rank would copy {_mb(max(pieces))} a step, which may not fit in its put_timeout of "
             f"{run.put_timeout_s:g} s. Make that {max(pieces) / COPY_BYTES_PER_S:.3g} s, or read less."
         )
-    costs = {
-        lane: float((loads.of_ranks(pinned, copies=2) / np.maximum(1, step)).max())
-        for lane, pinned in demand.pinned.items()
-    }
+
+    def cost_of(pinned: Bytes) -> float:
+        first, both = loads.of_ranks(pinned, copies=1), loads.of_ranks(pinned, copies=2)
+        taken = np.maximum(first, both / (1 + copy_cost))
+        return float((taken / np.maximum(1, step)).max())
+
+    budget = Budget(
+        slots=slots,
+        room=room,
+        costs={lane: cost_of(pinned) for lane, pinned in demand.pinned.items()},
+        shortfall=shortfall,
+        step_bytes=max(1.0, sum(pieces)),
+        copy_cost=copy_cost,
+        lagging=frozenset(claim.lane for claim in lagging),
+    )
+    credits = int(min(LEAST_SLOTS if budget.is_lean else MAX_CREDITS, room - budget.forwarding_room(room)))
     # Lower priorities get only what the top one leaves, so its offers must not take up all of the room.
     parts = 2 if len({claim.priority for claim in demand.claims}) < 2 else 3
     # A rank whose thread runs only inside `put` needs to see two offers: its vote goes out a step early.
     ahead = max(1, min(2, slots, credits), min(slots // 2, (credits + 1) // parts))
-    return Budget(credits, slots, ahead, room, costs, shortfall, max(1.0, sum(pieces)))
+    return replace(budget, credits=credits, ahead=ahead)
+
+
+def _lagging_on_ranks(demand: Demand, slots: int) -> list[Claim]:
+    """The claims whose latest lagged step the ranks keep. They have a buffer for one such step."""
+    lagging = [claim for claim in demand.top() if claim.spec.depth]
+    return lagging if slots >= LEAST_SLOTS and len({claim.spec.steps for claim in lagging}) == 1 else []
 
 
 def why_too_tight(plan: Budget, alone: Budget) -> str:

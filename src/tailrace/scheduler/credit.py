@@ -3,13 +3,17 @@
 Each priority level has a window of the steps that its lanes were offered, and have yet to commit.
 A step goes to the levels from the top down, as far as the first whose window or memory is full. So lanes of
 one priority share their verdicts, and a lower level can hold only the memory that the higher ones can spare.
+
+Under a lean budget the top level's steps are charged for one copy. A lower level's are charged for two, since
+the ranks must be rid of them as soon as the top level is done.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Collection, Mapping, Sequence, Set
 from enum import Enum, auto
 from typing import NamedTuple
 
+from tailrace.protocol.documents import LEAST_SLOTS
 from tailrace.protocol.ledger import Ledger
 from tailrace.protocol.placement import JobEntry, Lane
 from tailrace.scheduler.budget import MAX_CREDITS, Budget
@@ -40,6 +44,7 @@ UNREADY = Refusal(
     "late offer: the simulation began before the recipe was ready. "
     "wait_for_analysis waits for the recipes of the highest priority.",
 )
+ROUNDING = 1e-9
 RESTART_SHARE = 3 / 4
 """After a skip, a level with a time window waits until this share of its credits is free."""
 
@@ -89,6 +94,11 @@ def active_lanes(ledger: Ledger, jobs: Sequence[JobEntry]) -> dict[int, list[Lan
     return dict(levels)
 
 
+def _spare_steps(room: float, lanes: list[Lane]) -> int:
+    """A lone lane with room for just two steps needs both, to receive one while it analyses the other."""
+    return max(1, int(room) // 4) if room >= (2 if len(lanes) > 1 else 3) else 0
+
+
 class Credit:
     def __init__(
         self,
@@ -109,17 +119,23 @@ class Credit:
         self._jobs = {lane.id: job for job in jobs for lane in job.lanes}
         self._lanes = [lane for job in jobs for lane in job.lanes]
         self._held = {lane.id: set(self._open_steps(lane)) for lane in self._lanes}
+        self._unreplicated = set(ledger.notice.unreplicated)
         self._levels: list[Level] = []
         room, active = budget.room, active_lanes(ledger, jobs)
+        self._top = {lane.id for lane in next(iter(active.values()), [])}
+        self._active = {lane.id for lanes in active.values() for lane in lanes}
         for priority, lanes in active.items():
             limit = min(MAX_CREDITS, most_steps)
             if not self._levels:  # Ranks keep the top level's steps, so their buffers are its window too.
-                limit = min(limit, budget.slots - kept_lags(lanes, budget))
+                limit = min(
+                    limit, budget.slots - kept_lags(lanes, budget), LEAST_SLOTS if budget.is_lean else limit
+                )
             if (stretch := max(lane.stretch for lane in lanes)) > 1:
                 limit = max(limit, stretch + budget.ahead)
             window = set().union(*(self._held[lane.id] for lane in lanes))
-            self._levels.append(Level(priority, lanes, window, limit, room - self._reserve(room, lanes)))
-            room -= (budget.ahead + 1) * budget.cost([lane.id for lane in lanes]) + 1
+            reserve = self._reserve(room, priority, lanes)
+            self._levels.append(Level(priority, lanes, window, limit, room - reserve))
+            room -= (budget.ahead + 1) * self._step_cost(lanes) + (0 if budget.is_lean else 1)
 
     def grant(self, step: int, slowest_rank: int | None) -> Grant:
         """Takes the credits of the lanes that get the step.
@@ -130,6 +146,8 @@ class Credit:
         asking = {lane.id for lane in self._lanes if self._asks(lane, step)}
         withheld = {n: SUSPENDED for n in asking & tracks.keys() if tracks[n].suspended}
         withheld |= {n: UNREADY for n in asking & tracks.keys() if step < tracks[n].since}
+        if self._budget.is_lean:
+            self._unreplicated.add(step)
         granted: list[int] = []
         refused, refusal = None, None
         for level in self._levels:
@@ -150,14 +168,38 @@ class Credit:
         ]
         return Grant(granted, withheld, replaced, refused)
 
-    def _reserve(self, room: float, lanes: list[Lane]) -> int:
+    def admit_copies(self, *, is_ending: bool) -> list[int]:
+        """Takes the room for the second copies that are needed and fit. Returns the steps still without.
+
+        A copy is needed once the ranks should no longer keep the step. The oldest go first, because a later
+        step is not safe without them. Until the run ends, they leave the top level the room for one step.
+        """
+        notice, budget = self._ledger.notice, self._budget
+        others = {lane: steps for lane, steps in self._held.items() if lane not in self._top}
+        spared = 0.0 if is_ending else budget.cost(self._top)
+        for step in sorted(self._unreplicated.intersection(notice.leased)):
+            if is_ending or step not in notice.kept or not budget.is_lean:
+                before = self._cost_of(self._held)
+                self._unreplicated.remove(step)
+                after = self._cost_of(self._held)
+                if after > before + ROUNDING and max(after, self._cost_of(others) + spared) > budget.room:
+                    self._unreplicated.add(step)
+        return sorted(self._unreplicated)
+
+    def _reserve(self, room: float, priority: int, lanes: list[Lane]) -> float:
         """The memory that a level leaves unused, so that others can go on if one of its lanes hangs."""
         own = {lane.id for level in self._levels for lane in level.lanes} | {lane.id for lane in lanes}
-        left = int(
-            room - self._cost_of({lane: steps for lane, steps in self._held.items() if lane not in own})
-        )
-        # A lone lane with room for just two steps needs both, to receive one while it analyses the other.
-        return max(1, left // 4) if left >= (2 if len(lanes) > 1 else 3) else 0
+        others = {lane: steps for lane, steps in self._held.items() if lane not in own}
+        if not self._budget.is_lean:
+            return _spare_steps(room - self._cost_of(others), lanes)
+        if self._levels:
+            both = 1 + self._budget.copy_cost
+            return both * _spare_steps((room - self._cost_of(others)) / both, lanes)
+        # Lower levels live on the top level's reserve, since a lean budget has no other room for them.
+        lower = self._cost_of({n: steps for n, steps in others.items() if self._jobs[n].priority < priority})
+        left = room - (self._cost_of(others) - lower)
+        forwarding = self._budget.forwarding_room(left)
+        return max(0.0, forwarding + _spare_steps(left - forwarding, lanes) - lower)
 
     def _asks(self, lane: Lane, step: int) -> bool:
         """A lane that is still loading needs its credits too, because it may start before the step comes."""
@@ -180,11 +222,11 @@ class Credit:
         needed = 1 + max(0, min(rarer, level.limit - 1, self._budget.credits - 1))
         if level.window and (stretch := self._stretch_to_begin(level, asking, step)):
             needed = max(needed, stretch, int(RESTART_SHARE * level.limit))
-        cost = needed * self._budget.cost([lane.id for lane in asking])
+        cost = self._step_cost(asking)
         return (
             len(level.window) + needed <= level.limit
-            and self._memory(level.priority) + cost <= level.room
-            and (level is self._levels[0] or self._memory(None, but=step) + 1 <= self._budget.room)
+            and self._memory(level.priority) + needed * cost <= level.room
+            and (level is self._levels[0] or self._memory(None, but=step) + max(1, cost) <= self._budget.room)
         )
 
     def _stretch_to_begin(self, level: Level, asking: list[Lane], step: int) -> int:
@@ -209,26 +251,45 @@ class Credit:
 
     def _memory(self, priority: int | None, but: int | None = None) -> float:
         """What the lanes of this priority and below hold, with the suspended ones. None stands for all."""
-        active = {lane.id for level in self._levels for lane in level.lanes}
         return self._cost_of(
             {
                 lane: steps - {but}
                 for lane, steps in self._held.items()
-                if priority is None or self._jobs[lane].priority <= priority or lane not in active
+                if priority is None or self._jobs[lane].priority <= priority or lane not in self._active
             }
         )
 
+    def _step_cost(self, lanes: list[Lane]) -> float:
+        """What one more step takes for these lanes of one level."""
+        copies = 1 if lanes[0].id in self._top else 1 + self._budget.copy_cost
+        return copies * self._budget.cost([lane.id for lane in lanes])
+
     def _cost_of(self, held: Mapping[int, Set[int]]) -> float:
+        """What these lanes' steps take, with the second copies that have been admitted or will have to be."""
         holders: dict[int, list[int]] = defaultdict(list)
         for lane, steps in held.items():
             for step in steps:
                 holders[step].append(lane)
-        now = self._budget
-        return sum(
-            then.cost(lanes) * then.step_bytes / now.step_bytes
-            for step, lanes in holders.items()
-            for then in [self._earlier.get(step, now)]
-        )
+        if not self._budget.is_lean:
+            return sum(self._first_copy(step, lanes) for step, lanes in holders.items())
+        copied = defaultdict(list, {step: list(lanes) for step, lanes in holders.items()})
+        for lane in self._budget.lagging & held.keys() & self._ledger.tracks.keys():
+            track = self._ledger.tracks[lane]
+            for step in [step for step in track.leased if step < track.head.step][-1:]:
+                copied[step].append(lane)
+        total, copy_cost = 0.0, self._budget.copy_cost
+        for step, lanes in copied.items():
+            first = self._first_copy(step, holders[step])
+            if step in self._unreplicated:
+                lower = (self._active - self._top).intersection(holders[step])
+                total += max(first, (1 + copy_cost) * self._first_copy(step, lower))
+            else:
+                total += first + copy_cost * self._first_copy(step, lanes)
+        return total
+
+    def _first_copy(self, step: int, lanes: Collection[int]) -> float:
+        then = self._earlier.get(step, self._budget)
+        return then.cost(lanes) * then.step_bytes / self._budget.step_bytes
 
     def _explain(self, level: Level, slowest_rank: int | None) -> Refusal:
         reached = self._ledger.notice.reached

@@ -63,9 +63,17 @@ class Demand:
         for group in groups.values():
             depths = sorted({0, *(claim.spec.depth for claim in group)})
             for shallower, depth in pairwise(depths):
-                pinned = sum(self.pinned[claim.lane] for claim in group if claim.spec.depth >= depth)
-                total += (depth - shallower) * np.minimum(self.whole, pinned)
+                total += (depth - shallower) * self.pinned_by([c for c in group if c.spec.depth >= depth])
         return total
+
+    def top(self) -> list[Claim]:
+        """The claims of the highest priority."""
+        highest = max((claim.priority for claim in self.claims), default=0)
+        return [claim for claim in self.claims if claim.priority == highest]
+
+    def pinned_by(self, claims: Sequence[Claim]) -> Bytes:
+        """The tiles of a step that stay alive while only these lanes lease it."""
+        return np.minimum(self.whole, sum(self.pinned[claim.lane] for claim in claims))
 
     def _union(self, specs: Sequence[AnalysisSpec]) -> Bytes:
         return np.array(documents.bytes_by_rank(specs, self.run.layouts, range(self.run.size)), np.float64)

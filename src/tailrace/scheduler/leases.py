@@ -79,6 +79,7 @@ def summarise(ledger: Ledger, running: Sequence[JobEntry], budget: Budget, heard
         withheld=withheld,
         leased=sorted(leased),
         uncommitted=sorted(uncommitted),
+        unreplicated=[step for step in notice.unreplicated if step in leased or step in notice.offers],
         kept=_kept(ledger, running, budget),
     )
     skips = [skip for skip in ledger.skips if skip.stop > low]

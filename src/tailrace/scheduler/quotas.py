@@ -74,6 +74,8 @@ def grant(
     most = 1 if claims[0].priority == PEEK_PRIORITY or least.shortfall or not wanted else MAX_EVENTS
     while captures <= most:
         rooms, plan = attempt(captures)
+        if plan.shortfall or plan.is_lean != least.is_lean:
+            break
         if plan.room < (1 - SPARED_SHARE) * least.room or plan.credits < min(least.credits, AMPLE_CREDITS):
             break
         granted, captures = (rooms, plan), 2 * captures
@@ -82,7 +84,7 @@ def grant(
 
 def is_cramped(plan: Budget, ideal: Budget) -> bool:
     """Whether the captures of jobs that are over should give way. `ideal` is the budget without them."""
-    return not ideal.shortfall and plan.credits < min(ideal.credits, NEEDED_CREDITS)
+    return not ideal.shortfall and (bool(plan.shortfall) or plan.credits < min(ideal.credits, NEEDED_CREDITS))
 
 
 def emptied(jobs: Iterable[JobEntry]) -> Iterator[JobEntry]:

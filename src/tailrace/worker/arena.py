@@ -63,6 +63,10 @@ class Arena:
     def resident_bytes(self) -> int:
         return os.fstat(self.fd).st_blocks * 512
 
+    @property
+    def idle_bytes(self) -> int:
+        return sum(size_bytes * len(pool.idle) for size_bytes, pool in self._pools.items())
+
     def has_idle(self, size_bytes: int) -> bool:
         """Whether `take` would return a buffer that has been used before."""
         return bool(self._pool(size_bytes).idle)

@@ -131,6 +131,8 @@ class _StoreShell(Shell[Store]):
         self._batches = Batches()
         self._cpu_s: dict[Link, float] = {}
         self._executors: dict[Link, Executor] = {}
+        self._executor_bytes = 0
+        """The memory of all the executors, as last measured."""
 
     @property
     def _limit_bytes(self) -> int:
@@ -140,6 +142,11 @@ class _StoreShell(Shell[Store]):
     @property
     def _shares(self) -> memory.Shares:
         return memory.divide(self._limit_bytes)
+
+    @property
+    def _arena_room_bytes(self) -> int:
+        """Idle buffers are given back above this, so that they never take memory that executors are using."""
+        return min(self._shares.data_bytes, self._shares.common_bytes - self._executor_bytes)
 
     async def hand_over(self) -> None:
         self.machine.leave()
@@ -181,7 +188,7 @@ class _StoreShell(Shell[Store]):
                 logger.info("benched" if serving else "serving")
             self._intake.expect(sizes := view.piece_sizes())
             self._gauge.install(view, sum(sizes))
-            self.spawn(self._arena.prepare(sizes, view.steps_kept, self._shares.data_bytes))
+            self.spawn(self._arena.prepare(sizes, view.steps_kept, self._arena_room_bytes))
 
     def dial(self, link: Link, address: str, use: Use) -> None:
         if address == ERRAND:
@@ -237,7 +244,7 @@ class _StoreShell(Shell[Store]):
         self._intake.tick(self._gauge.link_bytes_per_s)
         self._measure()
         super().tick()
-        self._arena.tick(self._shares.data_bytes)
+        self._arena.tick(self._arena_room_bytes)
         for link, executor in list(self._executors.items()):
             executor.watch()
             if executor.is_dead:
@@ -247,16 +254,23 @@ class _StoreShell(Shell[Store]):
             executors.wake_fork_server()
         self._share_cpu()
         self._report_stuck()
-        if self.machine.ticks % MEMORY_CHECK_TICKS == 0 and self._executors:
-            sizes = {executor: executor.own_bytes() for executor in self._executors.values()}
-            if sum(sizes.values()) > self._shares.task_bytes and self._memory_bytes() > self._limit_bytes:
-                largest = max(sizes, key=sizes.__getitem__)
-                largest.kill(f"ran out of memory at {sizes[largest] >> 20} MiB")
+        if self.machine.ticks % MEMORY_CHECK_TICKS == 0:
+            self._check_memory()
 
     def stop(self) -> None:
         super().stop()
         for executor in self._executors.values():
             executor.kill()
+
+    def _check_memory(self) -> None:
+        """Kills the largest executor if the worker is over its limit, and the executors are to blame."""
+        sizes = {executor: executor.own_bytes() for executor in self._executors.values()}
+        self._executor_bytes, shares = sum(sizes.values()), self._shares
+        data_bytes = min(shares.data_bytes, self._arena.resident_bytes - self._arena.idle_bytes)
+        room_bytes = min(shares.task_bytes, shares.common_bytes - data_bytes)
+        if self._executor_bytes > room_bytes and self._memory_bytes() > self._limit_bytes:
+            largest = max(sizes, key=sizes.__getitem__)
+            largest.kill(f"ran out of memory at {sizes[largest] >> 20} MiB")
 
     def _bury(self, link: Link) -> None:
         death = self._executors.pop(link).death()

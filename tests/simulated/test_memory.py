@@ -1,0 +1,86 @@
+"""Stories on workers that have no room for a second copy of each step."""
+
+from contextlib import contextmanager
+
+import pytest
+
+from tests.simulated import users
+from tests.simulated.invariants import Invariants
+from tests.simulated.story import SIZE, Story
+from tests.simulated.test_jobs import STUCK_S, statuses, sums_are_right, used
+from tests.simulated.test_neighbours import data_room
+
+PIECE_BYTES = 8000
+STEP_BYTES = SIZE * PIECE_BYTES // 4 + PIECE_BYTES
+"""What a step is charged on each of five workers, with cover for the loss of one."""
+
+
+@contextmanager
+def tight_story(steps, workers=5, **options):
+    """The workers have room for one copy of this many steps, and the ranks have four buffers."""
+    with users.rows_by_rank(PIECE_BYTES // 8), data_room(steps * STEP_BYTES):
+        story = Story(workers, period_s=1.0, buffer_bytes=4 * PIECE_BYTES, **options)
+        invariants = Invariants(story.cluster, story.simulation, storm=False)
+        assert story.scheduler.catalogue.admission.budget.is_lean
+        yield story
+        assert invariants.violations == []
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_no_step_is_skipped_through_the_loss_of_a_worker(fault):
+    with tight_story(5.2) as story:
+        if fault == "kill":
+            story.world.kill(story.primary(1))
+        else:
+            story.primary(1).paused = True
+        story.world.run(20)
+        assert story.finish() == []
+        assert statuses(story.reader) == {"ok"}
+
+
+def test_a_job_that_only_just_fits_goes_on_after_a_loss_and_has_its_cover_back_with_a_new_worker():
+    with tight_story(1.05) as story:
+        story.world.kill(story.primary(1))
+        story.world.run(10)
+        since = story.simulation.position
+        story.world.run(10)
+        assert statuses(story.reader, since) == {"ok"}
+        assert not story.scheduler.catalogue.admission.ledger.is_covered
+        story.cluster.add_worker()
+        assert story.world.run(10, lambda: story.scheduler.catalogue.admission.ledger.is_covered)
+
+
+@pytest.mark.parametrize("waits", [False, True])
+def test_a_hung_lower_job_gets_a_step_and_costs_the_higher_one_none(waits):
+    with tight_story(5.2, waits=waits) as story:
+        story.world.hung.add(200)
+        lower = story.submit(200, "total", priority=-1)
+        story.world.run(3 * STUCK_S)
+        assert statuses(story.reader) == {"ok"}
+        story.world.hung.clear()
+        story.world.run(10)
+        assert len(used(lower)) > 2
+        assert sums_are_right(lower)
+
+
+def test_the_others_go_on_beside_a_suspended_equal_and_close_does_not_wait_for_it():
+    with tight_story(5.2) as story:
+        story.world.hung.add(200)
+        hung = story.submit(200, "total")
+        assert story.world.run(2 * STUCK_S, lambda: story.tracks[200].suspended)
+        kept, since = story.tracks[200].leased, story.simulation.position + 2
+        story.world.run(20)
+        assert statuses(story.reader, since) == {"ok"}
+        story.simulation.last_step = story.simulation.position + 1
+        assert story.world.run(8, lambda: all(story.simulation.closed))
+        story.world.hung.clear()
+        assert story.world.run(20, lambda: hung.done)
+        assert used(hung) == kept
+
+
+def test_ranks_that_close_with_a_backlog_hand_over_what_fits_and_wait_for_the_rest():
+    with tight_story(5.2) as story:
+        story.world.lane_task_s[100] = 1.5
+        story.world.run(30)
+        assert story.finish() == []
+        assert "skipped" in statuses(story.reader)
