@@ -33,7 +33,7 @@ import numpy as np
 from benchmarks import rig, usage
 from benchmarks.rig import Cores, Phase, Run, milliseconds
 from benchmarks.simulation import Pace, Simulation
-from benchmarks.workload import COMPONENTS, Field
+from benchmarks.workload import COMPONENTS, Field, main_job, main_job_with_pod
 
 SHAPES = {
     "S": {"ranks": 64, "chunk": (64, 64, 64), "period": 1.0, "steps": 15, "warm": 3},
@@ -65,6 +65,8 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
     add("--strided", action="store_true", help="the job reads x[..., ::2]")
     add("--fortran", action="store_true", help="the ranks' arrays are in Fortran order")
     add("--ghosts", action="store_true", help="they have two ghost cells on every side")
+    add("--pod", action="store_true", help="the job also has a POD of the whole field")
+    add("--memory-limit", help="each worker's; by default a share of the machine")
     add("--kill-worker-at", type=int, metavar="STEP", help="SIGKILL the last worker during this timed step")
     add("--ladder", type=float, metavar="RATE", help="then seek the top rate, from RATE steps a second")
     parser.set_defaults(**SHAPES[parser.parse_args(arguments).shape])
@@ -88,10 +90,11 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     cores = Cores.plan(options.workers, options.pin)
     shown = "ranks", "workers", "processes", "chunk", "steps", "period", "seed", "kill_worker_at", "wait"
     setup = {name: value for name, value in vars(options).items() if name in shown and value is not None}
-    setup |= {name: True for name in ("buffer", "pin", *variations) if getattr(options, name)}
+    setup |= {name: True for name in ("buffer", "pin", "pod", *variations) if getattr(options, name)}
     with Simulation(field, [cores.ranks] * options.processes) as simulation:
         unbridged = usage.memory({"ranks": simulation.pids})["ranks"].pss_bytes
-        with rig.running(simulation, cores) as run:
+        job = main_job_with_pod if options.pod else main_job
+        with rig.running(simulation, cores, job, options.memory_limit) as run:
             start_s = {"join": round(run.join_s, 2), "submit": round(run.submit_s, 2)}
             figures = {"setup": setup, "start_s": start_s}
             with usage.Sampler(run.roles, cores.scheduler) as sampler:

@@ -8,6 +8,7 @@ answer is the variant's, computed once, plus the stamps', so a piece of another 
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import product
 from math import isqrt
 from typing import Any, NamedTuple
 
@@ -22,6 +23,10 @@ STAMPS = 1009
 TILE_ROWS = 1 << 14
 TOLERANCE = 1e-5
 """Of values whose natural size is 1. Counts, peaks and indices must be exact."""
+SKETCH_TOLERANCE = 0.025
+"""Of each variance of the whole field's POD, which is a sketch from 256 MB on."""
+POD_SIDE = 32
+"""About this many rows of the POD's modes are published along each of the first two axes."""
 
 
 @dataclass(frozen=True)
@@ -100,6 +105,15 @@ def main_job(x: Any) -> dict[str, Any]:
     }
 
 
+def pod_thinning(shape: tuple[int, ...]) -> tuple[int, int, int]:
+    return max(1, shape[0] // POD_SIDE), max(1, shape[1] // POD_SIDE), 1
+
+
+def main_job_with_pod(x: Any) -> dict[str, Any]:
+    """It adds the POD of the whole field, by the default method."""
+    return main_job(x) | {"pod": tailrace.incremental_pca(x, COMPONENTS, thin=pod_thinning(x.shape[1:]))}
+
+
 class Moments(NamedTuple):
     """All that the answers need to know of some rows of features."""
 
@@ -128,6 +142,10 @@ class Reference(NamedTuple):
     moments: list[Moments]
     change: np.ndarray
     """The largest absolute difference between each two variants."""
+    products: np.ndarray
+    """The inner product of each two variants."""
+    published: dict[tuple[int, int], np.ndarray]
+    """By their first two indices, the variants of the rows that the POD publishes."""
 
     @classmethod
     def of(cls, field: Field, rank: int, variants: list[np.ndarray]) -> "Reference":
@@ -141,13 +159,28 @@ class Reference(NamedTuple):
             change = np.zeros((VARIANTS, VARIANTS))
             for a, b in zip(*np.triu_indices(VARIANTS, 1), strict=True):
                 change[a, b] = change[b, a] = np.abs(exact[a] - exact[b]).max()
-            tiles.append(cls([Moments.of(tile, places[cut], field.features) for tile in exact], change))
+            moments = [Moments.of(tile, places[cut], field.features) for tile in exact]
+            products = np.array([[np.vdot(a, b) for b in exact] for a in exact])
+            shown = np.flatnonzero(~(places[cut] % pod_thinning(block.global_shape)[:2]).any(axis=1))
+            published = {tuple(places[first + n].tolist()): np.array([x[n] for x in exact]) for n in shown}
+            tiles.append(cls(moments, change, products, published))
         return cls.merge(tiles)
 
     @classmethod
     def merge(cls, parts: Iterable["Reference"]) -> "Reference":
-        moments, changes = zip(*parts, strict=True)
-        return cls([Moments.merge(same) for same in zip(*moments, strict=True)], np.max(changes, axis=0))
+        moments, changes, products, published = zip(*parts, strict=True)
+        merged = [Moments.merge(same) for same in zip(*moments, strict=True)]
+        rows = {place: row for some in published for place, row in some.items()}
+        return cls(merged, np.max(changes, axis=0), sum(products), rows)
+
+
+class Snapshots(NamedTuple):
+    """What a POD of the used steps must have."""
+
+    variances: np.ndarray
+    """All of them, largest first."""
+    mean: np.ndarray
+    """At the published points."""
 
 
 class Checker:
@@ -159,12 +192,14 @@ class Checker:
         self.worst_error = 0.0
         self._field, self._reference = field, reference
         self._places = np.array([field.block(rank).start[:2] for rank in range(field.ranks)])
-        self._previous: int | None = None
+        self._used: list[int] = []
         self._total: Moments | None = None
 
     def check(self, step: int, accepted: bool, results: dict[str, Any]) -> None:
         """Takes the ranks' verdict, and each analysis' result. Any but the main job's is the maximum."""
         right = self._advance(step) if accepted else {}
+        if accepted and "pod" in results:
+            right["pod"] = self._snapshots()
         for name, result in results.items():
             self.checked += 1
             expected = right.get(name, right.get("maximum"))
@@ -184,12 +219,27 @@ class Checker:
         now = Moments.merge([self._reference.moments[step % VARIANTS], stamped])
         self._total = Moments.merge([self._total, now]) if self._total else now
         growth = None
-        if (previous := self._previous) is not None:
+        for previous in self._used[-1:]:
             bulk = self._reference.change[step % VARIANTS, previous % VARIANTS]
             change = max(bulk, np.abs(stamps - self._stamps(previous)).max())
             growth = change / (time_of(step) - time_of(previous))
-        self._previous = step
+        self._used.append(step)
         return {"growth": growth, "modes": self._total, "alert": now, "maximum": now.peak[0]}
+
+    def _snapshots(self) -> Snapshots:
+        """By the method of snapshots, from the inner products between the used steps."""
+        count, variants = len(self._used), np.array(self._used) % VARIANTS
+        stamps = np.array([self._stamps(step) for step in self._used])
+        products = self._reference.products[np.ix_(variants, variants)]
+        products = products + np.tensordot(stamps, stamps, [(1, 2), (1, 2)])
+        centring = np.eye(count) - 1 / count
+        variances = np.linalg.eigvalsh(centring @ products @ centring)[::-1] / max(1, count - 1)
+        shares, shape = np.bincount(variants, minlength=VARIANTS) / count, self._field.block(0).global_shape
+        means = {place: shares @ rows for place, rows in self._reference.published.items()}
+        means |= dict(zip(map(tuple, self._places.tolist()), stamps.mean(axis=0), strict=True))
+        down, across, _ = pod_thinning(shape)
+        mean = [means[place] for place in product(range(0, shape[0], down), range(0, shape[1], across))]
+        return Snapshots(variances, np.ravel(mean))
 
     def _stamps(self, step: int) -> np.ndarray:
         return self._field.select(self._field.stamp(np.arange(self._field.ranks), step)).astype(np.float64)
@@ -201,7 +251,18 @@ def _error(name: str, value: Any, right: Any) -> float:
         return 0.0 if told == (right.over > 0, right.over, right.peak) else np.inf
     if name == "modes":
         return _pca_error(value, right) if value.n_samples == right.samples else np.inf
+    if name == "pod":
+        return _pod_error(value, right) if value.n_samples == len(right.variances) else np.inf
     return abs(float(value) / right - 1)
+
+
+def _pod_error(value: Any, right: Snapshots) -> float:
+    """That of the mean. A variance may be off by the sketch's share, and short by what was dropped."""
+    variances = np.append(right.variances[:-1], np.zeros(COMPONENTS))[:COMPONENTS]
+    room, excess = SKETCH_TOLERANCE * variances, value.explained_variance - variances
+    dropped = (1 + SKETCH_TOLERANCE) * value.dropped * right.variances.sum()
+    are_right = (excess <= room).all() and (-excess <= room + dropped).all()
+    return float(np.abs(value.mean - right.mean).max()) if are_right else np.inf
 
 
 def _pca_error(value: Any, right: Moments) -> float:

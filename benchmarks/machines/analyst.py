@@ -9,7 +9,7 @@ from msgspec.structs import asdict
 
 import tailrace
 from benchmarks.machines import notes
-from tests.checker.analyst import analyses_of, follow_all
+from tests.checker.analyst import analyses_of, follow_all, whole_pod
 
 PATIENCE_S = 180.0
 
@@ -29,6 +29,7 @@ def main() -> None:
     parser.add_argument("address")
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--only", nargs="+", default=[], help="which of the checker's analyses to submit")
+    parser.add_argument("--pod", action="store_true", help="add the POD of the whole field")
     parser.add_argument("--count-period", type=float, default=10, help="seconds between readings")
     options = parser.parse_args()
     out = options.out
@@ -36,8 +37,11 @@ def main() -> None:
         phi = client.array("phi", timeout=PATIENCE_S)
         joined_at = time.time()
         analyses = analyses_of(phi)
+        analyses = {name: analyses[name] for name in options.only or analyses}
+        if options.pod:
+            analyses["whole"] = whole_pod(phi)
         submitting_at = time.time()
-        job = client.submit({name: analyses[name] for name in options.only or analyses}, name="checker")
+        job = client.submit(analyses, name="checker")
         notes.write(out / "submitted.notes", joined_at=joined_at, submitting_at=submitting_at)
         threading.Thread(target=count_traffic, args=(client, out, options.count_period), daemon=True).start()
         follow_all(job, "live", out, PATIENCE_S)

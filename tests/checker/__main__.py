@@ -101,8 +101,10 @@ def parser() -> argparse.ArgumentParser:
     ranks.add_argument("--default-close", action="store_const", const=None, dest="close_timeout", default=30)
 
     analyst.add_argument("--job", default="checker", help="the job's name")
-    names = ["total", "carried", "rate", "alert", "modes", "pod", "slow"]
-    analyst.add_argument("--only", nargs="+", default=[], choices=names, help="by default, all but slow")
+    names = ["total", "carried", "rate", "alert", "modes", "pod", "slow", "whole"]
+    analyst.add_argument(
+        "--only", nargs="+", default=[], choices=names, help="by default, all but the last two"
+    )
     analyst.add_argument("--status-period", type=float, default=0, help="also log the status this often")
     analyst.add_argument(
         "--visitors", type=int, default=0, help="jobs that come and go at a time; the ranks need --extras"

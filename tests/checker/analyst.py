@@ -15,13 +15,14 @@ import tailrace
 from tests.checker import sums
 from tests.checker.field import PSI, THRESHOLD
 from tests.checker.logs import Log, Polled, Read, Visited
-from tests.checker.models import COMPONENTS, POD_THIN, carried
+from tests.checker.models import COMPONENTS, POD_THIN, carried, whole_points
 from tests.checker.records import Got, Visit
 
 FIELDS = {
     "alert": ("fired", "count", "peak", "index"),
     "modes": ("components", "explained_variance", "explained_variance_ratio", "mean", "n_samples"),
     "pod": ("explained_variance", "explained_variance_ratio", "mean", "n_samples", "dropped"),
+    "whole": ("explained_variance", "mean", "n_samples", "dropped", "error", "method"),
 }
 LONGEST_VISIT = 12
 """A passing job is cancelled after up to this many results."""
@@ -68,6 +69,11 @@ def slow_total(phi):
         return block
 
     return total(phi.map_blocks(dawdle))
+
+
+def whole_pod(phi):
+    """By the default method, which is the sketch from 256 MB a step on."""
+    return tailrace.incremental_pca(phi, COMPONENTS, components=whole_points(phi.shape[1]))
 
 
 def analyses_of(phi) -> dict:
@@ -173,6 +179,8 @@ def analyse(
             analyses["pod"] = tailrace.incremental_pca(sample, COMPONENTS, thin=(POD_THIN, 1))
         if "slow" in only:
             analyses["slow"] = slow_total(phi)
+        if "whole" in only:
+            analyses["whole"] = whole_pod(phi)
         job = client.submit({key: analyses[key] for key in only or analyses}, name=name)
         lasting = pool.submit(follow_all, job, "live", out, patience_s)
         lasting.add_done_callback(lambda _: over.set())

@@ -15,11 +15,18 @@ CARRIED_ROWS = 16384
 POD_THIN = 256
 TOLERANCE = 1e-4
 """Relative, for answers that pass through float32. The running sums have none."""
+SKETCH_TOLERANCE = 0.025
+WHOLE_POINTS = 8192
+"""The whole field's POD publishes about this many points of its first column, so some of every rank."""
 
 
 def carried(rows: int) -> Sum:
     """The main job's chunked state covers a sample of the rows, which keeps it small under huge chunks."""
     return Sum((0, rows, max(1, rows // CARRIED_ROWS)))
+
+
+def whole_points(rows: int) -> tuple[slice, int]:
+    return np.s_[:: max(1, rows // WHOLE_POINTS), 0]
 
 
 def models_of(field: Field, visits: Iterable[Visit] = ()) -> dict[str, Model]:
@@ -35,6 +42,7 @@ def models_of(field: Field, visits: Iterable[Visit] = ()) -> dict[str, Model]:
         "rate": Rate(chunks),
         "alert": Alert(chunks),
         "modes": Modes(chunks),
+        "whole": WholePod(chunks),
     }
 
 
@@ -190,3 +198,38 @@ class Pod:
         if not -TOLERANCE <= short.min() <= short.max() <= value["dropped"] + TOLERANCE:
             return f"the ratios fall short by {short}, having dropped {value['dropped']}"
         return _differs("explained_variance", value["explained_variance"], ratios * total)
+
+
+class WholePod:
+    """The POD of all of `phi`, by the inner products between steps. The state is the steps used."""
+
+    initial = ()
+
+    def __init__(self, chunks: Chunks) -> None:
+        field, levels = chunks.field, np.arange(LEVELS, dtype=float)
+        self.draw = cache(field.draw)
+        self.sizes, self.sums, self.squares = (chunks.counts @ levels**power for power in range(3))
+        self.ranks, rows = field.locate(np.arange(0, field.shape[0], whole_points(field.shape[0])[0].step))
+        self.pattern = field.pattern[rows, 0]
+
+    def advance(self, state, step):
+        return (*state, step)
+
+    def objection(self, state, got):
+        if got.status != "ok" or got.value["n_samples"] != len(state):
+            return f"it should be ok with {len(state)} samples"
+        value = {key: np.array(item) for key, item in got.value.items()}
+        draws = np.array([self.draw(step) for step in state], float)
+        gain, offset = means = draws.mean(axis=0)
+        mean = gain[self.ranks] * self.pattern + offset[self.ranks]
+        if (wrong := _differs("mean", value["mean"], mean)) or len(state) <= COMPONENTS:
+            return wrong
+        gains, offsets = np.moveaxis(draws - means, 1, 0)
+        cross = gains * self.sums @ offsets.T
+        products = gains * self.squares @ gains.T + cross + cross.T + offsets * self.sizes @ offsets.T
+        variances = np.linalg.eigvalsh(products)[::-1] / (len(state) - 1)
+        short = variances[:COMPONENTS] - value["explained_variance"]
+        room = SKETCH_TOLERANCE * variances[:COMPONENTS]
+        if (short < -room).any() or (short > room + value["dropped"] * variances.sum()).any():
+            return f"the variances are {value['explained_variance']}, and should be {variances[:COMPONENTS]}"
+        return None

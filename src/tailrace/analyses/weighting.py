@@ -58,6 +58,7 @@ def _fill_gaps(feature_axes: tuple[int, ...], chunk: NDArray[Any], weights: NDAr
 def attach(x: VirtualArray, weights: Any, request: Request) -> Inputs:
     if weights is None:
         return Inputs(x, None, request.feature_axes)
+    weights = x.aligned(weights, request.feature_axes)
     if not isinstance(weights, VirtualArray):
         weights = np.ma.filled(dlpack.readable(weights), 0)
     elif not weights.static:
@@ -65,8 +66,6 @@ def attach(x: VirtualArray, weights: Any, request: Request) -> Inputs:
     if weights.dtype.kind not in "biuf":
         raise TypeError(f"weights must be real numbers, not {weights.dtype}")
     shape = request.feature_shape
-    if isinstance(weights, VirtualArray):
-        _require_same_order(weights.dims, [x.labels.dims[axis] for axis in request.feature_axes])
     if weights.ndim > len(shape) or any(
         length not in (1, whole) for length, whole in zip(weights.shape[::-1], shape[::-1], strict=False)
     ):
@@ -90,14 +89,6 @@ def in_chunks(weights: da.Array | NDArray[Any], chunks: tuple[tuple[int, ...], .
         without_copies(_spread), axes, shapes, axes, cut, axes, meta=np.empty((0,) * len(axes))
     )
     return spread
-
-
-def _require_same_order(own: tuple[str | None, ...], features: list[str | None]) -> None:
-    if any(a and b and a != b for a, b in zip(own[::-1], features[::-1], strict=False)):
-        raise ValueError(
-            f"the weights' axes {own} do not line up with the feature axes {tuple(features)}: "
-            "transpose them, or add the missing axes, as in weights[:, None]"
-        )
 
 
 def _spread(shape: tuple[int, ...], weights: NDArray[Any]) -> NDArray[Any]:
