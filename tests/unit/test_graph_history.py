@@ -212,11 +212,12 @@ def test_a_time_average_is_the_trapezoidal_rule_over_the_used_steps(f, dtype):
     np.testing.assert_allclose(actual, [values[0], *means], atol=1e-12)
 
 
-def test_a_time_average_fails_only_while_time_is_behind():
-    sim = Simulation({"x": np.array([[9.0], [2], [4], [99], [6]])}, times=[1, 1, 2, 0, 3])
+def test_a_time_average_never_mixes_two_clocks():
+    values = np.array([[9.0], [2], [99], [4], [99], [6], [7]])
+    sim = Simulation({"x": values}, times=[1, 1, np.nan, 2, 0, 1.5, 3])
     results = sim.run(time_average(sim["x"])[:, 0])
-    assert [result.value for result in results] == [9, 2, 3, None, 4]
-    assert "0 follows 2" in results[3].reason
+    assert [result.value for result in results] == [9, 2, None, 3, 3, None, None]
+    assert "finite" in results[2].reason and "two clocks" in results[-1].reason
 
 
 def test_memory_is_reserved_for_a_joined_step_and_for_its_chunks():
