@@ -1,5 +1,6 @@
 """Time slices, lags, scans, and arrays that are not put on every step."""
 
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
@@ -8,7 +9,7 @@ import dask.array as da
 import numpy as np
 import pytest
 
-from tailrace import scan
+from tailrace import alert, scan, steer
 from tailrace.executor import parcels
 from tailrace.protocol.jobs import KEEPER
 from tests.unit.harness import Simulation
@@ -206,3 +207,21 @@ def test_a_failed_step_leaves_the_state_as_it_was(sim):
 
     analysis = scan(lambda seen, time: (dask.delayed(append)(seen, time),) * 2, [], sim["x"][:4].time)
     assert [result.value for result in sim.run(analysis)] == [None, [TIMES[1]], None, [TIMES[1], TIMES[3]]]
+
+
+@pytest.mark.parametrize("f", [lambda seen, now: (seen | now,) * 2, lambda seen, now: (now | seen,) * 2])
+def test_a_flag_from_an_alert_stays_set(sim, f):
+    flag = steer("stop", scan(f, False, alert(sim["x"], above=2.1)["fired"]))
+    fired = (DATA > 2.1).any(axis=(1, 2))
+    assert not fired[0] and not fired[fired.argmax() :].all()
+    np.testing.assert_array_equal(sim.values(flag), np.maximum.accumulate(fired))
+
+
+def test_tracing_leaves_dask_as_it_is_on_other_threads(sim):
+    def percentile():
+        return np.percentile(da.arange(100, chunks=7) ** 3, 30).compute(scheduler="sync").tolist()
+
+    meanwhile = []
+    with ThreadPoolExecutor() as pool:
+        sim["x"].map(lambda step: meanwhile.extend([pool.submit(percentile).result(), percentile()]) or step)
+    assert meanwhile[0] == percentile() != meanwhile[1]

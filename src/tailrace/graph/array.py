@@ -331,7 +331,15 @@ def scan(
     initial = calls.without_masks(initial)
     if callable(initial) and not isinstance(initial, Delayed):
         initial = with_numpy_meanings(initial)
-    return VirtualArray(trace_scan(with_numpy_meanings(f), initial, step), timeline)
+    if not all(each.picked for each in nested.split(x, VirtualArray)[1]):
+        return VirtualArray(trace_scan(with_numpy_meanings(f), initial, step), timeline)
+    # A field of a Python object arrives as a Delayed. A Dask array refuses that as its operand, unless `f`
+    # converts it, and a state that is a Delayed too takes it.
+    try:
+        output = trace_scan(with_numpy_meanings(f), initial, step)
+    except TypeError:
+        output = trace_scan(with_numpy_meanings(f), nested.apply(delayed, initial), step)
+    return VirtualArray(output, timeline).altered(picked=isinstance(output, Expression) and output.opaque)
 
 
 # NumPy's functions are written in terms of the class above, so they are imported after it.

@@ -9,6 +9,7 @@ import warnings
 from collections.abc import Callable
 from functools import partial
 from inspect import Parameter, signature
+from threading import get_ident
 from typing import Any
 
 import dask.array as da
@@ -24,11 +25,15 @@ _DASKS_OWN: Any = da.Array.__array_function__
 
 
 def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
-    """Dask has no setting for this, so its class is changed while `f` runs, under the tracer's lock."""
+    """Dask has no setting for this, so its class is changed while `f` runs, under the tracer's lock.
+
+    The change acts only on the thread that runs `f`. The analyst's other threads get Dask's own answers.
+    """
 
     def traced(*args: Any) -> Any:
         array_class: Any = da.Array
-        before, array_class.__array_function__ = array_class.__array_function__, _dispatch
+        before, thread = array_class.__array_function__, get_ident()
+        array_class.__array_function__ = lambda *call: (_dispatch if get_ident() == thread else before)(*call)
         try:
             return f(*args)
         finally:
