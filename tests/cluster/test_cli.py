@@ -91,10 +91,14 @@ def test_version_and_build_flags():
     )
 
 
-def test_the_serving_roles_import_no_dask():
-    script = "import sys, tailrace.cli, tailrace.worker, tailrace.scheduler; print(*sys.modules)"
+def test_ranks_and_the_serving_roles_import_neither_dask_nor_pandas():
+    script = (
+        "import sys, tailrace.cli, tailrace.worker, tailrace.scheduler, tailrace.native.calls\n"
+        "tailrace.Bridge, tailrace.Block((2,), (0,), (2,), 'f4', dims='r', coords={'r': [0.1, 0.2]})\n"
+        "print(*sys.modules)"
+    )
     loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
-    assert not {"dask", "aiohttp", "scipy"} & set(loaded)
+    assert not {"dask", "pandas", "aiohttp", "scipy"} & set(loaded)
 
 
 def test_any_value_becomes_strict_json():

@@ -82,3 +82,10 @@ def test_the_union_of_many_strided_boxes_has_few_parts():
         for _ in range(10)
     ]
     assert len(boxes.disjoint(some)) < 2000
+
+
+@given(some_boxes(boxes.FEW + 1, 20))
+def test_many_boxes_are_made_disjoint_group_by_group(many):
+    many = [tuple(boxes.span(range(*span)[:2]) for span in box) for box in many]
+    ndim = len(many[0])
+    np.testing.assert_array_equal(paint(boxes.disjoint(many), ndim), paint(many, ndim) > 0)

@@ -250,6 +250,18 @@ def test_a_median_is_written_without_trying_it_on_a_whole_field():
     assert np.median(sim["x"], SPACE).shape[1:] == ()
 
 
+@pytest.mark.parametrize("arranged", [np.sort, np.unique, lambda nodes: nodes])
+def test_a_long_list_takes_a_few_reads_and_leaves_its_wide_gaps_out(arranged):
+    rng = np.random.default_rng(0)
+    nodes = arranged(np.r_[rng.integers(100, 9000, 3000), rng.integers(30_000, 35_000, 3000)])
+    sim = Simulation({"x": rng.normal(size=(2, 40_000, 3))}, ([5000, 38_000], 2))
+    for f in (lambda x: x[:, nodes], lambda x: (2 * x[:, list(nodes - 40_000)])[:, 7::3, 1].max(axis=1)):
+        np.testing.assert_array_equal(sim.values(f(sim["x"])), f(sim.arrays["x"]))
+    read = sim.mask(sim["x"][:, nodes], "x").any(axis=1)
+    assert not (read[:100].any() or read[9000:30_000].any() or read[35_000:].any())
+    assert sum(map(len, sim.compile(sim["x"][:, nodes]).reads.values())) == 3 * 2
+
+
 def test_a_list_reads_only_its_elements():
     sim = Simulation({"x": DATA}, SPLITS)
     expected = np.zeros(SHAPE)

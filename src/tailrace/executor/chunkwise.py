@@ -18,8 +18,8 @@ def reshape(first: int, last: int, kept: slice, shape: tuple[int, ...], chunk: A
     return flat[(*[slice(None)] * first, kept)].reshape(shape)
 
 
-def repeat(counts: Array, axis: int, chunk: Array) -> Array:
-    return np.repeat(chunk, counts, axis)
+def take(indices: Array, axis: int, chunk: Array) -> Array:
+    return np.take(chunk, indices, axis)
 
 
 def total(ufunc: np.ufunc, axis: int, dtype: np.dtype[Any], chunk: Array) -> Array:

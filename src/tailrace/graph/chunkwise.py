@@ -1,4 +1,4 @@
-"""The fields behind reshape, repeat, cumsum and argmax. Each works on chunks where they lie."""
+"""The fields behind reshape, repeat, long lists, cumsum and argmax. Each works on chunks where they lie."""
 
 from collections.abc import Callable, Sequence
 from itertools import pairwise
@@ -13,6 +13,11 @@ from tailrace.graph.expressions import Expression, Region, as_slice, cells, coun
 from tailrace.graph.fields import JOIN_BYTES, Derived
 from tailrace.graph.lowering import compute, gather
 from tailrace.graph.tasks import Graph, Task
+
+LEAST_GAP_BYTES = 8192
+"""A rank copies this much in about the time that one more read costs it."""
+MOST_GAPS = 1 << 15
+MOST_GAPS_A_PIECE = 500
 
 
 class AlongCells(Derived):
@@ -32,19 +37,40 @@ class AlongCells(Derived):
         return compute(graph, self._argument, with_axis(region, self._axis, cell), lag)
 
 
-class Repeated(AlongCells):
-    """`counts` says how often each index of the axis occurs."""
+class Taken(AlongCells):
+    """The elements at some indices of an axis, which are in ascending order and may repeat.
 
-    def __init__(self, argument: Expression, axis: int, counts: np.ndarray[Any, Any]) -> None:
-        starts = [0, *np.cumsum(counts).tolist()]
-        self._cells = {starts[c.start]: c for c in cells(argument.edges[axis]) if counts[as_slice(c)].any()}
-        super().__init__(argument, axis, [*self._cells, starts[-1]], argument.dtype)
-        self._counts = {cell: counts[as_slice(cell)].copy() for cell in self._cells.values()}
+    Each cell reads one stretch of the argument, from its first index to its last. So the tasks and the reads
+    do not grow with the number of indices. The widest gaps between indices end a cell, and are not read.
+    """
+
+    def __init__(self, argument: Expression, axis: int, chosen: np.ndarray[Any, Any]) -> None:
+        edges = _stretch_edges(argument, axis, chosen)
+        super().__init__(argument, axis, edges, argument.dtype)
+        self._cells = {
+            start: (range(chosen[start], chosen[stop - 1] + 1), chosen[start:stop] - chosen[start])
+            for start, stop in pairwise(edges)
+        }
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        cell = self._cells[region[self._axis].start]
-        details = (chunkwise.repeat, self._counts[cell], self._axis)
-        return graph.add(CALL, details, [self._input(graph, region, cell, lag)], self.nbytes(region))
+        stretch, offsets = self._cells[region[self._axis].start]
+        details = (chunkwise.take, offsets, self._axis)
+        return graph.add(CALL, details, [self._input(graph, region, stretch, lag)], self.nbytes(region))
+
+
+def _stretch_edges(argument: Expression, axis: int, chosen: np.ndarray[Any, Any]) -> list[int]:
+    """The places in `chosen` where a cell of the argument begins, or one of its widest gaps ends."""
+    borders = np.unique(np.searchsorted(chosen, argument.edges[axis])).tolist()
+    across = [edges for n, edges in enumerate(argument.edges) if n != axis]
+    pieces = (len(borders) - 1) * prod(len(edges) - 1 for edges in across)
+    least_gap = LEAST_GAP_BYTES / (prod(map(widest, across)) * argument.dtype.itemsize)
+    edges = list(borders)
+    for start, stop in pairwise(borders):
+        gaps = np.diff(chosen[start:stop]) - 1
+        wide = np.flatnonzero(gaps >= least_gap)
+        widest_first = wide[np.argsort(-gaps[wide], kind="stable")]
+        edges += (start + 1 + widest_first[: min(MOST_GAPS_A_PIECE, MOST_GAPS // pieces)]).tolist()
+    return sorted(edges)
 
 
 class Accumulated(AlongCells):

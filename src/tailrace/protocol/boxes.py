@@ -1,12 +1,15 @@
 """Exact algebra on strided boxes of a global array."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from math import gcd, prod
 from typing import TypeAlias
 
 Span: TypeAlias = tuple[int, int, int]
 """Start, stop and a positive stride. Equal sets of indices have equal spans: see `span`."""
 Box: TypeAlias = tuple[Span, ...]
+
+FEW = 8
+"""Up to this many boxes are simply compared with each other."""
 
 
 def span(indices: range) -> Span:
@@ -40,14 +43,16 @@ def common(a: range, b: range) -> range:
 
 
 def intersect(a: Box, b: Box) -> Box | None:
+    for x, y in zip(a, b, strict=True):  # Most pairs of many boxes are far apart, which is quick to see.
+        if x[1] <= y[0] or y[1] <= x[0]:
+            return None
     axes = [common(range(*x), range(*y)) for x, y in zip(a, b, strict=True)]
     return tuple(map(span, axes)) if all(axes) else None
 
 
 def within(boxes: Iterable[Box], outer: Box) -> list[Box]:
     """The part of each box that lies in `outer`, for those that have one."""
-    near = (box for box in boxes if all(a[0] < b[1] and b[0] < a[1] for a, b in zip(box, outer, strict=True)))
-    return [shared for box in near if (shared := intersect(box, outer)) is not None]
+    return [shared for box in boxes if (shared := intersect(box, outer)) is not None]
 
 
 def locate(inner: Box, outer: Box) -> tuple[slice, ...]:
@@ -80,15 +85,30 @@ def subtract(a: Box, b: Box) -> list[Box]:
 def disjoint(boxes: Iterable[Box]) -> list[Box]:
     """The union of `boxes`, with each element in one box. The largest stay whole."""
     union: list[Box] = []
-    whole: list[Box] = []  # Subtracting their fragments instead would take minutes for ten strided boxes.
-    for box in sorted(set(boxes), key=lambda box: (-size(box), box)):
-        fresh = [box]
-        for taken in whole:
-            fresh = [rest for part in fresh for rest in subtract(part, taken)]
-        if fresh:
-            union += fresh
-            whole.append(box)
+    for group in _apart(set(boxes)):
+        whole: list[Box] = []  # Subtracting their fragments instead would take minutes for ten strided boxes.
+        for box in sorted(group, key=lambda box: (-size(box), box)):
+            fresh = [box]
+            for taken in whole:
+                fresh = [rest for part in fresh for rest in subtract(part, taken)]
+            if fresh:
+                union += fresh
+                whole.append(box)
     return union
+
+
+def _apart(boxes: Collection[Box], axis: int = 0) -> list[Collection[Box]]:
+    """Sorts many boxes into groups that cannot overlap each other, so that not every pair is compared."""
+    if len(boxes) <= FEW or axis == len(next(iter(boxes))):
+        return [boxes]
+    groups: list[list[Box]] = []
+    reach = 0
+    for box in sorted(boxes, key=lambda box: box[axis]):
+        if box[axis][0] >= reach:
+            groups.append([])
+        groups[-1].append(box)
+        reach = max(reach, box[axis][1])
+    return [each for group in groups for each in _apart(group, axis + 1)]
 
 
 def coalesce(boxes: Iterable[Box]) -> list[Box]:

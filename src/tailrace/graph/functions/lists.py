@@ -1,19 +1,25 @@
-"""Indexing by lists and fixed masks. It joins slices, so that only the chosen elements are read."""
+"""Indexing by lists and fixed masks. A short list joins slices, so that only its elements are read."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.executor import chunkwise
 from tailrace.graph import indexing
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.calls import USE_APPLY, constant, implements
+from tailrace.graph.chunkwise import Taken
 from tailrace.graph.dispatch import virtual_among
-from tailrace.graph.expressions import as_slice
+from tailrace.graph.expressions import as_slice, with_axis
+from tailrace.graph.fields import Along
 from tailrace.graph.functions.axes import along, one_spatial_axis
 from tailrace.graph.functions.joins import end_to_end
 
+MOST_SLICES = 1000
+"""Each run of neighbouring indices is a read and a task of its own, unless a list has more than this."""
 MOST_POINTS = 10_000
 """Each point of a probe is a read and a task of its own."""
 
@@ -22,7 +28,7 @@ MOST_POINTS = 10_000
 def _take(_: Any, x: VirtualArray, indices: Any, axis: Any = None, mode: Any = "raise") -> Any:
     x, spatial = one_spatial_axis(x, axis, "a list of indices")
     axis = spatial + (not x.static)
-    chosen = np.take(np.arange(x.shape[axis]), _indices(indices), mode=mode)
+    chosen = _from_start(_indices(indices), x.shape[axis], mode)
     if not chosen.ndim:
         return along(x, axis, int(chosen))
     return _unflattened(_along_one_axis(x, axis, chosen.ravel()), axis, chosen.shape)
@@ -37,12 +43,35 @@ def _indices(given: Any) -> NDArray[Any]:
     return indices
 
 
+def _from_start(indices: Any, length: int, mode: Any = "raise") -> NDArray[Any]:
+    """The indices as NumPy reads them, with none negative. An axis may be too long to list all of its own."""
+    indices = np.asarray(indices).astype(np.intp)
+    if mode == "raise":
+        np.broadcast_to(False, length)[indices]  # NumPy checks the bounds.
+        mode = "wrap"
+    return np.asarray(np.ravel_multi_index([indices], [length], mode))
+
+
 def _along_one_axis(x: VirtualArray, axis: int, chosen: NDArray[Any]) -> VirtualArray:
     strides = np.diff(chosen)
-    stride = int(strides[0]) if len(set(strides)) == 1 and strides[0] else 1
-    runs = np.split(chosen, np.flatnonzero(strides != stride) + 1)
+    stride = int(strides[0]) if strides.size and strides[0] and (strides == strides[0]).all() else 1
+    breaks = np.flatnonzero(strides != stride) + 1
+    if len(breaks) >= MOST_SLICES:
+        return _from_stretches(x, axis - (not x.static), chosen)
+    runs = np.split(chosen, breaks)
     slices = [along(x, axis, as_slice(range(run[0], run[-1] + stride, stride))) for run in runs]
     return end_to_end(slices, axis)
+
+
+def _from_stretches(x: VirtualArray, spatial: int, chosen: NDArray[Any]) -> VirtualArray:
+    """The workers pick the elements where they lie, and join the axis if the list is in another order."""
+    if (chosen[1:] >= chosen[:-1]).all():
+        step = Taken(x.expression, spatial, chosen).view()
+    else:
+        distinct, order = np.unique(chosen, return_inverse=True)
+        picked = Taken(x.expression, spatial, distinct).view()
+        step = Along(picked, partial(chunkwise.take, order, spatial), [spatial]).view()
+    return x.derive(step, with_axis(x.axes, spatial, x.axes[spatial].take(chosen)))
 
 
 def _unflattened(x: VirtualArray, axis: int, shape: Sequence[int]) -> Any:
@@ -72,7 +101,7 @@ def _index(_: Any, x: VirtualArray, key: Any) -> VirtualArray:
         )
     if not adjacent:
         sliced, axes = np.moveaxis(sliced, axes, range(len(axes))), list(range(len(axes)))  # type: ignore
-    lists = [np.arange(sliced.shape[axis])[items[n]] for n, axis in zip(places, axes, strict=True)]
+    lists = [_from_start(items[n], sliced.shape[axis]) for n, axis in zip(places, axes, strict=True)]
     return _at_points(sliced, axes[0], lists).altered(units=x.units)
 
 
