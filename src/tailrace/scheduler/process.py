@@ -17,8 +17,9 @@ from tailrace.net.calls import Caller
 from tailrace.net.connection import Connection, Traffic
 from tailrace.net.contact import TOKEN_VARIABLE, Contact
 from tailrace.net.shell import Shell
-from tailrace.protocol.machine import SCHEDULER, TICK_S, Link, Message, Payload
+from tailrace.protocol.machine import SCHEDULER, TICK_S, Ending, Link, Message, Payload
 from tailrace.protocol.messages import Count, Counted, Join, Wait
+from tailrace.scheduler.audit import AuditLog
 from tailrace.scheduler.machine import Scheduler
 
 logger = logging.getLogger("tailrace")
@@ -94,6 +95,7 @@ class _SchedulerShell(Shell[Scheduler]):
         super().__init__(machine, token=token)
         self._file_limit = file_limit
         self._traffic = Traffic()
+        self._audit = AuditLog(machine)
         self._said = ""
 
     def connect(self, link: Link, token: str | None, *, dialled: bool) -> Connection:
@@ -109,16 +111,23 @@ class _SchedulerShell(Shell[Scheduler]):
                 self._say(reason)
                 self.machine.send(link, Wait(reason, fatal=True))
                 return
+        self._audit.received(link, message, payload)
         super().received(link, message, payload)
+
+    def lost(self, link: Link, reason: str, ending: Ending) -> None:
+        self._audit.lost(link)
+        super().lost(link, reason, ending)
 
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         if isinstance(message, Counted):
             message = replace(message, statistics=replace(message.statistics, **vars(self._traffic)))
+        self._audit.sent(link, message)
         to.send(message, payload)
 
     def tick(self) -> None:
         self.machine.unix_time = time.time()
         super().tick()
+        self._audit.tick()
         while self.machine.roster.news:
             logger.warning("%s", self.machine.roster.news.pop(0))
         if self.machine.ticks % 10 == 1:

@@ -1,0 +1,75 @@
+"""The scheduler's log of who changed what: each refusal, cancel and steering command. It only watches."""
+
+import logging
+from typing import TypeAlias
+
+import numpy as np
+
+from tailrace.protocol import messages as m
+from tailrace.protocol.errands import Propose
+from tailrace.protocol.machine import Link, Message, Payload
+from tailrace.protocol.steering import Numbers
+from tailrace.scheduler import vetting
+from tailrace.scheduler.machine import Scheduler
+
+logger = logging.getLogger("tailrace")
+
+_Command: TypeAlias = m.Submit | Propose | m.Cancel | m.Steer | m.GiveUp
+
+
+class AuditLog:
+    def __init__(self, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
+        self._unanswered: dict[Link, tuple[_Command, Payload]] = {}
+        self._refused: set[tuple[int, str]] = set()
+        """Each recipe and run whose refusal is in the log."""
+        self._steering: dict[str, Numbers] = {}
+
+    def received(self, link: Link, message: Message, payload: Payload) -> None:
+        """A command is logged as it comes, since it takes effect even if its sender does not stay."""
+        if isinstance(message, _Command):
+            self._unanswered[link] = (message, payload)
+        if isinstance(message, m.Cancel | m.Steer | m.GiveUp | Propose):
+            logger.info("asked to %s", self._describe(message, payload))
+
+    def sent(self, link: Link, message: Message) -> None:
+        if isinstance(message, m.Answer) and (asked := self._unanswered.pop(link, None)) and message.refusal:
+            logger.warning("refused to %s: %s", self._describe(*asked), message.refusal)
+
+    def lost(self, link: Link) -> None:
+        self._unanswered.pop(link, None)
+
+    def tick(self) -> None:
+        """Logs what nobody has asked the scheduler for: a recipe's refusal, and an analysis' steering."""
+        campaigns, catalogue = self._scheduler.placement.campaigns, self._scheduler.catalogue
+        refused = {(c.id, a.run): (c.name, a.error) for c in campaigns for a in c.attempts if a.error}
+        for (campaign, run), (name, error) in refused.items():
+            if (campaign, run) not in self._refused:
+                logger.warning("refused job %r for run %s: %s", name, run, error)
+        self._refused = set(refused)
+        steering = catalogue.admission.ledger.notice.steering
+        for name, numbers in steering.items():
+            if numbers != self._steering.get(name):
+                logger.info("the steering value %r is now %s", name, _show(numbers))
+        self._steering = dict(steering)
+
+    def _describe(self, command: _Command, payload: Payload) -> str:
+        match command:
+            case m.Submit():
+                spec = vetting.open_job(payload, self._scheduler.catalogue.run)
+                return "start a job" if isinstance(spec, str) else f"start job {spec.name!r}"
+            case Propose():
+                return f"start job {command.name!r}"
+            case m.Cancel():
+                names = {each.id: each.name for each in self._scheduler.placement.listed()}
+                return f"cancel job {names.get(command.job, command.job)!r}"
+            case m.Steer():
+                return f"steer {command.name!r} to {_show(command.numbers)}"
+            case m.GiveUp():
+                return "give up the silent ranks" if command.worker is None else f"give up {command.worker!r}"
+
+
+def _show(numbers: Numbers) -> str:
+    if not numbers.is_valid:
+        return "something that is no number"
+    return repr(np.asarray(numbers.decode()).tolist())
