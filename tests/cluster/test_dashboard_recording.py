@@ -1,22 +1,27 @@
-"""`tailrace dashboard DIR`, on recordings of made-up jobs."""
+"""`tailrace dashboard DIR`, on recordings of made-up jobs and of a real one."""
 
+import json
 import re
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from playwright.sync_api import expect
 
 import tailrace
 from tailrace import Result
 from tailrace.dashboard import plots
+from tailrace.dashboard.history import Span
+from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.recorded import Recording
 from tailrace.dashboard.sheets import Viewpoint
 from tailrace.protocol.labels import Labels
 from tailrace.recording.recorder import Recorder
 from tests.cluster.browser import card, hover, open_page, saved_table
 from tests.cluster.commands import Command, run
-from tests.unit.test_recording import Job
+from tests.system import eventually
+from tests.unit.test_recording import SAMPLES, Job, ok
 
 PLANE = Labels(("r", "z"), {"r": (0.5, 1.0, 1.5, 2.0), "z": (3.0, 2.0, 1.0)}, "V", {"r": "m", "z": "m"})
 
@@ -52,16 +57,106 @@ def test_a_recording_is_drawn_as_its_results_were(tmp_path):
         recorder.record(Job("first", dict.fromkeys(results, late)))
     recording = Recording(tmp_path)
     snapshot = recording.snapshot()
-    assert (snapshot.counts, snapshot.skip_reason, snapshot.held) == ((9, 8, 1), "overload", (0, 6))
+    assert (snapshot.counts, snapshot.skip_reason, snapshot.held) == ((8, 8, 1), "overload", (0, 6))
     (stretch,) = snapshot.alerts
     assert (stretch.first_step, stretch.latest.step, stretch.worst.step, stretch.worst.peak) == (2, 4, 3, "5")
     for panel in snapshot.panels:
         sheet, value = recording.sheet(panel.key, Viewpoint(3)), results[panel.analysis][3].value
         assert (sheet.step, panel.problem) == (3, "Step 8 failed: oops")
-        assert sorted(sheet.summary.split("; ")) == sorted(plots.summary(value).split("; "))
-    top = recording.sheet("recorded numbers", Viewpoint()).plots[-1]
-    assert (top.title, top.x.values.tolist()) == ("top", [0, 1, 2, 3, 4, 5, 6, 8])
-    np.testing.assert_array_equal(top.lines[0].values, [*data[:7].max(axis=(1, 2)), np.nan])
+        assert sheet.summary == plots.summary(value)
+    top = recording.sheet("recorded numbers", Viewpoint()).plots[0]
+    assert (top.title, top.x.values.tolist()) == ("top", list(range(9)))
+    np.testing.assert_array_equal(top.lines[0].values, [*data[:7].max(axis=(1, 2)), np.nan, np.nan])
+
+
+def drawn(source):
+    """By analysis: all that the page gets of it, with arrays as lists, for several viewpoints."""
+    views = [Viewpoint(), Viewpoint(2), Viewpoint(7, Span(1, 8), whole=True)]
+    found = {}
+    for panel in source.snapshot().panels:
+        sheets = [source.sheet(panel.key, view) for view in views]
+        fired = (panel.fired_steps or 0) - panel.superseded_firings
+        card = [panel.step, panel.problem, panel.summary, fired, panel.stretch_count]
+        found[panel.analysis] = json.loads(msgspec.json.encode([card, sheets], enc_hook=np.ndarray.tolist))
+    return found
+
+
+def test_a_recorded_campaign_is_drawn_as_the_live_one_was(cluster, client, tmp_path):
+    def recipe(arrays):
+        phi, psi = arrays["phi"], arrays["psi"]
+        hot = tailrace.alert(phi, above=2)
+        return {
+            "slice": phi[:, 48:60, 4:12],
+            "reversed": phi[:, 58:40:-3, 7],
+            "labelled": psi[:, ::2],
+            "waves": np.fft.rfft(psi, axis=2)[:, 1],
+            "hot": hot,
+            "hot in coordinates": tailrace.alert(psi, above=2),
+            "hot number": tailrace.alert(phi.max(axis=(1, 2)), above=2),
+            "kept": tailrace.capture(phi, when=hot["fired"]),
+            "mean": tailrace.time_average(phi[:, 55]),
+            "modes": tailrace.incremental_pca(psi, 2),
+            "window": phi[:, 55, 7].window(3).mean(axis=1),
+            "members": phi.map(
+                lambda x: {"z": x.max(), "step": (x > 0.5).sum(), "ends": (x[0, 0], x[-1, -1])}
+            ),
+            "failing": phi[:, 55, 7].apply(lambda x: 1 // int(x < 2), shape=(), dtype=int),
+        }
+
+    data = np.random.default_rng(0).random((2, 10, 64, 16))
+    data[:, [2, 7], 55, 7] = 3, 4
+    blocks = {
+        "phi": tailrace.Block((64, 16), (0, 0), (64, 16), float),
+        "psi": tailrace.Block((4, 3), (0, 0), (4, 3), float, dims=PLANE.dims, coords=PLANE.coords, units="V"),
+    }
+    job = client.submit(recipe)
+    with Monitor(client) as live, Recorder(tmp_path) as recorder:
+        for fields, steps in zip(data, [range(8), range(5, 10)], strict=True):
+            with tailrace.Bridge(
+                cluster.address, rank=0, size=1, arrays=blocks, first_step=steps[0]
+            ) as bridge:
+                for step in steps:
+                    assert bridge.wait_for_analysis(60)
+                    bridge.put({"phi": fields[step], "psi": fields[step, 54:58, 6:9]}, time=step / 4).wait(60)
+            recorder.record(job.latest(), steps[0])
+        eventually(lambda: {panel.step for panel in live.snapshot().panels} == {9})
+        recording = Recording(tmp_path)
+        shown, recorded = drawn(live), drawn(recording)
+        rows = [{replace_job(row) for row in each.snapshot().alerts} for each in (live, recording)]
+    assert shown.keys() == recorded.keys() and rows[0] == rows[1] and len(rows[0]) == 6
+    for analysis in shown:
+        assert recorded[analysis] == shown[analysis], analysis
+    (picture,) = recording.sheet("recorded slice", Viewpoint(2)).plots
+    row, column = np.argwhere(picture.values == 3)[0]
+    assert (picture.y.values[row], picture.x.values[column]) == (55, 7)
+    assert ("hot", 7, 55) in [(mark.name, mark.x, mark.y) for mark in picture.marks]
+
+
+def replace_job(stretch):
+    return msgspec.structs.replace(stretch, job="")
+
+
+def test_a_recording_of_format_1_is_drawn():
+    recording = Recording(SAMPLES / "recording-1")
+    curve, waterfall = recording.sheet("recorded profile", Viewpoint()).plots
+    data = tailrace.open_results(SAMPLES / "recording-1")["profile"]
+    assert (curve.title, curve.x.name, curve.x.values.tolist()) == ("in V", "r", [0.5, 1])
+    np.testing.assert_array_equal(
+        waterfall.values.T[waterfall.counts > 0], data["value"][data["status"] == "ok"]
+    )
+
+
+def test_a_long_recording_is_read_in_batches_and_a_value_may_change_its_shape(tmp_path):
+    values = [np.full(2 + (step >= 1500), float(step)) for step in range(2500)]
+    with Recorder(tmp_path) as recorder:
+        recorder.record(Job("first", {"curve": ok(values)}, batch=4096))
+    recording = Recording(tmp_path)
+    assert recording.snapshot().banner.state == "Still reading"
+    with recording:
+        eventually(lambda: recording.snapshot().banner.state == "Recorded results")
+    for step in 1499, 1500:
+        curve, _ = recording.sheet("recorded curve", Viewpoint(step)).plots
+        np.testing.assert_array_equal(curve.lines[0].values, values[step])
 
 
 def test_a_recording_shows_the_steps_that_triggered_a_capture(tmp_path):
@@ -70,6 +165,7 @@ def test_a_recording_shows_the_steps_that_triggered_a_capture(tmp_path):
 
     with Recorder(tmp_path) as recorder:
         recorder.record(Job("first", tailrace.evaluate(recipe, {"phi": np.array([[0.0], [1], [0]])})))
+    (tmp_path / "kept.schemas.json").unlink()  # Format 1 has none.
     recording = Recording(tmp_path)
     sheets = [recording.sheet("recorded kept", Viewpoint(step)) for step in (1, 2)]
     assert [sheet.summary for sheet in sheets] == ["a capture was triggered", "no new capture"]

@@ -16,7 +16,7 @@ from tailrace.dashboard.sheets import Viewpoint
 from tailrace.dashboard.snapshots import STRIP_STEPS
 from tailrace.protocol.jobs import Steps
 from tailrace.protocol.placement import PEEK_PRIORITY
-from tailrace.protocol.status import AnalysisStatus, JobStatus, RunStatus, Silence, Status
+from tailrace.protocol.status import AnalysisStatus, JobStatus, RunStatus, Silence, Status, WorkerStatus
 
 
 class Room:
@@ -117,7 +117,9 @@ def test_a_run_that_skips_is_never_green():
         assert room.states == ("skipping", "Alerts unknown")
     assert room.snapshot.jobs[0].share == pytest.approx(1 / 6)
     assert room.snapshot.skip_reason == "why"
-    assert room.sheet().plots[0].x.values.tolist() == list(range(5, 60, 6))
+    (series,) = room.sheet().plots
+    assert series.x.values.tolist() == list(range(5, 60))
+    assert series.x.values[np.isfinite(series.lines[0].values)].tolist() == list(range(5, 60, 6))
     for _ in range(STRIP_STEPS):
         room.put(alert(1))
     assert room.states == ("running", "No alert is firing") and room.snapshot.skip_reason == ""
@@ -194,6 +196,54 @@ def test_the_stretches_of_an_alert_are_bounded():
     ]
 
 
+def test_a_noisy_alert_does_not_push_a_rare_one_out_of_the_table():
+    room = Room()
+    room.job = replace(room.job, analyses=[*room.job.analyses, AnalysisStatus("rare", Steps(), 0)])
+    ((rare,),) = room.wait(1).values()
+    for step in range(1000):
+        room.publish(step, alert(11 * (step % 2)))
+        value = alert(12 * (step == 3))
+        room.board.record(rare, Result(step, 0.0, "ok", value, run="run"), plots.draw(value), room.now)
+    *noisy, oldest = room.snapshot.alerts
+    assert (oldest.analysis, oldest.first_step, noisy[0].first_step) == ("rare", 3, 999)
+    assert [panel.stretch_count for panel in room.snapshot.panels] == [500, 1]
+
+
+def test_an_alert_on_a_number_has_no_place():
+    room = Room()
+    room.put(Alert(True, 1, 5.0, ()))
+    assert room.snapshot.banner.detail == "job / hot: peak 5, 1 cell, since step 0"
+    assert (room.snapshot.alerts[0].worst.place, room.sheet().summary) == ("", "FIRED in 1 cell, peak 5")
+
+
+def test_the_cluster_is_not_green_until_a_lost_worker_is_replaced():
+    room = Room()
+    for names, tone, detail in [
+        ("abc", "good", "3 of 3"),
+        ("ab", "warning", "2 of 3"),
+        ("abd", "good", "3 of 3"),
+    ]:
+        room.news = {"workers": [WorkerStatus(name, name, name, "serving") for name in names]}
+        room.wait(1)
+        assert (room.snapshot.cluster.tone, room.snapshot.cluster.detail) == (
+            tone,
+            f"{detail} workers serving",
+        )
+
+
+def test_a_value_says_which_steps_it_covers_until_a_restart_goes_back_over_that():
+    room = Room()
+    for run, step, since, reason in [("run", 0, 0, ""), ("run", 1, 1, "it began afresh"), ("run", 2, 1, "")]:
+        room.panel.record(Result(step, 0.0, "ok", 1.0, reason, run, since), plots.draw(1.0))
+    assert [(room.sheet(step).since, room.sheet(step).note) for step in (0, 2)] == [
+        (0, ""),
+        (1, "Step 1: it began afresh"),
+    ]
+    room.panel.record(Result(3, 0.0, "failed", reason="oops", run="run"), None)
+    room.panel.record(Result(1, 0.0, "ok", 1.0, "", "second", 0), plots.draw(1.0))
+    assert (room.sheet().since, room.sheet().note, room.panel.problem) == (0, "", "")
+
+
 def test_a_peek_is_not_shown():
     room = Room()
     room.news = {"jobs": [room.job, replace(room.job, name="peek", id=1, priority=PEEK_PRIORITY)]}
@@ -209,15 +259,15 @@ def test_a_restart_whose_first_results_were_missed_keeps_the_steps_in_order():
     room.wait(1)
     room.panel.miss("second", range(2, 4))
     room.publish(4, alert(1))
-    assert (room.sheet().restarts, room.sheet().plots[0].x.values.tolist()) == ([2], [0, 1, 2, 4])
+    assert (room.sheet().restarts, room.sheet().plots[0].x.values.tolist()) == ([2], [0, 1, 2, 3, 4])
     assert room.states == ("running", "No alert is firing")
 
 
-def test_a_restarted_run_counts_its_own_steps():
+def test_a_restarted_run_shows_the_number_of_its_step_and_counts_its_own_verdicts():
     room = Room()
     room.run = replace(room.run, step=503, first_step=500, accepted=2, skipped=1)
     room.wait(1)
-    assert room.snapshot.counts == (3, 2, 1)
+    assert room.snapshot.counts == (502, 2, 1)
 
 
 def test_a_late_start_claims_only_what_it_has_read():

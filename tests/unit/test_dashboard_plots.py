@@ -81,6 +81,31 @@ def test_a_series_covers_a_long_campaign_in_bounded_memory(monkeypatch):
     assert series.plot("", Span(49_000, 49_099)).x.values.tolist() == list(range(49_000, 49_100))
 
 
+@pytest.mark.parametrize("steps", [500, 3000, 20_000])
+def test_a_waterfall_keeps_every_burst_of_one_step_and_shows_where_steps_were_skipped(steps):
+    """The curve spans decades and drifts, so a burst is extreme only among its own neighbours."""
+    curves = np.logspace(0, -6, 6) * np.linspace(1, 3, steps)[:, None]
+    bursts = [(7 + number * (steps // 16), number % 6) for number in range(12)]
+    for number, burst in enumerate(bursts):
+        curves[burst] *= 1.3 if number % 3 else 0.7
+    skipped = range(steps * 8 // 10, steps * 9 // 10)
+    panel = Panel("key", "job", "spectrum")
+    for step, curve in enumerate(curves):
+        status, drawing = ("skipped", None) if step in skipped else ("ok", plots.draw(curve))
+        panel.record(Result(step, None, status), drawing)
+    for whole, most in (False, history.SHOWN_COLUMNS), (True, history.WATERFALL_COLUMNS):
+        _, image = compose(panel, Viewpoint(whole=whole), []).plots
+        assert len(image.counts) <= most and image.counts.sum() == steps - len(skipped)
+        for step, row in bursts:
+            column = np.searchsorted(image.last_steps, step)
+            assert image.x.values[column] <= step and image.values[row, column] == curves[step, row]
+        blank = image.counts == 0
+        assert blank.any() and set(image.x.values[blank]) | set(image.last_steps[blank]) <= set(skipped)
+    panel.record(Result(steps - 5, None, "ok", run="second"), plots.draw(np.zeros(6)))
+    _, image = compose(panel, Viewpoint(span=Span(steps - 6)), []).plots
+    np.testing.assert_array_equal(image.values.T, [curves[-6], np.zeros(6)])
+
+
 def test_a_thinned_reel_keeps_the_latest_the_favoured_and_an_even_spread():
     reel = Reel()
     for step in range(10_000):

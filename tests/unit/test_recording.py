@@ -18,6 +18,7 @@ from tailrace.analyses.values import Alert
 from tailrace.client.tables import to_xarray
 from tailrace.protocol.jobs import Steps
 from tailrace.protocol.labels import Labels
+from tailrace.protocol.schemas import ResultSchema
 from tailrace.recording import archive, shards
 from tailrace.recording.recorder import Recorder
 
@@ -47,6 +48,9 @@ class Job:
 
     def labels(self, analysis):
         return self._labels
+
+    def schema(self, analysis):
+        return ResultSchema(self._labels)
 
     def results(self, analysis, start):
         items = [

@@ -13,6 +13,7 @@ from tailrace.dashboard.alerts import FiringStretch
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.sheets import Viewpoint
 from tailrace.dashboard.snapshots import BoardSnapshot, PanelView
+from tailrace.dashboard.values import peak_at
 
 SPARK_WIDTH = 16
 STRIP_WIDTH = 72
@@ -87,10 +88,8 @@ def _result(panel: PanelView) -> str:
 
 def _alert(stretch: FiringStretch) -> str:
     worst = stretch.worst
-    return (
-        f"ALERT {stretch.analysis} from step {stretch.first_step}: "
-        f"peak {worst.peak} at {worst.place} on step {worst.step}"
-    )
+    found = peak_at(worst.peak, worst.place)
+    return f"ALERT {stretch.analysis} from step {stretch.first_step}: {found} on step {worst.step}"
 
 
 def _spark(drawn: list[plots.Plot]) -> str:

@@ -23,6 +23,7 @@ from tailrace.protocol.jobs import FOREVER, JobSpec, ResultStatus
 from tailrace.protocol.labels import Labels
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.placement import JobEntry, Lane
+from tailrace.protocol.schemas import ResultSchema
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -71,6 +72,15 @@ class Job:
     def labels(self, analysis: str) -> dict[str, Labels]:
         """The labels of the arrays in the analysis' values, by key or field. The value's own are under ""."""
         return self.spec.by_name()[self._known(analysis)].labels
+
+    def schema(self, analysis: str) -> ResultSchema:
+        """What the dashboard needs to draw the analysis' values. A recording keeps it too."""
+        spec = self.spec.by_name()[self._known(analysis)]
+        names, grids = {each.array for reads in spec.reads.values() for each in reads}, set()
+        with suppress(ClusterError):  # A job's results can outlast the description of its run.
+            layouts = loops.call(self._directory.run(self.run)).layouts
+            grids = {layouts[name].shape for name in names}
+        return ResultSchema(spec.labels, spec.origin, frozenset(grids), spec.portions is not None)
 
     def definition(self, analysis: str) -> str:
         """A digest that changes whenever a recipe's analysis computes something else. Empty for a dict's."""

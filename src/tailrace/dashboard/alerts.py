@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from msgspec import Struct, structs
 
 from tailrace.analyses.values import Alert
-from tailrace.dashboard.values import coordinates, number
+from tailrace.dashboard.values import coordinates, indices, number
 
 MOST_STRETCHES = 1000
 
@@ -38,6 +38,8 @@ class AlertLog:
     def __init__(self, job: str, analysis: str) -> None:
         self._job, self._analysis = job, analysis
         self.stretches: deque[FiringStretch] = deque(maxlen=MOST_STRETCHES)
+        self.stretch_count = 0
+        """It includes the stretches that are too old to be held."""
         self.fired_steps = 0
         self._worst_excess = 0.0
 
@@ -58,6 +60,7 @@ class AlertLog:
         self.close()
         while self.stretches and self.stretches[-1].latest.step >= step:
             cut = self.stretches.pop()
+            self.stretch_count -= 1
             if cut.first_step < step:
                 for each in filter(lambda each: each >= cut.first_step, earlier):
                     self._extend(each, earlier[each], cut.maybe_earlier)
@@ -69,12 +72,13 @@ class AlertLog:
 
     def _extend(self, step: int, alert: Alert, maybe_earlier: bool) -> None:
         # The index is needed only where the coordinates do not fix the place.
-        index = "" if alert.index and len(alert.coords) == len(alert.index) else str(alert.index)
+        index = "" if len(alert.coords) == len(alert.index) else indices(alert)
         found = AlertFinding(
             step, number(alert.peak), f"{index} {coordinates(alert)}".strip(), int(alert.count)
         )
         if not (stretch := self.firing):
             self.stretches.append(FiringStretch(self._job, self._analysis, step, maybe_earlier, found, found))
+            self.stretch_count += 1
             self._worst_excess = alert.excess
             return
         worst = found if alert.excess > self._worst_excess else stretch.worst

@@ -1,13 +1,13 @@
 """The axes of a plot: physical coordinates where the simulation gave some, and indices otherwise."""
 
-from collections.abc import Mapping
-from typing import Any, NamedTuple
+from typing import Any, Self
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 from numpy.typing import NDArray
 
 from tailrace.protocol.labels import Labels
+from tailrace.protocol.schemas import ResultSchema
 
 
 class PlotAxis(Struct, frozen=True):
@@ -23,17 +23,12 @@ class PlotAxis(Struct, frozen=True):
     """On an axis of steps, their simulation times."""
 
 
-class Legend(NamedTuple):
-    """What is known of an analysis' values before any has come."""
+class Legend(ResultSchema, frozen=True):
+    """Gives the plots of an analysis their titles and their axes."""
 
-    labels: Mapping[str, Labels] = {}
-    """By the name of a member. The value's own are under ""."""
-    origin: tuple[tuple[int, int, int, int] | None, ...] = ()
-    """As in `AnalysisSpec`."""
-    grids: frozenset[tuple[int, ...]] = frozenset()
-    """The shapes of the simulation's arrays that the analysis reads."""
-    captures: bool = False
-    """Its value is a capture, or None."""
+    @classmethod
+    def of(cls, schema: ResultSchema) -> Self:
+        return cls(*structs.astuple(schema))
 
     def title(self, member: str) -> str:
         """The member's name with the unit of its values."""

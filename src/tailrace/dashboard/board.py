@@ -7,8 +7,7 @@ from dataclasses import dataclass
 
 from tailrace.client import Result
 from tailrace.dashboard import conditions, plots
-from tailrace.dashboard.alerts import FiringStretch
-from tailrace.dashboard.conditions import Condition, WatchedAlert
+from tailrace.dashboard.conditions import WatchedAlert
 from tailrace.dashboard.history import MOST_FRAMES, Series
 from tailrace.dashboard.pace import RunPace
 from tailrace.dashboard.panel import Panel
@@ -19,10 +18,10 @@ from tailrace.dashboard.snapshots import (
     PanelView,
     StepCounts,
     Strip,
-    latest_stretches,
+    listed_stretches,
 )
 from tailrace.protocol.placement import PEEK_PRIORITY
-from tailrace.protocol.status import JobStatus, Status
+from tailrace.protocol.status import JobStatus, RunStatus, Status
 
 DEPARTED_WORKERS = 8
 WORKERS_SILENT_S = 8.0
@@ -48,6 +47,8 @@ class Board:
         self._jobs: dict[int, _Job] = {}
         self._pace: RunPace | None = None
         self._departed: list[str] = []
+        self._most_workers = 0
+        """The most that the cluster has had at one time during this run."""
         self._strips: defaultdict[str, Strip] = defaultdict(Strip)
         """By run, since a run's first results can come before the status that names it."""
         self._stalls = Series()
@@ -72,8 +73,9 @@ class Board:
                 self._stalls.append(run.step - 1, None, run.stall_s * 1000)
         elif run:
             self._pace = RunPace(run, now, watched_from_start=earlier is not None)
-            self._departed, self._stalls = [], Series()
+            self._departed, self._most_workers, self._stalls = [], 0, Series()
             self._strips = defaultdict(Strip, {run.id: self._strips[run.id]})
+        self._most_workers = max(self._most_workers, len(status.workers))
         return self._update_jobs(status)
 
     def record(self, panel: Panel, result: Result, drawing: plots.Drawing | None, now: float) -> None:
@@ -95,7 +97,7 @@ class Board:
     def snapshot(self, now: float) -> BoardSnapshot:
         status, pace, workers_answer = self.status, self._pace, self._workers_answer(now)
         scheduler_answers = now - self.scheduler_heard_at <= SCHEDULER_SILENT_S
-        cluster = conditions.of_cluster(status, workers_answer, scheduler_answers)
+        cluster = conditions.of_cluster(status, self._most_workers, workers_answer, scheduler_answers)
         run = conditions.of_run(status, pace, workers_answer and scheduler_answers, now)
         # A job whose name has been used again is replaced, and so no longer counts for the banner.
         current = {job.status.name: job for job in self._jobs.values()}
@@ -105,7 +107,7 @@ class Board:
             jobs.append(_job_view(job, waits_s))
             for panel, waited_s in zip(job.panels, waits_s, strict=True):
                 condition = conditions.of_analysis(panel, job.status, run, waited_s, pace)
-                views.append(_panel_view(panel, condition))
+                views.append(PanelView.of(panel, condition))
                 if current[panel.job] is job and (panel.alerts or not panel.latest):
                     watches.append(WatchedAlert(panel, condition))
         frames = [panel.reel.frames for panel in self._panels() if panel.latest]
@@ -117,14 +119,15 @@ class Board:
             run=run,
             banner=conditions.banner(watches, [job.status for job in current.values()], cluster, put),
             status=status,
-            counts=StepCounts(put.steps_put, put.accepted, put.skipped) if put else StepCounts(),
+            counts=_counts(put),
             last_step_age_s=pace.age_s(now) if pace else None,
+            expected_workers=self._most_workers,
             departed=list(self._departed),
             verdicts=strip.verdicts,
             skip_reason=strip.skip_reason,
             held=(min(f[0].step for f in frames), max(f[-1].step for f in frames)) if frames else None,
             jobs=jobs,
-            alerts=latest_stretches(panel.alerts for panel in self._panels()),
+            alerts=listed_stretches(self._panels()),
             panels=views,
         )
 
@@ -178,7 +181,7 @@ class Board:
             full = max(reels, key=lambda reel: reel.size_bytes)
         else:
             return
-        full.thin({stretch.worst.step for stretch in self._stretches()})
+        full.thin({stretch.worst.step for stretch in listed_stretches(self._panels())})
 
     def _waited_s(self, panel: Panel, job: _Job, now: float) -> float:
         due = panel.next_step(job.status.first_step or 0)
@@ -190,12 +193,13 @@ class Board:
     def _panels(self) -> Iterator[Panel]:
         return (panel for job in self._jobs.values() for panel in job.panels)
 
-    def _stretches(self) -> Iterator[FiringStretch]:
-        return (stretch for panel in self._panels() if panel.alerts for stretch in panel.alerts.stretches)
-
     def _tick(self) -> int:
         self._version += 1
         return self._version
+
+
+def _counts(run: RunStatus | None) -> StepCounts:
+    return StepCounts(run.step - 1, run.accepted, run.skipped) if run and run.steps_put > 0 else StepCounts()
 
 
 def _job_view(job: _Job, waits_s: list[float]) -> JobView:
@@ -208,24 +212,3 @@ def _job_view(job: _Job, waits_s: list[float]) -> JobView:
         return JobView(job.status, None, None)
     delay_s = max(*waits_s, *(panel.delay_s for panel in job.panels))
     return JobView(job.status, min(shares), delay_s if job.status.state == "running" else None)
-
-
-def _panel_view(panel: Panel, condition: Condition) -> PanelView:
-    latest = panel.latest
-    return PanelView(
-        key=panel.key,
-        version=panel.version,
-        job=panel.job,
-        analysis=panel.analysis,
-        condition=condition,
-        step=panel.step,
-        status=panel.statuses[-1] if panel.statuses else "waiting",
-        problem=panel.problem,
-        known_from=panel.known_from,
-        fired_steps=panel.alerts.fired_steps if panel.alerts else None,
-        fired=bool(panel.alerts and panel.alerts.firing),
-        summary=latest.drawing.summary if latest else "",
-        numbers=latest.drawing.numbers if latest else {},
-        superseded_firings=panel.superseded_firings,
-        captures=panel.captures if panel.legend.captures else None,
-    )

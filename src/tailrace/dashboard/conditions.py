@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from tailrace.dashboard.pace import RunPace
 from tailrace.dashboard.panel import Panel
-from tailrace.dashboard.values import counted
+from tailrace.dashboard.values import counted, peak_at
 from tailrace.protocol.status import JobStatus, RunStatus, Status
 
 WATCHED_RESULTS = 10
@@ -35,7 +35,9 @@ def duration(seconds: float) -> str:
     return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:.1f} h"
 
 
-def of_cluster(status: Status | None, workers_answer: bool, scheduler_answers: bool) -> Condition:
+def of_cluster(
+    status: Status | None, expected_workers: int, workers_answer: bool, scheduler_answers: bool
+) -> Condition:
     if not workers_answer:
         return Condition("unreachable", "bad", "The cluster does not answer. This is the last that it said.")
     if not scheduler_answers:
@@ -43,13 +45,15 @@ def of_cluster(status: Status | None, workers_answer: bool, scheduler_answers: b
     if status is None:
         return Condition("connecting", "neutral")
     serving = sum(worker.state == "serving" for worker in status.workers)
-    detail = f"{serving} of {counted(len(status.workers), 'worker')} serving"
+    detail = f"{serving} of {counted(expected_workers, 'worker')} serving"
     if status.state == "overloaded":
         detail = status.bottleneck or detail
     elif status.state != "healthy" and status.waiting_for:
         detail = f"Waiting for {status.waiting_for}"
     if status.state == "healthy" and (silent := _silent(status, "worker")):
         return Condition("waiting", "warning", silent)
+    if status.state == "healthy" and serving < expected_workers:
+        return Condition("short of workers", "warning", detail)
     return Condition(status.state, "good" if status.state == "healthy" else "warning", detail)
 
 
@@ -96,7 +100,7 @@ def of_analysis(
     if firing:
         since = f"since step {firing.first_step}{' or earlier' * firing.maybe_earlier}"
         found = firing.latest
-        detail = f"peak {found.peak} at {found.place}, {counted(found.count, 'cell')}, {since}"
+        detail = f"{peak_at(found.peak, found.place)}, {counted(found.count, 'cell')}, {since}"
         return Condition(
             "firing",
             "bad",

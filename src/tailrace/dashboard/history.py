@@ -1,6 +1,6 @@
 """The past of one analysis, over a campaign of any length, in bounded memory.
 
-Both stores here follow one rule. When they are full, the newest part stays whole, and the rest is thinned
+All stores here follow one rule. When they are full, the newest part stays whole, and the rest is thinned
 evenly over its steps. So the start of a campaign is as well covered as its middle.
 """
 
@@ -13,16 +13,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.analyses.values import Alert
+from tailrace.client import Result
 from tailrace.dashboard import plots, thinning
 from tailrace.dashboard.axes import PlotAxis
 
 SERIES_ROWS = 65_536
 SHOWN_POINTS = 1500
+WATERFALL_COLUMNS = 4096
+SHOWN_COLUMNS = 320
 MOST_FRAMES = 4096
 FRAME_OVERHEAD_BYTES = 2000
 """What a frame's Python objects take, roughly."""
 
-_ROW = np.dtype([("step", np.int64), ("time", np.float64), ("value", np.float64), ("fired", np.float32)])
 _step_of = attrgetter("step")
 
 
@@ -33,40 +35,57 @@ class Span(NamedTuple):
     last: int = np.iinfo(np.int64).max
 
 
-class Series:
-    """One number over the steps. NaN leaves a gap."""
+class _Table:
+    """Rows in the order of their steps, with room for `most_rows`."""
 
-    def __init__(self) -> None:
-        self._room = np.empty(64, _ROW)
+    def __init__(self, most_rows: int, *fields: tuple[Any, ...]) -> None:
+        self._most_rows = most_rows
+        self._room = np.empty(64, [("step", np.int64), ("time", np.float64), *fields])
         self._count = 0
 
-    @classmethod
-    def of(cls, *columns: NDArray[Any]) -> Self:
-        """A finished series of any length, from its steps, times, values and whether an alert fired."""
-        series = cls()
-        series._room, series._count = np.asarray(np.rec.fromarrays(columns, _ROW)), len(columns[0])
-        return series
+    @property
+    def _rows(self) -> NDArray[np.void]:
+        return self._room[: self._count]
 
-    def append(self, step: int, time: float | None, value: float, fired: bool = False) -> None:
-        if self._count == SERIES_ROWS:
-            older, newer = np.split(self._room, 2)
-            self._replace(np.concatenate([_thinned(older, SERIES_ROWS // 24), newer]))
-        elif self._count == len(self._room):
-            self._replace(self._room)
-        self._room[self._count] = step, np.nan if time is None else time, value, fired
+    def _append(self, step: int, time: float | None, *cells: Any) -> None:
+        if self._count == len(self._room):
+            rows = self._rows
+            if self._count >= self._most_rows:
+                older, newer = np.array_split(rows, 2)
+                rows = np.concatenate([self._thinned(older, self._most_rows // 4), newer])
+            self._room, self._count = np.empty(min(2 * len(rows), self._most_rows), rows.dtype), len(rows)
+            self._room[: len(rows)] = rows
+        self._room[self._count] = step, np.nan if time is None else time, *cells
         self._count += 1
 
+    def _within(self, span: Span) -> NDArray[np.void]:
+        steps = self._rows["step"]
+        return self._rows[np.searchsorted(steps, span.first) : np.searchsorted(steps, span.last, "right")]
+
+    def _thinned(self, rows: NDArray[np.void], most_rows: int) -> NDArray[np.void]:
+        raise NotImplementedError
+
+
+class Series(_Table):
+    """One number over the steps. NaN leaves a gap."""
+
+    def __init__(self, capacity: int = 1) -> None:
+        """`capacity` multiplies the usual limit."""
+        super().__init__(capacity * SERIES_ROWS, ("value", np.float64), ("fired", np.float32))
+
+    def append(self, step: int, time: float | None, value: float, fired: bool = False) -> None:
+        self._append(step, time, value, fired)
+
     def count_fired_from(self, step: int) -> int:
-        return int(self._rows["fired"][self._rows["step"] >= step].sum())
+        return int(self._within(Span(step))["fired"].sum())
 
     def forget_from(self, step: int) -> None:
         self._count = int(np.searchsorted(self._rows["step"], step))
 
     def plot(self, title: str, span: Span, whole: bool = False) -> plots.Lines:
         """With `whole`, every row that is still held. Otherwise as many as a screen can show."""
-        steps = self._rows["step"]
-        rows = self._rows[np.searchsorted(steps, span.first) : np.searchsorted(steps, span.last, "right")]
-        rows = rows.copy() if whole or len(rows) <= SHOWN_POINTS else _thinned(rows, SHOWN_POINTS // 2)
+        rows = self._within(span)
+        rows = rows.copy() if whole or len(rows) <= SHOWN_POINTS else self._thinned(rows, 3 * SHOWN_POINTS)
         turns = np.flatnonzero(np.diff(rows["fired"], prepend=0, append=0))
         fired = list(
             zip(rows["step"][turns[::2]].tolist(), rows["step"][turns[1::2] - 1].tolist(), strict=True)
@@ -74,18 +93,57 @@ class Series:
         x = PlotAxis("step", rows["step"], times=rows["time"])
         return plots.Lines("series", title, x, [plots.Line("", rows["value"])], fired=fired)
 
-    @property
-    def _rows(self) -> NDArray[np.void]:
-        return self._room[: self._count]
-
-    def _replace(self, rows: NDArray[np.void]) -> None:
-        self._room = np.empty(min(2 * len(rows), SERIES_ROWS), _ROW)
-        self._room[: len(rows)] = rows
-        self._count = len(rows)
+    def _thinned(self, rows: NDArray[np.void], most_rows: int) -> NDArray[np.void]:
+        """A stretch keeps five rows at most: the extremes of two columns, and a NaN."""
+        return rows[thinning.extremes(rows["step"], [rows["value"], rows["fired"]], most_rows // 6)]
 
 
-def _thinned(rows: NDArray[np.void], stretches: int) -> NDArray[np.void]:
-    return rows[thinning.extremes(rows["step"], [rows["value"], rows["fired"]], stretches)]
+class Waterfall(_Table):
+    """One curve over the steps. Where a column stands for several steps, it keeps what stands out."""
+
+    def __init__(self, first: plots.Band, capacity: int = 1) -> None:
+        """`capacity` multiplies the usual limit."""
+        values = ("values", first.values.dtype, first.values.shape)
+        super().__init__(capacity * WATERFALL_COLUMNS, ("last", np.int64), ("count", np.int64), values)
+        self._first = first
+
+    def fits(self, band: plots.Band) -> bool:
+        first = self._first
+        return band.values.dtype == first.values.dtype and np.array_equal(band.y.values, first.y.values)
+
+    def append(self, step: int, time: float | None, band: plots.Band | None) -> None:
+        """A step without a band leaves a gap."""
+        self._append(step, time, step, band is not None, np.nan if band is None else band.values)
+
+    def forget_from(self, step: int) -> None:
+        self._count = int(np.searchsorted(self._rows["last"], step))
+
+    def plot(self, curve: plots.Lines, span: Span, whole: bool = False) -> plots.WaterfallImage:
+        """With `whole`, every column that is still held. Otherwise as many as a screen can show."""
+        rows = self._within(span)
+        rows = rows.copy() if whole or len(rows) <= SHOWN_COLUMNS else self._thinned(rows, SHOWN_COLUMNS)
+        return plots.WaterfallImage(
+            kind="waterfall",
+            title=curve.title,
+            y=self._first.y,
+            x=PlotAxis("step", rows["step"], times=rows["time"]),
+            values=rows["values"].T,
+            block=(self._first.length, 1),
+            logarithmic=curve.logarithmic,
+            last_steps=rows["last"],
+            counts=rows["count"],
+        )
+
+    def _thinned(self, rows: NDArray[np.void], most_rows: int) -> NDArray[np.void]:
+        starts = thinning.stretch_starts(rows["step"], most_rows)
+        pooled = rows[starts]
+        pooled["last"] = np.maximum.reduceat(rows["last"], starts)
+        pooled["count"] = np.add.reduceat(rows["count"], starts)
+        if (filled := np.flatnonzero(rows["count"])).size:
+            columns = pooled["count"] > 0
+            firsts = np.searchsorted(filled, starts[columns])
+            pooled["values"][columns] = thinning.bursts(rows["values"][filled], firsts)
+        return pooled
 
 
 class Frame(NamedTuple):
@@ -96,6 +154,14 @@ class Frame(NamedTuple):
     drawing: plots.Drawing
     fired: Alert | None = None
     """The value, if it is an alert that fired."""
+    since: int | None = None
+    """As in `Result`."""
+
+    @classmethod
+    def of(cls, result: Result, drawing: plots.Drawing) -> Self:
+        """The drawing's bands are left out, since the waterfalls keep those."""
+        fired = result.value if isinstance(result.value, Alert) and result.value.fired else None
+        return cls(result.step, result.time, drawing._replace(bands={}), fired, result.since)
 
     @property
     def size_bytes(self) -> int:
@@ -130,21 +196,16 @@ class Reel:
         place = bisect_right(self.frames, step, key=_step_of)
         return self.frames[place - 1] if place else None
 
-    def across(self, span: Span, most: int) -> list[Frame]:
-        first = bisect_left(self.frames, span.first, key=_step_of)
-        return _spread(self.frames[first : bisect_right(self.frames, span.last, key=_step_of)], most)
-
     def _keep(self, frames: list[Frame]) -> None:
         self.frames = frames
         self.size_bytes = sum(frame.size_bytes for frame in frames)
 
 
 def _spread(frames: list[Frame], most: int) -> list[Frame]:
-    return [frames[place] for place in evenly(np.array([frame.step for frame in frames]), most)]
-
-
-def evenly(steps: NDArray[np.int64], most: int) -> NDArray[np.intp]:
-    """The places of up to `most` of these rising steps, as evenly spaced as they allow."""
-    if len(steps) <= most:
-        return np.arange(len(steps))
-    return np.unique(np.searchsorted(steps, np.linspace(steps[0], steps[-1], most)))
+    """Up to `most` of the frames, as evenly spaced as their steps allow."""
+    if len(frames) <= most:
+        return frames
+    steps = [frame.step for frame in frames]
+    return [
+        frames[place] for place in np.unique(np.searchsorted(steps, np.linspace(steps[0], steps[-1], most)))
+    ]

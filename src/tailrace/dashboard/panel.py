@@ -2,6 +2,8 @@
 
 import math
 from collections import deque
+from collections.abc import Container
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 
@@ -10,12 +12,15 @@ from tailrace.client import Result
 from tailrace.dashboard import plots
 from tailrace.dashboard.alerts import AlertLog
 from tailrace.dashboard.axes import Legend
-from tailrace.dashboard.history import Frame, Reel, Series
+from tailrace.dashboard.history import Frame, Reel, Series, Span, Waterfall
 from tailrace.protocol.jobs import ResultStatus, Steps
 
 RECENT_RESULTS = 200
 REASON_CHARACTERS = 1000
 MOST_RESTARTS = 1000
+MOST_NOTES = 1000
+GAP = plots.Drawing("", {}, [])
+"""The drawing of a step that has no value."""
 
 
 class HeldCapture(Struct, frozen=True):
@@ -29,7 +34,19 @@ class HeldCapture(Struct, frozen=True):
     size_bytes: int
 
 
+class Note(NamedTuple):
+    """What a step's result said about itself."""
+
+    step: int
+    text: str
+
+
 class Panel:
+    """Results from a cluster and results from a recording both reach the page through `record`."""
+
+    capacity = 1
+    """The multiple of the usual limits that its series and waterfalls may hold."""
+
     def __init__(self, key: str, job: str, analysis: str) -> None:
         self.key, self.job, self.analysis = key, job, analysis
         self.latest_run = ""
@@ -49,8 +66,9 @@ class Panel:
         """No value has come since `problem`."""
         self.interrupted = False
         """No value has come since a step was missed or the run changed, as while a window fills again."""
-        self.problem = ""
-        """The latest failure, which stays after the analysis has recovered."""
+        self._problem = Note(-1, "")
+        self._notes: deque[Note] = deque(maxlen=MOST_NOTES)
+        """The reasons that came with values, such as that a state began afresh."""
         self.known_from = 0
         """Some results before this step were no longer retained when the dashboard asked for them."""
         self.restarts: deque[int] = deque(maxlen=MOST_RESTARTS)
@@ -60,9 +78,10 @@ class Panel:
         self.superseded_firings = 0
         """How many of the steps on which the alert fired a later run has gone back over."""
         self.series: dict[str, Series] = {}
+        self.waterfalls: dict[str, Waterfall] = {}
         self.captures: list[HeldCapture] = []
         self._after_gap = False
-        self._run: str | None = None
+        self.run: str | None = None
         """The run that `step` belongs to."""
 
     @property
@@ -73,11 +92,20 @@ class Panel:
     @property
     def awaits_run(self) -> bool:
         """All that it has read is of earlier runs, which say nothing of the latest."""
-        return self._run not in (None, self.latest_run)
+        return self.run not in (None, self.latest_run)
 
     @property
     def latest(self) -> Frame | None:
-        return self.reel.frames[-1] if self.reel.frames else None
+        return self.reel.at(Span().last)
+
+    @property
+    def problem(self) -> str:
+        """The latest failure, which stays after the analysis has recovered."""
+        return self._problem.text
+
+    def note_at(self, step: int) -> str:
+        """The latest reason that came with a value, up to this step."""
+        return next((note.text for note in reversed(self._notes) if note.step <= step), "")
 
     def expect_run(self, run: str, steps: Steps, backlog_end: int) -> None:
         """The run's results before `backlog_end` were published before the dashboard learned of it."""
@@ -99,34 +127,38 @@ class Panel:
         self.statuses.append(result.status)
         if result.status in ("failed", "lost"):
             self.complain(f"Step {result.step} {result.status}: {result.reason}")
-            self._plot_numbers(result.step, result.time, {})
-        if result.status != "warmup":
-            self.interrupted = drawing is None
-        if drawing is None:  # A skipped step leaves no gap, since under overload gaps would leave no line.
+        if result.status == "warmup":
             return
+        self.interrupted = drawing is None
+        if drawing is None:
+            self._plot(result.step, result.time, GAP)
+            return
+        if result.reason:
+            self._notes.append(Note(result.step, f"Step {result.step}: {result.reason}"[:REASON_CHARACTERS]))
         self.failing = False
         alert = result.value if isinstance(result.value, Alert) else None
         if alert:
             self.alerts = self.alerts or AlertLog(self.job, self.analysis)
             self.alerts.record(result.step, alert, self._after_gap)
         self._after_gap = False
-        fired = alert if alert and alert.fired else None
-        self._plot_numbers(result.step, result.time, drawing.numbers, fired is not None)
-        self.reel.append(Frame(result.step, result.time, drawing, fired))
+        frame = Frame.of(result, drawing)
+        self._plot(result.step, result.time, drawing, frame.fired is not None)
+        self.reel.append(frame)
 
     def miss(self, run: str, steps: range) -> None:
         """Takes note of results that the cluster no longer retains."""
         self._enter(run, steps[0])
         self.step, self.known_from, self._after_gap = steps[-1], steps[-1] + 1, True
-        self._plot_numbers(steps[0], None, {})
+        for end in sorted({steps[0], steps[-1]}):
+            self._plot(end, None, GAP)
 
     def complain(self, problem: str) -> None:
-        self.problem, self.failing = problem[:REASON_CHARACTERS], True
+        self._problem, self.failing = Note(self.step or 0, problem[:REASON_CHARACTERS]), True
 
     def _enter(self, run: str, step: int) -> None:
-        if self._run not in (None, run):
+        if self.run not in (None, run):
             self._restart(step)
-        self._run = run
+        self.run = run
 
     def _restart(self, step: int) -> None:
         """A new run has gone back to this step, so earlier runs' results from there on no longer count."""
@@ -137,6 +169,12 @@ class Panel:
         self.statuses.clear()
         self.interrupted = True
         self.reel.forget_from(step)
+        if self._problem.step >= step:
+            self._problem, self.failing = Note(-1, ""), False
+        while self._notes and self._notes[-1].step >= step:
+            self._notes.pop()
+        for waterfall in self.waterfalls.values():
+            waterfall.forget_from(step)
         for series in self.series.values():
             self.superseded_firings += series.count_fired_from(step)
             series.forget_from(step)
@@ -145,15 +183,24 @@ class Panel:
                 step, {frame.step: frame.fired for frame in self.reel.frames if frame.fired}
             )
 
-    def _plot_numbers(
-        self, step: int, time: float | None, numbers: dict[str, float], fired: bool = False
-    ) -> None:
-        """A value whose members keep changing their names keeps the series of the latest ones."""
-        for name in numbers:
+    def _plot(self, step: int, time: float | None, drawing: plots.Drawing, fired: bool = False) -> None:
+        """Adds a step to every plot over time. A member that the drawing lacks leaves a gap."""
+        for name in drawing.numbers:
             if name not in self.series:
-                self.series[name] = Series()
-        absent = [name for name in self.series if name not in numbers]
-        for name in absent[: max(0, len(self.series) - plots.MOST_NUMBERS)]:
-            del self.series[name]
+                self.series[name] = Series(self.capacity)
+        for title, band in drawing.bands.items():
+            if title not in self.waterfalls or not self.waterfalls[title].fits(band):
+                self.waterfalls[title] = Waterfall(band, self.capacity)
+        _limit(self.series, drawing.numbers, plots.MOST_NUMBERS)
+        _limit(self.waterfalls, drawing.bands, plots.MOST_ARRAYS)
         for name, series in self.series.items():
-            series.append(step, time, numbers.get(name, math.nan), fired)
+            series.append(step, time, drawing.numbers.get(name, math.nan), fired)
+        for title, waterfall in self.waterfalls.items():
+            waterfall.append(step, time, drawing.bands.get(title))
+
+
+def _limit(by_name: dict[str, Any], present: Container[str], most: int) -> None:
+    """A value whose members keep changing their names keeps the plots of the latest ones."""
+    if len(by_name) > most:
+        for name in [name for name in by_name if name not in present][: len(by_name) - most]:
+            del by_name[name]

@@ -70,6 +70,14 @@ class Image(Struct, frozen=True, tag=True):
     marks: list[Mark] = []
 
 
+class WaterfallImage(Image, frozen=True, kw_only=True):
+    """Each column stands for the steps from its `x` to its `last_steps`."""
+
+    last_steps: NDArray[np.int64]
+    counts: NDArray[np.int64]
+    """How many curves each column holds the extremes of. It is 0 where the steps had no value."""
+
+
 class Words(Struct, frozen=True, tag=True):
     title: str
     text: str
@@ -99,7 +107,7 @@ class Drawing(NamedTuple):
 
     @property
     def size_bytes(self) -> int:
-        arrays = [array for band in self.bands.values() for array in (band.y.values, band.values)]
+        arrays: list[NDArray[Any]] = []
         for plot in self.plots:
             if isinstance(plot, Lines):
                 arrays += [plot.x.values, *(line.values for line in plot.lines)]

@@ -55,7 +55,7 @@ class PanelReader:
 
     def _read_run(self, job: Job) -> None:
         panel = self._panel
-        panel.legend = self._legend(job)
+        panel.legend = Legend.of(job.schema(panel.analysis))
         if panel.legend.captures and not self._lists_captures:
             self._lists_captures = True
             start(self._poll_captures)
@@ -79,13 +79,6 @@ class PanelReader:
                 if isinstance(error, ClusterError) and job.run != panel.latest_run:
                     return  # An earlier run that cannot be read must not hide the present one.
                 self._closed.wait(POLL_S)
-
-    def _legend(self, job: Job) -> Legend:
-        spec, status = job.spec.by_name()[self._panel.analysis], self._board.status
-        read = {each.array for reads in spec.reads.values() for each in reads}
-        arrays = status.run.arrays if status and status.run else []
-        grids = frozenset(array.shape for array in arrays if array.name in read)
-        return Legend(spec.labels, spec.origin, grids, captures=spec.portions is not None)
 
     def _poll_captures(self) -> None:
         """No result says that a capture has grown, or has made room for another job, so it asks."""

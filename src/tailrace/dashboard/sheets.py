@@ -1,7 +1,7 @@
 """Puts together the plots of one analysis, for the step and the span that a viewer looks at."""
 
-from collections.abc import Iterable, Mapping
-from typing import NamedTuple, Protocol
+from collections.abc import Iterable
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct, structs
@@ -9,9 +9,8 @@ from msgspec import Struct, structs
 from tailrace.analyses.values import Alert
 from tailrace.dashboard import plots
 from tailrace.dashboard.axes import Legend, PlotAxis
-from tailrace.dashboard.history import Frame, Series, Span
-
-WATERFALL_COLUMNS = 320
+from tailrace.dashboard.history import Span
+from tailrace.dashboard.panel import Panel
 
 
 class Viewpoint(NamedTuple):
@@ -20,7 +19,7 @@ class Viewpoint(NamedTuple):
     span: Span = Span()
     """The steps of the series and the waterfalls."""
     whole: bool = False
-    """Series have every row that is held, and not just as many as a screen can show."""
+    """Series and waterfalls have every step that is held, and not just as many as a screen can show."""
 
 
 class Sheet(Struct, frozen=True):
@@ -29,36 +28,16 @@ class Sheet(Struct, frozen=True):
     plots: list[plots.Plot]
     step: int | None = None
     time: float | None = None
+    since: int | None = None
+    """The first step that the drawn value covers, if its analysis has state."""
+    note: str = ""
+    """The latest reason that came with a value, up to the drawn one."""
     summary: str = ""
     left_out: str = ""
     restarts: list[int] = []
 
 
-class Frames(Protocol):
-    def at(self, step: int) -> Frame | None:
-        """The frame of that step, or else the nearest before it."""
-
-    def across(self, span: Span, most: int) -> list[Frame]:
-        """Frames that are evenly spread over the span."""
-
-
-class AnalysisHistory(Protocol):
-    """One analysis' results, from a cluster or from a recording."""
-
-    analysis: str
-    legend: Legend
-
-    @property
-    def series(self) -> Mapping[str, Series]: ...
-
-    @property
-    def reel(self) -> Frames: ...
-
-    @property
-    def restarts(self) -> Iterable[int]: ...
-
-
-def compose(past: AnalysisHistory, view: Viewpoint, alerts: Iterable[AnalysisHistory]) -> Sheet:
+def compose(past: Panel, view: Viewpoint, alerts: Iterable[Panel]) -> Sheet:
     """Each of the `alerts` that fired on a picture's step gets a mark in it."""
     drawn: list[plots.Plot] = [
         series.plot(past.legend.title(name), view.span, view.whole) for name, series in past.series.items()
@@ -66,7 +45,6 @@ def compose(past: AnalysisHistory, view: Viewpoint, alerts: Iterable[AnalysisHis
     if not (frame := past.reel.at(view.step)):
         return Sheet(drawn, restarts=list(past.restarts))
     drawing = frame.drawing
-    earlier = past.reel.across(view.span, WATERFALL_COLUMNS) if drawing.bands else []
     fired = [
         (other, found.fired)
         for other in alerts
@@ -77,26 +55,21 @@ def compose(past: AnalysisHistory, view: Viewpoint, alerts: Iterable[AnalysisHis
             marks = (_mark(plot, past.legend, other, alert) for other, alert in fired)
             plot = structs.replace(plot, marks=list(filter(None, marks)))
         drawn.append(plot)
-        if isinstance(plot, plots.Lines) and plot.title in drawing.bands:
-            drawn.append(_waterfall(plot, drawing.bands[plot.title], earlier))
-    return Sheet(drawn, frame.step, frame.time, drawing.summary, drawing.left_out, list(past.restarts))
+        if isinstance(plot, plots.Lines) and plot.title in past.waterfalls:
+            drawn.append(past.waterfalls[plot.title].plot(plot, view.span, view.whole))
+    return Sheet(
+        plots=drawn,
+        step=frame.step,
+        time=frame.time,
+        since=frame.since,
+        note=past.note_at(frame.step),
+        summary=drawing.summary,
+        left_out=drawing.left_out,
+        restarts=list(past.restarts),
+    )
 
 
-def _waterfall(curve: plots.Lines, band: plots.Band, frames: list[Frame]) -> plots.Image:
-    """The curve's earlier values side by side, as far as they have the length of `band`."""
-    frames = [
-        frame
-        for frame in frames
-        if (own := frame.drawing.bands.get(curve.title)) and len(own.values) == len(band.values)
-    ]
-    columns = np.array([frame.drawing.bands[curve.title].values for frame in frames])
-    times = np.array([frame.time for frame in frames], np.float64)
-    x = PlotAxis("step", np.array([frame.step for frame in frames]), times=times)
-    values = columns.reshape(len(frames), len(band.values)).T
-    return plots.Image("waterfall", curve.title, band.y, x, values, (band.length, 1), curve.logarithmic)
-
-
-def _mark(picture: plots.Image, legend: Legend, watcher: AnalysisHistory, alert: Alert) -> plots.Mark | None:
+def _mark(picture: plots.Image, legend: Legend, watcher: Panel, alert: Alert) -> plots.Mark | None:
     """None unless the alert's place is certain along both axes, and lies within the picture."""
     shares_grid = bool(legend.grids & watcher.legend.grids) and all(alert.is_global)
 

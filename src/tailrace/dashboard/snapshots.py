@@ -1,17 +1,20 @@
 """What the page polls for: everything but the plots."""
 
 from collections.abc import Iterable
-from typing import Literal, NamedTuple, TypeAlias
+from itertools import islice
+from typing import Literal, NamedTuple, Self, TypeAlias
 
 from msgspec import Struct
 
-from tailrace.dashboard.alerts import AlertLog, FiringStretch
+from tailrace.dashboard.alerts import FiringStretch
 from tailrace.dashboard.conditions import Condition
-from tailrace.dashboard.panel import HeldCapture
+from tailrace.dashboard.panel import HeldCapture, Panel
 from tailrace.protocol.status import JobStatus, Status
 
 STRIP_STEPS = 200
 LISTED_STRETCHES = 200
+LEAST_LISTED_STRETCHES = 10
+"""The alerts that have fired share the table equally, and each may have this many rows in any case."""
 
 Verdict: TypeAlias = Literal["accepted", "partly", "skipped", "lost"]
 
@@ -23,21 +26,47 @@ class PanelView(Struct, frozen=True):
     job: str
     analysis: str
     condition: Condition
+    run: str | None
     step: int | None
-    """Of the latest result, which has `status`."""
+    """These two are of the latest result, which has `status`."""
     status: str
     problem: str
     known_from: int
     fired_steps: int | None
     """None unless the analysis is an alert."""
+    stretch_count: int
+    """All of the alert's stretches of firing, whether the table lists them or not."""
     summary: str
     """Of the latest value, as are the next two."""
-    fired: bool = False
-    numbers: dict[str, float] = {}
-    superseded_firings: int = 0
+    fired: bool
+    numbers: dict[str, float]
+    superseded_firings: int
     """Of `fired_steps`, which is a counter for Prometheus and so never falls."""
-    captures: list[HeldCapture] | None = None
+    captures: list[HeldCapture] | None
     """None unless the analysis captures."""
+
+    @classmethod
+    def of(cls, panel: Panel, condition: Condition) -> Self:
+        latest = panel.latest
+        return cls(
+            key=panel.key,
+            version=panel.version,
+            job=panel.job,
+            analysis=panel.analysis,
+            condition=condition,
+            run=panel.run,
+            step=panel.step,
+            status=panel.statuses[-1] if panel.statuses else "waiting",
+            problem=panel.problem,
+            known_from=panel.known_from,
+            fired_steps=panel.alerts.fired_steps if panel.alerts else None,
+            stretch_count=panel.alerts.stretch_count if panel.alerts else 0,
+            fired=bool(panel.alerts and panel.alerts.firing),
+            summary=latest.drawing.summary if latest else "",
+            numbers=latest.drawing.numbers if latest else {},
+            superseded_firings=panel.superseded_firings,
+            captures=panel.captures if panel.legend.captures else None,
+        )
 
 
 class JobView(Struct, frozen=True):
@@ -49,7 +78,8 @@ class JobView(Struct, frozen=True):
 
 
 class StepCounts(NamedTuple):
-    steps: int = 0
+    step: int | None = None
+    """The number of the latest step."""
     accepted: int = 0
     skipped: int = 0
 
@@ -65,6 +95,8 @@ class BoardSnapshot(Struct, frozen=True, kw_only=True):
     status: Status | None = None
     counts: StepCounts
     last_step_age_s: float | None = None
+    expected_workers: int = 0
+    """The most that the cluster has had at one time during this run."""
     departed: list[str] = []
     """Workers that left during this run, and that the status therefore no longer lists."""
     verdicts: list[tuple[int, Verdict]]
@@ -105,6 +137,9 @@ class Strip:
             del self._verdicts[min(self._verdicts)]
 
 
-def latest_stretches(logs: Iterable[AlertLog | None]) -> list[FiringStretch]:
-    stretches = [stretch for log in logs if log for stretch in log.stretches]
-    return sorted(stretches, key=lambda stretch: stretch.latest.step, reverse=True)[:LISTED_STRETCHES]
+def listed_stretches(panels: Iterable[Panel]) -> list[FiringStretch]:
+    """The latest stretches of each alert, newest first, so that a noisy alert cannot push a rare one out."""
+    logs = [panel.alerts.stretches for panel in panels if panel.alerts and panel.alerts.stretches]
+    most = max(LEAST_LISTED_STRETCHES, LISTED_STRETCHES // max(1, len(logs)))
+    stretches = [stretch for log in logs for stretch in islice(reversed(log), most)]
+    return sorted(stretches, key=lambda stretch: stretch.latest.step, reverse=True)

@@ -6,13 +6,30 @@ import numpy as np
 from numpy.typing import NDArray
 
 
+def stretch_starts(x: NDArray[Any], stretches: int) -> NDArray[np.intp]:
+    """The first row of each equal stretch of a rising `x`. A stretch without rows is left out."""
+    return np.unique(np.searchsorted(x, np.linspace(x[0], x[-1], stretches, endpoint=False)))
+
+
+@np.errstate(all="ignore")
+def bursts(table: NDArray[Any], starts: NDArray[np.intp]) -> NDArray[Any]:
+    """One row for each stretch of rows: in each column, the value that stands out most, with NaN first.
+
+    A value is measured against the stretches around its own, so that neither a trend nor a louder column
+    hides a short burst.
+    """
+    lowest, highest = np.minimum.reduceat(table, starts), np.maximum.reduceat(table, starts)
+    middles = np.pad(lowest / 2 + highest / 2, ((2, 2), (0, 0)), "reflect")
+    usual = np.sort(np.lib.stride_tricks.sliding_window_view(middles, 5, axis=0))[..., 2]
+    return np.where(usual - lowest > highest - usual, lowest, highest)
+
+
 def extremes(x: NDArray[Any], columns: list[NDArray[Any]], stretches: int) -> NDArray[np.intp]:
     """The rows to keep of a table whose `x` rises: the two ends, and a few from each equal stretch of `x`.
 
     Those few have the lowest value, the highest value and the first NaN of each column.
     """
-    edges = np.linspace(x[0], x[-1], stretches, endpoint=False)
-    starts = np.unique(np.searchsorted(x, edges))
+    starts = stretch_starts(x, stretches)
     stretch_of_row = np.repeat(np.arange(len(starts)), np.diff(starts, append=len(x)))
     kept = [np.array([0, len(x) - 1])]
     for column in columns:

@@ -22,6 +22,15 @@ def counted(count: int, noun: str) -> str:
     return f"{count:,} {noun}{'s' * (count != 1)}"
 
 
+def peak_at(peak: str, place: str) -> str:
+    return f"peak {peak} at {place}" if place else f"peak {peak}"
+
+
+def indices(alert: Alert) -> str:
+    """The peak's index. An alert on a single number has none."""
+    return str(alert.index) if alert.index else ""
+
+
 def coordinates(alert: Alert) -> str:
     """The peak's place in physical terms, as far as its axes have coordinates."""
     return ", ".join(
@@ -33,8 +42,8 @@ def coordinates(alert: Alert) -> str:
 def summary(value: object) -> str:
     if isinstance(value, Alert):
         state = f"FIRED in {value.count} cell{'s' * (value.count != 1)}" if value.fired else "quiet"
-        where = ", ".join(filter(None, [str(value.index), coordinates(value)]))
-        return f"{state}, peak {number(value.peak)} at {where}"
+        where = ", ".join(filter(None, [indices(value), coordinates(value)]))
+        return f"{state}, {peak_at(number(value.peak), where)}"
     if isinstance(value, PCA):
         shares = " ".join(f"{share:.0%}" for share in value.explained_variance_ratio[:SUMMARY_MEMBERS])
         return f"variance {shares} of {value.n_samples:,} samples"

@@ -21,8 +21,9 @@ from tailrace import storage
 from tailrace.client import Result
 from tailrace.client.columns import ROW_LABELS, Axes, ColumnAxis, ValueField, fields_of, row_labels
 from tailrace.protocol.labels import Labels
-from tailrace.recording import manifest, shards, stores
-from tailrace.recording.manifest import DEFINITION, MISSED, ROW, SUPERSEDED, RecordedRun
+from tailrace.protocol.schemas import ResultSchema
+from tailrace.recording import manifest, schemas, shards, stores
+from tailrace.recording.manifest import DEFINITION, ITEMS, MISSED, ORDER, ROW, SUPERSEDED, RecordedRun
 from tailrace.recording.stores import Commit
 
 logger = logging.getLogger("tailrace")
@@ -79,6 +80,9 @@ class Archive:
         cls(draft)
         return cls(draft.rename(path))
 
+    def note_schema(self, schema: ResultSchema) -> None:
+        schemas.note(self._path, self.rows, schema)
+
     def next_step(self, run: str) -> int:
         """The step after the last that is recorded of this run, which must be the latest run."""
         if self.rows and self._read("run", self.rows - 1)[0] == run:
@@ -107,7 +111,7 @@ class Archive:
             fields = list(fields_of(result.value, labels))
             for field in fields:
                 value = _storable(field.value)
-                if name := self._variable(field._replace(value=value), {each.name for each in fields}):
+                if name := self._variable(field._replace(value=value), fields):
                     cells.setdefault(name, {})[row] = value
                 else:
                     cells["reason"][row] = self._leave_out(field.name)
@@ -135,7 +139,7 @@ class Archive:
     def _read(self, name: str, start: int = 0) -> NDArray[Any]:
         return np.asarray(self._arrays[name][start : self.rows])
 
-    def _variable(self, field: ValueField, siblings: set[str]) -> str | None:
+    def _variable(self, field: ValueField, siblings: list[ValueField]) -> str | None:
         """The name of the variable that can hold the field without loss. It is made if there is none."""
         form = hashlib.sha256(msgspec.msgpack.encode((field.value.shape, field.labels))).hexdigest()[:16]
         # Format 1 gave these names a prefix too, and its variables are continued.
@@ -150,15 +154,20 @@ class Archive:
                 return name
         return None
 
-    def _add_variable(self, name: str, field: ValueField, form: str, siblings: set[str]) -> None:
+    def _add_variable(self, name: str, field: ValueField, form: str, siblings: list[ValueField]) -> None:
         value, labels = field.value, field.labels
-        reserved = {name, *_RESERVED, *self._along_rows(), *siblings}
+        names = [each.name for each in siblings]
+        reserved = {name, *_RESERVED, *self._along_rows(), *names}
         dims = self._axes.name(name, value.shape, labels, reserved)
         for dim in dims:
             if (axis := self._axes.known[dim]).coords and dim not in self._arrays:
                 data = _storable(axis.coords)
                 self._add_array(dim, [dim], axis.attrs, data=data)
         attributes: dict[str, Any] = {"tailrace_form": form}
+        if place := names.index(field.name):
+            attributes[ORDER] = place
+        if isinstance(given := siblings[place].value, tuple):
+            attributes[ITEMS] = list(map(str, getattr(given, "_fields", range(len(given)))))
         if labels and labels.units:
             attributes["units"] = labels.units
         if value.dtype.kind in "iu":  # xarray then shows a missing integer as NaN.

@@ -21,6 +21,10 @@ MISSED = cast(ResultStatus, "missed")
 """The status of a step whose result the cluster had dropped before the recorder came for it."""
 DEFINITION = "definition"
 """The digest of the analysis that made each row. It is empty where that is not known."""
+ORDER = "tailrace_order"
+"""The attribute that has a variable's place among the fields of its first value, unless that is 0."""
+ITEMS = "tailrace_items"
+"""The attribute of a variable that came from a tuple of numbers. It has their names."""
 
 
 class RecordedRun(Struct, frozen=True):

@@ -123,6 +123,7 @@ class Recorder:
             steps = asked.get(name, Steps())
             if gap := self._gap_before_run(name, archives[name], steps):
                 archives[name].append(gap, {}, "")
+            archives[name].note_schema(job.schema(name))
             start = archives[name].next_step(run.id)
             streams[name] = _batches(name, job.results(name, start=start), run.id, steps, start)
         for name, batch in merged(streams):

@@ -3,7 +3,7 @@
 import { button, byId, element, showCondition, write } from "./dom.js";
 import { moment, named } from "./format.js";
 import { Figure } from "./plots.js";
-import { resetView } from "./view.js";
+import { resetView, view } from "./view.js";
 
 const MOST_TILES_ABREAST = 4;
 
@@ -15,6 +15,7 @@ class Card {
   #summary = element("span", "summary");
   #detail = element("span", "detail");
   #leftOut = element("p", "left-out");
+  #note = element("p", "reason");
   #problem = element("p", "problem");
   #sheet = null;
 
@@ -35,6 +36,7 @@ class Card {
       tiles,
       element("p", "line", this.#detail, this.#when),
       this.#leftOut,
+      this.#note,
       this.#problem,
     );
     byId("panels").append(this.box);
@@ -46,20 +48,22 @@ class Card {
     });
   }
 
-  show(panel) {
+  show(panel, version) {
     showCondition(this.#state, this.#detail, panel.condition);
     this.box.dataset.state = panel.condition.state;
     this.box.dataset.tone = panel.condition.tone;
     write(this.#problem, panel.problem);
     this.#describeSheet();
-    this.figure.refresh(panel.version);
+    this.figure.refresh(version);
   }
 
   // The step and the summary are those of the value that is drawn, whatever has happened since.
   #describeSheet() {
     if (!this.#sheet) return;
-    const { step, time, summary, left_out } = this.#sheet;
-    write(this.#when, step === null ? "no value" : moment(step, time));
+    const { step, time, since, note, summary, left_out } = this.#sheet;
+    const covered = since === null ? "" : `since step ${since} · `;
+    write(this.#when, step === null ? "no value" : covered + moment(step, time));
+    write(this.#note, note);
     write(this.#summary, summary);
     this.#summary.title = summary;
     write(this.#leftOut, left_out);
@@ -75,9 +79,11 @@ export function showPanels(panels) {
     card.box.remove();
     cards.delete(key);
   }
+  // Later results do not change a paused page. Results up to its step do, as they come after a restart.
+  const progress = panels.map(({ run, step }) => [run, Math.min(step ?? -1, view.pausedAt)]).join();
   for (const [place, panel] of panels.entries()) {
     if (!cards.has(panel.key)) cards.set(panel.key, new Card(panel));
     cards.get(panel.key).box.style.order = place;
-    cards.get(panel.key).show(panel);
+    cards.get(panel.key).show(panel, view.step === null ? panel.version : progress);
   }
 }

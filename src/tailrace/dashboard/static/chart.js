@@ -29,6 +29,8 @@ export class Chart {
   #observer;
   #pointer = null;
   #hasDragged = false;
+  #isTouched = false;
+  #listening = new AbortController();
   #leftPx = 0;
 
   // The scene is what to draw, as `show` takes it.
@@ -117,7 +119,8 @@ export class Chart {
   }
 
   end() {
-    if (this.#pointer) showTooltip("");
+    this.#leave();
+    this.#listening.abort();
     this.#observer.disconnect();
     this.#plot.destroy();
   }
@@ -155,11 +158,22 @@ export class Chart {
       this.#pointer = event;
       this.#describe();
     };
-    over.onmouseleave = () => {
-      this.#pointer = null;
-      showTooltip("");
+    over.onmouseleave = () => this.#leave();
+    // A finger never leaves, so its value goes with the next touch or scroll. A tap only reads a value.
+    const options = { capture: true, signal: this.#listening.signal };
+    for (const kind of ["touchstart", "scroll"])
+      addEventListener(kind, () => this.#isTouched && this.#leave(), { ...options, passive: true });
+    for (const kind of ["pointerdown", "pointermove"])
+      over.addEventListener(kind, (event) => (this.#isTouched = event.pointerType === "touch"));
+    over.onclick = (event) => {
+      if (this.#isTouched) over.onmousemove(event);
+      else if (!this.#hasDragged) this.#scene?.click?.(...this.#shares(event));
     };
-    over.onclick = (event) => this.#hasDragged || this.#scene?.click?.(...this.#shares(event));
+  }
+
+  #leave() {
+    if (this.#pointer) showTooltip("");
+    this.#pointer = null;
   }
 
   #shares({ clientX, clientY }) {

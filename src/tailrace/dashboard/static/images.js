@@ -23,10 +23,11 @@ const DIVERGING = [
 ];
 const LEVELS = 255;
 const NOT_FINITE_COLOUR = [255, 0, 255];
+const NO_VALUE = LEVELS + 1;
 const MOST_DECADES = 12;
 const MOST_ASPECT = 16;
 
-// The colour of each level. The one after the last is for NaN and infinity.
+// The colour of each level. The one after the last is for NaN and infinity, and `NO_VALUE` has none.
 function palette(stops) {
   const blend = (level) => {
     const at = (level / (LEVELS - 1)) * (stops.length - 1);
@@ -73,11 +74,26 @@ class Raster {
   constructor(plot, colours, across, upwards) {
     Object.assign(this, { across, upwards, columns: plot.x.values.length });
     const level = (value) => Math.round(Math.min(1, Math.max(0, colours.share(value))) * (LEVELS - 1));
-    this.levels = Uint8Array.from(plot.values, (value) => (Number.isFinite(value) ? level(value) : LEVELS));
-    const median = this.levels.toSorted()[this.levels.length >> 1];
-    this.prominence = Array.from({ length: LEVELS + 1 }, (_, at) =>
-      at < LEVELS ? Math.abs(at - median) : LEVELS,
-    );
+    this.levels = Uint16Array.from(plot.values, (value) => (Number.isFinite(value) ? level(value) : LEVELS));
+    const isFilled = (cell) => plot.counts?.[cell % this.columns] !== 0;
+    this.levels = this.levels.map((level, cell) => (isFilled(cell) ? level : NO_VALUE));
+    const filled = this.levels.filter((level) => level !== NO_VALUE).sort();
+    const median = filled[filled.length >> 1];
+    this.prominence = Int32Array.from(this.levels, (level, cell) => {
+      if (level >= LEVELS) return level === NO_VALUE ? -1 : LEVELS ** 2;
+      return (plot.counts ? LEVELS * this.#burst(cell) : 0) + Math.abs(level - median);
+    });
+  }
+
+  // How far a waterfall's cell lies outside the levels that its row has a little earlier and later.
+  #burst(cell) {
+    const column = cell % this.columns;
+    const around = [-2, 2]
+      .filter((offset) => column + offset >= 0 && column + offset < this.columns)
+      .map((offset) => this.levels[cell + offset])
+      .filter((level) => level < LEVELS);
+    const level = this.levels[cell];
+    return around.length ? Math.max(0, level - Math.max(...around), Math.min(...around) - level) : 0;
   }
 
   // The cell's place among the image's values, or -1.
@@ -86,7 +102,7 @@ class Raster {
     let best = -1;
     for (let row = rows[0]; row <= rows[1]; row++) {
       for (let cell = row * this.columns + columns[0]; cell <= row * this.columns + columns[1]; cell++) {
-        if (best < 0 || this.prominence[this.levels[cell]] > this.prominence[this.levels[best]]) best = cell;
+        if (best < 0 || this.prominence[cell] > this.prominence[best]) best = cell;
       }
     }
     return best;
@@ -101,7 +117,7 @@ class Raster {
     );
     for (let y = 0; y < height; y++) {
       for (let x = 0; x < width; x++)
-        pixels[(height - 1 - y) * width + x] = packed[this.levels[this.cellAt(x, y)]];
+        pixels[(height - 1 - y) * width + x] = packed[this.levels[this.cellAt(x, y)]] ?? 0;
     }
     const canvas = Object.assign(element("canvas"), { width, height });
     canvas.getContext("2d").putImageData(image, 0, 0);
@@ -172,7 +188,11 @@ export function drawImage(tile, first) {
     const [xBorders, yBorders] = [borders(timeline.positions), borders(plot.y.values)];
     timeline.scale = timeline.scaleFrom(...ends(xBorders));
     const y = wholeScale(plot.y, ends(yBorders));
-    return { ...timeline.scene, y, xBorders, yBorders, column: (at) => timeline.moment(at) };
+    const [firsts, lasts] = [plot.x.values, plot.last_steps];
+    const column = (at) => (lasts[at] > firsts[at] ? `steps ${firsts[at]} to ${lasts[at]}` : timeline.moment(at));
+    const most = Math.max(0, ...plot.counts);
+    const pooling = most > 1 ? `extremes of up to ${most} steps` : "";
+    return { ...timeline.scene, y, xBorders, yBorders, column, pooling };
   }
 
   function update(plot, sheet) {
@@ -195,24 +215,30 @@ export function drawImage(tile, first) {
         Math.min(pixels.length - 1, Math.max(0, Math.floor(share * pixels.length)));
       const cell = raster.cellAt(pixel(across, raster.across), pixel(up, raster.upwards));
       if (cell < 0) return "";
+      const column = cell % raster.columns;
+      if (plot.counts?.[column] === 0) return `${scene.column(column)}\nno value`;
+      const block = [plot.block[0], plot.counts?.[column] ?? plot.block[1]];
       const row = `${plot.y.name} = ${scene.y.spell(plot.y.values[Math.floor(cell / raster.columns)], 5)} ${plot.y.units}`;
-      const pooled = Math.max(...plot.block) > 1 ? ` (extreme of ${plot.block.join(" × ")} cells)` : "";
-      return `${row.trim()}, ${scene.column(cell % raster.columns)}\n${colours.spell(plot.values[cell], 7)}${pooled}`;
+      const pooled = Math.max(...block) > 1 ? ` (extreme of ${block.join(" × ")} cells)` : "";
+      return `${row.trim()}, ${scene.column(column)}\n${colours.spell(plot.values[cell], 7)}${pooled}`;
     };
     const rightPx = 24 + CHARACTER_PX * Math.max(3, ...ticks.map((tick) => colours.spell(tick).length));
     chart.show({ ...scene, yLabel: axisLabel(plot.y), rightPx, paintBehind, describe });
     tile.remark(plot.marks.map((mark) => `◯ ${mark.name}`).join("  "));
+    tile.footnote(scene.pooling ?? "");
   }
 
-  // One line for each cell, which any tool can read and pivot.
-  function table({ x, y, values }) {
-    const columns = x.values.length;
-    const rows = Array.from(values, (value, cell) => [
-      y.values[Math.floor(cell / columns)],
-      x.values[cell % columns],
-      value,
-    ]);
-    return [[axisLabel(y), axisLabel(x), "value"], ...rows];
+  // One line for each cell, which any tool can read and pivot. Where a waterfall's columns stand for
+  // several steps, each line also has the last of them.
+  function table({ x, y, values, counts, last_steps }) {
+    const isPooled = counts?.some((count) => count > 1);
+    const rows = [[axisLabel(y), axisLabel(x), "value", ...(isPooled ? ["last step"] : [])]];
+    values.forEach((value, cell) => {
+      const [row, column] = [Math.floor(cell / x.values.length), cell % x.values.length];
+      if (counts?.[column] === 0) return;
+      rows.push([y.values[row], x.values[column], value, ...(isPooled ? [last_steps[column]] : [])]);
+    });
+    return rows;
   }
 
   return { chart, update, table };

@@ -3,7 +3,15 @@
 import { ask, hasToken, rememberToken, TokenRefused } from "./api.js";
 import { showPanels } from "./cards.js";
 import { byId, write } from "./dom.js";
-import { showAlerts, showCaptures, showFlow, showJobs, showStates, showWorkers } from "./overview.js";
+import {
+  showAlerts,
+  showCaptures,
+  showDisconnected,
+  showFlow,
+  showJobs,
+  showStates,
+  showWorkers,
+} from "./overview.js";
 import { Figure } from "./plots.js";
 import { showToolbar } from "./view.js";
 
@@ -22,6 +30,7 @@ function show(snapshot) {
   latest = snapshot;
   byId("room").hidden = false;
   document.body.classList.toggle("stale", !snapshot.up && !snapshot.recorded);
+  document.body.classList.remove("disconnected");
   document.body.classList.toggle("recorded", snapshot.recorded);
   for (const part of [showStates, showFlow, showAlerts, showCaptures, showJobs, showWorkers]) part(snapshot);
   showToolbar(snapshot.held);
@@ -32,9 +41,12 @@ function show(snapshot) {
 // A server that stops after its run has ended, as the demo's does, is no failure.
 function showSilence() {
   byId("room").hidden = false;
+  document.body.classList.add("disconnected");
+  showToolbar(latest?.held, false);
   if (latest?.run.state === "ended" || latest?.recorded) {
     const banner = { ...latest.banner, detail: "The dashboard's server has stopped." };
     showStates({ banner, cluster: { state: "disconnected", tone: "neutral", detail: "" }, run: latest.run });
+    showDisconnected();
     return;
   }
   document.body.classList.add("stale");

@@ -39,7 +39,9 @@ export function showFlow({ status, counts, verdicts, skip_reason }) {
   const from = run?.first_step ? ` from step ${run.first_step}` : "";
   write(byId("run"), run ? `run of ${clock(run.started)}${from} · ${counted(run.ranks, "rank")} · ${arrays}` : "");
   byId("run").title = run ? `run ${run.id}` : "";
-  ["steps", "accepted", "skipped"].forEach((id, place) => write(byId(id), count(counts[place])));
+  ["step", "accepted", "skipped"].forEach((id, place) =>
+    write(byId(id), counts[place] === null ? "none" : count(counts[place])),
+  );
   byId("skipped").className = counts.at(-1) ? "warning" : "";
   children(byId("strip"), STRIP_CELLS, "i").forEach((cell, place) => {
     const [step, verdict = ""] = verdicts[place] ?? [];
@@ -75,7 +77,12 @@ export function showAlerts({ alerts, panels }) {
     : knownFrom
       ? "None of the others fired."
       : "None has fired.";
-  write(byId("alerts-note"), `${gap} ${rows.length ? "" : none}`.trim());
+  const cut = watched.flatMap((panel) => {
+    const listed = alerts.filter((alert) => named(alert) === named(panel)).length;
+    if (listed >= panel.stretch_count) return [];
+    return `${named(panel)}: the latest ${listed} of ${count(panel.stretch_count)} stretches. Its plot has all.`;
+  });
+  write(byId("alerts-note"), [gap, ...cut, rows.length ? "" : none].filter(Boolean).join("\n"));
 }
 
 export function showCaptures({ panels, status }) {
@@ -97,6 +104,22 @@ export function showCaptures({ panels, status }) {
   byId("captures-card").hidden = !capturing.length;
   fillTable(byId("captures"), rows);
   write(byId("captures-total"), `${rows.length || "none"} held on the workers`);
+  const chosen = held.find((capture) => !isEarlier(capture) && capture.step === view.step) ?? held[0];
+  byId("captures-help").hidden = !chosen;
+  if (chosen) write(byId("captures-code"), savingCode(chosen));
+}
+
+// The Python that saves a capture. A JSON string is a Python string too, so a name stays text.
+function savingCode({ panel, step }) {
+  const [job, analysis] = [panel.job, panel.analysis].map((name) => JSON.stringify(name));
+  return `held = tailrace.Client(address).job(${job}).captures()[${analysis}]
+{each.step: each for each in held}[${step}].save("capture-${step}.zarr")`;
+}
+
+// What the cluster held and did is not known any more, once the server has stopped.
+export function showDisconnected() {
+  for (const id of ["serving", "captures-total"]) write(byId(id), "as last seen");
+  byId("captures-help").hidden = true;
 }
 
 export function showJobs({ jobs, status }) {
@@ -123,7 +146,7 @@ export function showJobs({ jobs, status }) {
 }
 
 // Every worker is one square. The table names the troubled ones, and then the fullest.
-export function showWorkers({ status, departed }) {
+export function showWorkers({ status, departed, expected_workers }) {
   const fullness = (worker) => worker.memory_bytes / worker.memory_limit_bytes || 0;
   const memory = (worker) => `${size(worker.memory_bytes)} of ${size(worker.memory_limit_bytes)}`;
   const silences = (status?.silent ?? []).filter((silence) => silence.role === "worker");
@@ -152,6 +175,7 @@ export function showWorkers({ status, departed }) {
     ],
   }));
   fillTable(byId("workers"), rows);
-  write(byId("serving"), `${serving.length} of ${workers.length - departed.length} serving`);
+  write(byId("serving"), `${serving.length} of ${expected_workers} serving`);
+  byId("serving").className = serving.length < expected_workers ? "warning" : "";
   write(byId("workers-note"), isMany ? "Squares show memory. Listed: the troubled and the fullest." : "");
 }

@@ -15,7 +15,13 @@ function drawWords(tile) {
 }
 
 // There is one for each type of plot in plots.py. Each returns its `chart`, how to `update` it, and its `table`.
-const DRAWERS = { Lines: drawLines, Bars: drawBars, Image: drawImage, Words: drawWords };
+const DRAWERS = {
+  Lines: drawLines,
+  Bars: drawBars,
+  Image: drawImage,
+  WaterfallImage: drawImage,
+  Words: drawWords,
+};
 
 const SAVED_SIZE = { width: 960, height: 600 };
 
@@ -27,6 +33,7 @@ class Tile {
   zoomed = null;
   #tools = element("span", "tools");
   #legend = element("p", "legend");
+  #footnote = element("span", "footnote");
   #remark = element("span", "remark");
   #unzoom = button("unzoom", "Show the whole plot", () => this.zoomTo(null));
   #lines = [];
@@ -45,6 +52,7 @@ class Tile {
       this.#tools,
     );
     this.box = element("figure", plot.kind ?? plot.type.toLowerCase(), caption, this.area, this.#legend);
+    this.#legend.append(this.#footnote);
     this.#tools.append(Object.assign(this.#unzoom, { hidden: true }));
     this.#drawer = DRAWERS[plot.type](this, plot);
     if (!this.#drawer.chart) return;
@@ -93,6 +101,10 @@ class Tile {
     write(this.#remark, text);
   }
 
+  footnote(text) {
+    write(this.#footnote, text);
+  }
+
   get #isOverTime() {
     return Boolean(this.#shown[0].x?.times);
   }
@@ -104,20 +116,21 @@ class Tile {
 
   #savePng() {
     const { step, time } = this.#shown[1];
-    const caption = [this.title, !this.#isOverTime && moment(step, time), this.#remark.textContent];
+    const remarks = [this.#remark, this.#footnote].map((each) => each.textContent);
+    const caption = [this.title, !this.#isOverTime && moment(step, time), ...remarks];
     const legend = this.#lines.filter((line) => line.isOn()).map((line) => [line.name, line.colour]);
     const canvas = this.#drawer.chart.copyAt(SAVED_SIZE);
     savePng(this.#fileName, canvas, this.#figure.name, caption.filter(Boolean).join(" · "), legend);
   }
 
-  // A series on the screen may be thinned, so its file has every step that the server holds.
+  // A plot over time may be thinned for the screen, so its file has every step that the server holds.
+  // Without a server the file has what is on the screen, and its name says so.
   async #saveCsv() {
-    let [plot] = this.#shown;
-    if (plot.kind === "series") {
-      const { plots } = await this.#figure.ask({ whole: true });
-      plot = plots.find((each) => formOf(each) === this.form);
-    }
-    saveCsv(this.#fileName, this.#drawer.table(plot));
+    const [shown] = this.#shown;
+    const sheet = this.#isOverTime && (await this.#figure.ask({ whole: true }).catch(() => null));
+    const whole = sheet && sheet.plots.find((each) => formOf(each) === this.form);
+    const name = this.#isOverTime && !whole ? `${this.#fileName} as shown` : this.#fileName;
+    saveCsv(name, this.#drawer.table(whole || shown));
   }
 }
 
@@ -146,7 +159,7 @@ export class Figure {
   // Asks one question at a time, and only for what is in sight, so that a slow link delays nothing else.
   async refresh(version) {
     this.#version = version;
-    const wanted = JSON.stringify([view, view.step === null && version]);
+    const wanted = JSON.stringify([view, version]);
     if (this.#isAsking || wanted === this.#shown || (this.#shown && !this.#isInSight)) return;
     this.#isAsking = true;
     const sheet = await this.ask().catch(() => null); // The page's own polling reports a silent server.

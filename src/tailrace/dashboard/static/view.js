@@ -14,8 +14,11 @@ export const view = {
 
 // The first and the last step that the server holds.
 let held = null;
+// Every other view comes from the server, so the view stays as it is while that does not answer.
+let isConnected = true;
 
 function change(changes) {
+  if (!isConnected) return;
   Object.assign(view, changes);
   showToolbar(held);
   dispatchEvent(new Event("viewchange"));
@@ -31,17 +34,19 @@ export function viewQuery() {
   return { step: view.step, first: view.first, last: ends.length ? Math.min(...ends) : null };
 }
 
-export function showToolbar(steps) {
-  held = steps;
+export function showToolbar(steps, connected = true) {
+  [held, isConnected] = [steps, connected];
   const paused = view.step !== null;
   const slider = byId("slider");
   [slider.min, slider.max] = held ?? [0, 0];
   slider.value = view.step ?? slider.max;
-  slider.disabled = byId("pause").disabled = !held && !paused;
+  slider.disabled = byId("pause").disabled = !connected || (!held && !paused);
+  byId("by-step").disabled = byId("by-time").disabled = !connected;
   write(byId("pause"), paused ? "Resume" : "Pause");
-  write(byId("position"), paused ? `Paused at step ${view.step}` : "Latest step");
+  const position = paused ? `Paused at step ${view.step}` : "Latest step";
+  write(byId("position"), connected ? position : "No server to ask");
   byId("toolbar").classList.toggle("paused", paused);
-  byId("unzoom").disabled = view.first === null;
+  byId("unzoom").disabled = !connected || view.first === null;
   byId("by-step").ariaPressed = !view.byTime;
   byId("by-time").ariaPressed = view.byTime;
 }

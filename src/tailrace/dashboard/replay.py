@@ -1,0 +1,150 @@
+"""Turns the rows of a recording back into the results that they came from."""
+
+import dataclasses
+import math
+import re
+from bisect import bisect_right
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.analyses.values import PCA, Alert
+from tailrace.client import Result
+from tailrace.dashboard.axes import Legend
+from tailrace.protocol.labels import Labels
+from tailrace.recording.manifest import ITEMS, ORDER, ROW, SUPERSEDED
+from tailrace.recording.schemas import SchemaChange
+
+if TYPE_CHECKING:
+    import xarray as xr
+
+BATCH_ROWS = 1024
+BATCH_BYTES = 16 << 20
+_OTHER_FORM = re.compile(r"(.+)#\d+", re.DOTALL)
+"""The name of a variable for a field's second or later shape."""
+
+
+class RecordedResults:
+    """One analysis' results that no later run has superseded. Rows are counted among those."""
+
+    def __init__(self, data: "xr.Dataset", changes: list[SchemaChange]) -> None:
+        self._stored_rows = np.flatnonzero(~data[SUPERSEDED].values)
+        self._labels = {
+            name: data[name].values[self._stored_rows]
+            for name in ("step", "time", "status", "reason", "run", "since")
+        }
+        self.steps: NDArray[np.int64] = self._labels["step"]
+        self.statuses = self._labels["status"]
+        self.rows_with_value = np.flatnonzero(self.statuses == "ok")
+        names = sorted(map(str, data.data_vars), key=lambda name: data[name].attrs.get(ORDER, 0))
+        self._variables = {name: data[name].variable for name in names}
+        self._fields = {
+            name: match[1] if (match := _OTHER_FORM.fullmatch(name)) and match[1] in names else name
+            for name in names
+        }
+        self._varying = {field for name, field in self._fields.items() if name != field}
+        self._over_time = [
+            name for name, variable in self._variables.items() if _is_number_or_curve(variable)
+        ]
+        self._change_rows = [change.first_row for change in changes]
+        self._legends = [_inferred_legend(data), *(Legend.of(change.schema) for change in changes)]
+        if _holds(PCA, names):  # Nothing of a PCA is drawn over time, and its mean may be large.
+            self._over_time = [name for name in names if self._fields[name] not in ("components", "mean")]
+        row_bytes = sum(8 * math.prod(self._variables[name].shape[1:]) for name in self._over_time)
+        self.batch_rows = min(BATCH_ROWS, 1 + BATCH_BYTES // max(1, row_bytes))
+
+    def extends(self, earlier: "RecordedResults") -> bool:
+        return np.array_equal(self._stored_rows[: len(earlier.steps)], earlier._stored_rows)
+
+    def read(self, rows: range, whole: bool) -> Iterator[tuple[Result, Legend]]:
+        """Unless `whole` is set, the values have only the members that are drawn over time."""
+        stored = self._stored_rows[rows.start : rows.stop]
+        names = self._variables if whole else self._over_time
+        columns = {name: self._variables[name].isel({ROW: stored}).values for name in names}
+        labels = (column[rows.start : rows.stop].tolist() for column in self._labels.values())
+        for place, (step, time, status, reason, run, since) in enumerate(zip(*labels, strict=True)):
+            legend = self._legends[bisect_right(self._change_rows, stored[place])]
+            value = None
+            if status == "ok":
+                value = self._value({name: column[place] for name, column in columns.items()}, legend)
+            time, since = None if math.isnan(time) else time, None if math.isnan(since) else int(since)
+            yield Result(step, time, status, value, reason, run, since), legend
+
+    def _value(self, row: dict[str, Any], legend: Legend) -> Any:
+        cells, items = {}, {}
+        for name, cell in row.items():
+            field, variable = self._fields[name], self._variables[name]
+            if field in self._varying and field in cells and _is_missing(cell):
+                continue  # The row has its value in only one of the field's variables.
+            if "_FillValue" in variable.encoding and variable.encoding["dtype"].kind in "iu":
+                # xarray gives integers as floats, so that a missing one can be NaN.
+                cell = cell if np.isnan(cell).any() else cell.astype(variable.encoding["dtype"])
+            cells[field], items[field] = cell, variable.attrs.get(ITEMS, ())
+        if legend.captures:
+            return cells.get("value") or None
+        if _holds(Alert, cells):
+            return _alert(cells)
+        if _holds(PCA, cells):
+            fields: dict[str, Any] = {field.name: cells.get(field.name) for field in dataclasses.fields(PCA)}
+            fields["feature_shape"] = tuple(cells["feature_shape"].tolist())
+            return PCA(**fields)
+        return {
+            self._member(field): dict(zip(items[field], cell, strict=True)) if items[field] else cell
+            for field, cell in cells.items()
+            if not (field in self._varying and np.ndim(cell) and _is_missing(cell))
+        }
+
+    def _member(self, field: str) -> str:
+        """The name that a field has in the result. The recorder put `value.` before one that was taken."""
+        if set(self._fields.values()) == {"value"}:
+            return ""
+        return bare if (bare := field.removeprefix("value.")) in self._labels else field
+
+
+def _is_number_or_curve(variable: "xr.Variable") -> bool:
+    return sum(length > 1 for length in variable.shape[1:]) <= 1
+
+
+def _is_missing(cell: Any) -> bool:
+    array = np.asarray(cell)
+    return bool(np.isnan(array).all() if array.dtype.kind in "fc" else not array.astype(bool).any())
+
+
+def _holds(kind: type[Alert] | type[PCA], names: Any) -> bool:
+    """Whether variables of these names came from a value of that type. A PCA may lack its arrays."""
+    required = {field.name for field in dataclasses.fields(kind) if field.default is dataclasses.MISSING}
+    return required - {"components", "mean", "coords"} <= set(names)
+
+
+def _alert(cells: dict[str, Any]) -> Alert:
+    coords = {
+        name.removeprefix("coords."): np.asarray(cell).item()
+        for name, cell in cells.items()
+        if name.startswith("coords.")
+    }
+    index, is_global = tuple(map(int, cells["index"])), tuple(map(bool, cells.get("is_global", ())))
+    fired, count, peak = bool(cells["fired"]), int(cells["count"]), float(cells["peak"])
+    return Alert(fired, count, peak, index, is_global, float(cells.get("excess", 0)), coords)
+
+
+def _inferred_legend(data: "xr.Dataset") -> Legend:
+    """What the variables themselves tell, for rows of format 1, which has no schemas.
+
+    It has a capture as the text of its handle. An axis that had no name ends in `_dim_` and a number.
+    """
+    labels = {}
+    for name, variable in data.data_vars.items():
+        dims = [str(dim) for dim in variable.dims[1:]]
+        coords = {dim: variable[dim] for dim in dims if dim in variable.coords}
+        labels["" if name == "value" else str(name)] = Labels(
+            tuple(None if dim.rstrip("0123456789").endswith("_dim_") else dim for dim in dims),
+            {dim: tuple(values.values.tolist()) for dim, values in coords.items()},
+            variable.attrs.get("units"),
+            {dim: values.attrs["units"] for dim, values in coords.items() if "units" in values.attrs},
+        )
+    is_text = list(data.data_vars) == ["value"] and data["value"].dtype.kind == "T"
+    return Legend(
+        labels, captures=is_text and bool(np.char.startswith(data["value"].values, "Capture(step=").any())
+    )

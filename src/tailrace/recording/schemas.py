@@ -1,0 +1,36 @@
+"""The file beside each store that says how to read its values: their labels, and where a slice came from."""
+
+from pathlib import Path
+
+from msgspec import Struct
+
+from tailrace import storage
+from tailrace.protocol import formats
+from tailrace.protocol.schemas import ResultSchema
+from tailrace.recording.manifest import FORMAT
+
+ENDING = ".schemas.json"
+
+
+class SchemaChange(Struct, frozen=True):
+    first_row: int
+    """The schema holds from this row of the store on, until the next change."""
+    schema: ResultSchema
+
+
+class _Contents(formats.Versioned, frozen=True):
+    changes: list[SchemaChange]
+
+
+def read(store: Path) -> list[SchemaChange]:
+    """The changes, oldest first. Format 1 has none."""
+    path = store.with_suffix(ENDING)
+    return formats.decode(path.read_bytes(), _Contents, FORMAT, path).changes if storage.exists(path) else []
+
+
+def note(store: Path, next_row: int, schema: ResultSchema) -> None:
+    """Says that the rows which are about to be appended have this schema."""
+    changes = read(store)
+    if not changes or changes[-1].schema != schema:
+        contents = _Contents(FORMAT, [*changes, SchemaChange(next_row, schema)])
+        storage.replace_file(store.with_suffix(ENDING), formats.encode(contents))
