@@ -14,7 +14,7 @@ import xarray as xr
 
 import tailrace
 from tests.cluster.playing import published, run
-from tests.cluster.test_docs import blocks
+from tests.cluster.test_docs import example
 from tests.system import eventually
 
 SPLITS = {"phi": (3, 2)}
@@ -247,7 +247,7 @@ def test_a_peek_finds_its_state_in_a_program_that_is_too_large_for_its_jobs_docu
 
 
 def test_the_manual(cluster, client, tmp_path, monkeypatch):
-    guard, _, plane, from_job = blocks("docs/reacting.md", "python")
+    guard, plane, from_job = (example("docs/reacting.md", x) for x in ("capture(", "plane =", "whole_mean ="))
     phi, names = field(2000, spikes=[30], shape=(24, 32)), {"tailrace": tailrace, "client": client}
     monkeypatch.chdir(tmp_path)
     with ThreadPoolExecutor(1) as thread, run(cluster, {"phi": phi}, SPLITS) as ranks:

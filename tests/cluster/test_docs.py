@@ -1,4 +1,4 @@
-"""The manual's examples, as they stand in the pages. `test_graph_compiler.py` has those of language.md."""
+"""The manual's whole programs, as they stand in the pages. `test_manual.py` runs its other examples."""
 
 import itertools
 import re
@@ -60,6 +60,11 @@ def blocks(page, language):
     return re.findall(f"```{language}\n(.*?)```", (ROOT / page).read_text(), re.DOTALL)
 
 
+def example(page, text):
+    """The page's first Python example that has this text."""
+    return next(code for code in blocks(page, "python") if text in code)
+
+
 @pytest.fixture
 def cluster():
     with tailrace.LocalCluster(workers=2) as cluster:
@@ -103,7 +108,8 @@ def test_the_tutorial(tmp_path):
 
 
 def test_the_readme(cluster, capsys):
-    simulation, analyst = blocks("README.md", "python")[0].split("# The analyst")
+    (code,) = blocks("README.md", "python")
+    simulation, analyst = code.split("# The analyst")
     others = [((0, 0, 0), (64, 64, 128)), ((0, 128, 0), (64, 384, 128)), ((64, 0, 0), (448, 512, 128))]
     fields = [np.zeros(shape, "f4") for _, shape in others]
     fields[-1][400, 7, 2] = 5
@@ -141,7 +147,7 @@ def test_the_readme(cluster, capsys):
 
 
 def test_the_built_in_analyses(cluster, client):
-    submit, tabulate = blocks("docs/analyses.md", "python")
+    submit, tabulate = (example("docs/analyses.md", text) for text in ("client.submit", "to_pandas"))
     phi = np.random.default_rng(0).uniform(size=(4, 404, 5, 16))
     phi[2, 401, 0, 0] = 5
     names = {"tailrace": tailrace, "client": client, "itertools": itertools, "to_pandas": to_pandas}

@@ -1,11 +1,11 @@
-"""The pages on time and on `evaluate`, the first of them on real processes."""
+"""The page on time, on real processes."""
 
 import numpy as np
 from numpy.testing import assert_allclose
 
 import tailrace
 from tests.cluster.playing import published, run, values
-from tests.cluster.test_docs import blocks
+from tests.cluster.test_docs import example
 
 
 def test_lags_windows_and_averages_outlive_a_worker():
@@ -14,7 +14,7 @@ def test_lags_windows_and_averages_outlive_a_worker():
     with tailrace.LocalCluster(workers=3) as cluster, tailrace.Client(cluster.address) as client:
         with run(cluster, {"phi": phi}, {"phi": ([2, 17], 2)}) as ranks:
             names = {"np": np, "tailrace": tailrace, "phi": client.array("phi")}
-            exec(blocks("docs/time.md", "python")[0], names)
+            exec(example("docs/time.md", '"fluctuation"'), names)
             leased = names["phi"].window(8).mean(axis=1).max(axis=(1, 2, 3))
             job = client.submit(names["analyses"] | {"leased": leased})
             ranks.put(6, times)
@@ -29,9 +29,3 @@ def test_lags_windows_and_averages_outlive_a_worker():
         results["fluctuation"][-1], (phi[-1] - np.trapezoid(phi, times, axis=0) / times[-1]).std()
     )
     assert_allclose(results["leased"], [phi[n - 8 : n].mean(0).max() for n in range(8, 13)], rtol=1e-5)
-
-
-def test_the_page_on_evaluate():
-    names = {"np": np, "tailrace": tailrace}
-    exec(blocks("docs/evaluate.md", "python")[0], names)
-    assert [result.status for result in names["results"]["growth"]] == ["warmup", "ok", "ok", "ok"]
