@@ -12,7 +12,7 @@ from tailrace.client.captures import HeldPortions
 from tailrace.executor.parcels import PackedState
 from tailrace.executor.runner import Emitted, Runner
 from tailrace.graph import Analysis, VirtualArray, compile_job, labelling, source
-from tailrace.protocol import blobs, dlpack, tasks
+from tailrace.protocol import blobs, dlpack, pushdown, tasks
 from tailrace.protocol.arrays import Block, assemble
 from tailrace.protocol.jobs import AnalysisSpec, Part
 from tailrace.protocol.labels import Labels
@@ -44,7 +44,7 @@ def evaluate(
     sources = {name: source("", layout).labelled(recording.labels(name)) for name, layout in layouts.items()}
     analyses = recipe(_VirtualArrays(sources))
     job = compile_job("evaluate", analyses, deadline_s=None, share=False)
-    return {spec.name: list(_results(spec, recording)) for spec in job.analyses}
+    return {spec.name: list(_results(pushdown.unreduced(spec), recording)) for spec in job.analyses}
 
 
 class _VirtualArrays(dict[str, VirtualArray]):

@@ -18,7 +18,7 @@ from tailrace import offline
 from tailrace.executor.parcels import PackedState
 from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job, source
-from tailrace.protocol import boxes, tasks
+from tailrace.protocol import boxes, pushdown, tasks
 from tailrace.protocol.arrays import Layout
 from tailrace.protocol.jobs import AnalysisSpec, Part
 
@@ -76,7 +76,8 @@ class Simulation:
         return source("run", self.layouts[name])
 
     def compile(self, analysis):
-        return compile_job("job", {"analysis": analysis}, 20.0).analyses[0]
+        """These ranks send plain elements, so the runners make every reduction themselves."""
+        return pushdown.unreduced(compile_job("job", {"analysis": analysis}, 20.0).analyses[0])
 
     def mask(self, analysis, name):
         """How many times each element of an array is among the analysis' reads."""
@@ -111,7 +112,7 @@ class Simulation:
 
     def run(self, analysis, *, workers=2, skipped=(), seed=None, fragment=False, primaries=None):
         """With a seed, homes go to random workers, and inputs come shuffled and sometimes twice."""
-        spec = analysis if isinstance(analysis, AnalysisSpec) else self.compile(analysis)
+        spec = pushdown.unreduced(analysis) if isinstance(analysis, AnalysisSpec) else self.compile(analysis)
         rng = None if seed is None else random.Random(seed)
         if primaries is None:
             primaries = [rank * workers // self.ranks for rank in range(self.ranks)] + [workers - 1]

@@ -172,8 +172,8 @@ def test_the_contract_counts_each_element_once_and_escapes_names():
     assert (contract.nbytes, contract.share) == (80, 80 / 960)
     assert str(contract).splitlines() == [
         "Job '<i>' reads 80 bytes a step, 8.33% of the output",
-        "array  region     steps               ranks  bytes     share",
-        "<b>    [8:, ::2]  steps 0, 2, 4, ...  1      80 bytes  16.7%",
+        "array  region     steps               sent      ranks  bytes     share",
+        "<b>    [8:, ::2]  steps 0, 2, 4, ...  elements  1      80 bytes  16.7%",
     ]
     html = contract._repr_html_()
     assert "&lt;b&gt;" in html

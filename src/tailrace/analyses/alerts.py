@@ -10,6 +10,7 @@ from dask.delayed import Delayed, delayed
 from tailrace.analyses.arguments import require_numbers
 from tailrace.analyses.peaks import Finding, Levels
 from tailrace.analyses.values import Alert
+from tailrace.executor.summaries import TakesSummary
 from tailrace.graph import VirtualArray, chunk_starts, reduce_chunks, without_copies
 from tailrace.protocol.public_calls import public_call
 
@@ -66,7 +67,8 @@ class _Locator:
 
 
 def _watch_step(watch: Levels, locator: _Locator, step: da.Array) -> Delayed:
-    search, merge = without_copies(watch.search), without_copies(watch.merge)
+    search = TakesSummary(without_copies(watch.search), watch.summary_spec)
+    merge = without_copies(watch.merge)
     finding = reduce_chunks(search, merge, step, labels=chunk_starts(step), nbytes=_FINDING_BYTES)
     announced: Delayed = delayed(without_copies(partial(_announce, watch, locator)))(finding)
     return announced

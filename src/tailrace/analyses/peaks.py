@@ -47,12 +47,14 @@ class Levels:
             compared, low, high, below is not None or above is None, above is not None or below is None
         )
 
-    def search(self, piece: NDArray[Any], start: tuple[int, ...]) -> Finding:
-        """Search a piece whose first element has the index `start`."""
+    def search(self, piece: NDArray[Any] | BoxSummary, start: tuple[int, ...]) -> Finding:
+        """Search a piece whose first element has the index `start`, or its summary."""
+        if isinstance(piece, BoxSummary):
+            return self._judge(piece, start)
         if piece.dtype.kind in "iu" and piece.itemsize == 8:
             return self._search_words(piece, start)
         if piece.dtype == self.dtype:
-            return self.judge(summarise(piece, self.summary_spec), start)
+            return self._judge(summarise(piece, self.summary_spec), start)
         return self.merge(
             *(
                 self.search(
@@ -67,7 +69,7 @@ class Levels:
     def summary_spec(self) -> SummarySpec:
         return SummarySpec(LEVELS.pack(self.low, self.high), False, self.seeks_lowest, self.seeks_highest)
 
-    def judge(self, summary: BoxSummary, start: tuple[int, ...]) -> Finding:
+    def _judge(self, summary: BoxSummary, start: tuple[int, ...]) -> Finding:
         """Picks the worse of a piece's two extremes."""
         ends = (summary.lowest, summary.lowest_at), (summary.highest, summary.highest_at)
         peak, flat = min(ends, key=lambda end: (self._calm(end[0]), end[1]))
@@ -88,7 +90,7 @@ class Levels:
         beyond = int(np.count_nonzero((piece < self.low) | (piece > self.high)))
         places = int(piece.argmin()), int(piece.argmax())
         lowest, highest = map(piece.item, places)
-        return self.judge(BoxSummary(beyond, *places, lowest, highest, piece.shape), start)
+        return self._judge(BoxSummary(beyond, *places, lowest, highest, piece.shape), start)
 
     @cached_property
     def _middle(self) -> Fraction:

@@ -21,7 +21,7 @@ from tailrace.bridge.handover import Handover
 from tailrace.bridge.machine import Rank
 from tailrace.bridge.promptness import Promptness
 from tailrace.bridge.receipt import Receipt
-from tailrace.bridge.shell import RankShell
+from tailrace.bridge.shell import MAX_QUIET_S, MIN_QUIET_S, RankShell
 from tailrace.bridge.steering import latest_values
 from tailrace.net import contact, loops
 from tailrace.protocol.arrays import Block
@@ -36,12 +36,6 @@ The rest allows for the thread getting a core again, which can take tens of mill
 """
 DEFAULT_WAIT_S = 0.009
 """The most that a default `put` waits. It leaves a millisecond of the promised ten for waking up."""
-MIN_QUIET_S = 0.002
-MAX_QUIET_S = 0.05
-"""Bounds on the pause between a put's copy and its sending.
-
-The pause lasts as long as the copy took, because sending would compete with the ranks that are still copying.
-"""
 TURN_S = 0.05
 """The most that the background thread is given in a put, if the solver holds the GIL between puts."""
 FIRST_TURN_S = 0.005

@@ -53,6 +53,8 @@ class Buffers:
         self.pool = Pool(0, touched)
         self.reserved: dict[int, Reservation] = {}
         """The reservation of each future step that the rank has voted for."""
+        self.lent: frozenset[str] = frozenset()
+        """The arrays that the simulation has asked for a buffer for, and so is likely to again."""
         self.chore: Callable[[], object] | None = None
         """The slow work that has to be done before a reservation which has just failed can succeed."""
         self._blocks, self._budget_bytes = blocks, budget_bytes
@@ -66,23 +68,23 @@ class Buffers:
 
     @property
     def slots(self) -> int:
-        """How many pieces the rank may hold."""
-        return max(1, buffer_slots(self.contract.largest.sent_bytes, self._budget_bytes))
+        """How many pieces with elements the rank may hold. Summaries alone have room of their own."""
+        return max(1, buffer_slots(self.contract.largest.bulk_bytes, self._budget_bytes))
 
     def reserve(self, step: int, withheld: Collection[int], promise: Promise | None = None) -> bool:
         """Whether the step now has a buffer for the latest terms. If not, it keeps any that it had."""
         held = self.reserved.get(step)
         if not self.is_current:
             return False
-        if (cut := self.contract.known(step, withheld)) is None:
-            self.chore = self.chore or partial(self.contract.at, step, withheld)
+        if (cut := self.contract.known(step, withheld, self.lent)) is None:
+            self.chore = self.chore or partial(self.contract.at, step, withheld, self.lent)
             return False
         if promise and not promise.allows(cut):
             return False
-        if held and cut.size_bytes <= len(held.piece):
+        if not cut.bulk_bytes:
+            piece = memoryview(bytearray(cut.size_bytes))
+        elif held and cut.size_bytes <= len(held.piece):
             piece = held.piece
-        elif not cut.size_bytes:
-            piece = memoryview(b"")
         elif cut.size_bytes > self.pool.size_bytes:  # Fewer lanes can need more room, as tiles are redrawn.
             self.pool, self.chore = Pool(cut.size_bytes, touched), self.chore or self._grow
             return False
@@ -127,7 +129,8 @@ class Buffers:
     def _work_out(self) -> None:
         self.contract = RankContract(self.terms, self._blocks)
         self._outdated = list(self.reserved)
-        needed_bytes = self.contract.largest.size_bytes
+        largest = self.contract.largest
+        needed_bytes = largest.size_bytes if largest.bulk_bytes else 0
         slack = SLACK_SHARE if self._budget_bytes is None else 0
         if not needed_bytes <= self.pool.size_bytes <= (1 + slack) * needed_bytes:
             self.pool = Pool(needed_bytes, touched)

@@ -88,7 +88,8 @@ class Handover:
     def take_back(self, arrays: Arrays, reservation: Reservation | None) -> tuple[Arrays, Arrays]:
         """Ends the loans. Returns the arrays that `put` must cut now, and those that can wait.
 
-        The second are the lent arrays that are wholly contracted. They are the bridge's own from now on.
+        The second are the lent arrays that are wholly read, or only summarised.
+        They are the bridge's own from now on.
         """
         if not self._lent:
             return arrays, {}
@@ -99,7 +100,7 @@ class Handover:
             return arrays, {}
         safe, postponed = dict(arrays), {}
         for name, array in arrays.items():
-            if name in lent and name in reservation.cut.complete and _covers(array, lent[name]):
+            if name in lent and name in reservation.cut.deferrable and _covers(array, lent[name]):
                 # A view that C made does not keep the memory alive, as this one does.
                 order: Literal["C", "F"] = "C" if array.flags.c_contiguous else "F"
                 del safe[name]

@@ -149,17 +149,23 @@ class Links:
                 for copy in farewell:
                     self._tell_standby(copy)
 
-    def tell(self, message: Message) -> None:
+    def tell(self, message: Message, payload: Payload = b"") -> None:
         if self.primary is not None:
-            self._machine.send(self.primary, message)
+            self._machine.send(self.primary, message, payload)
 
     def tell_holders(self, message: Message) -> None:
         self.tell(message)
         self._tell_standby(message)
 
     def ship(self, message: Message, payload: Payload = b"") -> None:
-        """Sends on the bulk link, behind the pieces that are already on their way."""
-        if self.bulk is not None:
+        """Sends on the bulk link, behind the pieces that are already on their way.
+
+        Summaries and time labels pass those, on the lifeline. If that breaks, the bulk link is replaced with
+        it, and so whatever either has lost is offered again.
+        """
+        if isinstance(message, m.Copy) and _is_urgent(message):
+            self.tell(message, payload)
+        elif self.bulk is not None:
             self._machine.send(self.bulk, message, payload)
 
     def hang_up(self) -> None:
@@ -197,3 +203,7 @@ class Links:
         if self.bulk is not None:
             self._machine.hangup(self.bulk)
         self.bulk, self._bulk_is_open = None, False
+
+
+def _is_urgent(copy: m.Copy) -> bool:
+    return copy.key.kind is m.Kind.STAMP or (bool(copy.parts) and all(part.summary for part in copy.parts))

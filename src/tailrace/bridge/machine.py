@@ -125,7 +125,10 @@ class Rank(Machine):
 
     def lend(self, key: BlockKey) -> memoryview | None:
         """Returns the next step's piece from the block's offset on, if the block lies there as one part."""
-        reservation = self.enrolment.buffers.reserved.get(self.position) if self.enrolment else None
+        if self.enrolment is None:
+            return None
+        self.enrolment.buffers.lent |= {array_name(key)}
+        reservation = self.enrolment.buffers.reserved.get(self.position)
         if reservation is None or key not in reservation.cut.wholes:
             return None
         self.promise.lent.add(array_name(key))

@@ -26,6 +26,12 @@ from tailrace.protocol.timeouts import TIMEOUTS
 
 REST_TICKS = TIMEOUTS.beat + 1
 """A rest ends if no heartbeat has come for this long."""
+MIN_QUIET_S = 0.002
+MAX_QUIET_S = 0.05
+"""Bounds on the pause between a put's copy and its sending.
+
+The pause lasts as long as the copy took, because sending would compete with the ranks that are still copying.
+"""
 NO_LINKS: frozenset[Link] = frozenset()
 
 
@@ -47,6 +53,7 @@ class RankShell(Shell[Rank]):
         self._rest_alarm = _copy.timer()
         self._alarm = _copy.timer()
         self._alarm_set = False
+        self._alarm_due = 0.0
         self._quiet_until = 0.0
         """No piece leaves before this time, since it would slow the ranks that are still copying."""
         self._turns_asked = self._turns_done = 0
@@ -68,10 +75,14 @@ class RankShell(Shell[Rank]):
         self._loop.add_reader(self._alarm, self._ring)
         self._loop.add_reader(self._rest_alarm, self._end_rest)
 
-    def hand_on(self, delay_s: float) -> None:
-        """Has the background thread send a step, once the delay or that of an earlier step is over."""
-        if not (self._alarm_set and delay_s):
-            self._alarm_set, self._quiet_until = True, perf_counter() + delay_s
+    def hand_on(self, quiet_s: float) -> None:
+        """Has the background thread send a step, unless it is about to for an earlier one.
+
+        Elements leave after `quiet_s`. The rest is too little to slow other ranks, and leaves sooner.
+        """
+        if not (self._alarm_set and quiet_s):
+            now, delay_s = perf_counter(), min(quiet_s, MIN_QUIET_S)
+            self._alarm_set, self._alarm_due, self._quiet_until = True, now + delay_s, now + quiet_s
             _copy.arm(self._alarm, delay_s)
 
     def hurry(self, step: int) -> None:
@@ -118,7 +129,7 @@ class RankShell(Shell[Rank]):
             to.drain(max(0.0, self._quiet_until - perf_counter()))
 
     def flush(self) -> None:
-        if self._alarm_set and perf_counter() < self._quiet_until:
+        if self._alarm_set and perf_counter() < self._alarm_due:
             return
         if self._is_resting and not self.machine.may_rest():
             self._end_rest()
@@ -145,7 +156,7 @@ class RankShell(Shell[Rank]):
     @property
     def _due(self) -> float:
         """When the background thread should next have run."""
-        return min(self._tick_due, self._quiet_until) if self._alarm_set else self._tick_due
+        return min(self._tick_due, self._alarm_due) if self._alarm_set else self._tick_due
 
     def _finish(self, step: int, time: float, reservation: Reservation, orders: Orders, lent: Arrays) -> None:
         """Cuts the lent arrays too, and gives the piece to the outbox."""

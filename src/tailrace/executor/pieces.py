@@ -1,14 +1,19 @@
-"""Finds the elements that a task reads in the bytes that a rank sent."""
+"""Finds the elements that a task reads in the bytes that a rank sent.
+
+A rank may leave a reduction to the worker, so whatever a task asks for can be made from the plain elements.
+"""
 
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.executor.summaries import summarise
 from tailrace.protocol import boxes
 from tailrace.protocol.boxes import Box
 from tailrace.protocol.jobs import Part
 from tailrace.protocol.machine import Payload
+from tailrace.protocol.summaries import BoxSummary, SummarySpec
 
 Parts: TypeAlias = list[list[Part]]
 """For each tile of a piece, the parts that its payload holds."""
@@ -26,31 +31,40 @@ class _Overlap(NamedTuple):
 class BoxReader:
     """Reads one box, step after step. The parts change only with the contract, so their overlaps are kept."""
 
-    def __init__(self, array: str, dtype: str, box: Box) -> None:
-        self._array, self._dtype, self._box = array, np.dtype(dtype), box
+    def __init__(self, array: str, dtype: str, box: Box, narrowed: str = "") -> None:
+        self._array, self._dtype, self._box, self._narrowed = array, dtype, box, narrowed
         self._parts: Parts = []
         self._overlaps: list[_Overlap] = []
+        """The parts of the box, all in one type, or none if the piece lacks some of its elements."""
 
     def view(self, parts: Parts, payloads: list[Payload]) -> NDArray[Any] | None:
-        """A read-only view, if one part holds all of the box."""
+        """A read-only view, if one part holds all of the box, in the type that is wanted."""
         if parts != self._parts:
-            overlaps = (self._overlap(tile, part) for tile, held in enumerate(parts) for part in held)
-            self._parts, self._overlaps = parts, [*filter(None, overlaps)]
-        if len(self._overlaps) == 1 and self._overlaps[0].box == self._box:
+            self._parts, self._overlaps = parts, self._cover(parts, self._narrowed) or self._cover(parts, "")
+        if len(self._overlaps) == 1 and self._overlaps[0].part.narrowed == self._narrowed:
             return self._values(self._overlaps[0], payloads)
         return None
 
     def read(self, parts: Parts, payloads: list[Payload]) -> NDArray[Any]:
-        """Returns the box as a read-only view if one part holds all of it, or else as a read-only copy."""
+        """Returns the box as a read-only view if it can, or else as a read-only copy."""
         if (whole := self.view(parts, payloads)) is not None:
             return whole
-        if sum(boxes.size(overlap.box) for overlap in self._overlaps) != boxes.size(self._box):
+        if not self._overlaps:
             raise LookupError(f"the piece lacks elements of {self._array!r} in {self._box}")
-        whole = np.empty(boxes.shape(self._box), self._dtype, self._overlaps[0].part.order)
+        whole = np.empty(boxes.shape(self._box), self._narrowed or self._dtype, self._overlaps[0].part.order)
         for overlap in self._overlaps:
             whole[boxes.locate(overlap.box, self._box)] = self._values(overlap, payloads)
         whole.flags.writeable = False
         return whole
+
+    def _cover(self, parts: Parts, narrowed: str) -> list[_Overlap]:
+        overlaps = [
+            overlap
+            for tile, held in enumerate(parts)
+            for part in held
+            if part.narrowed == narrowed and not part.summary and (overlap := self._overlap(tile, part))
+        ]
+        return overlaps if sum(boxes.size(each.box) for each in overlaps) == boxes.size(self._box) else []
 
     def _overlap(self, tile: int, part: Part) -> _Overlap | None:
         if part.array != self._array or (shared := boxes.intersect(self._box, part.box)) is None:
@@ -61,5 +75,33 @@ class BoxReader:
     def _values(self, overlap: _Overlap, payloads: list[Payload]) -> NDArray[Any]:
         tile, part, shape, _, key = overlap
         payload = memoryview(payloads[tile]).toreadonly()
-        held = np.ndarray(shape, self._dtype, payload, part.offset, None, part.order)
+        held = np.ndarray(shape, part.narrowed or self._dtype, payload, part.offset, None, part.order)
         return held if key is None else held[key]
+
+
+class SummaryReader:
+    """Reads one box's summary, step after step."""
+
+    def __init__(self, array: str, dtype: str, box: Box, narrowed: str, spec: SummarySpec) -> None:
+        self._wanted, self._spec, self._shape = (array, box, narrowed, spec), spec, boxes.shape(box)
+        self._elements = BoxReader(array, dtype, box, narrowed)
+
+    def view(self, parts: Parts, payloads: list[Payload]) -> BoxSummary | None:
+        """The summary, if the rank has made it."""
+        for held, payload in zip(parts, payloads, strict=True):
+            for part in held:
+                if (part.array, part.box, part.narrowed, part.summary) == self._wanted:
+                    return BoxSummary.unpack(payload, part.offset, self._shape)
+        return None
+
+    def read(self, parts: Parts, payloads: list[Payload]) -> BoxSummary:
+        return self.view(parts, payloads) or summarise(self._elements.read(parts, payloads), self._spec)
+
+
+def reader(
+    array: str, dtype: str, box: Box, narrowed: str, summary: tuple[Any, ...] | None
+) -> BoxReader | SummaryReader:
+    """The reader for the details of a PIECE task."""
+    if summary:
+        return SummaryReader(array, dtype, box, narrowed, SummarySpec(*summary))
+    return BoxReader(array, dtype, box, narrowed)

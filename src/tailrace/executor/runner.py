@@ -183,7 +183,7 @@ class Runner:
                 number, kind, details, inputs, targets, nbytes = record
                 workers = {primaries[target] for target in targets} - {load.worker}
                 if kind == PIECE:
-                    details = pieces.BoxReader(*details[:-1]), details[-1]
+                    details = pieces.reader(*details[:-1]), details[-1]
                 tasks[number] = _Task(number, home, kind, details, inputs, nbytes, bool(targets), workers)
         except (Exception, SystemExit) as error:
             self._emit(Loaded(load.epoch, failures.explain(error)))

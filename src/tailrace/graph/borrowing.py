@@ -13,7 +13,7 @@ from collections.abc import Hashable, Mapping
 from msgspec.structs import replace
 
 from tailrace.executor import kernels, program
-from tailrace.executor.program import ALWAYS, RECALL, SAVE, Record
+from tailrace.executor.program import ALWAYS, PIECE, RECALL, SAVE, Record
 from tailrace.protocol.jobs import AnalysisSpec, Loan, Program
 
 
@@ -34,6 +34,8 @@ class _Outline:
                     self._updates[slot] = tuple(inputs[n] for n in (place, *gates))
             elif kind == RECALL:
                 self.slots[number], details = (details[0], home), (home, details[1])
+            elif kind == PIECE and not details[4]:  # Whether a rank narrows it changes no value.
+                details = (*details[:3], details[-1])
             self.tasks.append((number, (kind, repr(details)), inputs))
         self.classes = dict.fromkeys(self.slots, 0)
         """Keyed as `slots` is. Slots of one class are alike as far as is known."""

@@ -7,11 +7,9 @@ from contextlib import contextmanager
 from dataclasses import replace
 from threading import Lock
 
-import numpy as np
-
 from tailrace.executor import kernels, nested, outcomes, program
 from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS, Record
-from tailrace.graph import fallbacks, foreign, history, scans, sharing, turnover
+from tailrace.graph import fallbacks, foreign, history, narrowing, scans, sharing, turnover
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, Selection
 from tailrace.graph.fields import JOIN_BYTES, MOST_STAGES
@@ -21,9 +19,10 @@ from tailrace.graph.reactions import Analysis, Reaction
 from tailrace.graph.tasks import ANYWHERE, Graph, Task, without_collecting
 from tailrace.graph.timeline import one_run
 from tailrace.graph.warmup import together
-from tailrace.protocol import boxes, documents
+from tailrace.protocol import boxes, documents, pushdown
 from tailrace.protocol.boxes import Box
 from tailrace.protocol.jobs import KEEPER, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read, Sharer
+from tailrace.protocol.summaries import SummarySpec
 
 FRAMES_A_STAGE = 12
 _RECURSION_LOCK = Lock()
@@ -50,9 +49,9 @@ def compile_job(
         lanes = sharing.lanes(reactions) if share else [[label] for label in reactions]
         specs = [_compile({label: reactions[label] for label in labels}, dtypes) for labels in lanes]
     read_bytes = sum(
-        boxes.size(read.box) * np.dtype(dtypes[read.array]).itemsize
+        documents.sent_bytes(read, dtypes[read.array])
         for rank in {rank for spec in specs for rank in spec.reads}
-        for read in documents.union(read for spec in specs for read in spec.reads.get(rank, ()))
+        for read in pushdown.distinct(read for spec in specs for read in spec.reads.get(rank, ()))
     )
     return JobSpec(
         name, run, deadline_s, specs, read_bytes, list(analyses) if len(specs) < len(analyses) else []
@@ -68,6 +67,7 @@ def _compile(analyses: Mapping[str, Reaction], dtypes: dict[str, str]) -> Analys
     steps, warmup = array.timeline.steps, together(x.warmup for x in expressions)
     graph = Graph(steps.stride, max((x.read_bytes for x in expressions), default=0))
     graph.leased_lag = history.longest_leased_lag(graph, expressions)
+    graph.narrowed = narrowing.narrowed_arrays(expressions)
     with _room_to_recurse():
         graph.substitutes = sharing.substitutes(expressions)
         result = _bundle(graph, arrays) if is_shared else _result(graph, name, array)
@@ -197,15 +197,23 @@ def _records(tasks: list[Task], is_shared: bool) -> dict[int, list[Record]]:
 
 
 def _reads(tasks: list[Task]) -> dict[int, list[Read]]:
-    wanted: dict[tuple[int, str], set[Box]] = defaultdict(set)
+    """By rank. A summary is left to the worker if the lane waits for its elements anyway."""
+    asked: dict[int, list[Read]] = defaultdict(list)
     for task in tasks:
         if task.kind == PIECE:
-            array, _, box, _ = task.details
-            wanted[_home(task), array].add(box)
-    reads: dict[int, list[Read]] = defaultdict(list)
-    for (rank, array), read in sorted(wanted.items()):
-        reads[rank] += [Read(array, box) for box in _union(read)]
-    return dict(reads)
+            array, _, box, narrowed, summary, _ = task.details
+            asked[_home(task)].append(Read(array, box, narrowed, summary and SummarySpec(*summary)))
+    reads = {}
+    for rank, own in sorted(asked.items()):
+        summaries = dict.fromkeys(read for read in own if read.summary)
+        forms = documents.by_form(read for read in own if not read.summary)
+        elements = [
+            Read(array, box, narrowed)
+            for (array, narrowed, _), found in sorted(forms.items())
+            for box in _union(found)
+        ]
+        reads[rank] = elements + [read for read in summaries if pushdown.in_place_of(read, elements) is read]
+    return reads
 
 
 def _union(read: set[Box]) -> list[Box]:

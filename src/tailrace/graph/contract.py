@@ -5,14 +5,12 @@ from collections.abc import Mapping, Sequence
 from html import escape
 from typing import NamedTuple
 
-import numpy as np
 from rich.filesize import decimal
 
 from tailrace.graph.timeline import describe
-from tailrace.protocol import boxes
+from tailrace.protocol import boxes, documents, pushdown
 from tailrace.protocol.arrays import Layout
-from tailrace.protocol.boxes import Box
-from tailrace.protocol.jobs import JobSpec, Steps
+from tailrace.protocol.jobs import JobSpec, Read, Steps
 
 
 class Reading(NamedTuple):
@@ -23,6 +21,8 @@ class Reading(NamedTuple):
     ranks: int
     region: str
     steps: str
+    sent: str
+    """What leaves the ranks: elements, in a narrower type or their own, and summaries."""
 
     @property
     def share(self) -> float:
@@ -31,12 +31,12 @@ class Reading(NamedTuple):
 
 class Contract:
     def __init__(self, spec: JobSpec, layouts: Mapping[str, Layout]) -> None:
-        read: dict[str, dict[int, set[Box]]] = defaultdict(lambda: defaultdict(set))
+        read: dict[str, dict[int, list[Read]]] = defaultdict(lambda: defaultdict(list))
         steps: dict[str, dict[Steps, None]] = defaultdict(dict)
         for analysis in spec.analyses:
             for rank, reads in analysis.reads.items():
                 for one in reads:
-                    read[one.array][rank].add(one.box)
+                    read[one.array][rank].append(one)
                     steps[one.array][analysis.steps] = None
         self.name = spec.name
         self.arrays = {name: _reading(layouts[name], read[name], list(steps[name])) for name in sorted(read)}
@@ -50,8 +50,8 @@ class Contract:
         return f"Job {self.name!r} reads {decimal(self.nbytes)} a step, {share} of the output"
 
     def _rows(self) -> Sequence[Sequence[str]]:
-        return [("array", "region", "steps", "ranks", "bytes", "share")] + [
-            (name, x.region, x.steps, f"{x.ranks:,}", decimal(x.nbytes), _percent(x.share))
+        return [("array", "region", "steps", "sent", "ranks", "bytes", "share")] + [
+            (name, x.region, x.steps, x.sent, f"{x.ranks:,}", decimal(x.nbytes), _percent(x.share))
             for name, x in self.arrays.items()
         ]
 
@@ -73,8 +73,8 @@ def _percent(share: float) -> str:
     return f"{100 * share:.3g}%"
 
 
-def _reading(layout: Layout, by_rank: dict[int, set[Box]], steps: list[Steps]) -> Reading:
-    union = [box for read in by_rank.values() for box in boxes.disjoint(read)]
+def _reading(layout: Layout, by_rank: dict[int, list[Read]], steps: list[Steps]) -> Reading:
+    union = [box for reads in by_rank.values() for box in boxes.disjoint(read.box for read in reads)]
     count = sum(map(boxes.size, union))
     hull = boxes.hull(union)
     axes = map(_as_index, hull, layout.shape)
@@ -82,7 +82,11 @@ def _reading(layout: Layout, by_rank: dict[int, set[Box]], steps: list[Steps]) -
     when = (
         "once" if layout.static else "every step" if Steps() in steps else " and ".join(map(describe, steps))
     )
-    return Reading(count * np.dtype(layout.dtype).itemsize, layout.nbytes, len(by_rank), region, when)
+    counted = [read for reads in by_rank.values() for read in pushdown.distinct(reads)]
+    forms = sorted({read.narrowed or "elements" for read in counted if not read.summary})
+    forms += ["summaries"] * any(read.summary for reads in by_rank.values() for read in reads)
+    nbytes = sum(documents.sent_bytes(read, layout.dtype) for read in counted)
+    return Reading(nbytes, layout.nbytes, len(by_rank), region, when, " and ".join(forms))
 
 
 def _as_index(span: boxes.Span, length: int) -> str:

@@ -5,13 +5,13 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import cache, partial
 from itertools import accumulate, product
-from math import ceil, isqrt, prod
+from math import ceil, inf, isqrt, prod
 from operator import call
 from typing import Any
 
 import numpy as np
 
-from tailrace.executor import kernels
+from tailrace.executor import kernels, summaries
 from tailrace.executor.program import CALL, PIECE, STAMP
 from tailrace.executor.reducers import Array, Fold, Reducer
 from tailrace.graph.expressions import (
@@ -30,11 +30,12 @@ from tailrace.graph.expressions import (
 from tailrace.graph.fusing import kernel
 from tailrace.graph.lowering import KernelCall, compute, gather
 from tailrace.graph.origins import Origin
-from tailrace.graph.precision import widen_products
+from tailrace.graph.precision import is_cast, widen_products
 from tailrace.graph.tasks import ANYWHERE, Graph, Task
 from tailrace.graph.warmup import together
 from tailrace.protocol import boxes
 from tailrace.protocol.arrays import Layout, tiling
+from tailrace.protocol.summaries import LEVELS, SUMMARISED, SUMMARY, SummarySpec
 
 MOST_STAGES = 2000
 JOIN_BYTES = 32 << 20
@@ -45,6 +46,7 @@ Sharing out a join takes a task for each pair of its chunks.
 """
 OUTER_RATIO = 4
 """A product that is this much larger than its factors is summed by BLAS."""
+_EXTREMES = SummarySpec(LEVELS.pack(-inf, inf))
 
 
 class Source(Field):
@@ -64,10 +66,46 @@ class Source(Field):
         return self.layout.name, self.edges
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        return self.piece(graph, region, lag, graph.narrowed.get(self.layout.name, ""))
+
+    def piece(
+        self, graph: Graph, region: Region, lag: int, narrowed: str, summary: tuple[Any, ...] | None = None
+    ) -> Task:
         found = [*map(call, self._finders, region)]
         box, position, shape = zip(*found, strict=True) if found else ((), (), ())
-        details = (self.layout.name, self.layout.dtype, box, None if self.static else lag)
-        return graph.add(PIECE, details, (), prod(shape) * self.dtype.itemsize, self._owner.item(position))
+        details = (self.layout.name, self.layout.dtype, box, narrowed, summary, None if self.static else lag)
+        nbytes = SUMMARY.size if summary else prod(shape) * np.dtype(narrowed or self.dtype).itemsize
+        return graph.add(PIECE, details, (), nbytes, self._owner.item(position))
+
+
+def summary_task(graph: Graph, x: Expression, cell: Region, lag: int, spec: SummarySpec) -> Task | None:
+    """The task that gives the summary of one cell, or None if no rank could make that.
+
+    A rank can for a slice of a changing array of floats, for its `abs`, and for those cast to float32.
+    """
+    dtype, of_magnitudes = x.dtype.name, False
+    while isinstance(x, Elementwise):
+        if x.function is np.absolute:
+            of_magnitudes = True
+        elif not (is_cast(x) and dtype == x.dtype == "float32"):
+            return None
+        x = x.operands[0]
+    if not isinstance(x, Selection) or not isinstance(x.field, Source) or x.field.static:
+        return None
+    if dtype not in SUMMARISED or x.field.layout.dtype not in SUMMARISED:
+        return None
+    axes, lag = [axis for _, axis in x.varying], lag + x.lag
+    is_in_order = axes == sorted(axes) and all(x.ranges[axis].step > 0 for axis in axes)
+    if ((spec.seeks_lowest or spec.seeks_highest) and not is_in_order) or (lag and x.is_carried(graph, lag)):
+        return None
+    region = tuple(part for (part,) in x.parts(cell))
+    narrowed = "" if dtype == x.dtype else dtype
+    summary = (spec.levels, of_magnitudes, spec.seeks_lowest, spec.seeks_highest)
+    if (key := (x.field, region, lag, narrowed, summary)) not in graph.known:
+        graph.known[key] = x.field.piece(graph, region, lag, narrowed, summary)
+    if (shape := tuple(map(len, cell))) == tuple(map(len, region)):
+        return graph.known[key]
+    return graph.add(CALL, (summaries.reshaped, shape), [graph.known[key]], SUMMARY.size)
 
 
 def _find(edges: Sequence[int], indices: range) -> tuple[Any, int, int]:
@@ -190,8 +228,19 @@ class Reduction(Derived):
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         nbytes = count(region) * self.dtype.itemsize
         axes = [cells(self._argument.edges[n]) if n in self._axes else [x] for n, x in enumerate(region)]
-        partials = [self._start.task(graph, cell, lag, nbytes) for cell in product(*axes)]
+        partials = [self._partial(graph, cell, lag, nbytes) for cell in product(*axes)]
         return graph.add(CALL, (self._finish,), graph.narrow(self._merge, partials, nbytes), nbytes)
+
+    def _partial(self, graph: Graph, cell: Region, lag: int, nbytes: int) -> Task:
+        fold, x = self._reducer, self._argument
+        if (
+            isinstance(fold, Fold)
+            and fold.ufunc in (np.minimum, np.maximum)
+            and all(edges[-1] == 1 for edges in self.edges)
+            and (summary := summary_task(graph, x, cell, lag, _EXTREMES))
+        ):
+            return graph.add(CALL, (summaries.extreme, fold.ufunc, x.dtype, len(cell)), [summary], nbytes)
+        return self._start.task(graph, cell, lag, nbytes)
 
     def over(self, argument: Expression) -> "Reduction":
         """The same reduction of another expression."""

@@ -21,7 +21,7 @@ from dask.utils import methodcaller
 
 T = TypeVar("T")
 _LIBRARIES = {"builtins", "cytoolz", "dask", "functools", "numpy", "_operator", "operator", "toolz"}
-_COMPILER = ("tailrace.executor.", "tailrace.graph.")
+_COMPILER = ("tailrace.executor.", "tailrace.graph.", "tailrace.protocol.summaries")
 """With the libraries, the code that only reads its arguments. The built-in analyses are not part of it."""
 
 

@@ -55,6 +55,10 @@ def cast(x: Expression, dtype: Any) -> Expression:
     return Elementwise(methodcaller("astype", dtype), [x], dtype)
 
 
+def is_cast(x: Elementwise) -> bool:
+    return type(x.function) is methodcaller and x.function.__reduce__()[1][:1] == ("astype",)
+
+
 def double(dtype: np.dtype[Any]) -> np.dtype[Any]:
     return np.result_type(dtype, np.float64)
 

@@ -117,6 +117,8 @@ class Graph:
         """For each trace and lag: the tasks by Dask's keys."""
         self.substitutes: dict[Any, Any] = {}
         """For a field: another with the same values, which is computed in its place."""
+        self.narrowed: dict[str, str] = {}
+        """For a simulation array: the narrower type in which its pieces are read."""
         self.calls: dict[Hashable, Callable[..., Task]] = {}
         """What makes each expression's tasks."""
 

@@ -21,10 +21,11 @@ from dask.task_spec import Task as DaskTask
 
 from tailrace.executor import guards, nested
 from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula, evaluate
+from tailrace.executor.summaries import TakesSummary
 from tailrace.graph import dask_adapter, foreign
 from tailrace.graph.chunks import Hinted
 from tailrace.graph.expressions import Expression, Field, Region, cells, widest
-from tailrace.graph.fields import Derived
+from tailrace.graph.fields import Derived, summary_task
 from tailrace.graph.lowering import compute
 from tailrace.graph.tasks import Graph, Task, without_collecting
 
@@ -148,6 +149,8 @@ class Trace:
             call = call or self._call(key)
             if isinstance(call, _StandIn):
                 known[key] = compute(graph, call.expression, call.region, lag)
+            elif summary := self._summary(graph, call, lag):
+                known[key] = self._add(graph, key, call, [summary])
             elif missing := [(source, None) for source in call.sources if source not in known]:
                 stack += [(key, call), *reversed(missing)]
             elif call.formula[0] == INPUT:
@@ -155,6 +158,14 @@ class Trace:
             else:
                 known[key] = self._add(graph, key, call, [known[source] for source in call.sources])
         return known[wanted]
+
+    def _summary(self, graph: Graph, call: _Call, lag: int) -> Task | None:
+        """The task for a summary that can stand for the call's one input, if there is one."""
+        if call.hint and isinstance(leaf := call.hint.function, TakesSummary):
+            chunk = self._call(call.sources[0])
+            if isinstance(chunk, _StandIn):
+                return summary_task(graph, chunk.expression, chunk.region, lag, leaf.spec)
+        return None
 
     def _call(self, key: Hashable) -> _Call | _StandIn:
         """Returns the call for a key.

@@ -1,7 +1,7 @@
 """Large values that never change. They travel once, compressed, and every worker keeps them."""
 
 import zlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import TypeVar
 
 import numpy as np
@@ -11,6 +11,7 @@ from tailrace.protocol import boxes
 from tailrace.protocol.arrays import Layout
 from tailrace.protocol.jobs import AnalysisSpec, JobSpec, Read
 from tailrace.protocol.machine import Payload
+from tailrace.protocol.summaries import SUMMARY, SummarySpec
 
 MOST_STEPS = 64
 """No rank holds more steps than this, and no priority level has more credits."""
@@ -54,8 +55,23 @@ def unpack(packed: Payload, kind: type[Document]) -> Document:
 
 
 def union(reads: Iterable[Read]) -> list[Read]:
-    """The same elements, each once."""
-    return [Read(array, box) for array, found in _by_array(reads).items() for box in boxes.disjoint(found)]
+    """The same elements, each once in each type, and each summary once."""
+    return [
+        Read(array, box, narrowed, summary)
+        for (array, narrowed, summary), found in by_form(reads).items()
+        for box in (sorted(found) if summary else boxes.disjoint(found))
+    ]
+
+
+def sent_bytes(read: Read, dtype: str) -> int:
+    """The size of what a rank sends for a read of an array of this type."""
+    return SUMMARY.size if read.summary else boxes.size(read.box) * np.dtype(read.narrowed or dtype).itemsize
+
+
+def most_elements(found: Collection[boxes.Box]) -> int:
+    """A quick bound on the size of the union. It is exact for boxes that are apart, or inside one of them."""
+    apart = sum(map(boxes.size, found))
+    return apart if len(found) < 2 else min(apart, boxes.size(boxes.hull(found)))
 
 
 def bytes_by_rank(
@@ -63,28 +79,31 @@ def bytes_by_rank(
 ) -> list[int]:
     """At most what each of the ranks sends on a step that all of the analyses ask for.
 
-    It is exact for reads that are apart, or inside one of them. Thousands of unions would take seconds.
+    It is only a bound, since thousands of exact unions would take seconds.
     """
-    itemsize = {name: np.dtype(layout.dtype).itemsize for name, layout in layouts.items()}
 
     def most(found: set[boxes.Box], layout: Layout, rank: int) -> int:
-        apart = sum(map(boxes.size, found))
         if rank in layout.more_blocks:  # The hull of all the reads would span other ranks' blocks.
-            shares = (boxes.within(found, block) for block in layout.boxes_of(rank))
-            return min(apart, sum(boxes.size(boxes.hull(share)) for share in shares if share))
-        return apart if len(found) == 1 else min(apart, boxes.size(boxes.hull(found)))
+            return sum(most_elements(boxes.within(found, block)) for block in layout.boxes_of(rank))
+        return most_elements(found)
 
     def total(rank: int) -> int:
-        own = _by_array(read for each in analyses for read in each.reads.get(rank, ()))
-        return sum(most(found, layouts[array], rank) * itemsize[array] for array, found in own.items())
+        own = by_form(read for each in analyses for read in each.reads.get(rank, ()))
+        return sum(
+            len(found) * SUMMARY.size
+            if summary
+            else most(found, layouts[array], rank) * np.dtype(narrowed or layouts[array].dtype).itemsize
+            for (array, narrowed, summary), found in own.items()
+        )
 
     return list(map(total, ranks))
 
 
-def _by_array(reads: Iterable[Read]) -> dict[str, set[boxes.Box]]:
-    found: dict[str, set[boxes.Box]] = {}
+def by_form(reads: Iterable[Read]) -> dict[tuple[str, str, SummarySpec | None], set[boxes.Box]]:
+    """The reads' boxes, by their array, narrower type and summary."""
+    found: dict[tuple[str, str, SummarySpec | None], set[boxes.Box]] = {}
     for read in reads:
-        found.setdefault(read.array, set()).add(read.box)
+        found.setdefault((read.array, read.narrowed, read.summary), set()).add(read.box)
     return found
 
 

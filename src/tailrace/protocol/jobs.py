@@ -11,6 +11,7 @@ from tailrace.protocol import pythons
 from tailrace.protocol.boxes import Box
 from tailrace.protocol.captures import Portions
 from tailrace.protocol.labels import Labels
+from tailrace.protocol.summaries import SummarySpec
 
 FOREVER = sys.maxsize
 KEEPER = -1
@@ -37,11 +38,15 @@ class Steps(Struct, frozen=True, array_like=True):
         return range(low + (self.start - low) % self.stride, min(high, self.stop), self.stride)
 
 
-class Read(Struct, frozen=True, array_like=True, gc=False):
+class Read(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """Elements of one rank's block, in the global array's indices."""
 
     array: str
     box: Box
+    narrowed: str = ""
+    """The narrower type that they are converted to, if any."""
+    summary: SummarySpec | None = None
+    """The summary that is then made of them and sent in their place, if any."""
 
 
 class Program(Struct, frozen=True):
@@ -178,7 +183,7 @@ class JobSpec(Struct, frozen=True):
     deadline_s: float | None
     analyses: list[AnalysisSpec]
     read_bytes: int
-    """The bytes that all the analyses read on one step, with each element counted once."""
+    """The bytes that ranks send on one step for all the analyses, with each element counted once."""
     order: list[str] = []
     """The analyses' names as they were submitted, if some share a lane."""
 
@@ -190,10 +195,13 @@ class JobSpec(Struct, frozen=True):
         return {name: found[name] for name in self.order or found}
 
 
-class Part(Struct, frozen=True, array_like=True, gc=False):
-    """A contiguous stretch of a piece. A piece's parts are disjoint, and cover every job's reads."""
+class Part(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
+    """A contiguous stretch of a piece. A piece's parts cover every job's reads."""
 
     array: str
     box: Box
     offset: int
     order: Literal["C", "F"]
+    narrowed: str = ""
+    summary: SummarySpec | None = None
+    """These two are as in `Read`."""

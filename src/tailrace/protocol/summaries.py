@@ -1,16 +1,24 @@
-"""The few numbers behind `alert`, `max` and `min`, which a rank can send in place of its elements."""
+"""What a rank can send in place of its elements: narrower floats, or a summary of a few numbers.
+
+A summary is all that `alert`, `max` and `min` need to know of a box.
+"""
 
 import struct
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+import numpy as np
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from tailrace.protocol.machine import Payload
 
 LEVELS = struct.Struct("<2d")
 SUMMARY = struct.Struct("<3q2d")
 """These two are laid out as `simd/samples.h` has them."""
-SURVEYED_DTYPES = ("float32", "float64")
+SUMMARISED = ("float32", "float64")
+"""The types that a summary can be made of."""
+NARROWER = {"float32": ("float16",), "float64": ("float32", "float16"), "complex128": ("complex64",)}
+"""By an array's type: those that a rank can convert it to."""
 
 
 class SummarySpec(Struct, frozen=True, array_like=True, gc=False):
@@ -43,3 +51,11 @@ class BoxSummary(NamedTuple):
     @classmethod
     def unpack(cls, payload: Payload, offset: int, shape: tuple[int, ...]) -> "BoxSummary":
         return cls._make((*SUMMARY.unpack_from(payload, offset), shape))
+
+
+def native_reduction(dtype: Any, narrowed: str, summary: SummarySpec | None) -> tuple[Any, ...] | None:
+    """How `_native.gather` is told to narrow elements of this type, to summarise them, or to do both."""
+    if not (narrowed or summary):
+        return None
+    widths = (np.finfo(each).bits // 8 for each in (dtype, narrowed or dtype))
+    return *widths, *astuple(summary or SummarySpec(b""))

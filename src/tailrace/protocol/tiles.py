@@ -2,15 +2,17 @@
 
 Lanes share the elements that they have in common. The exception is a lane that would otherwise keep a far
 larger tile alive on its own: it gets a second copy of its few elements.
+
+Summaries have tiles of their own, unless all their readers wait for a tile of elements anyway.
 """
 
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
-from tailrace.protocol import boxes
+from tailrace.protocol import boxes, documents
 from tailrace.protocol.arrays import Block
 from tailrace.protocol.jobs import Read, Steps
 
@@ -21,7 +23,7 @@ LAGGING_SHARE = 1 / 2
 
 
 class Term(Struct, frozen=True, array_like=True):
-    """What one lane reads from one rank. Its reads do not overlap."""
+    """What one lane reads from one rank. Its reads of elements in one type do not overlap."""
 
     lane: int
     static_step: int
@@ -42,11 +44,16 @@ def own_copy_share(depth: int) -> float:
 
 
 def read_bytes(reads: Sequence[Read], blocks: Mapping[str, Block]) -> int:
-    return sum(boxes.size(read.box) * np.dtype(blocks[read.array].dtype).itemsize for read in reads)
+    return sum(documents.sent_bytes(read, blocks[read.array].dtype) for read in reads)
 
 
 def divide(terms: Sequence[Term], blocks: Mapping[str, Block]) -> list[Tile]:
     """The tiles of a step that these terms ask for, the most urgent first."""
+    summaries: dict[Read, list[int]] = {}
+    for term in terms:
+        for read in filter(lambda read: read.summary, term.reads):
+            summaries.setdefault(read, []).append(term.lane)
+    terms = [replace(term, reads=[read for read in term.reads if not read.summary]) for term in terms]
     sizes = {term.lane: read_bytes(term.reads, blocks) for term in terms}
     rest = sorted(
         (term for term in terms if term.reads), key=lambda term: (-term.priority, -sizes[term.lane])
@@ -62,6 +69,8 @@ def divide(terms: Sequence[Term], blocks: Mapping[str, Block]) -> list[Tile]:
                 readers = tuple(sorted(each.lane for each in sharing if _overlap(each.reads, fresh)))
                 tiles.setdefault(readers, []).extend(fresh)
                 taken += term.reads
+    for read, lanes in summaries.items():
+        tiles.setdefault(tuple(sorted(lanes)), []).append(read)
     priority = {term.lane: term.priority for term in terms}
     ordered = sorted(tiles, key=lambda readers: -max(priority[lane] for lane in readers))
     return [Tile(readers, tiles[readers]) for readers in ordered]
@@ -70,12 +79,16 @@ def divide(terms: Sequence[Term], blocks: Mapping[str, Block]) -> list[Tile]:
 def _without(reads: list[Read], taken: list[Read]) -> list[Read]:
     for other in taken:
         reads = [
-            Read(read.array, box)
+            replace(read, box=box)
             for read in reads
-            for box in (boxes.subtract(read.box, other.box) if read.array == other.array else [read.box])
+            for box in (boxes.subtract(read.box, other.box) if _are_alike(read, other) else [read.box])
         ]
     return reads
 
 
 def _overlap(some: list[Read], others: list[Read]) -> bool:
-    return any(a.array == b.array and boxes.intersect(a.box, b.box) is not None for a in some for b in others)
+    return any(_are_alike(a, b) and boxes.intersect(a.box, b.box) is not None for a in some for b in others)
+
+
+def _are_alike(a: Read, b: Read) -> bool:
+    return a.array == b.array and a.narrowed == b.narrowed

@@ -10,6 +10,7 @@ from tailrace.protocol.captures import MAX_STEPS
 from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import FOREVER, KEEPER, AnalysisSpec, JobSpec, Read
 from tailrace.protocol.machine import Payload
+from tailrace.protocol.summaries import LEVELS, NARROWER, SUMMARISED
 
 MAX_ANALYSES = 1024
 MAX_FRAGMENTS = 1 << 17
@@ -61,6 +62,7 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
         and program.shared.keys() >= {number for numbers in program.uses.values() for number in numbers}
         and all(
             _is_inside(read, run.layouts.get(read.array), rank)
+            and _can_reduce(read, run.layouts[read.array], rank)
             for rank, reads in analysis.reads.items()
             for read in reads
         )
@@ -77,6 +79,18 @@ def _is_inside(read: Read, layout: Layout | None, rank: int) -> bool:
         len(held) > 1
         and _lies_in(read.box, boxes.hull(held))
         and sum(map(boxes.size, boxes.within(held, read.box))) == boxes.size(read.box)
+    )
+
+
+def _can_reduce(read: Read, layout: Layout, rank: int) -> bool:
+    """Whether a rank has the loops for the read's reductions, if it has any."""
+    if read.narrowed and (layout.static or read.narrowed not in NARROWER.get(layout.dtype, ())):
+        return False
+    return read.summary is None or (
+        not layout.static
+        and (read.narrowed or layout.dtype) in SUMMARISED
+        and len(read.summary.levels) == LEVELS.size
+        and any(_lies_in(read.box, block) for block in layout.boxes_of(rank))
     )
 
 

@@ -6,6 +6,7 @@ lifeline and no worker has another, or once the ledger says that silent ranks ar
 
 from collections.abc import Set
 
+from tailrace.protocol import documents, pushdown
 from tailrace.protocol import messages as m
 from tailrace.protocol.machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.tally import Tally
@@ -248,9 +249,15 @@ class Ranks:
             for lane, spec, static_step, _, priority in view.fed
             if rank in spec.reads
         ]
-        step_bytes = sum(job.contract_bytes for job in view.placement.fed())
-        small = len(view.placement.primaries) <= SMALL_RANKS and step_bytes <= SMALL_BYTES
-        return m.Assignment(view.epoch, view.placement.revision, terms, small)
+        return m.Assignment(view.epoch, view.placement.revision, terms, self._is_run_small())
+
+    def _is_run_small(self) -> bool:
+        """Summarised elements count too, or a job that sends less would make `put` begin to wait."""
+        view = self._view
+        if view.run is None or view.run.size > SMALL_RANKS:
+            return False
+        specs = [pushdown.unreduced(analysis.spec) for analysis in view.fed]
+        return sum(documents.bytes_by_rank(specs, view.run.layouts, range(view.run.size))) <= SMALL_BYTES
 
     def _take(self, seat: Seat, copy: m.Copy, payload: Payload) -> None:
         if len(copy.counts) != len(copy.key.readers):

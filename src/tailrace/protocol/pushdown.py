@@ -1,0 +1,148 @@
+"""Which of the reductions that the lanes ask of a rank it really makes.
+
+A lane's program runs on whatever comes: the summary or the narrowed elements that it asked for, or else the
+plain elements, which the worker then reduces. So the choice can follow the other jobs, and never changes a
+result. The rank and the scheduler's plan of memory both make it here.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from tailrace.protocol import boxes, documents
+from tailrace.protocol.arrays import Layout
+from tailrace.protocol.jobs import AnalysisSpec, Read
+
+MOST_PASSES = 3
+"""The different summaries of an array cover no more than this many times a rank's elements of it."""
+
+
+class Holding(NamedTuple):
+    """What one rank holds of an array."""
+
+    dtype: str
+    elements: int
+
+
+class LaneReads(NamedTuple):
+    """What one lane asks of one rank."""
+
+    lane: int
+    priority: int
+    reads: list[Read]
+
+
+def choose(
+    requests: Sequence[LaneReads], held: Mapping[str, Holding], lent: Container[str]
+) -> dict[int, list[Read]]:
+    """By lane: what the rank sends for it.
+
+    The `lent` arrays are computed straight into the rank's buffers. Nothing passes over those anyway, so a
+    summary is left to the workers if its elements go there for a lane of its own priority or a higher one.
+    """
+    ordered = sorted(requests, key=lambda request: (-request.priority, request.lane))
+    asked = dict.fromkeys(read for request in ordered for read in request.reads)
+    sent = dict(zip(asked, _within_passes(asked, held), strict=True))
+    widened = _not_worth_narrowing(sent.values(), held)
+    for read, form in sent.items():
+        if form.array in widened and not form.summary:
+            sent[read] = Read(form.array, form.box)
+    chosen = {}
+    for lane, priority, reads in ordered:
+        forms = [sent[read] for read in reads]
+        if any(form.summary and form.array in lent for form in forms):
+            anyway = {sent[read] for other in ordered if other.priority >= priority for read in other.reads}
+            forms = [in_place_of(form, anyway) if form.array in lent else form for form in forms]
+        chosen[lane] = reads if forms == reads else documents.union(forms)
+    return chosen
+
+
+def in_place_of(read: Read, others: Collection[Read]) -> Read:
+    """For a summary whose elements the other reads have: those elements. Otherwise `read`."""
+    for narrowed in dict.fromkeys((read.narrowed, "")) if read.summary else ():
+        if _are_among(elements := Read(read.array, read.box, narrowed), others):
+            return elements
+    return read
+
+
+def distinct(reads: Iterable[Read]) -> list[Read]:
+    """Each element once, with a summary only where its elements stay on the rank. Sizes are counted by it."""
+    found = list(dict.fromkeys(reads))
+    elements = [read for read in found if not read.summary]
+    counted = [read for read in found if in_place_of(read, elements) is read]
+    return documents.union(
+        read for read in counted if not (read.narrowed and _are_among(Read(read.array, read.box), elements))
+    )
+
+
+def planned(
+    lanes: Sequence[tuple[int, int, AnalysisSpec]], layouts: Mapping[str, Layout], ranks: Iterable[int]
+) -> list[AnalysisSpec]:
+    """For each lane, priority and spec: the spec with the most that these ranks may send for it.
+
+    That is what they send if all arrays are lent. A spec that this leaves as it is stays the same object.
+    """
+    changed: dict[int, dict[int, list[Read]]] = {lane: {} for lane, _, _ in lanes}
+    for rank in ranks:
+        requests = [
+            LaneReads(n, priority, spec.reads[rank]) for n, priority, spec in lanes if rank in spec.reads
+        ]
+        reduced = {read.array for each in requests for read in each.reads if read.summary or read.narrowed}
+        if reduced:
+            held = {
+                name: Holding(layouts[name].dtype, sum(map(boxes.size, layouts[name].boxes_of(rank))))
+                for name in reduced
+            }
+            chosen = choose(requests, held, reduced)
+            for lane, _, reads in requests:
+                if chosen[lane] is not reads:
+                    changed[lane][rank] = chosen[lane]
+    return [replace(spec, reads=spec.reads | changed[n]) if changed[n] else spec for n, _, spec in lanes]
+
+
+def unreduced(spec: AnalysisSpec) -> AnalysisSpec:
+    """The same lane, with every reduction left to the workers."""
+    plain = {
+        rank: documents.union(Read(read.array, read.box) for read in reads)
+        for rank, reads in spec.reads.items()
+        if any(read.summary or read.narrowed for read in reads)
+    }
+    return replace(spec, reads=spec.reads | plain) if plain else spec
+
+
+def _are_among(elements: Read, others: Collection[Read]) -> bool:
+    if elements in others:
+        return True
+    found = documents.by_form(others).get((elements.array, elements.narrowed, None), ())
+    return sum(map(boxes.size, boxes.disjoint(boxes.within(found, elements.box)))) == boxes.size(elements.box)
+
+
+def _within_passes(reads: Iterable[Read], held: Mapping[str, Holding]) -> list[Read]:
+    """The same reads, but with elements in place of the summaries that come after `MOST_PASSES`."""
+    surveyed: Counter[str] = Counter()
+    forms = []
+    for read in reads:
+        if read.summary:
+            surveyed[read.array] += boxes.size(read.box)
+        is_surplus = read.summary and surveyed[read.array] > MOST_PASSES * held[read.array].elements
+        forms.append(replace(read, summary=None) if is_surplus else read)
+    return forms
+
+
+def _not_worth_narrowing(reads: Iterable[Read], held: Mapping[str, Holding]) -> set[str]:
+    """The arrays whose narrowed and plain elements together would be no smaller than the plain ones alone."""
+    elements = [read for read in reads if not read.summary]
+    widened = set()
+    for array in {read.array for read in elements if read.narrowed}:
+        dtype, own = held[array].dtype, [read for read in elements if read.array == array]
+        apart_bytes = sum(
+            documents.most_elements({read.box for read in own if read.narrowed == narrowed})
+            * np.dtype(narrowed or dtype).itemsize
+            for narrowed in {read.narrowed for read in own}
+        )
+        if apart_bytes >= documents.most_elements({read.box for read in own}) * np.dtype(dtype).itemsize:
+            widened.add(array)
+    return widened
