@@ -138,6 +138,8 @@ class Join(Message):
     first_step: Step = 0
     unreachable: str = ""
     """The address of a primary that the rank has not heard for a long time."""
+    hears_holder: bool = False
+    """A worker of its latest run still answers it, though that worker may have lost its scheduler."""
 
 
 class Directions(Message):

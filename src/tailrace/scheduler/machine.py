@@ -95,6 +95,8 @@ class Scheduler(Machine):
             return "a rank, to show whether the lost workers went on alone"
         if isinstance(self.phase, Sealing):
             return "the workers to take up their work"
+        if self._has_heard_of_a_run:
+            return "the workers of the simulation's run to find this scheduler"
         if self.catalogue.run is None or self.catalogue.ended:
             return self._lobby.state.awaited
         return "" if self.placement.fed() else "a job"
@@ -135,6 +137,8 @@ class Scheduler(Machine):
                 self._watch_root(phase, heard)
                 if self._should_regroup(phase):
                     self.seal()
+                    obstacle = self.waiting_for
+                elif self._has_heard_of_a_run:
                     obstacle = self.waiting_for
                 elif not catalogue.may_make_way():
                     obstacle = "the end of the run before it"
@@ -379,6 +383,11 @@ class Scheduler(Machine):
         silent = {member.id for member in self.placement.members} - reported
         is_borne_out = recovery.is_majority(self.placement, reported) or self.roster.is_any_accused(silent)
         return not silent or (is_borne_out and not self._awaited())
+
+    @property
+    def _has_heard_of_a_run(self) -> bool:
+        """Whether only new workers have come, while ranks hear old ones. A new run would erase their jobs."""
+        return self.catalogue.run is None and any(join.hears_holder for join in self._lobby.joins.values())
 
     @property
     def _is_simulation_restarted(self) -> bool:

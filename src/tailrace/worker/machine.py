@@ -144,6 +144,8 @@ class Store(Machine):
     def watch(self, heard: Set[Link]) -> None:
         self._stirred = True
         self._uplink.watch(self.running)
+        if self._uplink.is_dead:
+            self._drop_uplink()
         self._downloads.watch(heard)
         for link in self._peers.watch(heard):
             self.hangup(link)
@@ -295,13 +297,13 @@ class Store(Machine):
                 self._errands.write(link, message, self.running)
             case m.Probe(epoch):
                 self.send(link, self._vitals())
-                if (
-                    epoch > self._sealed
-                    and self._uplink.note_missed(epoch)
-                    and (stalled := self._uplink.link)
-                ):
-                    self.hangup(stalled)
-                    self.closed(stalled, Ending.UNKNOWN)
+                if epoch > self._sealed and self._uplink.note_missed(epoch):
+                    self._drop_uplink()
+
+    def _drop_uplink(self) -> None:
+        if (link := self._uplink.link) is not None:
+            self.hangup(link)
+            self.closed(link, Ending.UNKNOWN)
 
     def _vitals(self) -> m.Vitals:
         """Returns the answer to a `Probe`. The shell fills in the memory and the CPU time."""

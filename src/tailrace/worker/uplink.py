@@ -1,7 +1,7 @@
 """A worker's link to the scheduler."""
 
 from tailrace.protocol.machine import SCHEDULER, Link, Machine, Message, Payload, Use
-from tailrace.protocol.messages import Enlist
+from tailrace.protocol.messages import Accuse, Enlist
 from tailrace.protocol.timeouts import TIMEOUTS
 
 
@@ -14,6 +14,8 @@ class Uplink:
         self._answered = False
         self._dial_at = self._missed_in = 0
         self._told: list[Message] = []
+        self._ignored_ticks = 0
+        """The ticks since it sent an accusation, which a scheduler answers at once with a seal."""
 
     def dial_if_due(self, enlist: Enlist) -> None:
         if self.link is None and self._machine.ticks >= self._dial_at:
@@ -35,8 +37,15 @@ class Uplink:
         is_news, self._missed_in = epoch > self._missed_in, max(epoch, self._missed_in)
         return is_news and self._answered
 
+    @property
+    def is_dead(self) -> bool:
+        """Whether the scheduler may have gone with its machine, which closes no link."""
+        return self._answered and self._ignored_ticks > TIMEOUTS.stall
+
     def watch(self, running: bool) -> None:
         self.adrift_ticks = 0 if running and self._answered else self.adrift_ticks + 1
+        has_accused = any(isinstance(message, Accuse) for message in self._told)
+        self._ignored_ticks = self._ignored_ticks + 1 if has_accused and self._answered else 0
 
     def tell(self, message: Message, payload: Payload = b"") -> None:
         if self.link is not None:
