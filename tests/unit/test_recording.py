@@ -267,6 +267,15 @@ def test_a_disk_that_is_full_for_a_while_costs_no_row(tmp_path, monkeypatch, fai
     record(tmp_path, Job("a", {"x": ok([np.full(2000, step, float) for step in range(6)])}, batch=2))
     assert next(written) > failing + 1
     assert_array_equal(tailrace.open_results(tmp_path)["x"].value.mean(axis=1), range(6))
+    record(tmp_path / "unbroken", Job("a", {"x": ok([np.full(2000, step, float) for step in range(6)])}))
+    shard = "x.zarr/value/c.0.0"
+    assert (tmp_path / shard).read_bytes() == (tmp_path / "unbroken" / shard).read_bytes()
+
+
+def test_a_dataset_with_a_text_can_be_masked(tmp_path):
+    record(tmp_path, Job("a", {"x": [Result(0, 0.0, "warmup"), *ok([{"method": "full", "n": 3}], 1)]}))
+    data = tailrace.open_results(tmp_path)["x"]
+    assert data.where(data.status == "ok", drop=True).method.values.tolist() == ["full"]
 
 
 def test_a_store_that_cannot_be_seen_is_not_replaced(tmp_path, monkeypatch):

@@ -119,6 +119,10 @@ class Archive:
             self._extend(array, range(self.rows, self.rows + len(results)), cells.get(name, {}))
         self._commit()
         self.rows += len(results)
+        if missed := [each for each in results if each.status == MISSED]:
+            first, last = missed[0], missed[-1]
+            message = "%s: %d steps from %d to %d are recorded as missed: %s"
+            logger.warning(message, self._path, len(missed), first.step, last.step, first.reason)
 
     def _last_definition(self) -> str:
         if self._definition is None:

@@ -25,6 +25,8 @@ def open_results(directory: str | os.PathLike[str], superseded: bool = False) ->
     """
     datasets = read_datasets(Path(directory).expanduser(), superseded)
     for analysis, data in datasets.items():
+        # xarray cannot mask NumPy's own strings, so one text would make `where` fail for the whole dataset.
+        data.update({name: each.astype(object) for name, each in data.items() if each.dtype.kind == "T"})
         known = (data[DEFINITION].values != "") & (data["status"].values == "ok")
         definitions, steps = data[DEFINITION].values[known], data["step"].values[known]
         if changes := steps[1:][definitions[1:] != definitions[:-1]].tolist():

@@ -1,7 +1,6 @@
 """Follows a job's analyses, and appends their results to a recording."""
 
 import errno
-import logging
 import os
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
@@ -21,8 +20,6 @@ from tailrace.protocol.jobs import Steps
 from tailrace.recording import manifest, stores
 from tailrace.recording.archive import Archive
 from tailrace.recording.manifest import MISSED, Contents, RecordedRun
-
-logger = logging.getLogger("tailrace")
 
 LOCK = "recording.lease"
 BATCH_ROWS = 4096
@@ -121,26 +118,26 @@ class Recorder:
         streams = {}
         for name in job.analyses:
             steps = asked.get(name, Steps())
-            if gap := self._gap_before_run(name, archives[name], steps):
+            if gap := self._gap_before_run(archives[name], steps):
                 archives[name].append(gap, {}, "")
             archives[name].note_schema(job.schema(name))
             start = archives[name].next_step(run.id)
-            streams[name] = _batches(name, job.results(name, start=start), run.id, steps, start)
+            streams[name] = _batches(job.results(name, start=start), run.id, steps, start)
         for name, batch in merged(streams):
             if not (self._lock and self._lock.is_held()):
                 raise OSError(errno.ESTALE, "its lock has lapsed")
             archives[name].append(batch, job.labels(name), job.definition(name))
 
-    def _gap_before_run(self, analysis: str, archive: Archive, asked: Steps) -> list[Result]:
+    def _gap_before_run(self, archive: Archive, asked: Steps) -> list[Result]:
         """A row for each step before the latest run's first that the run before it left unrecorded."""
         runs, last = self.manifest.runs, archive.last_surviving_step()
         earlier = list(manifest.surviving(runs))[1:]
         if last is None or not earlier:
             return []
-        return _missed(analysis, asked.between(last + 1, runs[-1].first_step), UNRECORDED, earlier[0])
+        return _missed(asked.between(last + 1, runs[-1].first_step), UNRECORDED, earlier[0])
 
 
-def _batches(analysis: str, results: Results, run: str, asked: Steps, start: int) -> Iterator[list[Result]]:
+def _batches(results: Results, run: str, asked: Steps, start: int) -> Iterator[list[Result]]:
     """Waits for one result, and adds those that are published already. So a slow disk gets larger writes.
 
     If an earlier job has recorded the run up to `start`, the steps between that and this job's are marked.
@@ -150,10 +147,10 @@ def _batches(analysis: str, results: Results, run: str, asked: Steps, start: int
         size_bytes = 0
         if start:
             stop = first.steps[0] if isinstance(first, ResultsMissed) else first.step
-            batch, start = _missed(analysis, asked.between(start, stop), REPLACED, run), 0
+            batch, start = _missed(asked.between(start, stop), REPLACED, run), 0
         for each in chain([first], _so_far(results)):
             if isinstance(each, ResultsMissed):
-                batch += _missed(analysis, each.steps, "no longer retained", run)
+                batch += _missed(each.steps, "no longer retained", run)
             else:
                 batch.append(each)
                 size_bytes += sum(getattr(field.value, "nbytes", 0) for field in fields_of(each.value, {}))
@@ -172,9 +169,5 @@ def _so_far(results: Results) -> Iterator[Result | ResultsMissed]:
             yield missed
 
 
-def _missed(analysis: str, steps: range, reason: str, run: str) -> list[Result]:
-    if steps:
-        logger.warning(
-            "Steps %d to %d of %r are recorded as missed: %s", steps[0], steps[-1], analysis, reason
-        )
+def _missed(steps: range, reason: str, run: str) -> list[Result]:
     return [Result(step, None, MISSED, reason=reason, run=run) for step in steps[:MOST_GAP_ROWS]]

@@ -18,7 +18,8 @@ from tailrace import storage
 
 SHARD_ROWS = 1024
 _ENTRY = struct.Struct("<QQ")
-_NO_ROW = b"\xff" * _ENTRY.size
+_NOWHERE = 2**64 - 1
+_NO_ROW = _ENTRY.pack(_NOWHERE, _NOWHERE)
 
 
 def layout(row_shape: list[int]) -> dict[str, Any]:
@@ -33,10 +34,13 @@ def layout(row_shape: list[int]) -> dict[str, Any]:
 
 
 def append(path: Path, places: range, rows: Mapping[int, NDArray[Any]]) -> None:
-    """Sets these places of one shard to the given rows, and the others among them to missing."""
+    """Sets the places after a shard's committed rows to the given rows, or to missing."""
     if not storage.exists(path):
         storage.replace_file(path, _NO_ROW * SHARD_ROWS)
     with path.open("r+b") as file:
+        earlier = file.read(places.start * _ENTRY.size)
+        ends = (offset + size for offset, size in _ENTRY.iter_unpack(earlier) if offset != _NOWHERE)
+        file.truncate(max(ends, default=SHARD_ROWS * _ENTRY.size))  # A failed append may have left bytes.
         entries = dict.fromkeys(places, _NO_ROW)
         for place, row in rows.items():
             data = Zstd().encode(row.astype(row.dtype.newbyteorder("<"), copy=False).tobytes())
