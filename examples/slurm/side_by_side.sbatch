@@ -14,7 +14,10 @@
 #SBATCH --nodes=2
 #SBATCH --exclusive
 #SBATCH --time=00:30:00
-#SBATCH --signal=B:USR1@180
+#SBATCH --signal=USR1@180
+#SBATCH --no-kill
+#SBATCH --requeue
+#SBATCH --open-mode=append
 set -euo pipefail
 
 analysis=${1:?usage: sbatch side_by_side.sbatch ANALYSIS.py SIMULATION [ARGUMENT...]}
@@ -22,70 +25,139 @@ simulation=${2:?name the simulation after the analysis script}
 arguments=("$@")
 shift 2
 : "${INTERFACE:=ib0}" "${ANALYSIS_NODES:=1}" "${WORKERS_PER_NODE:=4}" "${WORKER_MEMORY:=4GB}"
-: "${RANKS_PER_NODE:=4}" "${FINISH_S:=120}" "${KEEP:=}" "${LINKS:=1}"
+: "${RANKS_PER_NODE:=4}" "${CHECKPOINT_S:=60}" "${FINISH_S:=120}" "${KEEP:=}" "${LINKS:=1}"
 
-# The first nodes analyse and the rest simulate. A single node does both.
-first_simulation_node=$((SLURM_JOB_NUM_NODES > 1 ? ANALYSIS_NODES : 0))
-simulation_nodes=$((SLURM_JOB_NUM_NODES - first_simulation_node))
-if ((simulation_nodes < 1)); then
-    echo "ANALYSIS_NODES=$ANALYSIS_NODES leaves none of $SLURM_JOB_NUM_NODES nodes to the simulation" >&2
+say() { echo "$(date '+%F %T') job $SLURM_JOB_ID: $*" >&2; }
+about_job() { squeue --noheader --states=all --jobs="$SLURM_JOB_ID" --format="$1"; }
+commas() { (IFS=, && echo "$*"); }
+# Each step has --overlap, or on a shared node it would wait for the other to end.
+step() { srun --overlap --no-kill=off "$@"; }
+
+# The last nodes analyse and the rest simulate. A single node does both. Slurm runs this script on the first
+# node and ends the job with that node, so the script must not lie on a node that the job can do without.
+mapfile -t nodes < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
+if ((${#nodes[@]} > 1 && ANALYSIS_NODES >= ${#nodes[@]})); then
+    say "ANALYSIS_NODES=$ANALYSIS_NODES leaves none of ${#nodes[@]} nodes to the simulation"
     exit 2
 fi
+first_analysis_node=$((${#nodes[@]} > 1 ? ${#nodes[@]} - ANALYSIS_NODES : 0))
+analysis_nodes=("${nodes[@]:first_analysis_node}")
+simulation_nodes=("${nodes[@]:0:first_analysis_node ? first_analysis_node : 1}")
 
-# The next link is queued first, because a job that is killed cannot do it.
-next=
-if ((LINKS > 1)); then
-    limit=$(squeue --noheader --job="$SLURM_JOB_ID" --format=%l)
-    next=$(LINKS=$((LINKS - 1)) sbatch --parsable --dependency="afterany:$SLURM_JOB_ID" --time="$limit" \
-        --nodes="$SLURM_JOB_NUM_NODES" "$0" "${arguments[@]}")
+# The links of a chain carry one comment. A job that finds another such job in the queue gives way, since the
+# two would overwrite each other's checkpoints. It may have been submitted twice, or requeued after its end.
+if [[ $KEEP ]] || ((LINKS > 1)); then
+    : "${TAILRACE_CHAIN:=tailrace-$(realpath -m -- "${KEEP:-.}" | sha256sum | cut -c -16)}"
+fi
+if [[ ${TAILRACE_CHAIN:-} ]]; then
+    scontrol update JobId="$SLURM_JOB_ID" Comment="$TAILRACE_CHAIN"
+    other=$(squeue --noheader --me --states=PENDING,CONFIGURING,RUNNING,SUSPENDED --format='%A %k' |
+        awk -v me="$SLURM_JOB_ID" -v chain="$TAILRACE_CHAIN" '$1 != me && $2 == chain { print $1 }')
+    if [[ $other ]]; then
+        say "job $other carries this campaign on, so this one gives way"
+        exit 1
+    fi
 fi
 
+# A link queues the next one only as it ends. So a link that is cancelled or requeued leaves none behind.
+time_limit=$(about_job %l)
+queue_next_link() {
+    local links=$((LINKS - 1)) next
+    LINKS=1
+    ((links > 0)) || return 0
+    next=$(LINKS=$links TAILRACE_CHAIN=$TAILRACE_CHAIN sbatch --parsable --comment="$TAILRACE_CHAIN" \
+        --dependency="afterany:$SLURM_JOB_ID" --time="$time_limit" --nodes="${#nodes[@]}" "$0" "${arguments[@]}")
+    say "job $next is the next link"
+}
+
+export warned=$PWD/tailrace-$SLURM_JOB_ID.warned
 contact=$PWD/tailrace-$SLURM_JOB_ID.json
-trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -f "$contact"' EXIT
+rm -f "$contact" "$warned" # A job that was requeued may have left them.
+
+# The steps are stopped through Slurm, because srun answers a SIGTERM by killing its tasks outright. The script
+# stays until they have ended, which at the time limit leaves the ranks time for a last checkpoint.
+stop_steps() {
+    scancel --signal=TERM "$SLURM_JOB_ID" 2>/dev/null || true
+    until wait; do :; done
+    rm -f "$contact" "$warned"
+}
+trap stop_steps EXIT
+trap 'trap "" TERM; if [[ $(about_job %r) == TimeLimit ]]; then queue_next_link; fi; exit 143' TERM
+trap 'scancel --signal=USR1 "$SLURM_JOB_ID"' USR1 # A warning that came to this script alone is passed on.
+
+# Runs a command on an analysis node. If that node is lost, it runs the command again on the next.
+on_analysis_node() {
+    local name=$1 node exit_code=1
+    shift
+    trap : TERM
+    for node in "${analysis_nodes[@]}"; do
+        is_allocated "$node" || continue
+        step --mpi=none --job-name="$name" --nodelist="$node" --nodes=1 --ntasks=1 \
+            bash -c 'trap "" USR1 USR2; exec "$@"' "$name" "$@" && exit_code=0 || exit_code=$?
+        if is_allocated "$node" || [[ $name == analyst || $(about_job %T) != RUNNING ]]; then break; fi
+        say "node $node is lost, and the $name with it"
+    done
+    return "$exit_code"
+}
+is_allocated() { grep -qxF "$1" <(scontrol show hostnames "$(about_job %N)"); }
+
+# Slurm's warning goes to the steps and not to this script, so one step listens for it. A simulation that is
+# still running CHECKPOINT_S later is stopped, so that the analyses can catch up with it.
+listen_for_warning() {
+    trap ': >"$warned"' USR1 USR2
+    trap ': >"$warned"; exit 0' TERM
+    until [[ -e $warned ]]; do sleep 60 & wait $!; done
+    while [[ $SECONDS -lt ${stop_at:=$((SECONDS + $1))} ]]; do sleep 1 & wait $!; done
+    squeue --noheader --steps --jobs="$SLURM_JOB_ID" --format='%i %j' | awk '$2 == "simulation" { print $1 }' |
+        xargs -r scancel --signal=TERM
+}
+step --mpi=none --job-name=warning --nodelist="${nodes[0]}" --nodes=1 --ntasks=1 \
+    bash -c "$(declare -f listen_for_warning); listen_for_warning $CHECKPOINT_S" &
 
 # The roles wait for each other. This script waits too, only so that a wrong INTERFACE ends the job now.
-tailrace scheduler --interface "$INTERFACE" --contact-file "$contact" &
+on_analysis_node scheduler tailrace scheduler --interface "$INTERFACE" --contact-file "$contact" &
 scheduler=$!
 until [[ -s $contact ]]; do
     kill -0 "$scheduler" 2>/dev/null || exit 1
     sleep 0.2
 done
 
-# Each step has --overlap, or on a shared node it would wait for the other to end.
-srun --overlap --mpi=none --job-name=workers --kill-on-bad-exit=0 --no-kill \
-    --relative=0 --nodes="$ANALYSIS_NODES" --ntasks="$ANALYSIS_NODES" --cpus-per-task="$SLURM_CPUS_ON_NODE" \
+step --mpi=none --job-name=workers --kill-on-bad-exit=0 --no-kill --nodelist="$(commas "${analysis_nodes[@]}")" \
+    --nodes="${#analysis_nodes[@]}" --ntasks="${#analysis_nodes[@]}" --cpus-per-task="$SLURM_CPUS_ON_NODE" \
     tailrace worker "$contact" --interface "$INTERFACE" --count "$WORKERS_PER_NODE" --memory-limit "$WORKER_MEMORY" &
-workers=$!
 
 if [[ $KEEP ]]; then
-    tailrace submit "$contact" "$analysis" --keep "$KEEP" --until ended >"analysis-$SLURM_JOB_ID.out" &
+    on_analysis_node recorder tailrace submit "$contact" "$analysis" --keep "$KEEP" --until stopped &
 else
-    python -u "$analysis" "$contact" >"analysis-$SLURM_JOB_ID.out" &
-fi
+    on_analysis_node analyst python -u "$analysis" "$contact" &
+fi >>"analysis-$SLURM_JOB_ID.out"
 analyst=$!
 
-# A simulation that blows up leaves the results that matter most, so the script goes on to collect them.
-exit_code=0
-srun --overlap --job-name=simulation --kill-on-bad-exit=1 \
-    --relative="$first_simulation_node" --nodes="$simulation_nodes" --ntasks=$((simulation_nodes * RANKS_PER_NODE)) \
+step --job-name=simulation --kill-on-bad-exit=1 --nodelist="$(commas "${simulation_nodes[@]}")" \
+    --nodes="${#simulation_nodes[@]}" --ntasks=$((${#simulation_nodes[@]} * RANKS_PER_NODE)) \
     "$simulation" "$contact" "$@" &
 ranks=$!
 
-# Shortly before the time limit the simulation is stopped, so that the analyses can catch up with it.
-trap 'kill "$ranks" 2>/dev/null || true' USR1
-wait "$ranks" || exit_code=$?
-if ((exit_code == 0)) && [[ $next ]]; then
-    scancel "${next%%;*}"
-fi
+# A signal interrupts `wait`. A simulation that blows up leaves the results that matter most, so the script
+# goes on to collect them.
+while kill -0 "$ranks" 2>/dev/null; do wait "$ranks" || true; done
+wait "$ranks" && simulation_code=0 || simulation_code=$?
+say "the simulation has ended with exit code $simulation_code"
 
 # The last results come after the last step, but a stuck script must not hold the allocation.
-if ! timeout "$FINISH_S" tail --pid="$analyst" -f /dev/null; then
-    echo "$analysis is still running $FINISH_S s after the simulation; raise FINISH_S if it needs to" >&2
-    exit 1
+give_up_at=$((SECONDS + FINISH_S))
+while kill -0 "$analyst" 2>/dev/null && ((SECONDS < give_up_at)); do sleep 0.2; done
+if kill -0 "$analyst" 2>/dev/null; then
+    say "$analysis is still running $FINISH_S s after the simulation; raise FINISH_S if it needs to"
+    analysis_code=1
+else
+    wait "$analyst" && analysis_code=0 || analysis_code=$?
 fi
-wait "$analyst" || exit_code=$((exit_code ? exit_code : $?))
 
-# Through Slurm, because srun answers a SIGTERM by killing its tasks outright.
-scancel --signal=TERM "$SLURM_JOB_ID"
-wait "$workers"
-exit "$exit_code"
+# The simulation has finished only if it ended well without being told to. One that was told to has not failed
+# by dying of the signal.
+if [[ ! -e $warned ]] && ((simulation_code == 0)); then LINKS=1; fi
+if [[ -e $warned ]] && ((simulation_code > 128)); then simulation_code=0; fi
+stop_steps
+if [[ $(about_job %T) == RUNNING ]]; then queue_next_link; fi
+exit $((simulation_code ? simulation_code : analysis_code))

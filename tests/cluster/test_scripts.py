@@ -1,4 +1,4 @@
-"""The manual's shell sessions and the Slurm script, run by a real shell."""
+"""The manual's shell sessions, run by a real shell."""
 
 import os
 import re
@@ -7,37 +7,11 @@ import signal
 import subprocess
 from contextlib import suppress
 
-import numpy as np
 import pytest
 
-import tailrace
 from tests.cluster.native import EXAMPLES, need_to_link
 from tests.cluster.test_docs import blocks
-from tests.system import BIN, ROOT, SYSTEM_PATH
-
-SRUN = """#!/bin/bash
-[[ $* == *job-name=workers* ]] && echo $$ > workers.pid
-while [[ $1 == --* ]]; do shift; done
-exec "$@"
-"""
-SCANCEL = """#!/bin/bash
-if [[ $1 == --signal=TERM ]]; then kill -TERM $(cat workers.pid); else echo "cancel $1" >> queue; fi
-"""
-SBATCH = '#!/bin/bash\necho "links=$LINKS $2" >> queue\necho $((SLURM_JOB_ID + 1))\n'
-WARNS_OF_THE_LIMIT = """(until [[ -s checkpoint.txt ]]; do sleep 0.05; done; sleep 0.2; kill -USR1 $$) &
-exec bash "$@"
-"""
-BLOWS_UP = """#!/usr/bin/env python
-import os, sys, numpy as np, tailrace
-bridge = tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"x": tailrace.Block((2,), (0,), (2,), "f8")})
-assert bridge.wait_for_analysis()
-bridge.put({"x": np.array([1, np.inf])}).wait()
-os._exit(7)
-"""
-SAVES_AT_THE_END = """import sys, tailrace
-with tailrace.Client(sys.argv[1]) as client:
-    print(client.submit({"top": client.array("x").max(axis=1)}).results("top").to_pandas().value[0])
-"""
+from tests.system import BIN, SYSTEM_PATH
 
 
 @pytest.fixture
@@ -84,39 +58,3 @@ def test_the_operators_drill(folder):
     peaks = (folder / "peaks.txt").read_text()
     assert (code, accepted + skipped) == (0, 200)
     assert (peaks.count("peak"), peaks.count("skipped")) == (accepted, skipped)
-
-
-def test_the_slurm_script_keeps_the_results_of_a_simulation_that_fails(folder):
-    for name, text in {
-        "srun": SRUN,
-        "scancel": SCANCEL,
-        "sim": BLOWS_UP,
-        "save.py": SAVES_AT_THE_END,
-    }.items():
-        (folder / name).write_text(text)
-        (folder / name).chmod(0o755)
-    slurm = {"SLURM_JOB_ID": "1", "SLURM_JOB_NUM_NODES": "1", "SLURM_CPUS_ON_NODE": "2"}
-    script = ROOT / "examples" / "slurm" / "side_by_side.sbatch"
-    code, _ = bash(folder, script, "save.py", "./sim", INTERFACE="lo", WORKERS_PER_NODE="2", **slurm)
-    assert (code, (folder / "analysis-1.out").read_text()) == (7, "inf\n")
-    assert not (folder / "tailrace-1.json").exists()
-
-
-def test_a_chain_of_slurm_jobs_goes_on_after_a_time_limit(folder):
-    for name, text in {"srun": SRUN, "scancel": SCANCEL, "sbatch": SBATCH, "squeue": "echo 30:00"}.items():
-        (folder / name).write_text(text)
-        (folder / name).chmod(0o755)
-    examples = ROOT / "examples" / "slurm"
-    link = (examples / "side_by_side.sbatch", examples / "modes.py", examples / "restarting.py")
-    slurm = {"SLURM_JOB_NUM_NODES": "1", "SLURM_CPUS_ON_NODE": "2", "INTERFACE": "lo", "KEEP": "kept"}
-    first = slurm | {"SLURM_JOB_ID": "1", "LINKS": "3", "WORKERS_PER_NODE": "2"}
-    assert bash(folder, "-c", WARNS_OF_THE_LIMIT, "bash", *link, "10000", **first)[0] != 0
-    steps = int((folder / "checkpoint.txt").read_text()) + 10
-    second = slurm | {"SLURM_JOB_ID": "2", "LINKS": "2", "WORKERS_PER_NODE": "1"}
-    assert bash(folder, *link, str(steps), **second)[0] == 0
-    queue = ["links=2 --dependency=afterany:1", "links=1 --dependency=afterany:2", "cancel 3"]
-    assert (folder / "queue").read_text().splitlines() == queue
-    modes = tailrace.open_results(folder / "kept")["modes"]
-    used = modes.where(modes.status == "ok", drop=True)
-    assert (list(modes.step), len(set(used.run.values))) == (list(range(steps)), 2)
-    np.testing.assert_array_equal(used.n_samples, 1 + np.arange(len(used.step)))

@@ -1,0 +1,112 @@
+"""The example's batch script under a real Slurm."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import tailrace
+from tests.cluster.slurm import Slurm
+from tests.system import ROOT, eventually
+
+SMALL = {"INTERFACE": "lo", "WORKERS_PER_NODE": "1", "WORKER_MEMORY": "1GB", "RANKS_PER_NODE": "1"}
+BLOWS_UP = """#!/usr/bin/env python
+import os, sys, numpy as np, tailrace
+bridge = tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"x": tailrace.Block((2,), (0,), (2,), "f8")})
+assert bridge.wait_for_analysis()
+bridge.put({"x": np.array([1, np.inf])}).wait()
+os._exit(7)
+"""
+SAVES_AT_THE_END = """import sys, tailrace
+with tailrace.Client(sys.argv[1]) as client:
+    print(client.submit({"top": client.array("x").max(axis=1)}).results("top").to_pandas().value[0])
+"""
+
+
+@pytest.fixture
+def slurm():
+    # The paths of Slurm's sockets must be short.
+    with tempfile.TemporaryDirectory() as folder, Slurm(Path(folder), nodes=4) as slurm:
+        yield slurm
+
+
+@pytest.fixture
+def folder(tmp_path):
+    yield (folder := shutil.copytree(ROOT / "examples" / "slurm", tmp_path / "my campaign"))
+    for log in sorted(folder.glob("slurm-*.out")):
+        print(log.name, log.read_text(), sep="\n")
+
+
+def start_chain(slurm, folder, *options, steps=100_000, **variables):
+    command = ("side_by_side.sbatch", "modes.py", "./restarting.py", steps)
+    variables = SMALL | {"KEEP": "kept", "LINKS": "5"} | variables
+    return slurm.run("sbatch", "--parsable", *options, *command, cwd=folder, **variables)
+
+
+def wait_for_recorded_steps(folder):
+    """Waits until a step that the simulation has yet to reach has a recorded value."""
+    step = 20 + (int(path.read_text()) if (path := folder / "checkpoint.txt").exists() else 0)
+
+    def has_value():
+        data = (folder / "kept" / "recording.json").exists() and tailrace.open_results(folder / "kept")
+        return data and "modes" in data and (data["modes"].status[step:] == "ok").any()
+
+    eventually(has_value, "recorded steps")
+
+
+def test_a_chain_outlives_an_analysis_node_and_goes_on_from_the_step_of_a_warning(slurm, folder):
+    first = start_chain(slurm, folder, "--nodes=3", ANALYSIS_NODES="2")
+    wait_for_recorded_steps(folder)
+    slurm.lose(lost := slurm.node_of(first, "scheduler"))
+    wait_for_recorded_steps(folder)
+    assert slurm.jobs() == {first: "RUNNING"} and slurm.node_of(first, "recorder") != lost
+
+    twin = start_chain(slurm, folder, "--nodes=1")
+    slurm.wait_for("RUNNING", "FAILED")
+    assert "gives way" in (folder / f"slurm-{twin}.out").read_text()
+
+    slurm.run("scancel", "--signal=USR1", first)  # This is what `--signal=USR1@180` does.
+    slurm.wait_for("COMPLETED", "FAILED", "RUNNING")
+    wait_for_recorded_steps(folder)
+    slurm.run("scancel", list(slurm.jobs())[-1])
+    slurm.wait_for("COMPLETED", "FAILED", "CANCELLED")
+
+    modes = tailrace.open_results(folder / "kept", superseded=True)["modes"]
+    used = modes.where(modes.status == "ok", drop=True)
+    assert (list(modes.step), len(set(used.run.values))) == (list(range(len(modes.step))), 2)
+    np.testing.assert_array_equal(used.n_samples, 1 + np.arange(len(used.step)))
+    last = int((modes.run == modes.run[0]).sum()) - 1
+    assert f"Stopped with a checkpoint after step {last}\n" in (folder / f"slurm-{first}.out").read_text()
+
+
+def test_a_requeued_link_has_one_successor_and_its_ranks_write_a_checkpoint_at_the_time_limit(slurm, folder):
+    simulation = (folder / "restarting.py").read_text()
+    slow = simulation.replace(
+        "        if checkpoint and", "        time.sleep(3 * stopping)\n        if checkpoint and"
+    )
+    assert slow != simulation
+    (folder / "restarting.py").write_text(slow)
+    first = start_chain(slurm, folder, "--nodes=2", "--signal=CONT@1", RANKS_PER_NODE="2")  # No warning.
+    wait_for_recorded_steps(folder)
+    slurm.run("scontrol", "requeue", first)
+    slurm.wait_for("PENDING")
+    slurm.run("scontrol", "update", f"JobId={first}", "StartTime=now")
+    wait_for_recorded_steps(folder)
+    slurm.run("scontrol", "update", f"JobId={first}", "EndTime=now+1")
+    slurm.wait_for("TIMEOUT", "RUNNING")
+    assert (folder / f"slurm-{first}.out").read_text().count("Stopped with a checkpoint after step") == 2
+
+
+def test_the_results_of_a_simulation_that_fails_are_kept_and_one_that_finishes_ends_its_chain(slurm, folder):
+    (folder / "blows_up.py").write_text(BLOWS_UP)
+    (folder / "blows_up.py").chmod(0o755)
+    (folder / "save.py").write_text(SAVES_AT_THE_END)
+    command = ("side_by_side.sbatch", "save.py", "./blows_up.py")
+    failing = slurm.run("sbatch", "--parsable", "--nodes=1", *command, cwd=folder, **SMALL)
+    start_chain(slurm, folder, steps=5)
+    slurm.wait_for("FAILED", "COMPLETED")
+    assert "ExitCode=7:0" in slurm.run("scontrol", "show", "job", failing)
+    assert (folder / f"analysis-{failing}.out").read_text() == "inf\n"
+    assert not list(folder.glob("tailrace-*"))
