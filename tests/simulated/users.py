@@ -201,6 +201,8 @@ class Simulation:
                 node.machine.outbox.awaited = step
         if self.holds_gil and node.alive:
             self.world.give_turn(node)
+            node.machine.redial()
+            self.world.flush(node)
             self.world.after(2 * self.world.delay_s, self._end_turn, rank, due, TURN_ROUNDS)
         else:
             self.world.flush_soon(node)

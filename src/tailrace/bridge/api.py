@@ -192,7 +192,7 @@ class Bridge:
                         shell.postponed.append((receipt.step, label, reservation, orders, lent))
                     else:  # With nothing to send, the step may be accepted at once.
                         machine.finish(receipt.step, label, [])
-                    wait_until = self._plan_wait(receipt, wait, began)
+                    wait_until = self._plan_wait(receipt, wait, began, starved)
             except BaseException:
                 machine.interrupt(receipt.step)
                 shell.hand_on(0)
@@ -205,6 +205,8 @@ class Bridge:
         )
         if starved:
             shell.take_turn(quiet_s, self._turn_s(began))
+            if receipt.step > machine.join.first_step:
+                shell.finish_failover(began + WAIT_SHARE * self.put_timeout - perf_counter())
         else:
             shell.hand_on(quiet_s)
         if wait_until is not None:
@@ -272,7 +274,7 @@ class Bridge:
         """
         self.__exit__(None, None if hasattr(sys, "ps1") else getattr(sys, "last_value", None), None)
 
-    def _plan_wait(self, receipt: Receipt, wait: bool | None, began: float) -> float | None:
+    def _plan_wait(self, receipt: Receipt, wait: bool | None, began: float, starved: bool) -> float | None:
         """Has the step secured if the caller may wait for it. Returns until when it should, if at all."""
         machine, receipt.hurry = self._machine, self._shell.hurry
         if not (wait or (wait is None and machine.enrolment and machine.enrolment.assignment.small)):
@@ -285,7 +287,8 @@ class Bridge:
         promptness.time(receipt, deadline)
         # If the primary cannot take all of its ranks' pieces in time, the lucky ones only hold the step up.
         feasible = machine.connected and now + machine.intake_s < deadline
-        return deadline if feasible and promptness.is_prompt else None
+        # A starved thread reads a verdict only while `put` waits, so it could never show itself prompt again.
+        return deadline if feasible and (promptness.is_prompt or starved) else None
 
     def _turn_s(self, began: float) -> float:
         """Returns how long `put` may wait for the background thread to catch up.

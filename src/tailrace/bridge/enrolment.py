@@ -121,7 +121,8 @@ class Enrolment:
             return
         if self._offered_on != (offered_on := (self.assignment.epoch, self.links.bulk)):
             self._offered_on = offered_on
-            outbox.offer_again()
+            if keys := outbox.offer_again():
+                self.links.offer(m.Have(keys))
         outbox.push()
         if leaving:
             outbox.hand_over(self.notice)

@@ -1,5 +1,7 @@
 """A rank's question to the scheduler: which run it belongs to, and where its holders are."""
 
+from msgspec.structs import replace
+
 from tailrace.protocol.machine import SCHEDULER, Link, Machine
 from tailrace.protocol.messages import Join
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -12,6 +14,7 @@ class Inquiry:
         """Whether the latest attempt ended without an answer."""
         self._machine = machine
         self._answered = False
+        self._asked: Join | None = None
         self._heard_at = self._retry_at = 0
         self._pause_ticks = TIMEOUTS.retry
 
@@ -30,8 +33,14 @@ class Inquiry:
 
     def ask(self, join: Join) -> None:
         self.link, self._heard_at = self._machine.dial(SCHEDULER), self._machine.ticks
-        self._answered = False
+        self._answered, self._asked = False, join
         self._machine.send(self.link, join)
+
+    def update(self, hears_holder: bool) -> None:
+        """Corrects a question that is still open."""
+        if self.link is not None and self._asked and self._asked.hears_holder != hears_holder:
+            self._asked = replace(self._asked, hears_holder=hears_holder)
+            self._machine.send(self.link, self._asked)
 
     def heard(self) -> None:
         self._heard_at, self._answered, self.failed = self._machine.ticks, True, False

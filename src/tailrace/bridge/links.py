@@ -33,7 +33,10 @@ class Links:
         self._machine, self._run, self._rank = machine, run, rank
         self._lifelines: dict[Link, Lifeline] = {}
         self._bulk_is_open = False
-        self._dialled_at = 0
+        self._awaits_answer = False
+        """Whether the primary has yet to say which of the offered copies it wants."""
+        self._asked_at = 0
+        """The tick of the latest dial or offer."""
         self._severed = False
         """The lifeline to the primary has broken, and no other has taken its place."""
         self._refusing: set[str] = set()
@@ -46,9 +49,14 @@ class Links:
 
     @property
     def is_connecting(self) -> bool:
-        """Whether it has only just dialled, so that a few round trips should connect it."""
-        fresh = self._machine.ticks - self._dialled_at < TIMEOUTS.retry
-        return fresh and not self.connected and self.holders[0] not in self._refusing
+        """Whether it has only just dialled, so that a few round trips should restore all that it had.
+
+        That is a lifeline to each holder, and a primary that has asked for the copies which it lacks.
+        """
+        if self._machine.ticks - self._asked_at >= TIMEOUTS.retry or self.holders[0] in self._refusing:
+            return False
+        opening = {each.address for each in self._lifelines.values() if not each.is_open} - self._refusing
+        return not self.connected or self._awaits_answer or not opening.isdisjoint(self.holders)
 
     @property
     def refused(self) -> bool:
@@ -56,13 +64,13 @@ class Links:
         return self._refusing.issuperset(self.holders)
 
     @property
+    def hears_holder(self) -> bool:
+        return not self.refused and self._unheard_ticks < TIMEOUTS.failover
+
+    @property
     def lost(self) -> bool:
         """Whether only the scheduler can say where the rank should go."""
-        return (
-            self.refused
-            or self._unheard_ticks >= TIMEOUTS.failover
-            or self._unvouched_ticks >= TIMEOUTS.stall
-        )
+        return not self.hears_holder or self._unvouched_ticks >= TIMEOUTS.stall
 
     def follow(self, epoch: int, holders: list[str]) -> None:
         if epoch < self.epoch:
@@ -73,13 +81,13 @@ class Links:
             self.silent_ticks = self._unheard_ticks = self._unvouched_ticks = 0
         self.epoch, self.holders = epoch, holders
         self._refusing &= set(holders)
-        self._dial_missing()
+        self.dial_missing()
 
     def check_epoch(self, link: Link, check: m.CheckEpoch, assigned_epoch: int) -> None:
         """Answers a new scheduler. A rank that has stayed turns away from the earlier scheduler's workers."""
         if link in self._lifelines:
             stayed = assigned_epoch <= check.latest_known
-            if stayed:
+            if stayed and check.epoch > self.epoch:  # The new placement may have overtaken the question.
                 self.follow(check.epoch, [self._lifelines[link].address])
             self._machine.send(link, m.EpochChecked(check, stayed))
 
@@ -91,7 +99,7 @@ class Links:
             self._drop_bulk()
             self.primary, self._severed = link, False
         self.silent_ticks = self._unheard_ticks = self._unvouched_ticks = 0
-        self._dial_missing()
+        self.dial_missing()
         for other, lifeline in list(self._lifelines.items()):
             if lifeline.address not in self.holders:
                 self._let_go(other)
@@ -124,7 +132,7 @@ class Links:
         if lifeline and ending is Ending.REFUSED:
             self._refusing.add(lifeline.address)
         if was_open:  # The next heartbeat may be minutes away, for a solver that holds the GIL.
-            self._dial_missing()
+            self.dial_missing()
 
     def watch(self, farewell: list[m.Copy]) -> None:
         """Sends heartbeats, redials, and complains to the standby about a silent primary.
@@ -141,13 +149,22 @@ class Links:
             for address in self.holders:
                 self._dial(address)
         if ticks % TIMEOUTS.beat == 0:
-            self._dial_missing()
+            self.dial_missing()
             self.tell(m.Beat())
             if self.silent_ticks >= TIMEOUTS.suspect:
                 firm = self._severed or self.silent_ticks >= TIMEOUTS.stall
                 self._tell_standby(m.Complaint(self.holders[0], firm))
                 for copy in farewell:
                     self._tell_standby(copy)
+
+    def dial_missing(self) -> None:
+        linked = {lifeline.address for lifeline in self._lifelines.values()}
+        for address in self.holders:
+            if address not in linked:
+                self._dial(address)
+        if self.primary is not None and self.bulk is None:
+            self.bulk, self._asked_at = self._machine.dial(self.holders[0], Use.BULK), self._machine.ticks
+            self.ship(m.Attach(self._run, self.epoch, self._rank, bulk=True))
 
     def tell(self, message: Message, payload: Payload = b"") -> None:
         if self.primary is not None:
@@ -168,6 +185,14 @@ class Links:
         elif self.bulk is not None:
             self._machine.send(self.bulk, message, payload)
 
+    def offer(self, have: m.Have) -> None:
+        self.ship(have)
+        self._awaits_answer, self._asked_at = True, self._machine.ticks
+
+    def answered(self, link: Link) -> None:
+        """Notes a `Got`, with which the primary ends its answer to an offer."""
+        self._awaits_answer = self._awaits_answer and link != self.bulk
+
     def hang_up(self) -> None:
         """Closes all links. The rank has left the run, so it is harmless if its holders take it for dead."""
         self._drop_bulk()
@@ -179,17 +204,8 @@ class Links:
             if lifeline.is_open and lifeline.address in self.holders[1:]:
                 self._machine.send(link, message)
 
-    def _dial_missing(self) -> None:
-        linked = {lifeline.address for lifeline in self._lifelines.values()}
-        for address in self.holders:
-            if address not in linked:
-                self._dial(address)
-        if self.primary is not None and self.bulk is None:
-            self.bulk, self._dialled_at = self._machine.dial(self.holders[0], Use.BULK), self._machine.ticks
-            self.ship(m.Attach(self._run, self.epoch, self._rank, bulk=True))
-
     def _dial(self, address: str) -> None:
-        link, self._dialled_at = self._machine.dial(address, Use.LIFELINE), self._machine.ticks
+        link, self._asked_at = self._machine.dial(address, Use.LIFELINE), self._machine.ticks
         self._lifelines[link] = Lifeline(address)
         self._machine.send(link, m.Attach(self._run, self.epoch, self._rank))
 

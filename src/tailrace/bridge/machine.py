@@ -58,7 +58,11 @@ class Rank(Machine):
 
     @property
     def is_connecting(self) -> bool:
-        return self._inquiry.is_fresh or (self.enrolment is not None and self.enrolment.links.is_connecting)
+        return self._inquiry.is_fresh or self.is_reaching_holders
+
+    @property
+    def is_reaching_holders(self) -> bool:
+        return self.enrolment is not None and self.enrolment.links.is_connecting
 
     @property
     def admitted(self) -> bool:
@@ -81,7 +85,7 @@ class Rank(Machine):
 
         `heard_on` is the link on which a heartbeat has just come, if one has.
         """
-        if self.enrolment is None or self.closing or self._inquiry.link is not None:
+        if self.enrolment is None or self.closing or self._inquiry.link is not None or self.is_connecting:
             return False
         links = self.enrolment.links
         is_well = links.connected and links.silent_ticks <= TIMEOUTS.beat and not links.lost
@@ -169,6 +173,11 @@ class Rank(Machine):
         if not tiles and not self.statics.arrays:
             self.outbox.accept_secured()
 
+    def redial(self) -> None:
+        """Dials the missing links now, for a rank whose next heartbeat may be several steps away."""
+        if self.enrolment:
+            self.enrolment.links.dial_missing()
+
     def interrupt(self, step: int) -> None:
         """The copy did not finish. The primary hears that the piece will never come."""
         self.outbox.abandon([step])
@@ -217,9 +226,12 @@ class Rank(Machine):
             if self.enrolment.has_left and not self.closing:
                 self._start_over()
         links = self.enrolment.links if self.enrolment else None
+        hears_holder = links is not None and links.hears_holder
         if (links is None or links.lost) and self._inquiry.is_due and not self.is_closed(firm=True):
             stalled = links is not None and links.silent_ticks >= TIMEOUTS.stall
-            self._inquiry.ask(replace(self.join, unreachable=links.holders[0] if links and stalled else ""))
+            unreachable = links.holders[0] if links and stalled else ""
+            self._inquiry.ask(replace(self.join, unreachable=unreachable, hears_holder=hears_holder))
+        self._inquiry.update(hears_holder)
 
     @property
     def _situation(self) -> Situation:
@@ -240,6 +252,7 @@ class Rank(Machine):
                 enrolment.hear(message, self.position)
             case m.Got():
                 self.outbox.confirm(message.keys)
+                links.answered(link)
             case m.Beat():
                 links.heard(link, message)
                 if link == links.primary:

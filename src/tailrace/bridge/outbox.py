@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from tailrace.bridge.receipt import PutStatus, Receipt
 from tailrace.protocol.ledger import Notice
 from tailrace.protocol.machine import Message, Payload
-from tailrace.protocol.messages import Copy, Have, Key, Kind, Lack, Secure
+from tailrace.protocol.messages import Copy, Key, Kind, Lack, Secure
 
 HANDOVER_BYTES = 32 << 20
 """A rank that leaves hands over no further step while this much is on its way."""
@@ -120,15 +120,14 @@ class Outbox:
             else:
                 self._ship(Lack([key]), b"")
 
-    def offer_again(self) -> None:
-        """Tells the primary which copies were sent, so that it can ask for those that it lacks.
+    def offer_again(self) -> list[Key]:
+        """Returns the keys of the copies that were sent, so that the primary can ask for those that it lacks.
 
         Call it in a new epoch, and on a new bulk link.
         """
         for parcel in self.parcels.values():
             parcel.securing = False
-        if keys := [key for parcel in self.parcels.values() if parcel.sent for key in parcel.copies or ()]:
-            self._ship(Have(keys), b"")
+        return [key for parcel in self.parcels.values() if parcel.sent for key in parcel.copies or ()]
 
     def confirm(self, keys: list[Key]) -> None:
         for key in keys:

@@ -20,8 +20,8 @@ from tailrace.net import loops
 from tailrace.net.connection import Connection
 from tailrace.net.shell import Shell
 from tailrace.net.waiting import Waiting
-from tailrace.protocol.machine import TICK_S, Link, Message, Payload
-from tailrace.protocol.messages import Beat, Copy
+from tailrace.protocol.machine import TICK_S, Ending, Link, Message, Payload
+from tailrace.protocol.messages import Beat, Copy, Route
 from tailrace.protocol.timeouts import TIMEOUTS
 
 REST_TICKS = TIMEOUTS.beat + 1
@@ -102,6 +102,11 @@ class RankShell(Shell[Rank]):
         self._loop.call_soon_threadsafe(self._finish_turn, self._turns_asked)
         self.wait(lambda: self._turns_done == self._turns_asked and not self.machine.is_connecting, timeout_s)
 
+    def finish_failover(self, timeout_s: float) -> None:
+        """Prolongs a turn while the rank is reaching new holders, which would else take it another step."""
+        if self.machine.is_reaching_holders:
+            self.wait(lambda: not self.machine.is_reaching_holders, timeout_s)
+
     def wait(self, until: Callable[[], bool], timeout: float | None) -> None:
         with self._changed:
             self._changed.wait_for(until, timeout)
@@ -116,8 +121,14 @@ class RankShell(Shell[Rank]):
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if type(message) is Beat and self.machine.may_rest(link):
             self._rest(link, message)
-        else:
-            super().received(link, message, payload)
+            return
+        if type(message) is Route:  # The ticks of the rest must not count against the dials that follow.
+            self._end_rest()
+        super().received(link, message, payload)
+
+    def lost(self, link: Link, reason: str, ending: Ending) -> None:
+        self._end_rest()
+        super().lost(link, reason, ending)
 
     def schedule_tick(self) -> None:
         self._expect_tick(TICK_S)
@@ -209,6 +220,8 @@ class RankShell(Shell[Rank]):
     def _finish_turn(self, turn: int, polled: bool = False) -> None:
         """Ends once the loop has polled its sockets, and neither they nor a chore have left work to do."""
         if not polled:
+            with self._lock:
+                self.machine.redial()
             self.flush()
         if self._flush_due or not polled:
             self._loop.call_soon(self._finish_turn, turn, True)

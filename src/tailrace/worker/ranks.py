@@ -100,7 +100,7 @@ class Ranks:
                 self._take(seat, message, payload)
             case m.Have() if not self._sealed:
                 keys = [key for key in message.keys if _may_send(attach.rank, key)]
-                self._tell(seat, m.Got(self._replicas.consider(link, keys)))
+                self._machine.send(link, m.Got(self._replicas.consider(link, keys)))
             case m.Lack():
                 self._replicas.ask_elsewhere(link, message.keys)
             case m.Secure():

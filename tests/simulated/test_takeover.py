@@ -1,0 +1,161 @@
+"""A scheduler that is new, or has been out of touch, does not act on the first few reports."""
+
+import random
+
+import pytest
+
+from tailrace.protocol import messages as m
+from tests.simulated.scenario import LONG_S, Cluster
+from tests.simulated.story import SIZE, Story
+from tests.simulated.users import Operator, Simulation
+from tests.simulated.world import World, both_ways
+
+
+def serving(cluster):
+    return {member.id for member in cluster.scheduler.machine.placement.members}
+
+
+def on_machine(cluster, number):
+    return [node for node in cluster.workers if node.machine.member.machine == f"machine{number}"]
+
+
+def flows(story, limit_s):
+    position = story.simulation.position
+    return story.world.run(limit_s, lambda: story.results[-1].step > position and story.results[-1].value)
+
+
+def test_a_worker_that_slept_through_a_jobs_start_does_not_erase_it_however_late_the_others_return():
+    world = World(random.Random(0))
+    cluster, simulation = Cluster(world, 4), Simulation(world, SIZE, 0.2)
+    world.run(3)
+    sleeper, *others = cluster.workers
+    sleeper.paused = True
+    world.run(5)
+    submitter = cluster.submit(100, SIZE, ("total",))
+    assert world.run(20, lambda: submitter.done)
+    simulation.start()
+    world.run(2)
+    world.kill(cluster.scheduler)
+    cluster.restart_scheduler()
+    for node in others:
+        node.paused = True
+    world.resume(sleeper)
+    world.run(2 * LONG_S)
+    assert not cluster.scheduler.machine.epochs
+    for node in others:
+        world.resume(node)
+    assert world.run(20, cluster.is_repaired)
+    assert [job.id for job in cluster.scheduler.machine.placement.running()] == [100]
+
+
+@pytest.mark.parametrize("cut_s", [2.7, 20, 2 * LONG_S])
+@pytest.mark.parametrize("first", [0, 1])
+def test_a_scheduler_that_was_cut_off_does_not_go_on_with_the_first_worker_alone(cut_s, first):
+    story = Story()
+    world, cluster = story.world, story.cluster
+    world.cuts |= both_ways([cluster.scheduler], cluster.workers)
+    world.run(cut_s)
+    world.heal(both_ways([cluster.scheduler], [cluster.workers[first]]))
+    assert not world.run(6, lambda: len(serving(cluster)) < 2)
+    world.heal(set(world.cuts))
+    assert flows(story, 20)
+    assert story.scheduler.roster.evictions == 0
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("holds_gil", [False, True])
+@pytest.mark.parametrize("machines", [2, 3])
+@pytest.mark.parametrize("loss", ["crash", "power"])
+def test_the_state_outlives_the_schedulers_machine(loss, machines, holds_gil):
+    story = Story(workers=2 * machines, machines=machines, analysis="chunked", holds_gil=holds_gil)
+    world, cluster = story.world, story.cluster
+    root = story.primary(0).machine.member.machine
+    for node in [cluster.scheduler, *on_machine(cluster, root[-1])]:
+        world.kill(node) if loss == "crash" else world.lose_power(node)
+    cluster.restart_scheduler()
+    assert flows(story, 2 * LONG_S)
+    assert story.finish() == []
+    assert story.reader.reading.missed == []
+
+
+@pytest.fixture
+def gone_on_alone():
+    """The old scheduler has gone on with worker 0 and the ranks, and a new one has only worker 1."""
+    story = Story()
+    world, cluster = story.world, story.cluster
+    alone, other = cluster.workers
+    world.cuts |= both_ways([cluster.scheduler, alone], [other])
+    world.run(5)
+    assert serving(cluster) == {alone.name}
+    assert flows(story, 5)
+    world.lose_power(cluster.scheduler)
+    cluster.restart_scheduler()
+    world.cuts |= both_ways([cluster.scheduler], [alone])
+    world.run(2 * LONG_S)
+    assert not cluster.scheduler.machine.epochs
+    assert alone.machine.member.name in cluster.scheduler.machine.waiting_for
+    return story
+
+
+def test_a_machine_that_went_on_alone_is_waited_for(gone_on_alone):
+    story = gone_on_alone
+    story.world.heal(set(story.world.cuts))
+    assert flows(story, 20)
+    assert story.finish() == []
+
+
+def test_the_state_starts_again_if_a_machine_that_went_on_alone_is_given_up(gone_on_alone):
+    story = gone_on_alone
+    world, alone = story.world, story.cluster.workers[0]
+    world.kill(alone)
+    world.start("operator", Operator(world, m.GiveUp(alone.machine.member.name)))
+    assert flows(story, LONG_S)
+    assert story.cluster.scheduler.machine.placement.lanes()[100].forfeited
+    assert any("starts again" in got.reason for got in story.results)
+
+
+def test_a_lost_machine_and_a_dead_simulation_leave_the_accepted_steps_their_state():
+    story = Story(waits=True)
+    world, cluster = story.world, story.cluster
+    world.task_s = 0.5
+    world.run(2)
+    for node in [cluster.scheduler, cluster.workers[0], *story.simulation.nodes]:
+        world.kill(node)
+    cluster.restart_scheduler()
+    assert world.run(LONG_S, lambda: story.reader.done)
+    accepted = [
+        puts[0].step
+        for puts in zip(*(log.puts for log in story.simulation.logs()), strict=False)
+        if all(put.final == "accepted" for put in puts)
+    ]
+    assert set(accepted) <= {got.step for got in story.results if got.status == "ok"}
+    assert not cluster.scheduler.machine.placement.lanes()[100].forfeited
+
+
+def test_a_new_worker_and_the_ranks_form_no_new_run_while_an_old_worker_has_yet_to_find_the_scheduler():
+    story = Story()
+    world, cluster = story.world, story.cluster
+    survivor = cluster.workers[1]
+    for node in (cluster.scheduler, cluster.workers[0]):
+        world.lose_power(node)
+    cluster.restart_scheduler()
+    cluster.add_worker()
+    world.cuts |= both_ways([cluster.scheduler], [survivor])
+    world.run(LONG_S)
+    assert "to find this scheduler" in cluster.scheduler.machine.waiting_for
+    world.heal(set(world.cuts))
+    assert flows(story, LONG_S)
+    assert story.finish() == []
+
+
+def test_ranks_whose_workers_all_lose_power_form_a_run_on_the_next_cluster():
+    story = Story()
+    world, cluster = story.world, story.cluster
+    world.kill(cluster.scheduler)
+    cluster.restart_scheduler()
+    world.cuts |= both_ways(cluster.workers, [cluster.scheduler])
+    cluster.add_worker()
+    world.run(15)
+    for node in cluster.workers[:2]:
+        world.lose_power(node)
+    assert world.run(10, lambda: cluster.scheduler.machine.placement.run)
