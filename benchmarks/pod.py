@@ -173,6 +173,7 @@ def analyse(options, after_step=lambda step: None):
 def run_locally(options):
     with tailrace.LocalCluster(options.workers, options.memory_limit) as cluster:
         options.address, readings = cluster.address, {}
+        last = options.steps - 2  # The ranks close after the next, which is then copied to a second worker.
         roles = {"workers": [worker.pids[0] for worker in cluster.workers]}
         for number, worker in enumerate(cluster.workers if options.cores else ()):
             usage.pin(worker.pids, range(number * options.cores, (number + 1) * options.cores))
@@ -180,14 +181,14 @@ def run_locally(options):
         def after_step(step):
             if step == options.kill_worker_at:
                 cluster.workers[0].kill()
-            if step in (WARM_UP_STEPS, options.steps - 1):
+            if step in (WARM_UP_STEPS, last):
                 sent_bytes = psutil.net_io_counters(pernic=True)["lo"].bytes_sent
                 readings[step] = np.array([step, usage.cpu_seconds(roles)["workers"], sent_bytes])
 
         start_ranks(options)
         figures = analyse(options, after_step)
     if len(readings) == 2 and options.kill_worker_at is None:
-        steps, cpu_s, sent_bytes = readings[options.steps - 1] - readings[WARM_UP_STEPS]
+        steps, cpu_s, sent_bytes = readings[last] - readings[WARM_UP_STEPS]
         figures["a_step"] = {
             "cpu_s": round(cpu_s / steps, 2),
             "traffic_over_field": round(sent_bytes / steps / (4 * options.side ** len(options.split)) - 1, 2),

@@ -34,6 +34,8 @@ CHUNK_POINTS = 1 << 15
 """The published points' chunks are at least this large, so that their frozen arrays travel only once."""
 CHUNK_PIECES = 128
 """Unless more pieces than this would then send their points to one worker."""
+SAMPLE_STRIDE = 31
+"""Every so many buckets show how a mode is spread over the tiles. An odd number meets all their columns."""
 LEAST_NOISE = 1e-7
 """Rounding leaves this share of the variance unexplained in a fit, even if no direction was dropped."""
 
@@ -86,31 +88,30 @@ def _advance(request: Request, state: pod.State, buckets: da.Array) -> tuple[pod
     snapshot = map_chunks(itemgetter(None), buckets, chunks=((1,), *buckets.chunks), dtype=buckets.dtype)
     following, taken, record = pod.take(request.forget, state, snapshot, None)
     count = request.n_components
-    squares = map_chunks(
-        without_copies(partial(_squared_scatters, count)),
+    by_tile = map_chunks(
+        without_copies(partial(_sampled_scatters, count)),
         taken,
         record,
         chunks=(buckets.chunks[0], (count,)),
         dtype=np.float64,
     )
-    answer = delayed(without_copies(partial(_describe, request)))(record, pod.whole(squares))
+    answer = delayed(without_copies(partial(_describe, request)))(record, pod.whole(by_tile))
     pca = request.by_field(answer, buckets.dtype, buckets.dtype)
     return following, {"pca": pca, "before": pod.whole(state[1]), "after": record}
 
 
-def _squared_scatters(count: int, taken: pod.Taken, record: NDArray[np.void]) -> NDArray[np.float64]:
-    """The square of each component's scatter within one tile, as a share of its whole scatter."""
-    tally = Bookkeeping.from_record(record)
-    rows = basis.present_rows(taken.stack, tally, slice(count), np.arange(folding.BUCKETS))
-    scatters = tally.kept[:count]
-    shares: NDArray[np.float64] = np.vecdot(rows, rows).real / np.where(scatters, scatters, 1)
-    return shares[None] ** 2
+def _sampled_scatters(count: int, taken: pod.Taken, record: NDArray[np.void]) -> NDArray[np.float64]:
+    """Each component's scatter over a sample of one tile's buckets."""
+    sample = np.arange(0, folding.BUCKETS, SAMPLE_STRIDE)
+    rows = basis.present_rows(taken.stack, Bookkeeping.from_record(record), slice(count), sample)
+    return np.asarray(np.vecdot(rows, rows).real[None])
 
 
-def _describe(request: Request, record: NDArray[np.void], squares: NDArray[np.float64]) -> PCA:
+def _describe(request: Request, record: NDArray[np.void], by_tile: NDArray[np.float64]) -> PCA:
     """`error` gains the fold's share: the largest of as many normal errors as there are components."""
     tally, count = Bookkeeping.from_record(record), request.n_components
-    deviations = np.sqrt(2 * squares.sum(axis=0) / folding.BUCKETS)
+    shares = by_tile / np.where(by_tile.any(axis=0), by_tile.sum(axis=0), 1)
+    deviations = np.sqrt(2 * (shares**2).sum(axis=0) / folding.BUCKETS)
     missing = tally.missing[:count] + math.sqrt(2 * math.log(2 * count)) * deviations * tally.kept[:count]
     return replace(tally._replace(missing=missing).describe(request), method="sketch")
 
