@@ -59,18 +59,19 @@ def fold(
 ) -> None:
     """Adds a piece, which lies within one tile of a field of this `shape`, to that tile's flat `buckets`.
 
-    The field has two axes at least. `weights` have as many, and broadcast to the piece.
+    The field has two axes at least. `weights` have as many, and broadcast to the piece. A complex piece has
+    twice the buckets: those of its real part, and then those of its imaginary part.
     """
     if piece.dtype.kind == "c":
-        for total, part in (buckets.real, piece.real), (buckets.imag, piece.imag):
-            fold(shape, own := np.zeros(BUCKETS), start, part, weights)
-            total += own
+        for half, part in zip(np.split(buckets, 2), (piece.real, piece.imag), strict=True):
+            fold(shape, half, start, part, weights)
         return
     piece = np.require(piece, np.promote_types(piece.dtype, np.float32), "A")
     weights = np.ones((1,) * piece.ndim) if weights is None else weights
     patches = (math.ceil(shape[0] / SIDE), *shape[1:-1], math.ceil(shape[-1] / SIDE))
     patch_steps = [math.prod(patches[axis + 1 :]) for axis in range(len(shape))]
-    if _cost_of_runs(piece, -1) <= _cost_of_runs(piece, 0):
+    # Transposing the buckets would take longer than a small piece does in any order.
+    if piece.size < BUCKETS or _cost_of_runs(piece, -1) <= _cost_of_runs(piece, 0):
         _fold_along_last_axis(buckets, start, piece, weights, patch_steps, transposed=False)
     else:
         own = np.zeros((SIDE, SIDE))

@@ -73,15 +73,16 @@ def _folded(x: VirtualArray, weights: Any) -> VirtualArray:
         others = [weights.derive(weights.expression.arrange(axes))]
     elif weights is not None:
         others = [weights.reshape([1 if axis is None else weights.shape[axis] for axis in axes])]
-    shape = x.shape[1:]
-    return tiling.sums_by_tile(
+    shape, is_complex = x.shape[1:], x.dtype.kind == "c"
+    sums = tiling.sums_by_tile(
         partial(folding.fold, shape),
         x,
         *others,
         tiles=folding.tile_edges(shape, x.dtype),
-        length=folding.BUCKETS,
-        dtype=precise(x.dtype),
+        length=folding.BUCKETS * (2 if is_complex else 1),
+        dtype=np.float64,
     )
+    return sums[..., : folding.BUCKETS] + 1j * sums[..., folding.BUCKETS :] if is_complex else sums
 
 
 def _advance(request: Request, state: pod.State, buckets: da.Array) -> tuple[pod.State, dict[str, Any]]:

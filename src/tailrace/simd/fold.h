@@ -64,7 +64,7 @@ TARGET INLINE void TYPED(add_any_run)(double *buckets, const float *run_signs, d
 /* Folds one line along the last axis. `row` is its index on the first axis, and `patch` the part of its
  * patches' numbers that the last axis does not change. */
 TARGET INLINE void TYPED(fold_line)(const Fold *fold, const REAL *values, const double *scales, int64_t row,
-                                    uint64_t patch) {
+                                    uint64_t patch, Py_ssize_t ahead_bytes) {
     int last = fold->values->ndim - 1;
     Py_ssize_t stride = fold->values->strides[last] / (Py_ssize_t)sizeof(REAL);
     Py_ssize_t scale_stride = fold->scales->strides[last] / (Py_ssize_t)sizeof(double);
@@ -78,7 +78,7 @@ TARGET INLINE void TYPED(fold_line)(const Fold *fold, const REAL *values, const 
         Py_ssize_t count = Py_MIN(SIDE - column % SIDE, stop - column), first = (across + column) % SIDE;
         Py_ssize_t head = Py_MIN(count, SIDE - first);
         if (stride == 1)
-            prefetch_ahead(values, count * sizeof(REAL));
+            fetch((const char *)values + ahead_bytes, count * sizeof(REAL) + CACHE_LINE_BYTES - 1);
         TYPED(add_any_run)(buckets + first, run_signs, factor, values, stride, scales, scale_stride, head);
         if (head < count)
             TYPED(add_any_run)(buckets, run_signs + head, factor, values + head * stride, stride,
@@ -90,6 +90,9 @@ TARGET INLINE void TYPED(fold_line)(const Fold *fold, const REAL *values, const 
 TARGET static void TYPED(fold)(const Fold *fold) {
     const Py_buffer *view = fold->values;
     Py_ssize_t index[FOLD_AXES] = {0};
+    /* A tile may hold only a stretch of each line, so what comes soon after a short one is in a later line. */
+    Py_ssize_t lines_ahead = 2 * PREFETCH_BYTES / (view->shape[view->ndim - 1] * sizeof(REAL));
+    Py_ssize_t ahead_bytes = lines_ahead ? lines_ahead * view->strides[view->ndim - 2] : PREFETCH_BYTES;
     for (int moved = 0; moved >= 0;) {
         const char *values = view->buf, *scales = fold->scales->buf;
         uint64_t patch = 0;
@@ -98,7 +101,8 @@ TARGET static void TYPED(fold)(const Fold *fold) {
             patch += (axis ? place : place / SIDE) * fold->patch_steps[axis];
             values += index[axis] * view->strides[axis], scales += index[axis] * fold->scales->strides[axis];
         }
-        TYPED(fold_line)(fold, (const REAL *)values, (const double *)scales, fold->starts[0] + index[0], patch);
+        TYPED(fold_line)(fold, (const REAL *)values, (const double *)scales, fold->starts[0] + index[0], patch,
+                         ahead_bytes);
         for (moved = view->ndim - 2; moved >= 0 && ++index[moved] == view->shape[moved]; moved--)
             index[moved] = 0;
     }
