@@ -8,7 +8,7 @@ import xarray as xr
 
 import tailrace
 from tailrace.executor import nested
-from tailrace.graph import VirtualArray
+from tailrace.graph import VirtualArray, foreign
 from tailrace.graph.calls import FUNCTIONS
 from tailrace.protocol.labels import Labels
 from tests.unit.harness import Simulation
@@ -198,7 +198,8 @@ def test_coordinates_keep_their_axis_only_while_they_lie_along_it():
     square = np.ones((3, 3))
     for lost in (r + theta, r[:, None], (r[:, None] * theta).sum(0), square @ r, np.dot(square, r), r.max()):
         assert getattr(lost, "dims", None) is None
-    assert type(pickle.loads(pickle.dumps(r))) is np.ndarray
+    assert pickle.loads(pickle.dumps(r)).dims == ("r",)
+    assert type(foreign.frozen(lambda: r)()) is np.ndarray
 
 
 def probes(values, **coords):

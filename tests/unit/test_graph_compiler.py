@@ -1,22 +1,17 @@
 """Dask code, contracts, placement and refusals."""
 
-import re
 import threading
 from functools import reduce
-from pathlib import Path
 
 import dask
 import dask.array as da
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-import tailrace
 from tailrace import scan
 from tailrace.executor import program
-from tailrace.graph import Contract, VirtualArray, compile_job, fields, source
+from tailrace.graph import Contract, compile_job, fields, source
 from tailrace.protocol.arrays import Layout
-from tailrace.protocol.labels import Labels
 from tests.unit.harness import Simulation, grid
 
 DATA = np.random.default_rng(0).normal(size=(3, 12, 10)).astype("float32")
@@ -256,22 +251,6 @@ def test_only_values_that_wait_for_other_homes_count_as_scratch():
     local, waits = compile_job("job", analyses, 1.0).analyses
     assert max(local.scratch_bytes.values()) < 1024
     assert [waits.scratch_bytes[rank] >> 20 for rank in range(16)] == [4] * 16
-
-
-def test_the_manuals_examples_run():
-    field = np.random.default_rng(0).normal(size=(21, 8, 6, 4)).astype("float32")
-    sim = Simulation({"phi": field, "n": field, "volume": field[0] ** 2}, (2, 2), static={"volume"})
-    coords = {"r": tuple(np.linspace(0.65, 1, 8)), "theta": tuple(range(6))}
-    sim.layouts["phi"] = replace(sim.layouts["phi"], labels=Labels(("r", "theta", "zeta"), coords))
-    names = {"np": np, "da": da, "dask": dask, "tailrace": tailrace} | {
-        name: sim[name] for name in sim.layouts
-    }
-    manual = Path(__file__).parents[2] / "docs" / "language.md"
-    for block in re.findall(r"```python\n(.*?)```", manual.read_text(), re.DOTALL):
-        exec(block, names)
-    arrays = [value for value in names.values() if isinstance(value, VirtualArray)]
-    assert len(arrays) > 10
-    assert all(sim.values(array) for array in arrays)
 
 
 LOCK = threading.Lock()

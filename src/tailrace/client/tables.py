@@ -1,4 +1,4 @@
-"""Results as pandas and xarray objects, with a row for each step. Both need the `tables` extra."""
+"""Results as pandas and xarray objects, with a row for each step. xarray needs the `tables` extra."""
 
 from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple

@@ -46,8 +46,8 @@ class AxisArray(np.ndarray[Any, Any]):
         return repr(np.asarray(self))
 
     def __reduce_ex__(self, protocol: Any) -> Any:
-        """A copy for the workers or for a file is a plain array."""
-        return np.asarray(self).__reduce_ex__(protocol)
+        """A recipe that refers to one must mean the same on the cluster, so the name is pickled too."""
+        return AxisArray.along, (self.dims, np.asarray(self))
 
 
 def _common_dims(operands: Any) -> tuple[str] | None:

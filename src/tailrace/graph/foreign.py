@@ -19,6 +19,8 @@ import cloudpickle
 import numpy as np
 from dask.utils import methodcaller
 
+from tailrace.graph.axis_arrays import AxisArray
+
 T = TypeVar("T")
 _LIBRARIES = {"builtins", "cytoolz", "dask", "functools", "numpy", "_operator", "operator", "toolz"}
 _COMPILER = ("tailrace.executor.", "tailrace.graph.", "tailrace.protocol.summaries")
@@ -91,9 +93,12 @@ def frozen(value: Any) -> Any:
 
     class Writer(cloudpickle.Pickler):  # type: ignore[misc]
         def persistent_id(self, item: Any) -> int | None:
-            if not (isinstance(item, type) or (isinstance(item, FunctionType) and _is_unfinished(item))):
+            if isinstance(item, AxisArray):  # The workers, and the states that they keep, get plain arrays.
+                shared.append(np.array(item))
+            elif isinstance(item, type) or (isinstance(item, FunctionType) and _is_unfinished(item)):
+                shared.append(item)
+            else:
                 return None
-            shared.append(item)
             return len(shared) - 1
 
     class Reader(pickle.Unpickler):

@@ -1,0 +1,78 @@
+# When two labelled arrays meet
+
+## The problem
+
+Only elementwise operators lined axes up by name. Every other function turned a `DataArray` into a NumPy array first, so
+`np.average(x, ("lat", "lon"), weights)` put latitude's weights on longitude, with status `ok`. Coordinates were never compared.
+A comparison with xarray on square grids showed it: on any other grid the shapes clash, and the mistake is loud.
+
+## What we chose
+
+`dispatch` turns each labelled constant into a static virtual array before any implementation sees it, so no implementation can lose
+its labels. `graph/alignment.py` then has the one check: it takes a symbol for each axis, as einsum does. Broadcasting, joins, products
+and `x.aligned` (weights, spacings, repeats) only differ in the symbols that they pass.
+
+The test draws calls from the list of supported functions, and gives each the same labelled numbers in eight arrangements. All answers
+must agree. It found a fault in the first version: `np.diff(x, axis=0, prepend=y)` took its axis' number in the order of `y`.
+
+| Case | Options | Chosen |
+|---|---|---|
+| Different names | xarray makes an outer product. A program that pairs `x_face` with `x_centre` would silently get a far larger result. | Refuse. |
+| The same names in another order | 0.4.0 refused. | Transpose, as xarray does. It is not ambiguous. |
+| A `DataArray` with other coordinates | Refuse, or look it up. | Look it up if it has all that are needed. xarray's inner join would also shrink the field, which hides a mistake. |
+| `x + np.flip(x)` | xarray gives `2 * x`, and NumPy the mirror sum. | Refuse. Either answer surprises somebody. This breaks a 0.4.0 program, and one of our own tests was such a program. |
+| `x[:, 1:] - x[:, :-1]` | xarray gives zeros. | By position. |
+| A rolled axis and a `DataArray` | xarray's `roll` leaves coordinates behind by default, and ours moves them. | Refuse. |
+
+Coordinates alone cannot tell a stencil from a mistake: `x[:, ::2]` and `x[:, 1::2]` look just like two staggered grids. So an axis
+remembers the whole axis that it was taken from. Comparing which *array* it came from would refuse `n[:, 1:] - phi[:, :-1]`, and refusing every
+permutation would refuse `x[:, next_node] - x`. A list given to `sel` forgets its origin, since whoever writes coordinates means them.
+
+`x * np.cos(x.coords["lat"])` needed more. Returning a `DataArray` would make xarray a dependency and break the promise of a NumPy array.
+It is now a subclass that keeps one name through elementwise maths. Our first version pickled it as a plain array. Then a recipe that closed
+over one would have gone by name in `evaluate` and by position on the cluster. Now only functions for the workers get plain copies.
+
+## `sel`
+
+Our own look-up had a tolerance of 1e-9 of the axis' extent, which is several cells on a logarithmic axis. pandas now does it. Ranks send
+float32 coordinates as their shortest decimals, and the type is lost. We could have carried the type through declarations and recordings.
+Instead a number is rounded to float32 if the axis has no more digits than that and the result is a coordinate. On a float64 axis of short
+decimals this accepts `0.1 + 0.2` for `0.3`, which xarray does not.
+
+## Long lists of indices
+
+Each run of a list was a box, and boxes were compared pair by pair: 4,000 indices took 6 s to submit, and 16,000 over a minute.
+Sorting boxes into groups that cannot overlap removes that square, but not the rest: 10,000 probes on 8 ranks still take 3.3 s to submit and
+10.8 s to the first result, and every box costs its rank a copy on each step.
+
+A contract with lists of indices would be exact, but every user of boxes would need a second case. We did not build it. Beyond 1,000 runs a
+list is read as stretches, and the workers pick. The first version left out only the 256 widest gaps, which for a sparse list on a large mesh would read
+most of the field. Now every gap of 8 KiB is left out, up to a limit for each piece and one in all. The 8 KiB is an estimate, not a measurement.
+
+| Indices, of | Ranks | Submit | Share read |
+|---|---|---|---|
+| 1,000 of 400,000, exact | 8 | 0.26 s | 0.3% |
+| 16,000 of 400,000 | 8 | 0.05 s | nearly all |
+| 1,000,000 of 8,000,000, sorted; shuffled; as a Python list | 8 | 0.3 s; 1.3 s; 2.1 s | all |
+
+These are single runs on a busy machine, with evenly scattered indices, which is the worst case for the share.
+
+## A clock that goes back
+
+`time_average` failed while the time was behind, and went on when a reset clock had passed the old one. A failed step cannot change the
+state, so the state could not remember the reset.
+
+| Option | Why not |
+|---|---|
+| Begin afresh | One wrong time would erase a campaign's average, and `since` would be untrue. |
+| Go on, weighting each stretch by its own clock | A solver that rolls back would count an interval twice. |
+| Look at `x.time.lag(1)` | It adds a lease and a warm-up to every average, and a reset then looks like any failed step. |
+| Make that step `warmup` | A value must exist exactly when its gates say so, or a later scan saves a missing state. |
+
+So the step gets no weight and marks the state, and all later steps fail with the way out. A single stray time used to cost one step, and now ends the average.
+
+## Not done: the 3-D FFT's compile time
+
+For 4,096 ranks it makes 619,000 tasks, of which 524,000 cut one part for each pair of cells in two exchanges of 64 by 64. No function takes
+more than an eighth of the time, so halving it takes fewer tasks. Going through the ranks' own blocks between the two would need three exchanges of 16, so 197,000 parts,
+but would move the field once more on every step. We did not try it.
