@@ -37,7 +37,7 @@ class AlongCells(Derived):
         return compute(graph, self._argument, with_axis(region, self._axis, cell), lag)
 
 
-class Taken(AlongCells):
+class Picked(AlongCells):
     """The elements at some indices of an axis, which are in ascending order and may repeat.
 
     Each cell reads one stretch of the argument, from its first index to its last. So the tasks and the reads

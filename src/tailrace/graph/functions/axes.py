@@ -11,7 +11,7 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.calls import constant, implements, lengths_of, refuse_argument
-from tailrace.graph.chunkwise import Taken, reshaped
+from tailrace.graph.chunkwise import Picked, reshaped
 from tailrace.graph.dispatch import apply_elementwise
 from tailrace.graph.expressions import with_axis
 from tailrace.graph.labelling import Axis
@@ -107,7 +107,7 @@ def _repeat(_: Any, x: VirtualArray, repeats: Any, axis: Any = None) -> VirtualA
     length = x.expression.shape[spatial]
     if not (chosen := np.repeat(np.arange(length), constant(x.aligned(repeats, [spatial])))).size:
         raise ValueError("these `repeats` leave no element, and a virtual array cannot be empty")
-    field = Taken(x.expression, spatial, chosen)
+    field = Picked(x.expression, spatial, chosen)
     return x.derive(field.view(), with_axis(x.axes, spatial, x.axes[spatial].take(chosen)))
 
 

@@ -11,7 +11,7 @@ from tailrace.executor import chunkwise
 from tailrace.graph import indexing
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.calls import USE_APPLY, constant, implements
-from tailrace.graph.chunkwise import Taken
+from tailrace.graph.chunkwise import Picked
 from tailrace.graph.dispatch import virtual_among
 from tailrace.graph.expressions import as_slice, with_axis
 from tailrace.graph.fields import Along
@@ -66,10 +66,10 @@ def _along_one_axis(x: VirtualArray, axis: int, chosen: NDArray[Any]) -> Virtual
 def _from_stretches(x: VirtualArray, spatial: int, chosen: NDArray[Any]) -> VirtualArray:
     """The workers pick the elements where they lie, and join the axis if the list is in another order."""
     if (chosen[1:] >= chosen[:-1]).all():
-        step = Taken(x.expression, spatial, chosen).view()
+        step = Picked(x.expression, spatial, chosen).view()
     else:
         distinct, order = np.unique(chosen, return_inverse=True)
-        picked = Taken(x.expression, spatial, distinct).view()
+        picked = Picked(x.expression, spatial, distinct).view()
         step = Along(picked, partial(chunkwise.take, order, spatial), [spatial]).view()
     return x.derive(step, with_axis(x.axes, spatial, x.axes[spatial].take(chosen)))
 
