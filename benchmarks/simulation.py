@@ -42,6 +42,8 @@ class Pace:
     """Matrix products after each put."""
     buffer: bool = False
     """The ranks fill `bridge.buffer` before the step is due, and put that."""
+    awaits_verdicts: bool = True
+    """Without it, the last steps may still be pending at the end, and are not counted."""
 
 
 @dataclass(frozen=True)
@@ -94,7 +96,7 @@ class _Ranks:
                 raise TimeoutError(f"no step was admitted: waiting for {bridge.statistics().waiting_for}")
 
     def leave(self) -> None:
-        with ThreadPoolExecutor(len(self.bridges)) as pool:
+        with ThreadPoolExecutor(max(1, len(self.bridges))) as pool:
             list(pool.map(lambda bridge: bridge.close(), self.bridges))
         self.bridges = []
 
@@ -129,7 +131,8 @@ class _Ranks:
                 row["bare"] = max(map(_time_copy, self.copies, chunks))
             row["aside"] = time.process_time() - time.thread_time() - aside_s
             due = max(due + period_s, float(row["left"]))
-        return timings, self._verdicts(receipts, len(timings)), pending, due - start
+        verdicts = self._verdicts(receipts, len(timings), PATIENCE_S * pace.awaits_verdicts)
+        return timings, verdicts, pending, due - start
 
     def _filled(self, chunks: list[np.ndarray]) -> tuple[list[np.ndarray], float]:
         lent, longest_s = [], 0.0
@@ -152,8 +155,8 @@ class _Ranks:
         while self.arrivals.min() < self.arrivals[self.index]:
             time.sleep(POLL_S)
 
-    def _verdicts(self, receipts: list[Any], steps: int) -> np.ndarray:
-        deadline = time.monotonic() + PATIENCE_S
+    def _verdicts(self, receipts: list[Any], steps: int, patience_s: float) -> np.ndarray:
+        deadline = time.monotonic() + patience_s
         for receipt in receipts:
             receipt.wait(max(0.0, deadline - time.monotonic()))
         statuses = np.array([receipt.status for receipt in receipts], str).reshape(steps, len(self.bridges))
