@@ -1,15 +1,22 @@
-"""Runs many seeds, or replays one: `python -m tests.simulated 0 20000`, `python -m tests.simulated 17`."""
+"""Runs many seeds, or replays one: `python -m tests.simulated 0 20000`, `python -m tests.simulated 17`.
+
+Seeds from `crowds.FIRST_SEED` on run jobs that compete for credits and memory.
+"""
 
 import argparse
 import multiprocessing
 import traceback
 
-from tests.simulated import scenario
+from tests.simulated import crowds, scenario
+
+
+def run(seed, trace=None):
+    return (crowds if seed >= crowds.FIRST_SEED else scenario).run(seed, trace)
 
 
 def attempt(seed):
     try:
-        return seed, [str(each) for each in scenario.run(seed)]
+        return seed, [str(each) for each in run(seed)]
     except Exception:
         return seed, [" | ".join(traceback.format_exc().splitlines()[-4:])]
 
@@ -30,7 +37,7 @@ if __name__ == "__main__":
     parser.add_argument("--processes", type=int)
     options = parser.parse_args()
     if options.stop is None:
-        print(*scenario.run(options.first, show), sep="\n")
+        print(*run(options.first, show), sep="\n")
     else:
         with multiprocessing.Pool(options.processes) as pool:
             failures = 0

@@ -57,7 +57,7 @@ class Executor(Machine):
     def __init__(self, world):
         super().__init__()
         self.world, self.runner, self.busy, self.node = world, Runner(), False, None
-        self.lane = None
+        self.lane, self.loaded_at = None, None
 
     def receive(self, link, message, payload):
         if isinstance(message, tasks.Load):
@@ -67,6 +67,9 @@ class Executor(Machine):
             if (self.node.host.name, self.lane) in self.world.unfit:
                 self.send(1, tasks.Loaded(message.epoch, "module 'halden' is missing"))
                 return
+            if self.loaded_at is None and (load_s := self.world.lane_load_s.get(self.lane)):
+                self.loaded_at = self.world.now + load_s
+                self.world.after(load_s, self.world.flush, self.node)
         self.runner.receive(message, payload)
 
     def closed(self, link, ending):
@@ -76,6 +79,8 @@ class Executor(Machine):
         pass
 
     def advance(self, now):
+        if now < (self.loaded_at or 0):
+            return
         for output in self.runner.take():
             self.send(1, *output)
         if not self.busy and self.runner.next_step() is not None:
@@ -108,6 +113,8 @@ class World:
         """Pairs of nodes: nothing gets from the first to the second."""
         self.lane_task_s, self.hung, self.unfit = {}, set(), set()
         """Lanes with a pace of their own, lanes that hang, and each worker with a lane it cannot load."""
+        self.lane_load_s = {}
+        """For the lanes that are slow to load, how long each new executor takes over that."""
         self.trace = None
         self.check = lambda node: None
         """Runs after each batch of events on a node."""
