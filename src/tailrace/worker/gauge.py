@@ -79,6 +79,8 @@ class Gauge:
             self._start = reading if stepped else None
         elif stepped and now - self._start.at >= WINDOW_S:
             self._close(self._start, reading)
+        elif self._test is None and self._needs_test(self._start, reading):
+            self._begin_test()
 
     @property
     def _speed(self) -> float:
@@ -138,14 +140,14 @@ class Gauge:
         )
         self._start = end
         if len(self._windows) > 1:
-            periods_s, transfers_s, _, all_tasks_s = zip(*self._windows, strict=True)
+            periods_s, transfers_s, links_bytes_per_s, all_tasks_s = zip(*self._windows, strict=True)
             self.effort = Effort(
                 self._view.me,
                 self._speed,
                 self._step_bytes,
                 median_high(periods_s),
                 median_low(transfers_s),
-                self._step_bytes / median_low(transfers_s) if median_low(transfers_s) else inf,
+                median_high(links_bytes_per_s),
                 median_low(all_tasks_s),
                 self._intake.take_slowest_rank(),
                 max(transfers_s[-1], all_tasks_s[-1]),
