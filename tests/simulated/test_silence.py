@@ -26,6 +26,19 @@ def test_ranks_that_run_only_inside_long_steps_outlive_a_workers_fault(fault):
     assert [got.status for got in story.results].count("ok") >= len(story.results) - 1
 
 
+@pytest.mark.parametrize("rank", range(SIZE))
+def test_results_resume_with_the_next_put_of_ranks_that_run_only_inside_it(rank):
+    story = Story(workers=3, period_s=25, holds_gil=True, spread=0)
+    world, simulation, victim = story.world, story.simulation, story.primary(rank)
+    step = simulation.position
+    world.cuts |= both_ways([victim], simulation.nodes)
+    world.run(25, lambda: simulation.position > step)
+    world.run(1)
+    world.kill(victim)
+    assert world.run(25 + 5, lambda: story.results[-1].step > step)
+    assert {got.status for got in story.results} == {"ok"}
+
+
 @pytest.mark.parametrize("beside", range(4))
 def test_a_scheduler_on_the_small_side_of_a_long_cut_gives_nothing_up(beside):
     story = Story(workers=4, analysis="chunked")
