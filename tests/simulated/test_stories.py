@@ -110,7 +110,7 @@ def test_close_returns_promptly_when_the_run_ends_before_the_ranks_have_heard():
             case (Got(keys=[Key(kind=Kind.FAREWELL)]), _) if end.node in story.simulation.nodes:
                 stall({(end.node, end.other.node)})
                 if story.scheduler.placement.primaries == before:
-                    story.scheduler._detours.bar(
+                    story.scheduler.roster.blocklist.detour(
                         story.scheduler.placement, "sim0", 0, None, story.scheduler.ticks
                     )
                     story.scheduler.seal()

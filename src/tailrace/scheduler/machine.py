@@ -31,7 +31,6 @@ from tailrace.scheduler.campaigns import Campaigns
 from tailrace.scheduler.catalogue import Catalogue
 from tailrace.scheduler.custody import Custody
 from tailrace.scheduler.desk import Desk
-from tailrace.scheduler.detours import Detours
 from tailrace.scheduler.lobby import Lobby
 from tailrace.scheduler.roster import Roster, Worker, name_workers
 from tailrace.scheduler.takeover import Takeover
@@ -79,7 +78,7 @@ class Scheduler(Machine):
         self._campaigns = Campaigns(self.catalogue)
         self._lobby, self._desk = Lobby(self), Desk(self, self.catalogue, self._campaigns)
         self._takeover = Takeover(self, self.roster, self.catalogue)
-        self._detours, self._balance, self._borders = Detours(), Balance(self.catalogue), Borders()
+        self._balance, self._borders = Balance(self.catalogue), Borders()
         self._applicants: dict[Link, tuple[Link, m.Enlist]] = {}
         """New workers, by the link on which the scheduler is checking that it can reach them."""
         self._forsaking_until = 0
@@ -199,7 +198,7 @@ class Scheduler(Machine):
             case m.Unreachable(self._epoch, primary, machines), Running():
                 witness = next((i for i, each in enumerate(self.placement.members) if each.id == name), None)
                 for machine in machines:
-                    self._detours.bar(self.placement, machine, primary, witness, self.ticks)
+                    self.roster.blocklist.detour(self.placement, machine, primary, witness, self.ticks)
             case m.Unfit(lane, error), Running():
                 self._handle_unfit(worker, lane, error)
             case m.Drained(self._epoch), Running():
@@ -272,7 +271,9 @@ class Scheduler(Machine):
             return
         holders = [placement.members[worker].address for worker in placement.holders(join.rank)]
         if join.unreachable == holders[0]:
-            self._detours.bar(placement, join.machine, placement.primaries[join.rank], None, self.ticks)
+            self.roster.blocklist.detour(
+                placement, join.machine, placement.primaries[join.rank], None, self.ticks
+            )
         self._lobby.leave(link)
         self.send(link, m.Directions(run.id, placement.epoch, holders))
 
@@ -293,14 +294,14 @@ class Scheduler(Machine):
     def _should_regroup(self, phase: Running) -> bool:
         """Whether to start a new epoch now. A planned change normally waits for a border between steps."""
         is_sealed = self.phase is not phase  # The root's silence may just have caused that.
-        if is_sealed or self._detours.have_begun(self.ticks):
+        if is_sealed or self.roster.blocklist.has_detour_begun(self.ticks):
             return True
         moving = self._balance.wants_move(self.placement, self.ticks)
         planned = (
             moving
             or (phase.regroup_at is not None and self.ticks >= phase.regroup_at)
             or self.roster.would_change(self.placement, self.ticks, bool(self.custody.absent))
-            or self._detours.have_ended(self.ticks)
+            or self.roster.blocklist.has_detour_ended(self.ticks)
         )
         at_border = self._borders.is_good_time(self.catalogue.admission.ledger.notice, self.ticks)
         return planned and (at_border or bool(self._awaited()) or (moving and self._balance.is_behind))
@@ -434,7 +435,7 @@ class Scheduler(Machine):
         catalogue.set_errors({} if self.custody.absent else self.roster.errors(serving))
         members = [worker.member for worker in serving], [worker.member for worker in benched]
         placement = catalogue.place(
-            before, self._epoch, members, reports, self._detours.apply(members[0], self.ticks)
+            before, self._epoch, members, reports, self.roster.blocklist.apply_detours(members[0], self.ticks)
         )
         self.placement = replace(
             placement,

@@ -13,8 +13,8 @@ from tailrace.protocol.messages import Report
 from tailrace.protocol.placement import Member, Placement
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.scheduler.blame import Blame, Dispute
+from tailrace.scheduler.blocklist import Blocklist
 from tailrace.scheduler.patience import Patience
-from tailrace.scheduler.penalties import Penalties
 
 NAMED = 3
 
@@ -46,11 +46,11 @@ class Roster:
         """The ids of the workers whose links have closed. A seal does not wait for their reports."""
         self.evictions = 0
         self.patience = Patience()
+        self.blocklist = Blocklist()
         self.news: list[str] = []
         """Evictions in words, for the shell to log and clear."""
         self._charges: set[Dispute] = set()
         self._history: dict[Dispute, int] = {}
-        self._bench = Penalties[str]()
         self._serving: list[str] = []
         self._newcomers: set[str] = set()
 
@@ -132,7 +132,7 @@ class Roster:
 
         A condition that no worker meets is ignored, so that some worker always serves.
         """
-        benched = self._bench.in_force(ticks)
+        benched = self.blocklist.avoided(ticks)
         for worker in workers:
             if not worker.errors.keys() <= lanes:
                 worker.errors = {lane: error for lane, error in worker.errors.items() if lane in lanes}
@@ -145,15 +145,15 @@ class Roster:
     def _settle(self, disputes: list[Dispute], here: dict[str, Worker], ticks: int) -> None:
         machines = {name: worker.member.machine for name, worker in here.items()}
         blame = Blame(disputes, self._history, machines, set(self._serving), self._newcomers)
-        for name in filter(blame.clears, sorted(self._bench.in_force(ticks))):
-            self._bench.lift(name, ticks)
+        for name in filter(blame.clears, sorted(self.blocklist.avoided(ticks))):
+            self.blocklist.release(name, ticks)
         others = name_workers([here[other].member for other in blame.against])
         self._evict(blame.culprit, ticks, f"it lost touch with {others}")
-        for name in sorted(blame.accomplices() - self._bench.in_force(ticks)):
+        for name in sorted(blame.accomplices() - self.blocklist.avoided(ticks)):
             self._evict(name, ticks, "its machine lost touch with others")
 
     def _evict(self, name: str, ticks: int, reason: str) -> None:
-        self._bench.impose(name, ticks)
+        self.blocklist.bench(name, ticks)
         self.evictions += 1
         worker = self.find(name)
         self.news.append(
