@@ -13,7 +13,7 @@ class Borders:
         self._open: set[int] = set()
         """The steps that were in progress at the last tick."""
 
-    def is_good_time(self, notice: Notice, ticks: int) -> bool:
+    def watch(self, notice: Notice, ticks: int) -> None:
         """Call it on each tick. Where steps overlap, the border is just after one has been committed."""
         if notice.reached != self._reached:
             self._period_ticks = (ticks - self._reached_at) // abs(notice.reached - self._reached)
@@ -21,4 +21,6 @@ class Borders:
         before, self._open = self._open, {step for step in notice.uncommitted if step < notice.reached}
         if not self._open or not before <= self._open:
             self._border_at = ticks
+
+    def is_good_time(self, ticks: int) -> bool:
         return not 0 < ticks - self._border_at <= min(LONGEST_WAIT_TICKS, PERIODS * self._period_ticks)

@@ -133,6 +133,7 @@ class Scheduler(Machine):
                 self._takeover.watch(heard)
                 obstacle = self.waiting_for
             case Running() as phase:
+                self._borders.watch(catalogue.admission.ledger.notice, self.ticks)
                 self._watch_root(phase, heard)
                 if self._should_regroup(phase):
                     self.seal()
@@ -303,7 +304,7 @@ class Scheduler(Machine):
             or self.roster.would_change(self.placement, self.ticks, bool(self.custody.absent))
             or self.roster.blocklist.has_detour_ended(self.ticks)
         )
-        at_border = self._borders.is_good_time(self.catalogue.admission.ledger.notice, self.ticks)
+        at_border = self._borders.is_good_time(self.ticks)
         return planned and (at_border or bool(self._awaited()) or (moving and self._balance.is_behind))
 
     def _run(self, phase: Running, now: float) -> None:

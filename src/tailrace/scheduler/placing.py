@@ -164,10 +164,7 @@ def standbys(
 def keepers(
     before: Sequence[Sequence[int | None]], running: Sequence[bool], placement: Placement
 ) -> list[int]:
-    """A lane stays with a worker that has its results. A new one goes to the pair with the fewest running.
-
-    If one worker were a keeper of every running lane, its loss together with the scheduler would cost state.
-    """
+    """A lane stays with a worker that has its results. A new one goes to the pair with the fewest running."""
     kept = [next((worker for worker in pair if worker is not None), None) for pair in before]
     counts = Counter(kept)
     first = Counter(worker for worker, runs in zip(kept, running, strict=True) if runs and worker is not None)

@@ -103,7 +103,7 @@ class Roster:
         lanes = {lane.id: lane for job in placement.running() for lane in job.lanes}
         serving = self._fit(workers, ticks, lanes.keys())
         failing = {lane.id for lane in lanes.values() if lane.error}
-        if not some_absent and self.errors(serving).keys() != failing:
+        if not some_absent and self.errors(serving).keys() & lanes.keys() != failing:
             return True
         return {worker.member.id for worker in serving} != {member.id for member in placement.members}
 
@@ -119,6 +119,8 @@ class Roster:
         for name in self._serving:
             if name not in here and name not in self.departed:
                 self._evict(name, ticks, "it did not answer the scheduler")
+        for worker in here.values():
+            worker.errors = {lane: error for lane, error in worker.errors.items() if lane in lanes}
         serving = self._fit(list(here.values()), ticks, lanes)
         names = [worker.member.id for worker in serving]
         chosen = set(names)
@@ -133,12 +135,12 @@ class Roster:
         A condition that no worker meets is ignored, so that some worker always serves.
         """
         benched = self.blocklist.avoided(ticks)
-        for worker in workers:
-            if not worker.errors.keys() <= lanes:
-                worker.errors = {lane: error for lane, error in worker.errors.items() if lane in lanes}
+        unfit = {worker.link: worker.errors.keys() & lanes for worker in workers}
         # If several veterans cannot load a lane, the fault is the job's, and its steps fail instead.
-        failures = Counter(lane for worker in workers if worker.is_veteran for lane in worker.errors)
-        workers = [worker for worker in workers if all(failures[n] > 1 for n in worker.errors)] or workers
+        failures = Counter(lane for worker in workers if worker.is_veteran for lane in unfit[worker.link])
+        workers = [
+            worker for worker in workers if all(failures[n] > 1 for n in unfit[worker.link])
+        ] or workers
         workers = [worker for worker in workers if not worker.leaving] or workers
         return [worker for worker in workers if worker.member.id not in benched] or workers
 
