@@ -71,8 +71,13 @@ class Buffers:
         """How many pieces with elements the rank may hold. Summaries alone have room of their own."""
         return max(1, buffer_slots(self.contract.largest.bulk_bytes, self._budget_bytes))
 
-    def reserve(self, step: int, withheld: Collection[int], promise: Promise | None = None) -> bool:
-        """Whether the step now has a buffer for the latest terms. If not, it keeps any that it had."""
+    def reserve(
+        self, step: int, withheld: Collection[int], promise: Promise | None = None, *, has_slot: bool = True
+    ) -> bool:
+        """Whether the step now has a buffer for the latest terms. If not, it keeps any that it had.
+
+        Without a free slot, only a step that sends no elements gets one.
+        """
         held = self.reserved.get(step)
         if not self.is_current:
             return False
@@ -83,6 +88,8 @@ class Buffers:
             return False
         if not cut.bulk_bytes:
             piece = memoryview(bytearray(cut.size_bytes))
+        elif not has_slot:
+            return False
         elif held and cut.size_bytes <= len(held.piece):
             piece = held.piece
         elif cut.size_bytes > self.pool.size_bytes:  # Fewer lanes can need more room, as tiles are redrawn.
@@ -93,8 +100,14 @@ class Buffers:
         else:
             self.chore = self.chore or self._grow
             return False
-        self.reserved[step] = Reservation(cut, piece, withheld, Parcel(Receipt(step, "pending", cut.nbytes)))
+        parcel = Parcel(Receipt(step, "pending", cut.nbytes), takes_slot=cut.bulk_bytes > 0)
+        self.reserved[step] = Reservation(cut, piece, withheld, parcel)
         return True
+
+    def may_take_slot(self, step: int, withheld: Collection[int]) -> bool:
+        """Whether the step sends elements, or its cut has yet to be worked out."""
+        cut = self.contract.known(step, withheld, self.lent) if self.is_current else None
+        return cut is None or cut.bulk_bytes > 0
 
     def renew(self, position: int, promise: Promise) -> int | None:
         """Brings the reservations up to the latest terms.

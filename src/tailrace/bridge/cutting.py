@@ -155,7 +155,7 @@ class RankContract:
         self._declared = declared
         self._blocks = blocks = first_blocks(declared)
         self._held = {
-            name: pushdown.Holding(block.dtype, sum(prod(each.shape) for each in as_list(declared[name])))
+            name: pushdown.Holding(block.dtype, [each.box for each in as_list(declared[name])])
             for name, block in blocks.items()
         }
         self._summarised = frozenset(read.array for term in terms for read in term.reads if read.summary)

@@ -13,6 +13,7 @@ from tailrace.bridge.links import Links
 from tailrace.bridge.outbox import Outbox, Parcel
 from tailrace.bridge.statics import Statics
 from tailrace.protocol import messages as m
+from tailrace.protocol.documents import MOST_STEPS
 from tailrace.protocol.ledger import Notice
 from tailrace.protocol.machine import Link, Machine, Payload
 from tailrace.protocol.tally import NO_REVISION
@@ -107,7 +108,8 @@ class Enrolment:
             self._say_farewell(now)
         if self.links.primary is None:
             return
-        shortage = 0 if leaving else self._vote(now)
+        if not leaving:
+            self._vote(now)
         since = buffers.renew(now.position, now.promise)
         if since is not None and self._adopted[0] != self.assignment.revision:
             self._adopted = (self.assignment.revision, since)
@@ -126,10 +128,10 @@ class Enrolment:
         outbox.push()
         if leaving:
             outbox.hand_over(self.notice)
-        elif shortage or buffers.slots <= len(outbox.held()) + len(buffers.reserved):
-            # The next offer will need a buffer too, but the latest steps are likely to be spent by then.
-            held = outbox.held() if shortage else outbox.held()[:-2]
-            outbox.secure([step for step in held if self._is_long_lease(step)][: max(1, shortage)])
+        else:
+            self._make_room(outbox.held(), self._free_steps() - len(unvoted := self._unvoted(now)))
+            needed = sum(buffers.may_take_slot(step, self.notice.withheld.get(step, ())) for step in unvoted)
+            self._make_room(outbox.in_slots(), self._free_slots() - needed)
 
     def leave_now(self, now: Situation) -> None:
         """Gives up the pending steps, and says farewell on the lifelines, where nothing is queued."""
@@ -150,17 +152,34 @@ class Enrolment:
         """
         return step in self.notice.leased and step not in self.notice.kept
 
-    def _vote(self, now: Situation) -> int:
-        """Votes yes on the nearest offers. Returns how many more buffers it would take to do so on all."""
-        unvoted = [step for step in self.notice.offers if step >= now.position and step not in self._votes]
-        if not unvoted:
-            return 0
-        free = self.buffers.slots - len(self._outbox.held()) - len(self.buffers.reserved)
-        for step in unvoted[: max(0, free)]:
+    def _make_room(self, held: list[int], spare: int) -> None:
+        """Has the workers take over some long leases, unless the open offers leave room to `spare`."""
+        if spare <= 0:
+            # The next offer will need room too, but the latest steps are likely to be spent by then.
+            candidates = held if spare else held[:-2]
+            self._outbox.secure([step for step in candidates if self._is_long_lease(step)][: max(1, -spare)])
+
+    def _free_steps(self) -> int:
+        return MOST_STEPS - len(self._outbox.held()) - len(self.buffers.reserved)
+
+    def _free_slots(self) -> int:
+        reserved = sum(each.parcel.takes_slot for each in self.buffers.reserved.values())
+        return self.buffers.slots - len(self._outbox.in_slots()) - reserved
+
+    def _unvoted(self, now: Situation) -> list[int]:
+        return [step for step in self.notice.offers if step >= now.position and step not in self._votes]
+
+    def _vote(self, now: Situation) -> None:
+        """Votes yes on the nearest offers. A step of summaries alone does not wait for a slot."""
+        if not (unvoted := self._unvoted(now)):
+            return
+        free = self._free_slots()
+        for step in unvoted[: max(0, self._free_steps())]:
             withheld = self.notice.withheld.get(step, ())
-            if self.buffers.reserve(step, withheld, now.promise if step == now.position else None):
+            promise = now.promise if step == now.position else None
+            if self.buffers.reserve(step, withheld, promise, has_slot=free > 0):
                 self._votes[step] = withheld
-        return max(0, len(unvoted) - free)
+            free -= self.buffers.may_take_slot(step, withheld)
 
     def _report(self, now: Situation, clock_s: float) -> None:
         notice, parcels, told = self.notice, self._outbox.parcels, self._told

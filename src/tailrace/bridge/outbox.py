@@ -24,6 +24,8 @@ class Parcel:
     receipt: Receipt | None = None
     copies: dict[Key, tuple[Copy, Payload]] | None = None
     """The copies that two workers are not yet known to hold. None while `put` is still copying."""
+    takes_slot: bool = False
+    """Whether it has elements, and so one of the rank's large buffers."""
     kinds: frozenset[Kind] = frozenset()
     """The kinds of the copies that it was filled with."""
     unconfirmed: set[Key] = field(default_factory=set)
@@ -50,8 +52,11 @@ class Outbox:
         self._ship = ship
 
     def held(self) -> list[int]:
-        """The steps that take up a slot, oldest first."""
+        """The steps that it still holds copies of, oldest first."""
         return [step for step, parcel in self.parcels.items() if parcel.receipt and parcel.copies != {}]
+
+    def in_slots(self) -> list[int]:
+        return [step for step, parcel in self.parcels.items() if parcel.takes_slot and parcel.copies != {}]
 
     def pending(self) -> list[int]:
         return [step for step, parcel in self.parcels.items() if parcel.is_pending]

@@ -68,32 +68,38 @@ def sent_bytes(read: Read, dtype: str) -> int:
     return SUMMARY.size if read.summary else boxes.size(read.box) * np.dtype(read.narrowed or dtype).itemsize
 
 
-def most_elements(found: Collection[boxes.Box]) -> int:
-    """A quick bound on the size of the union. It is exact for boxes that are apart, or inside one of them."""
+def most_elements(found: Collection[boxes.Box], blocks: Sequence[boxes.Box]) -> int:
+    """A quick bound on how many elements some reads take from one rank's blocks.
+
+    It is exact for reads that are apart, or inside one of them.
+    """
+    if len(blocks) > 1:  # The hull of all the reads would span other ranks' blocks.
+        return sum(most_elements(boxes.within(found, block), [block]) for block in blocks)
     apart = sum(map(boxes.size, found))
     return apart if len(found) < 2 else min(apart, boxes.size(boxes.hull(found)))
 
 
 def bytes_by_rank(
-    analyses: Sequence[AnalysisSpec], layouts: Mapping[str, Layout], ranks: Iterable[int]
+    analyses: Sequence[AnalysisSpec],
+    layouts: Mapping[str, Layout],
+    ranks: Iterable[int],
+    *,
+    as_read: bool = False,
 ) -> list[int]:
     """At most what each of the ranks sends on a step that all of the analyses ask for.
 
-    It is only a bound, since thousands of exact unions would take seconds.
+    It is only a bound, since thousands of exact unions would take seconds. Summaries are too small to count.
+    With `as_read` it is the bytes that the ranks pass over, before any are summarised or narrowed.
     """
 
-    def most(found: set[boxes.Box], layout: Layout, rank: int) -> int:
-        if rank in layout.more_blocks:  # The hull of all the reads would span other ranks' blocks.
-            return sum(most_elements(boxes.within(found, block)) for block in layout.boxes_of(rank))
-        return most_elements(found)
-
     def total(rank: int) -> int:
-        own = by_form(read for each in analyses for read in each.reads.get(rank, ()))
+        reads = (read for each in analyses for read in each.reads.get(rank, ()))
+        own = by_form((Read(read.array, read.box) for read in reads) if as_read else reads)
         return sum(
-            len(found) * SUMMARY.size
-            if summary
-            else most(found, layouts[array], rank) * np.dtype(narrowed or layouts[array].dtype).itemsize
+            most_elements(found, layouts[array].boxes_of(rank))
+            * np.dtype(narrowed or layouts[array].dtype).itemsize
             for (array, narrowed, summary), found in own.items()
+            if not summary
         )
 
     return list(map(total, ranks))

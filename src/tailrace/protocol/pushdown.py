@@ -5,7 +5,6 @@ plain elements, which the worker then reduces. So the choice can follow the othe
 result. The rank and the scheduler's plan of memory both make it here.
 """
 
-from collections import Counter
 from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -14,6 +13,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol import boxes, documents
 from tailrace.protocol.arrays import Layout
+from tailrace.protocol.boxes import Box
 from tailrace.protocol.jobs import AnalysisSpec, Read
 
 MOST_PASSES = 3
@@ -24,7 +24,7 @@ class Holding(NamedTuple):
     """What one rank holds of an array."""
 
     dtype: str
-    elements: int
+    blocks: list[Box]
 
 
 class LaneReads(NamedTuple):
@@ -92,10 +92,7 @@ def planned(
         ]
         reduced = {read.array for each in requests for read in each.reads if read.summary or read.narrowed}
         if reduced:
-            held = {
-                name: Holding(layouts[name].dtype, sum(map(boxes.size, layouts[name].boxes_of(rank))))
-                for name in reduced
-            }
+            held = {name: Holding(layouts[name].dtype, layouts[name].boxes_of(rank)) for name in reduced}
             chosen = choose(requests, held, reduced)
             for lane, _, reads in requests:
                 if chosen[lane] is not reads:
@@ -122,13 +119,12 @@ def _are_among(elements: Read, others: Collection[Read]) -> bool:
 
 def _within_passes(reads: Iterable[Read], held: Mapping[str, Holding]) -> list[Read]:
     """The same reads, but with elements in place of the summaries that come after `MOST_PASSES`."""
-    surveyed: Counter[str] = Counter()
+    room = {array: MOST_PASSES * sum(map(boxes.size, holding.blocks)) for array, holding in held.items()}
     forms = []
     for read in reads:
         if read.summary:
-            surveyed[read.array] += boxes.size(read.box)
-        is_surplus = read.summary and surveyed[read.array] > MOST_PASSES * held[read.array].elements
-        forms.append(replace(read, summary=None) if is_surplus else read)
+            room[read.array] -= boxes.size(read.box)
+        forms.append(replace(read, summary=None) if read.summary and room[read.array] < 0 else read)
     return forms
 
 
@@ -137,12 +133,15 @@ def _not_worth_narrowing(reads: Iterable[Read], held: Mapping[str, Holding]) -> 
     elements = [read for read in reads if not read.summary]
     widened = set()
     for array in {read.array for read in elements if read.narrowed}:
-        dtype, own = held[array].dtype, [read for read in elements if read.array == array]
+        (dtype, blocks), own = held[array], [read for read in elements if read.array == array]
         apart_bytes = sum(
-            documents.most_elements({read.box for read in own if read.narrowed == narrowed})
+            documents.most_elements({read.box for read in own if read.narrowed == narrowed}, blocks)
             * np.dtype(narrowed or dtype).itemsize
             for narrowed in {read.narrowed for read in own}
         )
-        if apart_bytes >= documents.most_elements({read.box for read in own}) * np.dtype(dtype).itemsize:
+        if (
+            apart_bytes
+            >= documents.most_elements({read.box for read in own}, blocks) * np.dtype(dtype).itemsize
+        ):
             widened.add(array)
     return widened

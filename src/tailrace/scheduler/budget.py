@@ -57,6 +57,8 @@ class Budget:
     """The lanes whose latest lagged step has no room reserved for its second copy."""
     is_covered: bool = True
     """Whether all of this would still fit after the loss of a worker."""
+    summarised: frozenset[int] = frozenset()
+    """The lanes that ranks send no elements for. A step that only they get takes no slot."""
 
     @property
     def is_lean(self) -> bool:
@@ -207,10 +209,10 @@ def _plan(loads: _Loads, demand: Demand) -> Budget:
             f"rank {rank} would send {_mb(pieces[rank])} a step, and its buffer_bytes is "
             f"{run.buffer_bytes[rank]}. Raise that, or read less."
         )
-    elif max(pieces) > COPY_BYTES_PER_S * run.put_timeout_s:
+    elif (passed_bytes := max(*pieces, demand.passed_bytes)) > COPY_BYTES_PER_S * run.put_timeout_s:
         shortfall = (
-            f"a rank would copy {_mb(max(pieces))} a step, which may not fit in its put_timeout of "
-            f"{run.put_timeout_s:g} s. Make that {max(pieces) / COPY_BYTES_PER_S:.3g} s, or read less."
+            f"a rank would copy {_mb(passed_bytes)} a step, which may not fit in its put_timeout of "
+            f"{run.put_timeout_s:g} s. Make that {passed_bytes / COPY_BYTES_PER_S:.3g} s, or read less."
         )
 
     def cost_of(pinned: Bytes) -> float:
@@ -226,6 +228,7 @@ def _plan(loads: _Loads, demand: Demand) -> Budget:
         step_bytes=max(1.0, sum(pieces)),
         copy_cost=copy_cost,
         lagging=frozenset(claim.lane for claim in lagging),
+        summarised=frozenset(lane for lane, pinned in demand.pinned.items() if not pinned.any()),
     )
     credits = int(min(LEAST_SLOTS if budget.is_lean else MAX_CREDITS, room - budget.forwarding_room(room)))
     # Lower priorities get only what the top one leaves, so its offers must not take up all of the room.

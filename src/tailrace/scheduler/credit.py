@@ -4,6 +4,9 @@ Each priority level has a window of the steps that its lanes were offered, and h
 A step goes to the levels from the top down, as far as the first whose window or memory is full. So lanes of
 one priority share their verdicts, and a lower level can hold only the memory that the higher ones can spare.
 
+Ranks keep the steps of the top level, so their slots are its window. Levels that are sent only summaries take
+no slots, and so the top level is the first that is sent elements.
+
 Under a lean budget the top level's steps are charged for one copy. A lower level's are charged for two, since
 the ranks must be rid of them as soon as the top level is done.
 """
@@ -94,6 +97,12 @@ def active_lanes(ledger: Ledger, jobs: Sequence[JobEntry]) -> dict[int, list[Lan
     return dict(levels)
 
 
+def top_lanes(active: Mapping[int, list[Lane]], budget: Budget) -> list[Lane]:
+    """The level whose steps the ranks keep. If all are sent only summaries, it is the highest."""
+    bulky = (lanes for lanes in active.values() if any(lane.id not in budget.summarised for lane in lanes))
+    return next(bulky, None) or next(iter(active.values()), [])
+
+
 def _spare_steps(room: float, lanes: list[Lane]) -> int:
     """A lone lane with room for just two steps needs both, to receive one while it analyses the other."""
     return max(1, int(room) // 4) if room >= (2 if len(lanes) > 1 else 3) else 0
@@ -122,11 +131,11 @@ class Credit:
         self._unreplicated = set(ledger.notice.unreplicated)
         self._levels: list[Level] = []
         room, active = budget.room, active_lanes(ledger, jobs)
-        self._top = {lane.id for lane in next(iter(active.values()), [])}
+        self._top = {lane.id for lane in top_lanes(active, budget)}
         self._active = {lane.id for lanes in active.values() for lane in lanes}
         for priority, lanes in active.items():
             limit = min(MAX_CREDITS, most_steps)
-            if not self._levels:  # Ranks keep the top level's steps, so their buffers are its window too.
+            if lanes[0].id in self._top:
                 limit = min(
                     limit, budget.slots - kept_lags(lanes, budget), LEAST_SLOTS if budget.is_lean else limit
                 )
@@ -192,7 +201,7 @@ class Credit:
         others = {lane: steps for lane, steps in self._held.items() if lane not in own}
         if not self._budget.is_lean:
             return _spare_steps(room - self._cost_of(others), lanes)
-        if self._levels:
+        if lanes[0].id not in self._top:
             both = 1 + self._budget.copy_cost
             return both * _spare_steps((room - self._cost_of(others)) / both, lanes)
         # Lower levels live on the top level's reserve, since a lean budget has no other room for them.
@@ -223,10 +232,11 @@ class Credit:
         if level.window and (stretch := self._stretch_to_begin(level, asking, step)):
             needed = max(needed, stretch, int(RESTART_SHARE * level.limit))
         cost = self._step_cost(asking)
+        is_lower = any(self._jobs[lane].priority > level.priority for lane in self._top)
         return (
             len(level.window) + needed <= level.limit
             and self._memory(level.priority) + needed * cost <= level.room
-            and (level is self._levels[0] or self._memory(None, but=step) + max(1, cost) <= self._budget.room)
+            and (not is_lower or self._memory(None, but=step) + max(1, cost) <= self._budget.room)
         )
 
     def _stretch_to_begin(self, level: Level, asking: list[Lane], step: int) -> int:

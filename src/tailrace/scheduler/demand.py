@@ -7,7 +7,7 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.protocol import documents, tiles
+from tailrace.protocol import documents, pushdown, tiles
 from tailrace.protocol.documents import Run
 from tailrace.protocol.jobs import KEEPER, AnalysisSpec, Steps
 
@@ -24,12 +24,19 @@ class Demand:
     def __init__(self, run: Run, claims: Sequence[Claim], earlier: "Demand | None" = None) -> None:
         """An `earlier` demand in the same run saves working out again what each lane reads."""
         self.run, self.claims = run, claims
-        reusable = earlier.claims if earlier and earlier.run is run else []
-        known = {id(spec): earlier._read[lane] for lane, _, spec in reusable if earlier}
+        known = earlier._known() if earlier and earlier.run is run else {}
+        self._sent = sent = pushdown.planned(claims, run.layouts, range(run.size))
         self._read: dict[int, Bytes] = {
-            lane: known[id(spec)] if id(spec) in known else self._union([spec]) for lane, _, spec in claims
+            lane: known[id(spec)] if id(spec) in known else self._union([spec])
+            for (lane, _, _), spec in zip(claims, sent, strict=True)
         }
-        self.piece: Bytes = self._union([claim.spec for claim in claims])
+        self.passed_bytes = max(
+            documents.bytes_by_rank(
+                [claim.spec for claim in claims], run.layouts, range(run.size), as_read=True
+            )
+        )
+        """The most that any rank's `put` reads, which may be far more than it sends."""
+        self.piece: Bytes = self._union(sent)
         """What each rank sends on a step that all lanes ask for, with each element counted once."""
         self.whole: Bytes = self.piece.copy()
         """By rank, `piece` plus the separate copies that some lanes get."""
@@ -67,13 +74,17 @@ class Demand:
         return total
 
     def top(self) -> list[Claim]:
-        """The claims of the highest priority."""
-        highest = max((claim.priority for claim in self.claims), default=0)
+        """The claims of the highest priority at which ranks send more than summaries."""
+        highest = max((claim.priority for claim in self.claims if self._read[claim.lane].any()), default=0)
         return [claim for claim in self.claims if claim.priority == highest]
 
     def pinned_by(self, claims: Sequence[Claim]) -> Bytes:
         """The tiles of a step that stay alive while only these lanes lease it."""
         return np.minimum(self.whole, sum(self.pinned[claim.lane] for claim in claims))
+
+    def _known(self) -> dict[int, Bytes]:
+        """What each lane reads, by the `id` of its spec."""
+        return {id(spec): self._read[claim.lane] for claim, spec in zip(self.claims, self._sent, strict=True)}
 
     def _union(self, specs: Sequence[AnalysisSpec]) -> Bytes:
         return np.array(documents.bytes_by_rank(specs, self.run.layouts, range(self.run.size)), np.float64)

@@ -8,7 +8,7 @@ from tailrace.protocol.ledger import Ledger, Skip, Track
 from tailrace.protocol.placement import Head, JobEntry, Lane
 from tailrace.protocol.tally import Tally
 from tailrace.scheduler.budget import Budget
-from tailrace.scheduler.credit import UNREADY, active_lanes, kept_lags
+from tailrace.scheduler.credit import UNREADY, active_lanes, kept_lags, top_lanes
 
 EARLIER_OVERLOAD = "overload: other analyses were behind when the job started"
 
@@ -121,10 +121,10 @@ def _lease(lane: Lane, ledger: Ledger, admitted: Sequence[int]) -> Track:
 def _kept(ledger: Ledger, running: Sequence[JobEntry], budget: Budget) -> list[int]:
     """Returns the steps whose second copy stays on the ranks.
 
-    These are the highest priority's steps in progress and its latest lags. None stay if a lane has a time
+    These are the top level's steps in progress and its latest lags. None stay if a lane has a time
     window, because its backlog would not fit in a rank's buffers.
     """
-    lanes = next(iter(active_lanes(ledger, running).values()), [])
+    lanes = top_lanes(active_lanes(ledger, running), budget)
     if any(lane.stretch > 1 for lane in lanes):
         return []
     tracks = [ledger.tracks[lane.id] for lane in lanes if lane.id in ledger.tracks]

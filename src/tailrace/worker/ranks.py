@@ -6,7 +6,7 @@ lifeline and no worker has another, or once the ledger says that silent ranks ar
 
 from collections.abc import Set
 
-from tailrace.protocol import documents, pushdown
+from tailrace.protocol import documents
 from tailrace.protocol import messages as m
 from tailrace.protocol.machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.tally import Tally
@@ -256,8 +256,8 @@ class Ranks:
         view = self._view
         if view.run is None or view.run.size > SMALL_RANKS:
             return False
-        specs = [pushdown.unreduced(analysis.spec) for analysis in view.fed]
-        return sum(documents.bytes_by_rank(specs, view.run.layouts, range(view.run.size))) <= SMALL_BYTES
+        specs, ranks = [analysis.spec for analysis in view.fed], range(view.run.size)
+        return sum(documents.bytes_by_rank(specs, view.run.layouts, ranks, as_read=True)) <= SMALL_BYTES
 
     def _take(self, seat: Seat, copy: m.Copy, payload: Payload) -> None:
         if len(copy.counts) != len(copy.key.readers):

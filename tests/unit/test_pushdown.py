@@ -1,0 +1,272 @@
+"""What ranks reduce gives the same bits as what workers do, and sends and costs no more than it should."""
+
+import ctypes
+import ctypes.util
+import pickle
+import platform
+import random
+from contextlib import contextmanager, nullcontext
+
+import numpy as np
+import pytest
+
+import tailrace
+from tailrace.bridge.blocks import all_blocks
+from tailrace.bridge.cutting import RankContract
+from tailrace.graph import Contract, compile_job, source
+from tailrace.protocol import arrays, documents, pushdown, tasks
+from tailrace.protocol.summaries import SUMMARY
+from tailrace.protocol.tiles import Term
+from tailrace.simd import _native
+from tests.unit.harness import _Run
+
+SHAPE = (12, 9, 70)
+ALL = (1, 2, 3)
+STEPS = 3
+
+
+@pytest.fixture(params=[16, 8, 4])
+def lanes(request):
+    _native.limit_lanes(request.param)
+    yield
+    _native.limit_lanes(1 << 10)
+
+
+@contextmanager
+def as_a_solver_sets_it():
+    """Flushes subnormal numbers to zero, rounds upwards, and traps on invalid operations and overflow."""
+    if platform.machine() != "x86_64":
+        yield
+        return
+    libm, before = ctypes.CDLL(ctypes.util.find_library("m")), (ctypes.c_uint32 * 8)()
+    libm.fegetenv(before)
+    altered = (ctypes.c_uint32 * 8)(*before)
+    altered[7] = (before[7] | 0x8040 | 0x4000) & ~0x0480 & ~0x3F
+    libm.fesetenv(altered)
+    try:
+        yield
+        libm.fegetenv(after := (ctypes.c_uint32 * 8)())
+    finally:
+        libm.fesetenv(before)
+    assert after[7] == altered[7], "the solver's settings and flags are as it left them"
+
+
+class Ranks:
+    """Ranks with uneven blocks, some with several, which cut a job's pieces as a bridge does."""
+
+    def __init__(self, dtype, rng):
+        rows = sorted({0, *rng.sample(range(1, SHAPE[0]), 3), SHAPE[0]})
+        columns = (0, rng.randrange(1, SHAPE[1]), SHAPE[1])
+        self.declared = [{"x": []} for _ in range(3)]
+        for number, (row, column) in enumerate(np.ndindex(len(rows) - 1, 2)):
+            start = (rows[row], columns[column], 0)
+            shape = (rows[row + 1] - rows[row], columns[column + 1] - columns[column], SHAPE[2])
+            self.declared[number % 3]["x"].append(tailrace.Block(SHAPE, start, shape, dtype))
+        self.layouts = arrays.assemble(self.declared)
+        self.x = source("", self.layouts["x"])
+
+    def cut(self, specs, rank, lent=frozenset(), priorities=None):
+        terms = [
+            Term(lane, -1, spec.steps, spec.reads[rank], (priorities or {}).get(lane, 0), spec.depth)
+            for lane, spec in enumerate(specs)
+            if rank in spec.reads
+        ]
+        return RankContract(terms, self.declared[rank]).at(0, (), lent)
+
+    def results(self, specs, fields, layout, lent=frozenset(), environment=nullcontext):
+        runs = [_Run(spec, [0, 1, 1, 0], list(range(len(fields))), None) for spec in specs]
+        for rank, declared in enumerate(self.declared):
+            cut = self.cut(specs, rank, lent)
+            for step, field in enumerate(fields):
+                own = {
+                    key: layout(field[tuple(slice(*span) for span in block.box)])
+                    for key, block in all_blocks(declared).items()
+                }
+                with environment():
+                    tiles = cut.copy(own, memoryview(bytearray(cut.size_bytes)), step, rank)
+                for copy, payload in tiles:
+                    for lane, count in zip(copy.key.readers, copy.counts, strict=True):
+                        arrived = tasks.Arrived(step, rank, copy.parts, copy.tile, count)
+                        runs[lane].post(runs[lane].primaries[rank], arrived, payload)
+        for run in runs:
+            for step in range(len(fields)):
+                run.tell_all(tasks.Stamped(step, float(step)))
+        return [run.finish() for run in runs]
+
+
+def among_ghosts(order):
+    return lambda block: np.asarray(np.pad(block, 2, constant_values=np.nan), order=order)[2:-2, 2:-2, 2:-2]
+
+
+LAYOUTS = [np.ascontiguousarray, np.asfortranarray, among_ghosts("C"), among_ghosts("F")]
+
+
+def awkward_field(rng, dtype):
+    """Few different values, so that peaks tie, at a scale that may be subnormal, or too large to narrow."""
+    draws, info = np.random.default_rng(rng.randrange(1 << 32)), np.finfo(dtype)
+    scale = rng.choice(
+        [1, 1, 1 / 3, 0, 1e-7, 1e-41, 1e5, float(info.smallest_subnormal), float(info.max) / 64]
+    )
+    field = ((2 * draws.standard_normal(SHAPE)).round(rng.choice([0, 0, 6])) * scale).astype(dtype)
+    for special in rng.sample([np.nan, -np.nan, np.inf, -np.inf], rng.choice([0, 0, 0, 1, 2])):
+        field.flat[draws.integers(field.size, size=3)] = special
+    return field, scale
+
+
+def some_analysis(rng, x, scale):
+    x = x[
+        rng.choice(
+            [np.s_[:], np.s_[:], np.s_[:, 1:-1, ::2], np.s_[:, 5], np.s_[..., None, 3::7], np.s_[:, ::-1]]
+        )
+    ]
+    if narrowed := rng.choice(["", "", "float32", "float16"]):
+        x = x.astype(narrowed)
+    x, axes = abs(x) if rng.random() < 0.4 else x, tuple(range(1, x.ndim))
+    return rng.choice(
+        [
+            lambda: tailrace.alert(x),
+            lambda: tailrace.alert(x, above=2 * scale),
+            lambda: tailrace.alert(x, below=0),
+            lambda: tailrace.alert(x, above=3 * scale, below=-3 * scale),
+            lambda: tailrace.alert(x.lag(1), above=0),
+            lambda: x.max(axis=axes),
+            lambda: x.min(axis=axes) - x.min(axis=axes).lag(1),
+            lambda: x / x.max(axis=axes, keepdims=True),
+            lambda: x,
+        ]
+    )()
+
+
+def bits(value):
+    return np.ascontiguousarray(value).tobytes() if isinstance(value, np.ndarray) else pickle.dumps(value)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_results_are_the_same_to_the_bit_wherever_they_are_reduced(seed, lanes):
+    rng, reduced = random.Random(seed), 0
+    for _ in range(4):
+        ranks = Ranks(dtype := rng.choice(["float32", "float64"]), rng)
+        fields, scales = zip(*(awkward_field(rng, dtype) for _ in range(STEPS)), strict=True)
+        analyses = {str(n): some_analysis(rng, ranks.x, scales[1]) for n in range(rng.choice([1, 2, 6]))}
+        specs, layout = compile_job("", analyses, None).analyses, rng.choice(LAYOUTS)
+        plain = [pushdown.unreduced(spec) for spec in specs]
+        reduced += plain != specs
+        lent = frozenset("x" * (rng.random() < 0.3))
+        by_ranks = ranks.results(specs, fields, layout, lent, as_a_solver_sets_it)
+        for own, expected in zip(by_ranks, ranks.results(plain, fields, layout), strict=True):
+            assert own[-1].status == "ok", own[-1].reason
+            assert [bits(each.value) for each in own] == [bits(each.value) for each in expected]
+    assert reduced
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_summaries_equal_numpy(seed, lanes):
+    rng = random.Random(seed)
+    ranks = Ranks(dtype := rng.choice(["float32", "float64"]), rng)
+    fields, scales = zip(*(awkward_field(rng, dtype) for _ in range(8)), strict=True)
+    x, level = ranks.x[:, 1:, :, ::3], 2 * scales[0]
+    analyses = {"alert": tailrace.alert(abs(x), above=level), "low": x.min(axis=ALL), "high": x.max(axis=ALL)}
+    specs = compile_job("", analyses, None).analyses
+    assert not any(ranks.cut(specs, rank).bulk_bytes for rank in range(3))
+    results = ranks.results(specs, fields, LAYOUTS[seed % 4], environment=as_a_solver_sets_it)
+    for field, alert, low, high in zip(fields, *results, strict=True):
+        sizes = abs(values := field[1:, :, ::3])
+        i, j, k = np.unravel_index(sizes.argmax(), sizes.shape)
+        count = np.count_nonzero(~np.isfinite(sizes) | (sizes > sizes.dtype.type(level)))
+        assert (alert.value.count, alert.value.index) == (count, (i + 1, j, 3 * k))
+        np.testing.assert_equal(alert.value.peak, sizes.max())
+        np.testing.assert_array_equal([low.value, high.value], [values.min(), values.max()])
+
+
+@pytest.mark.parametrize(("wide", "narrow"), [("f4", "f2"), ("f8", "f2"), ("f8", "f4"), ("c16", "c8")])
+def test_narrowing_rounds_as_numpy_does(wide, narrow, lanes):
+    real, rng = np.finfo(wide).dtype, np.random.default_rng(0)
+    with np.errstate(all="ignore"):
+        halves = np.arange(1 << 16, dtype="u2").view("f2").astype(real)
+        halves = np.sort(halves[np.isfinite(halves)])
+        ties = np.append((halves[1:] + halves[:-1]) / 2, real.type(65520))
+        noise = np.frombuffer(rng.bytes(1 << 18), real) * 1  # The product makes every NaN a quiet one.
+        near = [np.nextafter(ties, side) for side in (-np.inf, np.inf)]
+        values = np.concatenate([halves, ties, *near, halves * 1e-36, noise], dtype=real).view(wide)
+        expected = values.astype(narrow)
+    piece = memoryview(bytearray(expected.nbytes))
+    with as_a_solver_sets_it():
+        _native.gather(
+            piece, [(values, 0, 0, (real.itemsize, np.finfo(narrow).bits // 8, b"", 0, 0, 0))], True
+        )
+    assert piece == expected.tobytes()
+
+
+@pytest.fixture
+def ranks():
+    return Ranks("float64", random.Random(0))
+
+
+def forms(cut):
+    """For each tile, by its readers: the types of its elements, and "summary"."""
+    tiles = cut.tiles(dict.fromkeys(range(cut.size_bytes), False), memoryview(bytes(cut.size_bytes)), 0, 0)
+    return {
+        copy.key.readers: {"summary" if part.summary else part.narrowed or "plain" for part in copy.parts}
+        for copy, _ in tiles
+    }
+
+
+def cut_for(ranks, *analyses, **options):
+    specs = compile_job("", {str(n): each for n, each in enumerate(analyses)}, None).analyses
+    return ranks.cut(specs, 0, **options)
+
+
+def test_a_summary_has_a_tile_of_its_own_unless_its_lane_waits_for_the_elements(ranks):
+    x = ranks.x
+    assert forms(cut_for(ranks, x, tailrace.alert(x))) == {(0,): {"plain"}, (1,): {"summary"}}
+    assert forms(cut_for(ranks, x.max(axis=ALL), x.min(axis=ALL))) == {(0, 1): {"summary"}}
+    assert forms(cut_for(ranks, x - x.max(axis=ALL, keepdims=True))) == {(0,): {"plain"}}
+
+
+def test_a_lent_array_is_summarised_only_for_a_higher_priority_than_its_elements_go_to(ranks):
+    analyses, lent = (ranks.x, tailrace.alert(ranks.x)), frozenset("x")
+    assert forms(cut_for(ranks, *analyses, lent=lent)) == {(0, 1): {"plain"}}
+    assert forms(cut_for(ranks, *analyses, lent=lent, priorities={1: 1}))[1,] == {"summary"}
+
+
+def test_alerts_beyond_a_few_passes_are_left_to_the_workers_from_the_lowest_priority_up(ranks):
+    found = forms(cut_for(ranks, *(tailrace.alert(ranks.x, above=n) for n in range(20)), priorities={19: 1}))
+    summarised = [*range(pushdown.MOST_PASSES - 1), 19]
+    left = tuple(n for n in range(20) if n not in summarised)
+    assert found == {(n,): {"summary"} for n in summarised} | {left: {"plain"}}
+
+
+def test_elements_are_narrowed_unless_that_would_send_more(ranks):
+    x, narrow = ranks.x, ranks.x.astype("float32")
+    assert forms(cut_for(ranks, narrow, (narrow - narrow.lag(1)).sum(axis=ALL))) == {(0, 1): {"float32"}}
+    assert forms(cut_for(ranks, narrow, x[..., 0])) == {(0,): {"float32"}, (1,): {"plain"}}
+    assert set().union(*forms(cut_for(ranks, narrow, x[..., 1:])).values()) == {"plain"}
+    assert forms(cut_for(ranks, narrow + x)) == {(0,): {"plain"}}
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_plan_of_memory_covers_what_a_rank_sends(seed):
+    rng = random.Random(seed)
+    ranks = Ranks("float64", rng)
+    specs = compile_job("", {str(n): some_analysis(rng, ranks.x, n) for n in range(8)}, None).analyses
+    priorities = {lane: rng.randrange(2) for lane in range(len(specs))}
+    planned = pushdown.planned([(n, priorities[n], spec) for n, spec in enumerate(specs)], ranks.layouts, [0])
+    apart_bytes = [documents.bytes_by_rank([spec], ranks.layouts, [0])[0] for spec in planned]
+    for lane, spec in enumerate(specs):
+        for lent in frozenset(), frozenset("x"):
+            sent = forms(ranks.cut(specs, 0, lent, priorities))
+            if 0 in spec.reads and not apart_bytes[lane]:
+                assert all(kinds == {"summary"} for readers, kinds in sent.items() if lane in readers)
+            assert ranks.cut(specs, 0, lent, priorities).bulk_bytes <= sum(apart_bytes)
+
+
+def test_the_contract_shows_what_is_sent(ranks):
+    def shown(**analyses):
+        contract = Contract(compile_job("", analyses, None), ranks.layouts)
+        assert contract.arrays["x"].sent in str(contract) and contract.arrays["x"].nbytes == contract.nbytes
+        return contract.arrays["x"].sent, contract.nbytes
+
+    x, whole_bytes = ranks.x, ranks.layouts["x"].nbytes
+    assert shown(alert=tailrace.alert(x)) == ("summaries", 8 * SUMMARY.size)
+    assert shown(alert=tailrace.alert(x), mean=x.mean(axis=1)) == ("elements and summaries", whole_bytes)
+    assert shown(mean=x.astype("float32").mean(axis=1)) == ("float32", whole_bytes // 2)
