@@ -13,29 +13,29 @@ from tailrace.protocol.timeouts import TIMEOUTS
 GROWTH = 3
 
 
-class Entry(NamedTuple):
+class _Entry(NamedTuple):
     worker: str
     machine: str | None
     """The machine whose ranks avoid the worker, or None if the worker is benched."""
 
 
-class Term(NamedTuple):
+class _Term(NamedTuple):
     ends_at: int
     length_ticks: int
 
 
 class Blocklist:
     def __init__(self) -> None:
-        self._terms: dict[Entry, Term] = {}
-        self._applied: set[Entry] = set()
+        self._terms: dict[_Entry, _Term] = {}
+        self._applied: set[_Entry] = set()
         """The detours that the present placement was made with."""
 
     def bench(self, worker: str, ticks: int) -> None:
-        self._impose(Entry(worker, None), ticks)
+        self._impose(_Entry(worker, None), ticks)
 
     def release(self, worker: str, ticks: int) -> None:
         """Ends a worker's term on the bench now."""
-        self._terms[Entry(worker, None)] = self._terms[Entry(worker, None)]._replace(ends_at=ticks)
+        self._terms[_Entry(worker, None)] = self._terms[_Entry(worker, None)]._replace(ends_at=ticks)
 
     def avoided(self, ticks: int, by: str | None = None) -> set[str]:
         """The workers that a machine's ranks avoid, or without one, those that are benched."""
@@ -55,7 +55,7 @@ class Blocklist:
         # Ranks that reach hardly any worker are themselves cut off, and moving them again would not help.
         if (2 * len(barred) < len(members) or witness is not None) and len(barred | workers) < len(members):
             for worker in workers - barred:
-                self._impose(Entry(worker, machine), ticks)
+                self._impose(_Entry(worker, machine), ticks)
 
     def has_detour_begun(self, ticks: int) -> bool:
         return bool(self._detours(ticks) - self._applied)
@@ -73,15 +73,15 @@ class Blocklist:
                 barred.setdefault(machine, set()).add(places[worker])
         return barred
 
-    def _impose(self, entry: Entry, ticks: int) -> None:
+    def _impose(self, entry: _Entry, ticks: int) -> None:
         longest = TIMEOUTS.longest_term
         self._terms = {each: term for each, term in self._terms.items() if ticks - term.ends_at < longest}
         before = self._terms.get(entry)
         length_ticks = min(longest, GROWTH * before.length_ticks) if before else TIMEOUTS.failover
-        self._terms[entry] = Term(ticks + length_ticks, length_ticks)
+        self._terms[entry] = _Term(ticks + length_ticks, length_ticks)
 
-    def _in_force(self, ticks: int) -> set[Entry]:
+    def _in_force(self, ticks: int) -> set[_Entry]:
         return {entry for entry, term in self._terms.items() if ticks < term.ends_at}
 
-    def _detours(self, ticks: int) -> set[Entry]:
+    def _detours(self, ticks: int) -> set[_Entry]:
         return {entry for entry in self._in_force(ticks) if entry.machine is not None}
