@@ -10,15 +10,17 @@ from tests.system import need
 
 QUIET = ["--disable-background-networking", "--disable-component-update", "--disable-sync", "--no-first-run"]
 
+PHONE = {"viewport": {"width": 390, "height": 700}, "has_touch": True, "is_mobile": True}
+
 
 @contextmanager
-def open_page():
+def open_page(**device):
     """Tall, since the page draws only what is in sight. Any error of its scripts fails the test."""
     need("chromium")
     expect.set_options(timeout=60_000)
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=QUIET)
-        page = browser.new_page(viewport={"width": 1600, "height": 1800})
+        page = browser.new_page(**{"viewport": {"width": 1600, "height": 1800}} | device)
         errors = []
         page.on("pageerror", errors.append)
         yield page

@@ -15,6 +15,7 @@ from urllib.request import ProxyHandler, Request, build_opener
 import matplotlib.image
 import numpy as np
 import pytest
+import xarray as xr
 from playwright.sync_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -124,7 +125,8 @@ def test_the_page_through_a_reload_failures_a_cancel_and_a_new_run(live, page):
         expect(card(page, "picture").locator(".when")).to_contain_text(f"step {calm}")
         expect(page.locator("#alarm")).not_to_have_class("bad")
         put_until_green(page, put)
-        expect(page.locator("#serving")).to_contain_text("1 of")
+        expect(page.locator("#serving.warning")).to_have_text("1 of 2 serving")
+        expect(page.locator("#cover")).to_contain_text("No cover for a lost worker")
         expect(page.locator("#workers .gone")).to_have_count(1)
 
         put(noise[2])
@@ -153,6 +155,11 @@ def test_the_page_through_a_reload_failures_a_cancel_and_a_new_run(live, page):
     live.dashboard.process.terminate()
     assert live.dashboard.wait() == 0
     expect(page.locator("#alarm.neutral")).to_contain_text("server has stopped")
+    series = card(page, "blind").locator("figure")
+    page.mouse.click(*point(series, 0.1, 0.5))
+    expect(page.locator("#position")).to_have_text("No server to ask")
+    expect(page.locator("#toolbar:not(.paused) :is(button, input):disabled")).to_have_count(5)
+    assert saved_table(series)[1][-1][2] == 2
     assert live.url.startswith("http://127.0.0.1:")
     assert all(url.startswith(live.url) and live.cluster.token not in url for url in requested)
 
@@ -254,7 +261,7 @@ def test_exploring_shows_and_saves_the_true_values(live, page):
         eventually(lambda: page.evaluate("document.documentElement.scrollWidth") <= 360)
 
 
-def test_a_campaign_with_captures_through_a_restart_and_a_refusal(live, page):
+def test_a_campaign_with_captures_through_a_restart_and_a_refusal(live, page, tmp_path, monkeypatch):
     def recipe(arrays):
         phi = arrays["phi"]
         hot = tailrace.alert(phi[:, 5], above=1)
@@ -294,6 +301,9 @@ def test_a_campaign_with_captures_through_a_restart_and_a_refusal(live, page):
         rows("captures").last.click()
         expect(card(page, "kept").locator(".summary")).to_have_text("a capture was triggered")
         expect(card(page, "row of 16").locator(".when")).to_contain_text("step 3")
+        monkeypatch.chdir(tmp_path)
+        exec(page.inner_text("#captures-code"), {"tailrace": tailrace, "address": live.cluster.address})
+        assert xr.open_zarr("capture-3.zarr")["value"][:, 0, 0].values.tolist() == [0.1, 0.2, 3, 0.4]
         page.click("#pause")
     expect(page.locator("#alarm.neutral")).to_contain_text("The run has ended")
 
@@ -324,6 +334,33 @@ def test_a_campaign_with_captures_through_a_restart_and_a_refusal(live, page):
             if server == "that saw both runs":
                 late = Command("dashboard", live.cluster.address, "--port", 0)
                 page.goto(link(live.stack.enter_context(late).line("http://"), live.cluster.token))
+
+
+def test_a_paused_page_drops_the_values_that_a_restart_supersedes(live, page):
+    def simulate(steps, value):
+        arrays = {"phi": tailrace.Block((2, 2), (0, 0), (2, 2), "float64")}
+        with tailrace.Bridge(
+            live.cluster.address, rank=0, size=1, arrays=arrays, first_step=steps[0]
+        ) as bridge:
+            for _ in steps:
+                assert bridge.wait_for_analysis(60)
+                bridge.put({"phi": np.full((2, 2), value)}).wait(60)
+
+    page.goto(link(live.url, live.cluster.token))
+    live.client.submit(lambda arrays: {"field": arrays["phi"], "mean": tailrace.time_average(arrays["phi"])})
+    field, mean = card(page, "field"), card(page, "mean")
+    simulate(range(6), 1.0)
+    for each in field, mean:
+        expect(each.locator(".when")).to_contain_text("step 5")
+    expect(mean.locator(".when")).to_contain_text("since step 0")
+    page.click("#pause")
+    simulate(range(3, 8), 2.0)
+    expect(page.locator("#step")).to_have_text("7")
+    expect(field.locator(".summary")).to_contain_text("from 2 to 2")
+    expect(field.locator(".when")).to_contain_text("step 5")
+    assert {row[2] for row in saved_table(field.locator("figure"))[1]} == {2}
+    expect(mean.locator(".when")).to_contain_text("since step 3 · step 5")
+    expect(mean.locator(".reason")).to_contain_text("afresh")
 
 
 def test_metrics_need_the_token_match_the_status_and_spare_the_scheduler(live):

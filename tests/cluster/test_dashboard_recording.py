@@ -3,22 +3,26 @@
 import json
 import re
 from dataclasses import replace
+from io import BytesIO
 from pathlib import Path
 
+import matplotlib.image
 import msgspec
 import numpy as np
 from playwright.sync_api import expect
 
 import tailrace
 from tailrace import Result
+from tailrace.analyses.values import Alert
 from tailrace.dashboard import plots
 from tailrace.dashboard.history import Span
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.recorded import Recording
+from tailrace.dashboard.server import link, serving
 from tailrace.dashboard.sheets import Viewpoint
 from tailrace.protocol.labels import Labels
 from tailrace.recording.recorder import Recorder
-from tests.cluster.browser import card, hover, open_page, saved_table
+from tests.cluster.browser import PHONE, card, hover, open_page, point, saved_table
 from tests.cluster.commands import Command, run
 from tests.system import eventually
 from tests.unit.test_recording import SAMPLES, Job, ok
@@ -203,6 +207,40 @@ def test_the_page_shows_a_growing_campaign_in_physical_coordinates(tmp_path):
         expect(hover(picture, 0.1, 0.6)).to_have_text("r = 1 m, z = 1 m\n3")
         dashboard.process.terminate()
         assert dashboard.wait() == 0 and not token_file.exists()
+
+
+def test_a_phone_shows_every_burst_and_what_is_left_out_and_a_tap_only_reads_a_value(tmp_path):
+    curves = np.tile(np.linspace(0, 1, 4), (1000, 1))
+    curves[50:950:75, 1] = 0.7  # These twelve bursts lie nearer to the median than the rest of their row.
+    noisy = [Alert(step % 2 == 1, step % 2, 1.0, ()) for step in range(1000)]
+    rare = [Alert(step == 3, int(step == 3), 1.0, ()) for step in range(1000)]
+    with Recorder(tmp_path) as recorder:
+        recorder.record(Job("first", {"curve": ok(curves), "noisy": ok(noisy), "rare": ok(rare)}, batch=1000))
+    with (
+        Recording(tmp_path) as recording,
+        serving(recording, "token", "127.0.0.1", 0) as url,
+        open_page(**PHONE) as page,
+    ):
+        page.goto(link(url, "token"))
+        expect(page.locator("#alerts-note")).to_contain_text("noisy: the latest 100 of 500 stretches")
+        waterfall = card(page, "curve").locator("figure.waterfall")
+        expect(waterfall.locator(".footnote")).to_have_text("extremes of up to 4 steps")
+        assert [row[1] for row in saved_table(waterfall)[1] if row[2] == 0.7] == list(range(50, 950, 75))
+        pixels = matplotlib.image.imread(BytesIO(waterfall.locator(".u-over").screenshot()), format="png")
+        green = pixels[pixels.shape[0] * 5 // 8, 2:-2, 1]
+        assert np.count_nonzero(np.diff(green) > 0.15) == 12
+
+        tooltip = page.locator("#tooltip")
+        for leave in lambda: page.touchscreen.tap(3, 300), lambda: page.evaluate("scrollBy(0, -20)"):
+            page.touchscreen.tap(*point(waterfall, 0.5, 0.5))
+            expect(tooltip).to_contain_text("steps ")
+            leave()
+            expect(tooltip).to_be_hidden()
+        expect(page.locator("#position")).to_have_text("Latest step")
+        page.locator("#alerts tbody tr", has_text="rare").tap()
+        expect(page.locator("#position")).to_have_text("Paused at step 3")
+        card(page, "rare").scroll_into_view_if_needed()
+        expect(page.locator("#pause")).to_be_in_viewport()
 
 
 def test_a_directory_that_is_no_recording_is_refused(tmp_path):

@@ -50,6 +50,8 @@ def of_cluster(
         detail = status.bottleneck or detail
     elif status.state != "healthy" and status.waiting_for:
         detail = f"Waiting for {status.waiting_for}"
+    if status.degradation:
+        detail = f"{detail}. No cover for a lost worker: {status.degradation}"
     if status.state == "healthy" and (silent := _silent(status, "worker")):
         return Condition("waiting", "warning", silent)
     if status.state == "healthy" and serving < expected_workers:

@@ -177,5 +177,6 @@ export function showWorkers({ status, departed, expected_workers }) {
   fillTable(byId("workers"), rows);
   write(byId("serving"), `${serving.length} of ${expected_workers} serving`);
   byId("serving").className = serving.length < expected_workers ? "warning" : "";
+  write(byId("cover"), status?.degradation ? `No cover for a lost worker: ${status.degradation}` : "");
   write(byId("workers-note"), isMany ? "Squares show memory. Listed: the troubled and the fullest." : "");
 }
