@@ -231,11 +231,11 @@ def test_a_phone_shows_every_burst_and_what_is_left_out_and_a_tap_only_reads_a_v
         assert np.count_nonzero(np.diff(green) > 0.15) == 12
 
         tooltip = page.locator("#tooltip")
-        for leave in lambda: page.touchscreen.tap(3, 300), lambda: page.evaluate("scrollBy(0, -20)"):
-            page.touchscreen.tap(*point(waterfall, 0.5, 0.5))
-            expect(tooltip).to_contain_text("steps ")
-            leave()
-            expect(tooltip).to_be_hidden()
+        waterfall.evaluate("figure => figure.scrollIntoView({block: 'center'})")
+        page.touchscreen.tap(*point(waterfall, 0.5, 0.5))
+        expect(tooltip).to_contain_text("steps ")
+        page.touchscreen.tap(3, 300)
+        expect(tooltip).to_be_hidden()
         expect(page.locator("#position")).to_have_text("Latest step")
         page.locator("#alerts tbody tr", has_text="rare").tap()
         expect(page.locator("#position")).to_have_text("Paused at step 3")

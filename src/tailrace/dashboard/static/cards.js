@@ -54,6 +54,7 @@ class Card {
     this.box.dataset.tone = panel.condition.tone;
     write(this.#problem, panel.problem);
     this.#describeSheet();
+    this.figure.isFinal = panel.condition.state === "ended";
     this.figure.refresh(version);
   }
 

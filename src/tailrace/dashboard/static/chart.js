@@ -159,10 +159,11 @@ export class Chart {
       this.#describe();
     };
     over.onmouseleave = () => this.#leave();
-    // A finger never leaves, so its value goes with the next touch or scroll. A tap only reads a value.
-    const options = { capture: true, signal: this.#listening.signal };
-    for (const kind of ["touchstart", "scroll"])
-      addEventListener(kind, () => this.#isTouched && this.#leave(), { ...options, passive: true });
+    // A finger never leaves, so its value goes with the next touch, which every scroll begins with.
+    // A tap only reads a value.
+    const options = { passive: true, signal: this.#listening.signal };
+    for (const kind of ["touchstart", "resize"])
+      addEventListener(kind, () => this.#isTouched && this.#leave(), options);
     for (const kind of ["pointerdown", "pointermove"])
       over.addEventListener(kind, (event) => (this.#isTouched = event.pointerType === "touch"));
     over.onclick = (event) => {

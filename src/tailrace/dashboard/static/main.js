@@ -45,7 +45,8 @@ function showSilence() {
   showToolbar(latest?.held, false);
   if (latest?.run.state === "ended" || latest?.recorded) {
     const banner = { ...latest.banner, detail: "The dashboard's server has stopped." };
-    showStates({ banner, cluster: { state: "disconnected", tone: "neutral", detail: "" }, run: latest.run });
+    const cluster = { state: "disconnected", tone: "neutral", detail: "" };
+    showStates({ banner, cluster, run: { ...latest.run, detail: "" } });
     showDisconnected();
     return;
   }

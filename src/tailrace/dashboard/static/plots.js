@@ -135,6 +135,8 @@ class Tile {
 }
 
 export class Figure {
+  // The last plots of a run are fetched even out of sight, since the server may stop soon after.
+  isFinal = false;
   #tiles = [];
   #version = null;
   #shown = null;
@@ -160,7 +162,8 @@ export class Figure {
   async refresh(version) {
     this.#version = version;
     const wanted = JSON.stringify([view, version]);
-    if (this.#isAsking || wanted === this.#shown || (this.#shown && !this.#isInSight)) return;
+    const canWait = this.#shown && !this.#isInSight && !(this.isFinal && view.step === null);
+    if (this.#isAsking || wanted === this.#shown || canWait) return;
     this.#isAsking = true;
     const sheet = await this.ask().catch(() => null); // The page's own polling reports a silent server.
     this.#isAsking = false;
