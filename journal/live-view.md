@@ -34,10 +34,46 @@ scaling. So the page maps cells to pixels itself, by the same rule.
 uPlot is given shares from 0 to 1, and the page finds the ticks. An earlier version scaled the data by a power of ten, which
 coped with 1e300 but not with a drift of 1e9 on 1e19.
 
-## A skipped step leaves no gap in a series
+## A skipped step leaves a gap in a series
 
-It did at first. Under overload the accepted steps are evenly spaced and none has a neighbour, so every series went blank
-just when somebody would look at it. The strip shows the skips instead.
+We changed our mind twice. At first it left a gap. Under overload the accepted steps are evenly spaced and none has a neighbour,
+so every series went blank just when somebody would look at it. Skips were then left out, and a long stretch of them became a straight line
+through steps that an alert had never seen. By then a value between two gaps was drawn as a dot, for the sake of failed steps.
+So the first rule works now, and it needs no threshold for how long a stretch must be to count. In a screenshot of 3,000 steps,
+a stretch with five steps in six skipped reads as a thicker line, and 300 skips in a row as a gap.
+
+## The image over time keeps bursts
+
+It showed 320 evenly chosen steps, and so lost 10 of 12 bursts of one step, from its CSV too. The frames behind it were thinned by
+choosing as well. A curve now has a store of its own, which merges steps and drops none.
+
+| A merged column shows | Consequence |
+|---|---|
+| The maximum | A dip vanishes. Not built. |
+| The value furthest from the image's median, as in a picture | In a spectrum, half of the rows lie below the median, and there a burst upwards is the value nearest to it. Not built. |
+| The value furthest from its row's median | The same happens in the first half of a run that grows. Not built. |
+| The value furthest from the median of the five columns around it | Chosen. All of 12 bursts of 30% survive in a drifting curve of six decades, at 500, 3,000 and 20,000 steps. |
+
+The browser has fewer pixels than columns on a phone, so it too prefers the cell that stands out from its neighbours in time.
+Merging costs something: drawing 4,096 steps of 256 points takes 18 ms of CPU, where choosing took 4 ms. The first version took 32 ms,
+because `reduceat` is slow along a first axis.
+
+## One path for a cluster and a recording
+
+The recording had its own code for series, alerts and axes, written for speed on whole columns. It drifted from the live code: a hot cell
+at (55, 7) of a slice was drawn at (7, 7), a PCA's modes lost their axes, and a tuple of two numbers became a curve. The first two could not be
+mended in the dashboard, since the recording did not hold the facts. It now keeps each analysis' schema, and its rows are turned back
+into results and passed to the live page's own panels. One test compares the two for 13 kinds of analysis, through a restart.
+
+| A day of 17,280 steps: a number, an alert, and a curve of 256 points | Own code for columns, at cf99cc8 | Replay, from d231888 |
+|---|---|---|
+| Until the first page | 0.8 s | 2.3 s |
+| Until all is read | 0.8 s | 7.8 s |
+| After ten more rows are recorded | 1.0 s | 0.4 s |
+
+These are CPU times of one run each, on a busy 32-core virtual machine. The two also differ in the recording's format, and most of the
+time until the first page goes into opening the stores. We took the slower start, and moved it into the background, because two
+paths had already disagreed, and because no sampling of the rows can promise to show a burst.
 
 ## Alerts are listed as stretches
 
@@ -46,3 +82,6 @@ version of a stretch showed its last step. A screenshot showed why that is usele
 just above the level, and the list read 10.01, 10.54, 10.28, 10.1, 10.14 for bursts that reached up to 12. The second version
 showed the step with the most cells, because a value alone does not say whether `above` or `below` fired. That was not the
 peak in 5 of 11 rows (11.27 for a true 12.18). An `Alert` now says how far its peak exceeds the level, and the largest wins.
+
+One limit for the whole table still let a noisy alert push a rare one out. The alerts that have fired now share the rows equally, and the
+page says how many older stretches each has.

@@ -144,7 +144,6 @@ def _inferred_legend(data: "xr.Dataset") -> Legend:
             variable.attrs.get("units"),
             {dim: values.attrs["units"] for dim, values in coords.items() if "units" in values.attrs},
         )
-    is_text = list(data.data_vars) == ["value"] and data["value"].dtype.kind == "T"
-    return Legend(
-        labels, captures=is_text and bool(np.char.startswith(data["value"].values, "Capture(step=").any())
-    )
+    is_text = list(data.data_vars) == ["value"] and data["value"].dtype.kind in "TO"
+    captures = is_text and any(str(cell).startswith("Capture(step=") for cell in data["value"].values.flat)
+    return Legend(labels, captures=captures)

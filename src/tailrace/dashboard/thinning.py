@@ -18,7 +18,10 @@ def bursts(table: NDArray[Any], starts: NDArray[np.intp]) -> NDArray[Any]:
     A value is measured against the stretches around its own, so that neither a trend nor a louder column
     hides a short burst.
     """
-    lowest, highest = np.minimum.reduceat(table, starts), np.maximum.reduceat(table, starts)
+    stretches = np.split(table, starts[1:])  # Along a first axis, `reduceat` is several times slower.
+    lowest, highest = (
+        np.array([pick.reduce(each) for each in stretches]) for pick in (np.minimum, np.maximum)
+    )
     middles = np.pad(lowest / 2 + highest / 2, ((2, 2), (0, 0)), "reflect")
     usual = np.sort(np.lib.stride_tricks.sliding_window_view(middles, 5, axis=0))[..., 2]
     return np.where(usual - lowest > highest - usual, lowest, highest)
