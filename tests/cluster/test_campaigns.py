@@ -4,7 +4,6 @@ import resource
 import shutil
 from pathlib import Path
 
-import cloudpickle
 import numpy as np
 import pytest
 
@@ -67,7 +66,9 @@ def test_a_recipe_follows_a_simulation_through_kills_rollbacks_and_faults():
             check_tables(job, range(22))
             assert notes(client, "edge")["pod"] == "goes on from its state after step 14"
             change = job.results("change").to_pandas()
-            assert list(change.index[change.status == "warmup"]) == [0, 1, 5, 6, 15, 16]
+            assert list(change.index[change.status == "warmup"]) == [0, 1]
+            check("change", range(2, 22), change.value[2:])
+            assert {result.since for result in job.results("pod").so_far()} == {0}
             runs = [each.run for each in job.runs()]
             assert list(change.run) == [runs[0]] * 5 + [runs[1]] * 10 + [runs[2]] * 7
             job.cancel()
@@ -110,7 +111,10 @@ def test_a_restart_between_checkpoints_takes_the_state_before_and_says_so(cluste
     job = client.submit(recipe(), "edge", resume=saved)
     with Simulation(cluster.address, (2, 1), first_step=8) as simulation:
         simulation.put_until(9)
-    assert next(job.results("pod")).value.n_samples == 5 + 1
+    result = next(job.results("pod"))
+    assert (result.value.n_samples, result.since) == (5 + 1, 0)
+    assert result.reason.endswith("the steps between are left out")
+    assert next(job.results("change")).status == "warmup"
     assert (
         "'pod' of job 'edge' goes on from its state after step 4, since it has none after step 7"
         in caplog.text
@@ -118,26 +122,35 @@ def test_a_restart_between_checkpoints_takes_the_state_before_and_says_so(cluste
 
 
 @pytest.mark.parametrize(
-    ("changed", "dtype", "cause"),
+    ("changed", "dtype", "afresh", "cause"),
     [
-        (recipe(components=3), "float64", "'exact' cannot be used, since its definition has changed"),
-        (
-            recipe(),
-            "float32",
-            r"'exact' .* made from phi of float64\[36, 20\], and the run has phi of float32",
-        ),
-        (lambda arrays: {"top": arrays["psi"].max()}, "float64", "no array 'psi'.*test_campaigns.py, line"),
+        (recipe(components=3), "float64", ("exact", "pod"), "its definition has changed"),
+        (recipe(), "float32", STATEFUL, "made from float64[36, 20], and the run has float32[36, 20]"),
     ],
 )
-def test_a_recipe_that_cannot_serve_a_run_is_refused_by_name(cluster, client, saved, changed, dtype, cause):
-    cloudpickle.register_pickle_by_value(campaigns)
-    try:
-        job = client.submit(changed, "edge", resume=saved)
-    finally:
-        cloudpickle.unregister_pickle_by_value(campaigns)
-    with Simulation(cluster.address, (2, 1), 10, dtype):
-        with pytest.raises(tailrace.JobRefused, match=cause) as refusal:
-            next(job.results("exact", timeout=20))
+def test_a_changed_analysis_starts_afresh_alone_and_deletes_nothing(
+    cluster, client, saved, tmp_path, changed, dtype, afresh, cause
+):
+    path = shutil.copytree(saved, tmp_path / "edge.state")
+    job = client.submit(changed, "edge", resume=path)
+    with Simulation(cluster.address, (2, 1), 10, dtype) as simulation:
+        simulation.put_until(12)
+    for name in STATEFUL:
+        first, second = job.latest().results(name, timeout=20)
+        assert first.since == second.since == (10 if name in afresh else 0)
+        assert (cause in first.reason, second.reason) == (name in afresh, "")
+    assert [(each.since, each.reason) for each in job.latest().results("high")] == [(None, "")] * 2
+    job.save(path)
+    assert {folder.name for folder in saved.iterdir()} <= {folder.name for folder in path.iterdir()}
+
+
+def test_a_recipe_that_cannot_serve_the_open_run_is_refused_by_submit_and_to_its_readers(cluster, client):
+    with Simulation(cluster.address, (2, 1)):
+        client.arrays()
+        with pytest.raises(tailrace.JobRefused, match=r"no array 'psi'.*test_campaigns.py, line") as refusal:
+            client.submit(lambda arrays: {"top": arrays["psi"].max()}, "edge")
+        with pytest.raises(tailrace.JobRefused, match="no array 'psi'"):
+            next(client.job("edge").results("top", timeout=20))
         status = status_of(client, "edge")
     assert status.state == "refused"
     assert status.reason in str(refusal.value)

@@ -1,32 +1,41 @@
 """A seeded campaign: runs that are killed and roll back, under other decompositions, amid faults.
 
 Each step of each run has a random weight, and the analyses add those up. So a step that counts twice, is left
-out or comes from a superseded run changes every later result. `python -m tests.simulated.campaign 0 200`
-runs more seeds than the tests do.
+out or comes from a superseded run changes every later result. The recipe is edited on the way. Its states are
+saved in real files, from which a run may roll back further than the workers remember.
+`python -m tests.simulated.campaign 0 200` runs more seeds than the tests do.
 """
 
-import pickle
+import asyncio
 import random
+import re
 import sys
+import tempfile
 from functools import partial
 from itertools import count, pairwise
+from pathlib import Path
+from typing import NamedTuple
 from unittest import mock
 
 import numpy as np
 
 import tailrace
 from tailrace.bridge.machine import Rank
+from tailrace.campaign import files, recipes
 from tailrace.campaign.errand import Errand
-from tailrace.protocol import errands, fragments
+from tailrace.client import saving
+from tailrace.protocol import documents, errands, fragments
 from tailrace.protocol import messages as m
 from tailrace.protocol.machine import EXECUTOR, SCHEDULER, Machine
 from tests.simulated.scenario import Cluster, Faults
-from tests.simulated.users import Reader, Submitter
+from tests.simulated.users import Analyst, Reader, Submitter
 from tests.simulated.world import World
 
 LENGTH, CHECKPOINT_EVERY = 12, 4
 PLACES = np.arange(1, LENGTH + 1)
-NAMES = ("chunked", "total", "rare")
+NAMES = ("chunked", "total", "rare", "lagged", "sliced", "changed")
+LAG = CHECKPOINT_EVERY + 1
+"""So the first checkpoint falls in the warm-up."""
 
 
 def _add_chunks(state, x):
@@ -37,14 +46,34 @@ def _add(state, x):
     return state + x, state + x
 
 
-def recipe(arrays):
+class Edition(NamedTuple):
+    """What differs between the versions of the recipe."""
+
+    width: int = 2
+    gain: int = 1
+
+
+def recipe(edition, arrays):
     x = arrays["x"]
     total = (x * PLACES).sum(axis=1)
     return {
         "chunked": tailrace.scan(_add_chunks, lambda step: 0 * step, x),
         "total": tailrace.scan(_add, np.int64(0), total),
         "rare": tailrace.scan(_add, np.int64(0), total[::3]),
+        "lagged": tailrace.scan(_add_chunks, lambda step: 0 * step, x - x.lag(LAG)),
+        "sliced": tailrace.scan(_add, lambda step: 0 * step, x)[:, : edition.width].sum(axis=1),
+        "changed": tailrace.scan(_add, np.int64(0), edition.gain * total),
     }
+
+
+def expected(name, weights, edition):
+    """An analysis' value once it has taken in steps of these weights. None is its warm-up."""
+    if name == "sliced":
+        return sum(weights) * int(PLACES[: edition.width].sum())
+    if name == "lagged" and len(weights) <= LAG:
+        return None
+    total = sum(weights[LAG:]) - sum(weights[:-LAG]) if name == "lagged" else sum(weights)
+    return total * int((PLACES**2).sum()) * (edition.gain if name == "changed" else 1)
 
 
 class ErrandProcess(Machine):
@@ -85,7 +114,65 @@ class WorldWithErrands(World):
 
 class Proposer(Submitter):
     def question(self):
-        return SCHEDULER, errands.Propose(self.job, "edge", replace=True), pickle.dumps(recipe)
+        return (
+            SCHEDULER,
+            errands.Propose(self.job, "edge", replace=True),
+            recipes.pack(partial(recipe, self.spec)),
+        )
+
+
+class HeadReader(Reader):
+    """It also notes the first step that each value says that it covers."""
+
+    def __init__(self, *args):
+        super().__init__(*args)
+        self.since = {}
+
+    def answered(self, answer, values):
+        super().answered(answer, values)
+        self.since |= {record.head.step - 1: record.head.since for record in answer.records}
+
+
+class Asker(Analyst):
+    patience_ticks = 100
+
+    def __init__(self, world, address, request):
+        super().__init__(world)
+        self.asked, self.answer = (address, request, b""), None
+
+    def question(self):
+        return self.asked
+
+    def answered(self, message, payload):
+        self.done, self.answer = True, (message, payload)
+
+
+class SimulatedDirectory:
+    """What the production `save` needs of a client. The world runs while it waits for an answer."""
+
+    timeout_s = 10
+
+    def __init__(self, cluster):
+        self.cluster, self.caller, self._names = cluster, mock.Mock(ask=self._ask), count()
+
+    @property
+    def placement(self):
+        return self.cluster.scheduler.machine.placement
+
+    async def describe(self):
+        pass
+
+    async def ask(self, request, kind, patience_s):
+        return await self._ask(SCHEDULER, request, kind)
+
+    async def fetch(self, name, kind):
+        return documents.unpack((await self._ask(SCHEDULER, m.Fetch(name), m.Fetched))[1], kind)
+
+    async def _ask(self, address, request, kind):
+        world = self.cluster.world
+        world.start(f"saver{next(self._names)}", asker := Asker(world, address, request))
+        assert world.run(60, lambda: asker.done), f"{request} was never answered"
+        return asker.answer
 
 
 class Run:
@@ -137,7 +224,12 @@ class Campaign:
         self.world = WorldWithErrands(rng, rng.choice([0.0005, 0.01]), rng.choice([0.001, 0.02, 0.3]))
         self.cluster = Cluster(self.world, rng.randint(2, 4))
         self.counted = {name: {} for name in NAMES}
-        """By analysis and step: the weights in the history that has survived."""
+        """By analysis and step of the history that has survived: the weights that the state then holds."""
+        self.editions = {}
+        """By recipe, oldest first."""
+        self.directory, self.path = SimulatedDirectory(self.cluster), None
+        self.saved = set()
+        """The checkpoints of that history whose states are in files."""
         self.inline_bytes = 0 if seed % 3 == 1 else fragments.INLINE_BYTES
         """With 0, every program counts as large."""
         self._ids = count(1000, 1000)
@@ -147,7 +239,11 @@ class Campaign:
         return self.cluster.scheduler.machine.placement
 
     def play(self):
-        with mock.patch.object(fragments, "INLINE_BYTES", self.inline_bytes):
+        with (
+            mock.patch.object(fragments, "INLINE_BYTES", self.inline_bytes),
+            tempfile.TemporaryDirectory() as folder,
+        ):
+            self.path = Path(folder)
             self._play()
 
     def _play(self):
@@ -159,6 +255,9 @@ class Campaign:
             run, killed = self._run(f"run{number}", first_step, self.counted, disturbed=True)
             checkpoints = sorted({*checkpoints, *run.checkpoints})[-2:]
             first_step = self.rng.choice(checkpoints + [run.position] * (not killed))
+            if self.saved and self.rng.random() < 0.4:
+                first_step = self.rng.choice(sorted(self.saved))
+            self.saved = {step for step in self.saved if step <= first_step}
             checkpoints = sorted({first_step, *(step for step in checkpoints if step < first_step)})[-2:]
             self._maybe_fault(run)
         self.world.run(5)
@@ -182,12 +281,15 @@ class Campaign:
                 self.propose()
             self._maybe_fault(run)
             world.run(rng.uniform(0, 2))
+            self.save()
         world.run(60, lambda: run.checkpoints)
         run.end(killed := rng.random() < 0.6)
         assert world.run(300, lambda: self.cluster.is_repaired() and not self._unfinished()), (
             f"{name} never ended"
         )
         self._check(run, first_step, counted)
+        if disturbed:
+            self.save()
         return run, killed
 
     def _unfinished(self):
@@ -195,10 +297,20 @@ class Campaign:
 
     def propose(self):
         self.note(self.world.now, "a recipe is submitted")
-        proposer = Proposer(self.world, job := next(self._ids), None)
+        width, gain = next(reversed(self.editions.values()), Edition())
+        edits = [Edition(width, gain), Edition(min(LENGTH, width + 5), gain), Edition(width, gain + 1)]
+        self.editions[job := next(self._ids)] = self.rng.choice(edits)
+        proposer = Proposer(self.world, job, self.editions[job])
         self.world.start(f"proposer{job}", proposer)
         assert self.world.run(60, lambda: proposer.done)
         assert not proposer.refusal
+
+    def save(self):
+        asyncio.run(saving.save(self.directory, max(self.editions), "edge", self.path, None))
+        states = [each for each in files.read_history(self.path).snapshots if each.run == self.placement.run]
+        marked = [{s.step for s in states if s.is_checkpoint and s.analysis == name} for name in NAMES]
+        self.saved |= set.intersection(*marked)
+        self.note(self.world.now, f"the checkpoints {sorted(self.saved)} are saved")
 
     def _maybe_fault(self, run):
         if self.rng.random() < 0.6:
@@ -214,25 +326,37 @@ class Campaign:
         errors = [attempt.error for each in self.placement.campaigns for attempt in each.attempts]
         assert not any(errors), errors
         jobs = [job for job in self.placement.jobs if job.run == self.placement.run]
-        for name, weights in counted.items():
-            for step in [step for step in weights if step >= first_step]:
-                del weights[step]
-            lanes = sorted((job.by_name()[name] for job in jobs), key=lambda lane: lane.span)
-            readers = [Reader(self.world, lane.id, name) for lane in lanes]
+        for name, states in counted.items():
+            for step in [step for step in states if step >= first_step]:
+                del states[step]
+            ordered = sorted(jobs, key=lambda job: job.by_name()[name].span)
+            readers = [HeadReader(self.world, job.by_name()[name].id, name) for job in ordered]
             for reader in readers:
                 self.world.start(f"reader{reader.lane}", reader)
             assert self.world.run(60, partial(lambda all_of: all(each.done for each in all_of), readers))
-            results = [got for reader in readers for got in reader.reading.results]
-            assert name == "rare" or [got.step for got in results] == [
-                *range(first_step, results[-1].step + 1)
-            ]
-            for got in results:
-                assert got.status in ("ok", "skipped") or "rank" in got.reason, (name, got)
-                if got.status == "ok":
-                    assert got.step not in weights
-                    weights[got.step] = run.weights[got.step]
-                    expected = sum(weights.values()) * int((PLACES**2).sum())
-                    assert got.value == expected, (name, got.step, [lane.past.note for lane in lanes])
+            steps = [got.step for reader in readers for got in reader.reading.results]
+            assert name == "rare" or steps == [*range(first_step, steps[-1] + 1)]
+            for job, reader in zip(ordered, readers, strict=True):
+                for got in reader.reading.results:
+                    assert got.status in ("ok", "warmup", "skipped") or "rank" in got.reason, (name, got)
+                    if got.status in ("ok", "warmup"):
+                        note = job.by_name()[name].past.note
+                        weights = self._held_before(name, got, states, note) | {
+                            got.step: run.weights[got.step]
+                        }
+                        states[got.step] = weights
+                        value = expected(name, [*weights.values()], self.editions[job.campaign])
+                        assert got.value == value, (name, got, note)
+                        assert reader.since[got.step] == min(weights), (name, got, note)
+
+    def _held_before(self, name, got, states, note):
+        """The weights in the state that a step starts from. Only an edit may drop some, and must say so."""
+        if not got.reason:
+            return states[max(states)] if states else {}
+        was_edited = name in ("sliced", "changed") and len(set(self.editions.values())) > 1
+        assert was_edited or not states, (name, got, note)
+        base = re.search(r"state after step (\d+), since", got.reason)
+        return states[int(base[1])] if base else {}
 
 
 if __name__ == "__main__":

@@ -49,5 +49,8 @@ def test_an_analysis_that_hangs_before_its_checkpoint_delays_neither_the_next_ru
         "chunked": 3,
         "total": 7,
         "rare": 6,
+        "lagged": 7,
+        "sliced": 7,
+        "changed": 7,
     }
     assert [lane.name for lane in job.lanes if not lane.past.is_whole] == ["chunked"]

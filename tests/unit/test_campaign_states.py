@@ -10,10 +10,9 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.campaign import files
+from tailrace.campaign import files, recipes
 from tailrace.campaign.errand import Errand
 from tailrace.campaign.rechunk import Rechunk
-from tailrace.campaign.recipes import compile_recipe
 from tailrace.executor import parcels
 from tailrace.protocol import documents, errands, snapshots
 from tailrace.protocol.arrays import assemble
@@ -26,13 +25,14 @@ SHAPE = (36, 20)
 SAMPLE = Path(__file__).parent / "samples" / "states-1"
 
 
-def compiled(analysis, split=(2, 2), shape=SHAPE, room_bytes=1 << 30):
+def compiled(analysis, split=(2, 2), shape=SHAPE, room_bytes=1 << 30, cluster=1):
     blocks = [
         {"phi": tailrace.Block(shape, [a for a, _, _ in box], [b - a for a, b, _ in box], "float64")}
         for box in grid(shape, split).values()
     ]
     run = Run("run", assemble(blocks), [""] * len(blocks), [None] * len(blocks), 0.2)
-    return compile_recipe(lambda arrays: {"x": analysis(arrays["phi"])}, "job", run, None, room_bytes)
+    order = errands.Compile(1, "job", run.id, None, "", room_bytes, cluster)
+    return recipes.compile_recipe(recipes.pack(lambda arrays: {"x": analysis(arrays["phi"])}), run, order)
 
 
 def signature(analysis, split=(2, 2)):
@@ -111,8 +111,8 @@ def test_each_definition_has_its_own_digest_in_any_process_and_decomposition():
 def test_what_follows_a_scan_is_no_part_of_its_state():
     alerts = [lambda x, level=level: tailrace.alert(average(x), above=level) for level in (1, 2)]
     assert signature(alerts[0]).scans == signature(alerts[1]).scans == signature(average).scans
-    assert signature(alerts[0]).is_complete
-    assert not signature(lambda x: decaying(0.9)(x)[:, :3]).is_complete
+    assert not signature(alerts[0]).coverage
+    assert signature(lambda x: decaying(0.9)(x)[:, :3]).coverage
 
 
 def test_a_state_that_is_too_large_keeps_one_checkpoint():
@@ -125,14 +125,14 @@ def test_a_state_is_cut_anew_from_the_homes_that_overlap(before, after):
     whole = np.random.default_rng(0).random(SHAPE)
 
     def chunk(slot):
-        return whole[tuple(slice(at, at + n) for at, n in zip(slot.start, slot.shape, strict=True))]
+        return whole[tuple(slice(*span) for span in slot.box)]
 
     for target in new.slots:
         rechunk = Rechunk(old, new, [target.home])
         for source in (slot for slot in old.slots if slot.number in rechunk.needs.get(slot.home, ())):
             assert np.isin(chunk(source), chunk(target)).any()
             rechunk.take(source.home, {source.number: chunk(source)})
-        np.testing.assert_array_equal(rechunk.states[target.home][target.number], chunk(target))
+        np.testing.assert_array_equal(dict(rechunk.states())[target.home][target.number], chunk(target))
 
 
 def checkpoint(run, step):
@@ -166,7 +166,7 @@ def test_the_sample_of_format_1_resumes():
     (origin,) = snapshots.usable(files.read_history(SAMPLE), "x")[-1:]
     job = compiled(average, (3, 1), shape=(6, 4))
     states = job.analyses[0].states
-    assert (origin.base, origin.signature.scans) == (4, states.signature.scans)
+    assert (origin.base, origin.since, origin.signature.scans) == (4, 0, "")
     assert (origin.signature.grid, origin.signature.shapes) == (
         states.signature.grid,
         states.signature.shapes,
@@ -182,7 +182,7 @@ def test_the_sample_of_format_1_resumes():
 
 def test_a_later_format_and_a_damaged_list_are_named(tmp_path):
     path = shutil.copytree(SAMPLE, tmp_path / "states") / files.MANIFEST
-    for text, message in [('{"format": 2}', "format 2.*upgrade"), ('{"format": 1, "hist', "damaged")]:
+    for text, message in [('{"format": 3}', "format 3.*upgrade"), ('{"format": 1, "hist', "damaged")]:
         path.write_text(text)
         with pytest.raises(ValueError, match=message):
             files.read_history(path.parent)

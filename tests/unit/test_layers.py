@@ -19,7 +19,7 @@ MAY_IMPORT = {
     "bridge": BASE | {"simd"},
     "worker": BASE,
     "scheduler": BASE,
-    "campaign": {"storage", "protocol", "executor", "graph"},
+    "campaign": {"storage", "protocol", "executor", "graph", "analyses"},
     "client": BASE | {"storage", "graph", "campaign", "executor"},
     "executor": {"protocol", "net", "simd"},
     "graph": {"protocol", "executor"},

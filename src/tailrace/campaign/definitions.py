@@ -1,157 +1,117 @@
-"""Digests of what an analysis computes, which are equal in every process and under every decomposition.
+"""What each virtual array of a recipe computes, as the public calls that built it.
 
-A library's function counts by its name, so the built-in analyses keep their digests under another Python.
-An analyst's function counts by its bytecode, and by the constants and variables that it uses.
+A definition holds the names of those calls and the digests of their arguments. So it depends neither on the
+decomposition nor on how Tailrace implements the calls. It is made when the call is, since the recipe may go
+on to change a variable that an argument uses.
 """
 
-import hashlib
-import sys
-import sysconfig
-from collections.abc import Iterable
-from contextlib import suppress
-from functools import cached_property, partial
-from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
+from inspect import BoundArguments, Parameter
 from typing import Any
 
-import dask.array as da
-import numpy as np
-from dask.delayed import Delayed
-
+from tailrace.campaign.digests import Digests, Texts, digest
 from tailrace.graph import VirtualArray
-from tailrace.graph.expressions import Elementwise, Field, Selection
-from tailrace.graph.fields import Source
+from tailrace.graph.reactions import Reaction
+from tailrace.protocol.arrays import Layout
 
-_INSTALLED = tuple(sysconfig.get_path(name) for name in ("stdlib", "purelib", "platlib"))
-_LITERALS = (type(None), bool, int, float, complex, str, bytes, range, type(...))
-
-
-class Digests:
-    def __init__(self) -> None:
-        self._known: dict[int, tuple[Any, str]] = {}
-        """By `id`, each object and its digest. The object is kept alive, so that no other takes its id."""
-
-    def of(self, value: Any) -> str:
-        if type(value) in _LITERALS:
-            return repr(value)
-        if id(value) not in self._known:
-            self._known[id(value)] = (value, "itself")  # A recursive function meets this.
-            parts = repr([self.of(part) for part in _parts(value)])
-            self._known[id(value)] = (value, hashlib.sha256(parts.encode()).hexdigest()[:32])
-        return self._known[id(value)][1]
+WITH_STATE = {"scan": (), "time_average": (), "incremental_pca": ("components", "thin", "method")}
+"""The calls that carry state, each with the parameters that only say what is published of it, or how."""
 
 
-def _parts(value: Any) -> Iterable[Any]:
-    match value:
-        case Field() if value.definition:
-            return "traced", value.definition
-        case Source():
-            return "source", value.layout.name, value.layout.shape, value.dtype
-        case Field():
-            kind = type(value)
-            own = {
-                name: item
-                for name, item in vars(value).items()
-                if name.startswith("_") and not isinstance(getattr(kind, name, None), cached_property)
-            }
-            return kind.__name__, value.dtype, getattr(value, "arguments", ()), *sorted(own.items())
-        case Selection():
-            return "view", value.field, value.ranges, value.axes, value.lag
-        case Elementwise():
-            return "elementwise", value.function, value.operands, value.dtype
-        case VirtualArray():
-            return "array", value.step
-        case da.Array():
-            return "dask", value.shape, value.dtype
-        case Delayed():
-            return ("delayed",)
-    return _parts_of_data(value)
+@dataclass(frozen=True)
+class Definition:
+    exact: str
+    """A digest of all the calls behind a value."""
+    declared: str
+    """The same, except that a `version=` stands for its call and for all before it."""
+    doubt: str = ""
+    """Why `declared` serves on this cluster alone, if it does."""
+    states: Mapping[int, "Definition"] = field(default_factory=dict)
+    """The definitions of the states behind the value, by numbers that rise in the order of their calls."""
+    is_versioned: bool = False
 
 
-def _parts_of_data(value: Any) -> Iterable[Any]:
-    match value:
-        case np.ndarray() | np.generic():
-            data = np.ascontiguousarray(value)
-            content = (
-                data.tolist()
-                if data.dtype.hasobject
-                else hashlib.sha256(data.view(np.uint8).data).hexdigest()
-            )
-            return "ndarray", value.shape, value.dtype, content
-        case np.dtype():
-            return "dtype", str(value)
-        case tuple() | list():
-            return "sequence", *value
-        case dict():
-            return "dict", *value.items()
-        case set() | frozenset():
-            return "set", *sorted(map(Digests().of, value))
-        case slice():
-            return "slice", value.start, value.stop, value.step
-    return _parts_of_code(value)
+class _Arguments(Digests):
+    """Digests in which each virtual array counts by one of its two digests."""
+
+    def __init__(self, texts: Texts, find: Callable[[Any], Definition], is_exact: bool) -> None:
+        super().__init__(texts)
+        self._find, self._is_exact = find, is_exact
+        self.inputs: list[Definition] = []
+
+    def parts(self, value: Any) -> Iterable[Any]:
+        if not isinstance(value, VirtualArray):
+            return super().parts(value)
+        self.inputs.append(found := self._find(value))
+        self.doubt = self.doubt or found.doubt
+        return "virtual", found.exact if self._is_exact else found.declared
 
 
-def _parts_of_code(value: Any) -> Iterable[Any]:
-    match value:
-        case partial():
-            return "partial", value.func, value.args, value.keywords
-        case MethodType():
-            return "method", value.__func__, value.__self__
-        case CodeType():
-            return "code", value.co_code, value.co_consts, value.co_names
-        case FunctionType() if _is_library(value.__module__):
-            return "function", value.__qualname__, _closure(value)
-        case FunctionType():
-            used = {
-                name: value.__globals__[name] for name in _names(value.__code__) if name in value.__globals__
-            }
-            return value.__code__, value.__defaults__, value.__kwdefaults__, _closure(value), used
-        case type() if not _is_library(value.__module__):
-            own = {
-                name: item
-                for name, item in vars(value).items()
-                if isinstance(item, (FunctionType, *_LITERALS))
-            }
-            return (
-                "class",
-                value.__bases__,
-                [own[name] for name in sorted(own) if _is_written(name, own[name])],
-            )
-        case type() | ModuleType() | BuiltinFunctionType() | np.ufunc():
-            return "name", value.__name__
-    try:
-        reduced = value.__reduce_ex__(4)
-    except TypeError:  # Pickle cannot look inside it either.
-        return "object", type(value)
-    return ("name", reduced) if isinstance(reduced, str) else ("object", *reduced[:3])
+class Definitions:
+    """Observes a recipe's public calls."""
+
+    def __init__(self, texts: Texts, cluster: int, submission: int) -> None:
+        """What cannot be compared for certain is tied to the `cluster`, or else to this `submission`."""
+        self._texts, self._cluster = texts, cluster
+        self._made: dict[int, tuple[Any, Definition]] = {}
+        """By `id`: each result, which is kept alive so that no other takes its id, and its definition."""
+        unknown = digest("unknown", submission)
+        doubt = "it makes an array by other means than Tailrace's public functions"
+        self._unknown = Definition(unknown, unknown, doubt, {-1: Definition(unknown, unknown, doubt)})
+
+    def of(self, x: VirtualArray | Reaction) -> Definition:
+        return self._made[id(x)][1] if id(x) in self._made else self._unknown
+
+    def add_source(self, x: VirtualArray, layout: Layout) -> None:
+        facts = layout.name, layout.shape, x.dtype, layout.static, layout.every, layout.labels
+        own = Digests({}).of(facts)
+        self._made[id(x)] = x, Definition(own, own)
+
+    def __call__(self, name: str, arguments: BoundArguments, call: Callable[[], Any]) -> Any:
+        result, given = call(), _given(name, arguments)
+        version = given.pop("version", None) if name in WITH_STATE else None
+        made = self._define(name, given, version)
+        states = dict(made.states)
+        if name in WITH_STATE:
+            own = {key: value for key, value in given.items() if key not in WITH_STATE[name]}
+            states[len(self._made)] = made if len(own) == len(given) else self._define(name, own, version)
+        for number, x in enumerate(result if isinstance(result, tuple | list) else [result]):
+            if isinstance(x, VirtualArray | Reaction):
+                definition = Definition(
+                    digest(made.exact, number), digest(made.declared, number), made.doubt, states
+                )
+                self._made.setdefault(id(x), (x, definition))
+        return result
+
+    def _define(self, name: str, given: Mapping[Any, Any], version: object) -> Definition:
+        exact = declared = _Arguments(self._texts, self.of, is_exact=True)
+        exact_digest = declared_digest = self._digest(exact, name, given)
+        if version is not None:
+            return Definition(exact_digest, digest("version", version), is_versioned=True)
+        if any(each.exact != each.declared for each in exact.inputs):
+            declared = _Arguments(self._texts, self.of, is_exact=False)
+            declared_digest = self._digest(declared, name, given)
+        states = {number: state for each in exact.inputs for number, state in each.states.items()}
+        return Definition(exact_digest, declared_digest, declared.doubt, states)
+
+    def _digest(self, digests: _Arguments, name: str, given: Mapping[Any, Any]) -> str:
+        arguments = digests.of(dict(given))
+        return digest(name, arguments, self._cluster if digests.doubt else None)
 
 
-def _is_written(name: str, item: Any) -> bool:
-    """Whether a class attribute is its author's own.
+def _given(name: str, arguments: BoundArguments) -> dict[Any, Any]:
+    """The arguments that differ from their defaults, so that a new parameter changes no definition.
 
-    Python adds others, such as the module and the line number, which say nothing about what the class does.
+    The first goes by its place, and so do all of a method such as `__getitem__`, whose names are not public.
     """
-    return isinstance(item, FunctionType) or not name.startswith("__")
-
-
-def _is_library(module: str | None) -> bool:
-    if module is None:
-        return False
-    if module.partition(".")[0] in ("tailrace", *sys.stdlib_module_names):
-        return True
-    # In an errand, `__main__` is Tailrace's own command, and not the analyst's script.
-    return module != "__main__" and (getattr(sys.modules.get(module), "__file__", "") or "").startswith(
-        _INSTALLED
-    )
-
-
-def _closure(function: FunctionType) -> list[Any]:
-    values = []
-    for cell in function.__closure__ or ():
-        with suppress(ValueError):  # The variable has no value yet.
-            values.append(cell.cell_contents)
-    return values
-
-
-def _names(code: CodeType) -> list[str]:
-    inner = (name for each in code.co_consts if isinstance(each, CodeType) for name in _names(each))
-    return sorted({*code.co_names, *inner})
+    given: dict[Any, Any] = {}
+    for place, (key, value) in enumerate(arguments.arguments.items()):
+        parameter = arguments.signature.parameters[key]
+        if not place or name.startswith("__") or parameter.kind is Parameter.VAR_POSITIONAL:
+            given[place] = value
+        elif parameter.kind is Parameter.VAR_KEYWORD:
+            given |= dict(sorted(value.items()))
+        elif not (type(value) is type(parameter.default) and value == parameter.default):
+            given[key] = value
+    return given

@@ -1,11 +1,10 @@
 """What an errand does. It is a generator, which yields messages for its store and is sent the answers."""
 
-import pickle
 from collections.abc import Generator
 from pathlib import Path
 from typing import Any, TypeAlias
 
-from tailrace.campaign import files
+from tailrace.campaign import files, stored_values
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.campaign.recipes import compile_recipe
 from tailrace.executor import failures, parcels
@@ -63,15 +62,27 @@ def _carry_out(order: e.Order) -> _Work:
 
 
 def _compile(order: e.Compile) -> _Work:
-    recipe = pickle.loads((yield Fetch(str(order.campaign)), b""))
+    recipe = yield Fetch(str(order.campaign)), b""
     run = documents.unpack((yield Fetch(order.run), b""), Run)
-    job = compile_recipe(recipe, order.name, run, order.deadline_s, order.room_bytes)
+    job = compile_recipe(recipe, run, order)
     saved = files.read_history(Path(order.saved)) if order.saved else History()
     job, apart = fragments.split(job)
     for analysis, own in enumerate(apart):
         for fragment in own:
             yield e.Fragment(analysis), fragment
-    yield e.Compiled(order.campaign, order.run, saved), documents.pack(job)
+    yield e.Compiled(order.campaign, order.run, _within_reach(saved, run.first_step)), documents.pack(job)
+
+
+def _within_reach(saved: History, first_step: int) -> History:
+    """The few saved states that a run could go on from, since the scheduler is not to be sent hundreds.
+
+    The latest are among them, for a simulation that has outlived its cluster and is long past its first step.
+    """
+    furthest = {
+        (each.analysis, each.line, each.run, each.base < first_step): each
+        for each in sorted(saved.snapshots, key=lambda each: (each.base, each.step))
+    }
+    return History(saved.legs, list(furthest.values()))
 
 
 def _state_map(job: int, lane: int) -> Generator[Output, Payload, StateMap]:
@@ -82,17 +93,16 @@ def _resume(order: e.Resume) -> _Work:
     origin, folder = order.origin, Path(order.origin.folder)
     parts = files.read_parts(folder) if origin.folder and not origin.held else None
     old = parts.map if parts else (yield from _state_map(origin.job, origin.lane))
-    rechunk = Rechunk(old, (yield from _state_map(order.job, order.lane)), order.homes)
+    rechunk = Rechunk(old, (yield from _state_map(order.job, order.lane)), order.homes, order.with_history)
     for home, numbers in rechunk.needs.items():
         if slots := origin.held and (yield from _borrow(origin, home)):
-            rechunk.take(home, slots)
+            rechunk.take(home, stored_values.from_carried(slots, old))
         elif origin.folder:
             parts = parts or files.read_parts(folder)
             rechunk.take(home, files.read_slots(folder / parts.files[home], numbers))
         elif slots is None:
             raise LookupError("no copy is left")
-    while rechunk.states:
-        home, state = rechunk.states.popitem()
+    for home, state in rechunk.states():
         yield e.Seed(home), parcels.pack(state, "the state of a scan")
     yield e.Done(), b""
 
@@ -101,13 +111,12 @@ def _dump(order: e.Dump) -> _Work:
     for snapshot, homes in zip(order.snapshots, order.homes, strict=True):
         if not homes:
             continue
-        # Lags and windows are left out, since they warm up again after a restart.
-        named = {slot.number for slot in (yield from _state_map(snapshot.job, snapshot.lane)).slots}
+        states = yield from _state_map(snapshot.job, snapshot.lane)
         with files.writing(Path(snapshot.folder, order.file)) as archive:
             for home in homes:
                 slots = (yield from _borrow(snapshot, home)) or {}
-                for number in sorted(slots.keys() & named):
-                    files.write_slot(archive, number, slots[number])
+                for number, value in stored_values.from_carried(slots, states).items():
+                    files.write_slot(archive, number, value)
     yield e.Done(), b""
 
 

@@ -14,33 +14,17 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO, Any
 
-import msgspec
 import numpy as np
-from msgspec import Struct
-from msgspec.structs import replace
 
 from tailrace import storage
-from tailrace.campaign.rechunk import is_plain
-from tailrace.protocol import formats
-from tailrace.protocol.jobs import StateMap
+from tailrace.campaign import file_formats
+from tailrace.campaign.file_formats import Parts
+from tailrace.protocol import pythons
 from tailrace.protocol.snapshots import History
 
-FORMAT = 1
 MANIFEST = "states.json"
 PARTS = "parts.json"
 _FOLDER = re.compile(r"step-\d+-[0-9a-f]{12}")
-
-
-class _Listing(formats.Versioned, frozen=True):
-    history: History
-
-
-class Parts(Struct):
-    """What a state's folder holds."""
-
-    map: StateMap
-    files: dict[int, str]
-    """By home, the name of the file that holds its slots."""
 
 
 def has_history(directory: Path) -> bool:
@@ -59,20 +43,14 @@ def read_history(directory: Path) -> History:
     path = directory / MANIFEST
     if not has_history(directory):
         return History()
-    history = formats.decode(path.read_bytes(), _Listing, FORMAT, path).history
-    states = [replace(each, folder=str(directory / Path(each.folder).name)) for each in history.snapshots]
-    return History(history.legs, states)
+    return file_formats.decode_history(path.read_bytes(), path, read_parts)
 
 
 def write_history(directory: Path, history: History) -> None:
-    """Replaces the directory's manifest in one step.
-
-    Folders are stored by their names alone, so that the directory can be moved.
-    """
-    states = [replace(each, held=False, folder=Path(each.folder).name) for each in history.snapshots]
+    """Replaces the directory's manifest in one step."""
     draft = directory / f"{MANIFEST}.partial"
     with _durable(draft) as file:
-        file.write(formats.encode(_Listing(FORMAT, History(history.legs, states))))
+        file.write(file_formats.encode_history(history))
     draft.replace(directory / MANIFEST)
     _sync(directory)
 
@@ -90,13 +68,17 @@ def _folders(directory: Path) -> set[str]:
     return set(filter(_FOLDER.fullmatch, os.listdir(directory)))
 
 
+def size_of(folder: Path) -> int:
+    return sum(file.stat().st_size for file in folder.iterdir())
+
+
 def read_parts(folder: Path) -> Parts:
-    return msgspec.json.decode((folder / PARTS).read_bytes(), type=Parts)
+    return file_formats.decode_parts((folder / PARTS).read_bytes())
 
 
 def write_parts(folder: Path, parts: Parts) -> None:
     with _durable(folder / PARTS) as file:
-        file.write(msgspec.json.encode(parts))
+        file.write(file_formats.encode_parts(parts))
     _sync(folder)
 
 
@@ -108,6 +90,7 @@ def writing(path: Path) -> Iterator[zipfile.ZipFile]:
 
 def write_slot(archive: zipfile.ZipFile, number: int, value: Any) -> None:
     """Arrays are written as NumPy does it, and only other objects are pickled."""
+    from tailrace.campaign.stored_values import is_plain
     from tailrace.executor import bytecode
 
     is_array = is_plain(value) and not value.dtype.hasobject
@@ -126,9 +109,21 @@ def read_slots(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
         for number in members.keys() & set(numbers):
             with archive.open(name := members[number]) as member:
                 slots[number] = (
-                    np.lib.format.read_array(member) if name.endswith(".npy") else pickle.load(member)
+                    np.lib.format.read_array(member) if name.endswith(".npy") else _Unpickler(member).load()
                 )
     return slots
+
+
+class _Unpickler(pickle.Unpickler):
+    """Finds what an analyst's object may hold of Tailrace by its name, wherever that used to lie."""
+
+    def find_class(self, module: str, name: str) -> Any:
+        from tailrace.analyses import PCA, Alert
+
+        ours = {"PCA": PCA, "Alert": Alert, "load_code": pythons.load_code}
+        if module.partition(".")[0] == "tailrace" and name in ours:
+            return ours[name]
+        return super().find_class(module, name)
 
 
 @contextmanager

@@ -1,18 +1,23 @@
 """Compiling a recipe for one run, with a signature for each analysis that has state."""
 
+import pickle
 from collections.abc import Callable, Mapping
 from typing import TypeAlias
 
 from msgspec.structs import replace
 
-from tailrace.campaign.definitions import Digests
-from tailrace.executor import nested
-from tailrace.graph import Analysis, VirtualArray, compile_job, scans, source, twins
-from tailrace.graph.expressions import Expression
+from tailrace.campaign.definitions import Definition, Definitions
+from tailrace.campaign.digests import Digests, digest, texts_behind
+from tailrace.executor import bytecode
+from tailrace.graph import Analysis, VirtualArray, compile_job, foreign, scans, source, twins
 from tailrace.graph.fields import Source
-from tailrace.protocol.arrays import Layout, check_name
+from tailrace.graph.reactions import Reaction
+from tailrace.protocol.arrays import check_name
 from tailrace.protocol.documents import Run
+from tailrace.protocol.errands import Compile
 from tailrace.protocol.jobs import AnalysisSpec, JobSpec, Signature
+from tailrace.protocol.machine import Payload
+from tailrace.protocol.public_calls import observed_by
 from tailrace.protocol.snapshots import KEPT_CHECKPOINTS
 
 Recipe: TypeAlias = Callable[[Mapping[str, VirtualArray]], Mapping[str, Analysis]]
@@ -27,52 +32,64 @@ class _Arrays(dict[str, VirtualArray]):
         raise KeyError(f"the simulation has no array {name!r}; it has {list(self)}")
 
 
-def compile_recipe(recipe: Recipe, name: str, run: Run, deadline_s: float | None, room_bytes: int) -> JobSpec:
-    """`room_bytes` is the memory for checkpoints. States that are too large for it keep only the latest."""
-    analyses = recipe(_Arrays({array: source(run.id, layout) for array, layout in run.layouts.items()}))
-    job = compile_job(name, analyses, deadline_s)
-    for analysis in job.by_name():
-        check_name(analysis, "an analysis' name")
-    stateful = [analysis for analysis in job.analyses if analysis.states.slots]
-    if not stateful:
-        return job
-    state_bytes = sum(sum(analysis.state_bytes.values()) for analysis in stateful)
-    versions = ALL_VERSIONS if COPIES * ALL_VERSIONS * state_bytes <= room_bytes else 1
-    undivided, digests = {**analyses, **_as_on_one_rank(recipe, run)}, Digests()
-
-    def signed(analysis: AnalysisSpec) -> AnalysisSpec:
-        signature = _signature(undivided[analysis.name], analysis, digests)
-        return replace(analysis, states=replace(analysis.states, signature=signature), snapshots=versions)
-
-    return replace(job, analyses=[signed(each) if each.states.slots else each for each in job.analyses])
+def pack(recipe: Recipe) -> bytes:
+    """The recipe as it travels to the workers, with the digests of its source texts."""
+    pickled = foreign.sent(bytecode.dumps, recipe, "the recipe")
+    return bytecode.dumps((pickled, texts_behind(recipe)))
 
 
-def _as_on_one_rank(recipe: Recipe, run: Run) -> Mapping[str, Analysis]:
-    """The analyses with no trace of the decomposition. A recipe that insists on its chunks has none such."""
+def compile_recipe(packed: Payload, run: Run, order: Compile) -> JobSpec:
+    """States that are too large for the order's room keep only their latest checkpoint in memory."""
+    pickled, texts = pickle.loads(packed)
+    definitions = Definitions(texts, order.cluster, order.campaign)
+    arrays = _Arrays({name: source(run.id, layout) for name, layout in run.layouts.items()})
+    for name, array in arrays.items():
+        definitions.add_source(array, run.layouts[name])
+    with observed_by(definitions):
+        analyses = pickle.loads(pickled)(arrays)
+    job = compile_job(order.name, analyses, order.deadline_s, is_recipe=True)
+    for name in job.by_name():
+        check_name(name, "an analysis' name")
+    stateful = {each.name for each in job.analyses if each.states.slots or each.states.history}
+    state_bytes = sum(sum(each.state_bytes.values()) for each in job.analyses if each.name in stateful)
+    versions = ALL_VERSIONS if COPIES * ALL_VERSIONS * state_bytes <= order.room_bytes else 1
 
-    def undivided(layout: Layout) -> Layout:
-        return replace(layout, blocks={0: tuple((0, length, 1) for length in layout.shape)}, more_blocks={})
+    def signed(lane: AnalysisSpec) -> AnalysisSpec:
+        definition = definitions.of(analyses[lane.name])
+        sharers = [
+            replace(each, definition=definitions.of(analyses[each.name]).exact) for each in lane.sharers
+        ]
+        lane = replace(lane, definition=definition.exact, sharers=sharers)
+        if lane.name not in stateful:
+            return lane
+        signature = _signature(analyses[lane.name], lane, definition)
+        return replace(lane, states=replace(lane.states, signature=signature), snapshots=versions)
 
-    try:
-        return recipe(_Arrays({name: source(run.id, undivided(each)) for name, each in run.layouts.items()}))
-    except Exception:
-        return {}
+    return replace(job, analyses=[*map(signed, job.analyses)])
 
 
-def _signature(written: Analysis, analysis: AnalysisSpec, digests: Digests) -> Signature:
-    array = written if isinstance(written, VirtualArray) else written.array
-    found = scans.scans_behind(nested.split(array.step, Expression)[1])
-    fields = twins.fields_behind([x for scan in found for x in scan.arguments])
-    layouts = sorted((each.layout for each in fields if isinstance(each, Source)), key=lambda each: each.name)
-    steps, states = (analysis.steps.start, analysis.steps.stride), analysis.states
-    return Signature(
-        scans=digests.of([steps, [(scan.definition, scan.arguments) for scan in found]]),
-        whole=digests.of(array),
-        is_complete=states.is_complete,
-        grid=", ".join(dict.fromkeys(f"{each.name} of {_kind(each)}" for each in layouts)),
-        shapes=", ".join(states.arrays.values()),
+def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> Signature:
+    states, inputs = (
+        analysis.states,
+        (written if isinstance(written, Reaction) else Reaction(written)).expressions,
     )
-
-
-def _kind(layout: Layout) -> str:
-    return scans.describe(layout.shape, layout.dtype)
+    # Without a scan, all that an analysis does decides what its lags and windows hold.
+    own = [whole.states[number] for number in sorted(whole.states)] if states.slots else [whole]
+    if states.slots:
+        inputs = [x for scan in scans.scans_behind(inputs) for x in scan.arguments]
+    layouts = [each.layout for each in twins.fields_behind(inputs) if isinstance(each, Source)]
+    # The steps of an analysis are also those of its scans, and can be narrowed after them.
+    steps = analysis.steps.start, analysis.steps.stride
+    behind_history = own if states.history_feeds_scans else [whole]
+    return Signature(
+        scans=digest(
+            *(each.declared for each in own), None if all(each.is_versioned for each in own) else steps
+        ),
+        grid=", ".join(sorted({scans.describe(each.shape, each.dtype) for each in layouts})),
+        shapes=", ".join(states.arrays.values()),
+        labels=digest(*sorted({Digests({}).of(each.labels) for each in layouts})),
+        whole=whole.exact,
+        coverage=states.coverage,
+        history=digest(*(each.exact for each in behind_history), steps) if states.history else "",
+        doubt=next((each.doubt for each in own if each.doubt), ""),
+    )

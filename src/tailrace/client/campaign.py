@@ -21,7 +21,7 @@ from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol import messages as m
 from tailrace.protocol import snapshots
 from tailrace.protocol.errands import Propose
-from tailrace.protocol.jobs import JobSpec
+from tailrace.protocol.jobs import FOREVER, JobSpec
 from tailrace.protocol.labels import Labels
 from tailrace.protocol.machine import TICK_S
 from tailrace.protocol.placement import Attempt, Campaign, JobEntry, Placement
@@ -36,13 +36,12 @@ POLL_S = 2 * TICK_S
 def propose(
     directory: Directory, request: Propose, recipe: Callable[..., Any], resume: str | os.PathLike[str] | None
 ) -> "RecipeJob":
-    from tailrace.executor import bytecode
-    from tailrace.graph import foreign
+    from tailrace.campaign import recipes  # Reading results needs no Dask.
 
-    pickled = foreign.sent(bytecode.dumps, recipe, "the recipe")
+    pickled = recipes.pack(recipe)
     if resume is not None:
         path = Path(resume).expanduser().resolve()
-        if not (path / files.MANIFEST).is_file():
+        if not files.has_history(path):
             raise FileNotFoundError(
                 f"{resume} has no {files.MANIFEST}: resume takes a path given to job.save"
             )
@@ -52,7 +51,9 @@ def propose(
     if answer.refusal:
         raise JobRefused(f"job {request.name!r} is refused: {answer.refusal}")
     loops.call(directory.describe())
-    return RecipeJob(directory, next(c for c in directory.placement.campaigns if c.id == request.campaign))
+    job = RecipeJob(directory, next(c for c in directory.placement.campaigns if c.id == request.campaign))
+    job.wait_for_start()
+    return job
 
 
 class RecipeJob(Job):
@@ -117,8 +118,9 @@ class RecipeJob(Job):
             raise KeyError(f"job {self.name!r} has no analysis {analysis!r}; it has {self.analyses}")
         return RecipeResults(self, analysis, start or 0, timeout)
 
-    def save(self, path: str | os.PathLike[str]) -> None:
-        loops.call(saving.save(self._directory, self.id, self.name, Path(path).expanduser().resolve()))
+    def save(self, path: str | os.PathLike[str], keep_bytes: int | None = None) -> None:
+        place = Path(path).expanduser().resolve()
+        loops.call(saving.save(self._directory, self.id, self.name, place, keep_bytes))
 
     def __repr__(self) -> str:
         return f"Job({self.name!r}, a recipe)"
@@ -136,6 +138,31 @@ class RecipeJob(Job):
         """Whether a run is open that it has yet to be compiled for."""
         run = loops.call(self._directory.describe()).open_run
         return bool(run) and self.campaign().awaits(run)
+
+    def wait_for_start(self) -> None:
+        """While a run is open, waits until the recipe is compiled and loaded, and raises its refusal.
+
+        It gives up waiting after the client's timeout, since a silent rank can put off the start for ever.
+        """
+        deadline = time.monotonic() + self._directory.timeout_s
+        while time.monotonic() < deadline:
+            is_compiling, attempts = self.is_compiling(), self.campaign().attempts
+            if attempts and attempts[-1].error:
+                raise self.refusal(attempts[-1])
+            is_loading = bool(attempts) and loops.call(self._is_loading(attempts[-1].job))
+            if not (is_compiling or is_loading):
+                return
+            time.sleep(TICK_S)
+
+    async def _is_loading(self, job_id: int) -> bool:
+        placement = self._directory.placement
+        job = next((each for each in placement.fed() if each.id == job_id), None)
+        try:
+            root = placement.members[placement.root].address
+            ledger = (await self._directory.caller.ask(root, m.Probe(), m.Vitals))[0].ledger
+        except ClusterError:
+            return True
+        return job is not None and job.lanes[0].id not in ledger.tracks and ledger.end == FOREVER
 
     def leg(self, run: str) -> Leg:
         return next(leg for leg in self.campaign().history.legs if leg.run == run)

@@ -4,6 +4,7 @@ import os
 import secrets
 import time
 from collections.abc import Callable, Mapping
+from functools import partial
 from operator import index
 from typing import TYPE_CHECKING, Any, Self
 
@@ -81,6 +82,7 @@ class Client:
 
         A dict of analyses ends with its run. A recipe, which is a function from the simulation's arrays to
         such a dict, serves every later run too, and can `resume` from the states that `Job.save` wrote.
+        If it cannot serve the run that is open, this raises JobRefused, and it is tried again on the next.
 
         No job of a lower `priority` can hold it back. With `replace`, it takes over from the running job of
         its name at a step's border. A step that keeps an executor for `deadline` seconds fails.
@@ -120,11 +122,12 @@ class Client:
         if not x.opaque:
             require_memory(x.expression.nbytes, "one step of this", "peek at a slice, such as x[:, ::4, ::4]")
         request = m.Submit(job_id := _new_id(), PEEK_PRIORITY)
-        spec = compile_job(f"peek-{job_id % 16**8:08x}", {"peek": reactions.one_look(x)}, None)
+        compiled = partial(compile_job, f"peek-{job_id % 16**8:08x}", {"peek": reactions.one_look(x)}, None)
         if reactions.has_scan(x):
-            spec = peeks.with_state_of_job(
-                self._directory, self._placement(), spec, job.name if isinstance(job, Job) else job
-            )
+            lender = job.name if isinstance(job, Job) else job
+            spec = peeks.with_state_of_job(self._directory, self._placement(), compiled, lender)
+        else:
+            spec = compiled()
         with peeks.holding(self._directory, job_id):
             return peeks.first_value(self._start(request, spec), timeout)
 

@@ -116,8 +116,11 @@ class Job:
         answer, _ = loops.call(directory.ask(m.Cancel(self.id), m.Answer, patience_s=directory.timeout_s))
         return answer.last_step
 
-    def save(self, path: str | os.PathLike[str]) -> None:
-        """Writes a recipe's states at the last two checkpoints, and its latest, into the directory `path`."""
+    def save(self, path: str | os.PathLike[str], keep_bytes: int | None = None) -> None:
+        """Adds a recipe's states at the last two checkpoints, and its latest, to the directory `path`.
+
+        Beyond `keep_bytes`, or by default 100 checkpoints or 50 GB, the older ones there are thinned out.
+        """
         raise TypeError(
             f"job {self.name!r} ends with its run, so it has no state to save: "
             "submit a function that returns the dict of analyses"

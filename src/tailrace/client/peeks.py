@@ -2,8 +2,9 @@
 
 import asyncio
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import cache
 from typing import Any
 
 from msgspec.structs import replace
@@ -16,25 +17,33 @@ from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.protocol import fragments
 from tailrace.protocol import messages as m
-from tailrace.protocol.jobs import KEEPER, AnalysisSpec, JobSpec
+from tailrace.protocol.jobs import KEEPER, PADDED, AnalysisSpec, JobSpec
 from tailrace.protocol.machine import SCHEDULER
 from tailrace.protocol.placement import Lane, Placement
 
 RENEW_S = 1.0
 
 
-def with_state_of_job(directory: Directory, placement: Placement, spec: JobSpec, name: str | None) -> JobSpec:
-    """The peek as it runs on the state of the one running job that has its scans."""
+def with_state_of_job(
+    directory: Directory, placement: Placement, compiled: Callable[..., JobSpec], name: str | None
+) -> JobSpec:
+    """The peek as it runs on the state of the one running job that has its scans.
+
+    `compiled` compiles the peek. It has to carry its lags in the way that the job does.
+    """
     from tailrace.graph.borrowing import borrow
 
-    (own,), found = spec.analyses, {}
+    as_job, found = cache(compiled), {}
     for job in placement.fed():
         if job.is_peek or name not in (None, job.name):
             continue
         analyses = loops.call(directory.fetch(job.document, JobSpec)).analyses
         for lane, other in zip(job.lanes, analyses, strict=True):
+            spec = as_job(is_recipe=bool(other.states.history))
+            (own,) = spec.analyses
             if (
                 job.name in found
+                or (lane.past and lane.past.signature.coverage == PADDED)
                 or other.steps != own.steps
                 or not own.state_bytes.keys() <= other.state_bytes.keys()
             ):

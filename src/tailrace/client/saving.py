@@ -5,11 +5,13 @@ import secrets
 import shutil
 import time
 from collections import Counter
+from functools import reduce
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from tailrace.campaign import files
+from tailrace.campaign import files, retention
+from tailrace.campaign.file_formats import Parts
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.net.waiting import logger
@@ -18,7 +20,7 @@ from tailrace.protocol.errands import Pin, Pinned, Write, Written
 from tailrace.protocol.jobs import JobSpec
 from tailrace.protocol.machine import TICK_S
 from tailrace.protocol.messages import Probe, Vitals
-from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, History, Snapshot
+from tailrace.protocol.snapshots import History, Snapshot
 from tailrace.storage import WriterLock
 
 LOCK = "states.lease"
@@ -33,7 +35,7 @@ class _DisturbedError(ClusterError):
     """The cluster changed during a save, so that another try may succeed."""
 
 
-async def save(directory: Directory, campaign: int, name: str, path: Path) -> None:
+async def save(directory: Directory, campaign: int, name: str, path: Path, keep_bytes: int | None) -> None:
     try:
         path.mkdir(parents=True, exist_ok=True)
     except FileExistsError:
@@ -46,7 +48,7 @@ async def save(directory: Directory, campaign: int, name: str, path: Path) -> No
         deadline, misses = None, Counter[tuple[int, int]]()
         while True:
             try:
-                await _try_to_save(directory, campaign, path, lock, misses)
+                await _try_to_save(directory, campaign, path, keep_bytes, lock, misses)
                 return
             except _DisturbedError as error:
                 deadline = deadline or time.monotonic() + directory.timeout_s
@@ -78,7 +80,12 @@ async def progress(directory: Directory, job_id: int) -> tuple[int | None, int]:
 
 
 async def _try_to_save(
-    directory: Directory, campaign: int, path: Path, lock: WriterLock, misses: Counter[tuple[int, int]]
+    directory: Directory,
+    campaign: int,
+    path: Path,
+    keep_bytes: int | None,
+    lock: WriterLock,
+    misses: Counter[tuple[int, int]],
 ) -> None:
     """Makes one attempt at a save. `misses` counts how often each state was not with its holders."""
     before = files.read_history(path)
@@ -89,41 +96,36 @@ async def _try_to_save(
     if held.refusal:
         raise ClusterError(held.refusal)
     present = [each for each in held.history.snapshots if misses[each.id] < MISSES_OF_A_LOST_STATE]
-    history = _to_keep(before, elsewhere, History(held.history.legs, present))
-    folders = {each.id: each.folder for each in before.snapshots}
-    new = {each.id: each for each in history.snapshots if each.id not in folders}
+    everything = await _with_folders(
+        directory, path, [before, elsewhere, History(held.history.legs, present)], misses
+    )
+    kept = retention.to_keep(everything, {each.line for each in present}, keep_bytes)
+    if not lock.is_held():
+        raise ClusterError(f"it was held up for so long that it is no longer the writer of {path}")
+    await asyncio.to_thread(files.write_history, path, History(everything.legs, kept))
+    if source != str(path):
+        await directory.ask(Pin(campaign, str(path)), Pinned, patience_s=directory.timeout_s)
+
+
+async def _with_folders(
+    directory: Directory, path: Path, histories: list[History], misses: Counter[tuple[int, int]]
+) -> History:
+    """Merges histories, of which the first is the directory's own, and gives each state a folder there."""
+    legs = reduce(snapshots.merged_legs, (history.legs for history in histories))
+    order = {leg.run: place for place, leg in enumerate(legs)}
+    merged = {(s.id, s.step, s.is_checkpoint): s for history in histories for s in history.snapshots}
+    states = sorted(merged.values(), key=lambda each: (order.get(each.run, -1), each.base))
+    folders = {each.id: each.folder for each in histories[0].snapshots}
+    sizes = {each.id: each.size_bytes for each in histories[0].snapshots if each.size_bytes}
+    new = {each.id: each for each in states if each.id not in folders}
     folders |= {key: str(path / f"step-{each.base}-{secrets.token_hex(6)}") for key, each in new.items()}
     if in_memory := [replace(each, folder=folders[key]) for key, each in new.items() if each.held]:
         await _write(directory, in_memory, misses)
     for each in (each for each in new.values() if not each.held):
         await asyncio.to_thread(shutil.copytree, each.folder, folders[each.id])
-    states = [replace(each, folder=folders[each.id]) for each in history.snapshots]
-    if not lock.is_held():
-        raise ClusterError(f"it was held up for so long that it is no longer the writer of {path}")
-    await asyncio.to_thread(files.write_history, path, History(history.legs, states))
-    if source != str(path):
-        await directory.ask(Pin(campaign, str(path)), Pinned, patience_s=directory.timeout_s)
-
-
-def _to_keep(before: History, elsewhere: History, now: History) -> History:
-    """A saved state gives way only to states that have grown from the same start.
-
-    So a run that resumed nothing never removes what was saved before it.
-    """
-    legs = snapshots.merged_legs(snapshots.merged_legs(before.legs, elsewhere.legs), now.legs)
-    everything = History(legs, [*before.snapshots, *elsewhere.snapshots, *now.snapshots])
-    lines = {each.analysis: each.line for each in sorted(now.snapshots, key=lambda each: _age(each, legs))}
-    kept = [each for each in before.snapshots if each.line != lines.get(each.analysis)]
-    for analysis in dict.fromkeys(each.analysis for each in [*elsewhere.snapshots, *now.snapshots]):
-        own = [each for each in everything.snapshots if each.line == lines.get(analysis, each.line)]
-        kept += snapshots.worth_keeping(History(legs, own), analysis, KEPT_CHECKPOINTS)
-    kept += [each for each in now.snapshots if each.line != lines[each.analysis]]
-    return History(legs, list({(each.id, each.step, each.is_checkpoint): each for each in kept}.values()))
-
-
-def _age(snapshot: Snapshot, legs: list[snapshots.Leg]) -> tuple[int, int]:
-    """Orders states by when they were made."""
-    return next((n for n, leg in enumerate(legs) if leg.run == snapshot.run), -1), snapshot.base
+    for key in folders.keys() - sizes.keys():
+        sizes[key] = await asyncio.to_thread(files.size_of, Path(folders[key]))
+    return History(legs, [replace(s, folder=folders[s.id], size_bytes=sizes[s.id]) for s in states])
 
 
 async def _write(directory: Directory, states: list[Snapshot], misses: Counter[tuple[int, int]]) -> None:
@@ -148,7 +150,7 @@ async def _write(directory: Directory, states: list[Snapshot], misses: Counter[t
     for place, state in enumerate(states):
         state_map = specs[state.job].analyses[state.lane - state.job].states
         found = {home: answer.file for answer in written for home in answer.homes[place]}
-        if not found.keys() >= {slot.home for slot in state_map.slots}:
+        if not found.keys() >= {slot.home for slot in (*state_map.slots, *state_map.history)}:
             misses[state.id] += all(answer.complete_in == epoch for answer in written)
             if misses[state.id] == MISSES_OF_A_LOST_STATE:
                 logger.warning(
@@ -157,7 +159,7 @@ async def _write(directory: Directory, states: list[Snapshot], misses: Counter[t
             raise _DisturbedError(
                 f"no worker has all of the state of {state.analysis!r} after step {state.base}"
             )
-        await asyncio.to_thread(files.write_parts, Path(state.folder), files.Parts(state_map, found))
+        await asyncio.to_thread(files.write_parts, Path(state.folder), Parts(state_map, found))
 
 
 async def _ask(directory: Directory, address: str, order: Write) -> Written:

@@ -34,6 +34,8 @@ class LagState(NamedTuple):
     last: int
     segments: tuple[Segment, ...]
     """The values of the accepted steps up to `last`. ABSENT stands for a step without one."""
+    is_resumed: bool = False
+    """Whether it comes from an earlier job, so that this job's first step follows on `last`."""
 
 
 def _is_large(value: Any) -> bool:
@@ -83,6 +85,8 @@ def _appended(segments: Sequence[Segment], newest: Segment, length: int) -> tupl
 
 def _earlier(stride: int, past: LagState | None, steps: tuple[int, ...]) -> tuple[Segment, ...]:
     """The values of the accepted steps before this one, as far back as their order is certain."""
+    if past is not None and past.is_resumed and len(steps) < 2:
+        return past.segments
     if past is None or len(steps) < 2 or steps[1] < past.last:
         return ()
     missed = [step for step in steps[1:] if step > past.last]

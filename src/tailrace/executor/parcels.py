@@ -76,6 +76,8 @@ def unpack(payload: Payload, blobs: Iterable[Payload] = ()) -> Any:
 
 def count_blobs(payload: Payload) -> int:
     """How many blobs `unpack` needs for this parcel."""
+    if _NUMBER.unpack_from(payload) == (0,):  # Such a parcel lists no sizes.
+        return 0
     return -min([0, *_sizes(memoryview(payload))[1:]])
 
 

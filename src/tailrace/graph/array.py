@@ -152,10 +152,7 @@ class VirtualArray(ArrayMethods, Labelled):
             result: VirtualArray = dispatch.apply_elementwise(safe, self, *others)
             return result.altered(step=trials.checked(result.expression))
         steps, timeline = _unwrap([self, *others])
-        traced = trace_map(with_numpy_meanings(f), steps)
-        for number, output in enumerate(nested.split(traced, Expression)[1]):
-            output.views[0].field.definition = (f, steps, number)
-        return VirtualArray(traced, timeline)
+        return VirtualArray(trace_map(with_numpy_meanings(f), steps), timeline)
 
     @public_call
     def map_blocks(self, f: Callable[..., Any], *others: Any, **options: Any) -> "VirtualArray":

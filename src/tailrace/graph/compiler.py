@@ -9,7 +9,7 @@ from threading import Lock
 
 from tailrace.executor import kernels, nested, outcomes, program
 from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS, Record
-from tailrace.graph import fallbacks, foreign, history, narrowing, scans, sharing, turnover
+from tailrace.graph import fallbacks, foreign, history, narrowing, resumable, scans, sharing, turnover
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, Selection
 from tailrace.graph.fields import JOIN_BYTES, MOST_STAGES
@@ -29,9 +29,16 @@ _RECURSION_LOCK = Lock()
 
 
 def compile_job(
-    name: str, analyses: Mapping[str, Analysis], deadline_s: float | None, share: bool = True
+    name: str,
+    analyses: Mapping[str, Analysis],
+    deadline_s: float | None,
+    share: bool = True,
+    is_recipe: bool = False,
 ) -> JobSpec:
-    """Compiles named analyses into a job. Without `share`, each analysis has a lane of its own."""
+    """Compiles named analyses into a job. Without `share`, each analysis has a lane of its own.
+
+    A recipe's small lags and windows are carried as state, which goes with a checkpoint.
+    """
     if not isinstance(analyses, Mapping) or not analyses:
         raise TypeError('a job needs a dict of named analyses, such as {"peak": x.max(axis=(1, 2))}')
     for label, array in analyses.items():
@@ -46,8 +53,9 @@ def compile_job(
     run = one_run([reaction.array.timeline for reaction in reactions.values()])
     dtypes: dict[str, str] = {}
     with fallbacks.settled([x for reaction in reactions.values() for x in reaction.expressions]):
-        lanes = sharing.lanes(reactions) if share else [[label] for label in reactions]
-        specs = [_compile({label: reactions[label] for label in labels}, dtypes) for labels in lanes]
+        resumed = {n for n, x in reactions.items() if is_recipe and resumable.has_small_past(x.expressions)}
+        lanes = sharing.lanes(reactions, alone=resumed) if share else [[label] for label in reactions]
+        specs = [_compile({n: reactions[n] for n in names}, dtypes, names[0] in resumed) for names in lanes]
     read_bytes = sum(
         documents.sent_bytes(read, dtypes[read.array])
         for rank in {rank for spec in specs for rank in spec.reads}
@@ -59,13 +67,15 @@ def compile_job(
 
 
 @without_collecting()
-def _compile(analyses: Mapping[str, Reaction], dtypes: dict[str, str]) -> AnalysisSpec:
+def _compile(analyses: Mapping[str, Reaction], dtypes: dict[str, str], is_resumable: bool) -> AnalysisSpec:
     """Compiles one lane. Notes in `dtypes` those of the arrays that it reads."""
     (name, reaction), is_shared = next(iter(analyses.items())), len(analyses) > 1
     array, arrays = reaction.array, {label: each.array for label, each in analyses.items()}
     expressions = [x for each in analyses.values() for x in each.expressions]
     steps, warmup = array.timeline.steps, together(x.warmup for x in expressions)
     graph = Graph(steps.stride, max((x.read_bytes for x in expressions), default=0))
+    if is_resumable:
+        resumable.make_resumable(graph)
     graph.leased_lag = history.longest_leased_lag(graph, expressions)
     graph.narrowed = narrowing.narrowed_arrays(expressions)
     with _room_to_recurse():
@@ -84,6 +94,7 @@ def _compile(analyses: Mapping[str, Reaction], dtypes: dict[str, str]) -> Analys
     pickled = foreign.sent(program.dump, records, f"analysis {name!r}")
     depth = max((task.details[-1] or 0 for task in tasks if task.kind in (PIECE, STAMP, STEPS)), default=0)
     state_bytes, renewed_bytes = turnover.state_sizes(tasks)
+    states = scans.map_state(graph, expressions)
     return AnalysisSpec(
         name,
         steps,
@@ -99,7 +110,7 @@ def _compile(analyses: Mapping[str, Reaction], dtypes: dict[str, str]) -> Analys
         [Sharer(label, x.published_labels(), _origin(x)) for label, x in arrays.items() if is_shared],
         steers=reaction.steers,
         portions=portions,
-        states=scans.map_state(graph, expressions),
+        states=resumable.with_history(states, graph, tasks, expressions) if is_resumable else states,
         renewed_bytes=renewed_bytes,
     )
 

@@ -23,7 +23,7 @@ from tailrace.executor import histories, kernels
 from tailrace.executor.nested import Leaf
 from tailrace.executor.program import ALWAYS, CALL, LITERAL
 from tailrace.graph.origins import Origin
-from tailrace.graph.tasks import Graph, Task
+from tailrace.graph.tasks import SMALL_BYTES, Graph, Past, Task
 from tailrace.graph.warmup import Warmup, together
 
 T = TypeVar("T")
@@ -102,8 +102,6 @@ class Field(ABC):
     origin: Origin | None = None
     places: Places | None = None
     """The indices of its elements in the simulation's array, or None if no axis has any."""
-    definition: tuple[Any, ...] = ()
-    """For the output of traced code: what was traced. A campaign recognises the field by it."""
 
     @property
     def form(self) -> tuple[Any, ...] | None:
@@ -140,7 +138,13 @@ class Field(ABC):
         if key not in graph.known:
             value, nbytes = self.chunk(graph, region, 0), nbytes and nbytes * length
             past = graph.carry(
-                (LITERAL, None), (), lambda: graph.known[key], gates=(), nbytes=nbytes, chunked=self.chunked
+                (LITERAL, None),
+                (),
+                lambda: graph.known[key],
+                gates=(),
+                nbytes=nbytes,
+                chunked=self.chunked,
+                past_of=Past("lag", self, region),
             )
             details, inputs = (histories.remember, length, graph.stride), [past, graph.step_numbers(1), value]
             graph.known[key] = graph.add(ALWAYS, details, inputs, nbytes, past.fixed_home)
@@ -326,6 +330,7 @@ class Selection(Expression):
         if not self.field.replayable:
             return True
         small = CARRY_RATIO * self.nbytes <= max(graph.read_bytes, LEAST_LEASE_BYTES)
+        small |= graph.is_resumable and lag * self.nbytes <= SMALL_BYTES
         return small and lag > graph.leased_lag and not (self.field.opaque or self.field.keeps_own_past)
 
     @cached_property

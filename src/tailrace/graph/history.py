@@ -16,7 +16,7 @@ from tailrace.executor.program import ABSENT, CALL, LITERAL
 from tailrace.graph.expressions import Expression, Field, Region, Selection, count
 from tailrace.graph.fields import TIME, Derived, Source
 from tailrace.graph.lowering import compute
-from tailrace.graph.tasks import SMALL_BYTES, Graph, Task
+from tailrace.graph.tasks import SMALL_BYTES, Graph, Past, Task
 from tailrace.graph.warmup import Gate, Warmup
 from tailrace.protocol.jobs import KEEPER
 
@@ -45,6 +45,7 @@ def earlier_output(graph: Graph, field: Field, warmup: Warmup, region: Region, l
         gates=gates(graph, warmup),
         nbytes=field.nbytes(region),
         chunked=field.chunked,
+        past_of=Past("value", field, region, lag),
     )
 
 
@@ -102,6 +103,7 @@ class Window(Derived):
             gates=gates(graph, self._inner),
             nbytes=nbytes,
             chunked=self.chunked,
+            past_of=Past("window", self, region[1:]),
         )
         details = (histories.extend, self._n, graph.stride * self._inner.period)
         after: Task = graph.add(
@@ -131,7 +133,7 @@ def window(x: Expression, n: int, hop: int) -> Expression:
 
 def longest_leased_lag(graph: Graph, expressions: Sequence[Expression]) -> int:
     """How far back pieces must be kept, for the lagged values that are too large to carry."""
-    longest = 1
+    longest = graph.leased_lag
     stack = [(view, 0) for x in expressions for view in x.views]
     seen: set[tuple[Field, int]] = set()
     while stack:

@@ -18,6 +18,7 @@ from tailrace.graph.tasks import Graph, Task
 from tailrace.graph.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
 from tailrace.graph.twins import fields_behind
 from tailrace.graph.warmup import Gate, Warmup
+from tailrace.protocol import boxes
 from tailrace.protocol.jobs import StateMap, StateSlot
 
 MOST_TRACES = 4
@@ -60,8 +61,6 @@ def _deferred(task: Task, done: dict[Task, Formula | None]) -> Formula | None:
 class Scan:
     """One call of `scan`."""
 
-    definition: tuple[Any, Any]
-    """Its function and its initial state."""
     arguments: Sequence[Expression]
     states: Sequence[State]
     order: int = field(default_factory=count().__next__)
@@ -76,7 +75,7 @@ class Scanned(Traced):
 
     def __init__(self, scan: Scan, ticks: Ticks, trace: Trace, number: int) -> None:
         super().__init__(ticks.arguments, trace, number)
-        self.scan, self.definition = scan, (scan.definition, scan.arguments, number)
+        self.scan = scan
         self.static, self.stateful, self._ticks = False, True, ticks
         if self.warmup.windowed:
             self.replayable = False
@@ -98,7 +97,7 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     It traces again while the state widens, as it does from `0` to an array of floats.
     """
     _, arguments = nested.split(value, Expression)
-    ticks, definition = Ticks(arguments), (f, initial)
+    ticks = Ticks(arguments)
     with tracing(arguments):
         if callable(initial) and not isinstance(initial, Delayed):
             initial = initial(stand_in(value))
@@ -122,7 +121,7 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     for state in states:
         state.updates = trace
     numbers = range(len(updates), len(trace.collections))
-    scan = Scan(definition, arguments, states)
+    scan = Scan(arguments, states)
     return nested.fill(skeleton, *(Scanned(scan, ticks, trace, number).view() for number in numbers))
 
 
@@ -145,12 +144,11 @@ def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
                 if recall is None or recall.home is None:
                     is_complete = False
                     continue
-                start, lengths = tuple(axis.start for axis in region), tuple(map(len, region))
-                slots.append(StateSlot(recall.details[0], recall.home, name, start, lengths))
+                slots.append(StateSlot(recall.details[0], recall.home, name, tuple(map(boxes.span, region))))
     return StateMap(arrays, slots, is_complete)
 
 
-def describe(shape: tuple[int, ...], dtype: Any) -> str:
+def describe(shape: Sequence[int], dtype: Any) -> str:
     return f"{np.dtype(dtype)}{list(shape)}"
 
 

@@ -6,7 +6,7 @@ joins one that runs more of the analyst's code than the two have in common, whic
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
 from functools import cached_property, partial
 
@@ -68,15 +68,15 @@ class _Candidate:
         return found | {f for f in functions if isinstance(f, partial) and foreign.needs_copies(f)}
 
 
-def lanes(analyses: Mapping[str, Reaction]) -> list[list[str]]:
-    """The names of each lane's analyses."""
+def lanes(analyses: Mapping[str, Reaction], alone: Set[str] = frozenset()) -> list[list[str]]:
+    """The names of each lane's analyses. Those that are to be `alone` get a lane each."""
     if len(analyses) == 1:
         return [list(analyses)]
     parts = {name: nested.split(each.array.step, Expression)[1] for name, each in analyses.items()}
     twins = Twins(x for expressions in parts.values() for x in expressions)
     candidates = [_Candidate(name, analyses[name], parts[name], twins) for name in analyses]
     users: dict[Hashable, list[_Candidate]] = defaultdict(list)
-    for each in filter(lambda each: each.may_share, candidates):
+    for each in filter(lambda each: each.may_share and each.name not in alone, candidates):
         for work in each.costly:
             users[each.reaction.array.timeline.steps, work].append(each)
     places = {each.name: place for place, each in enumerate(candidates)}

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Literal, NamedTuple
 
 from tailrace.executor.program import CALL, PIECE, RECALL, STEPS, Formula
 from tailrace.protocol.jobs import KEEPER
@@ -91,6 +91,16 @@ class Task:
         return bool(remote) and max(local, default=0) <= max(remote) and not self._joins()
 
 
+class Past(NamedTuple):
+    """The earlier values that a slot holds, if it is not a chunk of a scan's state."""
+
+    kind: Literal["value", "lag", "window"]
+    field: Any
+    region: tuple[range, ...]
+    lag: int = 0
+    """How many values ago, for a slot that holds a single one."""
+
+
 @dataclass
 class Slot:
     """One chunk of carried state. It is left as it was on a step where one of its gates is ABSENT."""
@@ -98,6 +108,7 @@ class Slot:
     recall: Task
     gates: Sequence[Task]
     find_update: Callable[[], Task]
+    past_of: Past | None
 
 
 class Graph:
@@ -110,6 +121,8 @@ class Graph:
         """About how much of the simulation's data it reads on each step."""
         self.leased_lag = 1
         """Values up to this lag are computed again from leased pieces, whatever their size."""
+        self.is_resumable = False
+        """Whether small earlier values are always carried as state, so that they can go with a checkpoint."""
         self.tasks: list[Task] = []
         self.slots: list[Slot] = []
         self.known: dict[Hashable, Task] = {}
@@ -149,6 +162,7 @@ class Graph:
         gates: Sequence[Task],
         nbytes: int | None,
         chunked: bool,
+        past_of: Past | None = None,
     ) -> Task:
         """The task that gives a new slot's value before the step.
 
@@ -156,7 +170,7 @@ class Graph:
         """
         home = None if chunked or (nbytes or 0) > SMALL_BYTES else KEEPER
         recall = self.add(RECALL, (len(self.slots), initial), [*inputs, *gates], nbytes, home)
-        self.slots.append(Slot(recall, gates, find_update))
+        self.slots.append(Slot(recall, gates, find_update, past_of))
         return recall
 
     def step_numbers(self, lag: int) -> Task:

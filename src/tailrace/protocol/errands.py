@@ -18,7 +18,7 @@ ERRAND = "errand"
 
 
 class Propose(Message):
-    """Submits a recipe. Payload: its pickle. Sending it again does no harm."""
+    """Submits a recipe. Payload: `recipes.pack` of it. Sending it again does no harm."""
 
     campaign: Annotated[int, Meta(gt=0, le=1 << 61)]
     name: str
@@ -72,6 +72,8 @@ class Compile(Message):
     saved: str
     room_bytes: int
     """What all workers together have for the job's checkpoint states."""
+    cluster: int
+    """As in `Campaign`."""
 
 
 class Fragment(Message):
@@ -95,6 +97,7 @@ class Resume(Message):
     lane: int
     homes: list[int]
     origin: Snapshot
+    with_history: bool = False
 
 
 class Dump(Message):

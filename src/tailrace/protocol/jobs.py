@@ -1,5 +1,6 @@
 """A compiled job as the cluster sees it. Only executors look inside its programs."""
 
+import hashlib
 import sys
 from collections.abc import Iterable
 from typing import Literal, TypeAlias
@@ -7,7 +8,6 @@ from typing import Literal, TypeAlias
 from msgspec import Struct, msgpack
 from msgspec.structs import asdict, replace
 
-from tailrace.protocol import pythons
 from tailrace.protocol.boxes import Box
 from tailrace.protocol.captures import Portions
 from tailrace.protocol.labels import Labels
@@ -93,41 +93,65 @@ class Sharer(Struct, frozen=True):
 
 
 class StateSlot(Struct, frozen=True, array_like=True, gc=False):
-    """One chunk of a scan's state. An object that is no array is one chunk with no axes."""
+    """One chunk of an array that an analysis carries. Any other object is one chunk with no axes."""
 
     number: int
     home: int
     array: str
-    start: tuple[int, ...]
-    shape: tuple[int, ...]
+    box: Box
+    kind: Literal["value", "lag", "window"] = "value"
+    length: int = 0
+    """For a lag or a window: how many steps of the chunk it holds."""
 
 
 class Signature(Struct, frozen=True):
-    """What a state was made by, whatever the decomposition."""
+    """The identity of an analysis' state, whatever the decomposition."""
 
     scans: str
-    """A digest of the analysis' scans and of their inputs."""
-    whole: str
-    """A digest of the whole analysis."""
-    is_complete: bool
-    """As in `StateMap`. If it is not, the state serves only the very same analysis."""
+    """A digest of the definitions of its scans. It is empty in format 1, whose digests are of no use."""
     grid: str
-    """The simulation's arrays behind the scans, in words."""
+    """The types and shapes of the simulation's arrays behind the scans, in words."""
     shapes: str
-    """The state's arrays, in words."""
-    python: str = pythons.VERSION
+    """The types and shapes of the scans' arrays, in words. It is empty if there are only lags and windows."""
+    labels: str = ""
+    """A digest of the coordinates and units of the simulation's arrays."""
+    whole: str = ""
+    """A digest of the definition of the whole analysis."""
+    coverage: str = ""
+    """As `StateMap.coverage`, or PADDED."""
+    history: str = ""
+    """A digest of the definitions of its lags and windows, if those go with a checkpoint."""
+    doubt: str = ""
+    """Why `scans` is not the same on another cluster, if it is not."""
+
+
+PADDED = "padded"
+"""The coverage of a partial state that was cut into other chunks. Those have zeros where it had nothing."""
 
 
 class StateMap(Struct, frozen=True):
-    """The state of an analysis' scans, as named arrays in global indices. Lags and windows are not in it."""
+    """What an analysis carries from step to step, as named arrays in global indices."""
 
     arrays: dict[str, str] = {}
-    """The type and shape of each, in words."""
+    """The type and shape of each array of its scans, in words."""
     slots: list[StateSlot] = []
+    """The chunks of those."""
     is_complete: bool = True
     """False if the result needs only some of the chunks, so that the others are not carried."""
+    history: list[StateSlot] = []
+    """The chunks of its lags and windows, if those go with a checkpoint."""
+    history_feeds_scans: bool = False
+    """Whether those all lie before its scans, so that the scans' definitions are theirs too."""
     signature: Signature | None = None
     """Only a recipe's analyses have one."""
+
+    @property
+    def coverage(self) -> str:
+        """A digest of which chunks are carried. It is empty if all are."""
+        if self.is_complete:
+            return ""
+        chunks = sorted((slot.array, slot.box) for slot in self.slots)
+        return hashlib.sha256(repr(chunks).encode()).hexdigest()[:32]
 
 
 class Loan(Struct, frozen=True, array_like=True):

@@ -1,6 +1,6 @@
 """Who does what during one epoch. Every worker holds a copy, so the scheduler can get it back."""
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -48,6 +48,16 @@ RESUMED = -2
 """The base of an analysis that goes on from `Lineage.origin`, until its first step has changed that state."""
 
 
+class Checkpoint(NamedTuple):
+    """An analysis' state where the simulation can restart. `Head` explains the other fields."""
+
+    step: int
+    """The step that a restart would begin with."""
+    base: int
+    since: int | None
+    remark: str
+
+
 class Head(Struct, frozen=True, array_like=True):
     """Where an analysis stands: the steps before `step` are settled, and it carries `base`'s state."""
 
@@ -55,15 +65,17 @@ class Head(Struct, frozen=True, array_like=True):
     base: int | None = None
     shelf: Shelf | None = None
     """Its captures, if it makes any."""
-    checkpoints: tuple[tuple[int, int], ...] = ()
-    """For its last checkpoints, oldest first: the step that a restart would begin with, and the base."""
+    checkpoints: tuple[Checkpoint, ...] = ()
+    """Its last checkpoints, oldest first."""
     since: int | None = None
     """The first step that its scans have taken in, in this run or an earlier one."""
+    remark: str = ""
+    """What its next value has to say: that the state began afresh, or left steps out."""
 
     @property
     def bases(self) -> set[int]:
         """The bases of the states that the analysis still needs."""
-        return {base for base in (self.base, *(base for _, base in self.checkpoints)) if base is not None}
+        return {base for base in (self.base, *(each.base for each in self.checkpoints)) if base is not None}
 
 
 class Leftover(Struct, frozen=True):
@@ -179,6 +191,8 @@ class Campaign(Struct, frozen=True):
     deadline_s: float | None
     saved: str
     """The directory that its states were last saved in, or resumed from."""
+    cluster: int = 0
+    """The id of the first recipe in its line of replacements, which no recipe on another cluster has."""
     joined: str = ""
     """The run that had already begun when it was submitted."""
     state: Literal["standing", "replaced", "cancelled"] = "standing"

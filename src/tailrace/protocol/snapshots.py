@@ -1,12 +1,10 @@
-"""The history of a campaign, and the states that it keeps so that a later run can go on from them.
-
-The scheduler applies these rules to the states in the workers' memory, and a client to those in saved files.
-"""
+"""The history of a campaign, and the states that it keeps so that a later run can go on from them."""
 
 from collections.abc import Iterable, Sequence
 from operator import attrgetter
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tailrace.protocol.jobs import FOREVER, Signature
 
@@ -23,6 +21,15 @@ class Leg(Struct, frozen=True):
     """It has put the steps before this one, as far as is known."""
     follows: str = ""
     """The run that put the step before its first."""
+    checkpoints: tuple[int, ...] = ()
+    """For its last checkpoints that are known: the steps that a restart would begin with."""
+
+    def with_checkpoints(self, steps: Iterable[int]) -> "Leg":
+        return replace(self, checkpoints=tuple(sorted({*self.checkpoints, *steps})[-KEPT_CHECKPOINTS:]))
+
+    def may_have_checkpoint(self, step: int) -> bool:
+        is_forgotten = len(self.checkpoints) == KEPT_CHECKPOINTS and step < self.checkpoints[0]
+        return is_forgotten or step in self.checkpoints
 
 
 class Snapshot(Struct, frozen=True):
@@ -39,10 +46,16 @@ class Snapshot(Struct, frozen=True):
     step: int
     is_checkpoint: bool
     """The simulation can restart at `step`."""
+    since: int | None = None
+    """The first step that its scans have taken in."""
+    remark: str = ""
+    """What the next value has to say of it, as in `Head`."""
     held: bool = True
     """Whether it is in the workers' memory."""
     folder: str = ""
     """Where it is saved, if it is."""
+    size_bytes: int = 0
+    """The size of that folder."""
 
     @property
     def id(self) -> tuple[int, int]:
@@ -70,10 +83,19 @@ class Lineage(Struct, frozen=True):
     note: str
     """Where its state comes from, in words."""
     is_whole: bool = True
-    """False if its state lacks some of the steps before its first."""
+    """False if its state lacks some of the steps before its first, or cannot be shown to be the right one."""
+    with_history: bool = False
+    """Whether its lags and windows go on too."""
     origin: Snapshot | None = None
     awaits: int = 0
     """The lane that it replaces, while that has yet to finish. The origin is then that lane's last state."""
+
+    @property
+    def remark(self) -> str:
+        """What its first value has to say."""
+        if self.is_whole:
+            return self.origin.remark if self.origin else ""
+        return self.note
 
 
 def surviving(legs: Sequence[Leg]) -> dict[str, int]:
@@ -90,13 +112,15 @@ def surviving(legs: Sequence[Leg]) -> dict[str, int]:
 def with_run(history: History, run: str, first_step: int) -> History:
     """Adds a run, after the one whose checkpoint it has most likely restarted from.
 
-    That is the latest run to have begun before its first step, unless that run never came so far and another
-    did. So a run that was started with a wrong `first_step` drops out of the history again.
+    That is the latest run to have begun before its first step, unless that run never came so far, or has no
+    checkpoint there, and another does. So a run that was started with a wrong `first_step` drops out again.
     """
     if any(leg.run == run for leg in history.legs):
         return history
     earlier = [leg for leg in history.legs if leg.first_step < first_step]
     exact = {each.run for each in history.snapshots if each.is_exact_for(first_step)}
+    if any(leg.run in exact for leg in earlier):
+        earlier = [leg for leg in earlier if leg.run in exact or leg.may_have_checkpoint(first_step)]
     superseded = {leg.follows for leg in earlier} - exact
     before = max(
         (leg for leg in reversed(earlier) if leg.run not in superseded),
@@ -108,8 +132,9 @@ def with_run(history: History, run: str, first_step: int) -> History:
 
 
 def merged_legs(older: Sequence[Leg], newer: Sequence[Leg]) -> list[Leg]:
-    runs = {leg.run for leg in newer}
-    return [*(leg for leg in older if leg.run not in runs), *newer][-MOST_LEGS:]
+    others = {leg.run: leg for leg in older}
+    merged = [leg.with_checkpoints(others.pop(leg.run, leg).checkpoints) for leg in newer]
+    return [*others.values(), *merged][-MOST_LEGS:]
 
 
 def usable(history: History, analysis: str) -> list[Snapshot]:
@@ -120,21 +145,23 @@ def usable(history: History, analysis: str) -> list[Snapshot]:
 
 
 def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Snapshot]:
-    """The analysis' states at its last checkpoints, and its latest.
+    """The states that stay in memory: those at the analysis' last checkpoints, and its latest.
 
-    With room for all checkpoints, as many superseded states stay until a checkpoint has passed them, since
-    the run that superseded them may have been a mistake.
+    With room for all checkpoints, as many superseded states stay, since the run that superseded them may have
+    been a mistake. Each goes once that run may have written a checkpoint of its own in the same place.
     """
     alive = usable(history, analysis)
-    kept = _furthest(alive, checkpoints)
+    kept = furthest(alive, checkpoints)
     if checkpoints < KEPT_CHECKPOINTS:
         return kept
-    passed = max((each.step for each in alive if each.is_checkpoint), default=0)
-    others = (s for s in history.snapshots if s.analysis == analysis and s not in alive and s.step > passed)
-    return _furthest(sorted(others, key=attrgetter("base", "step")), checkpoints) + kept
+    marks = Leg("", 0, 0).with_checkpoints(each.step for each in alive if each.is_checkpoint)
+    own = (s for s in history.snapshots if s.analysis == analysis and s not in alive)
+    others = (each for each in own if not marks.may_have_checkpoint(each.step))
+    return furthest(sorted(others, key=attrgetter("base", "step")), checkpoints) + kept
 
 
-def _furthest(ascending: Iterable[Snapshot], checkpoints: int) -> list[Snapshot]:
+def furthest(ascending: Iterable[Snapshot], checkpoints: int) -> list[Snapshot]:
+    """The states at the last checkpoints, and the last state of all."""
     states = list(ascending)
     by_step = {each.step: each for each in states if each.is_checkpoint}
     return [*list(by_step.values())[-checkpoints:], *states[-1:]]

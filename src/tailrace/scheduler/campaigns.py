@@ -15,7 +15,7 @@ from tailrace.protocol.jobs import FOREVER, JobSpec
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.messages import Submit
 from tailrace.protocol.placement import RESUMED, Attempt, Campaign, Head, JobEntry, Lane, Placement
-from tailrace.protocol.snapshots import History
+from tailrace.protocol.snapshots import History, Lineage
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.scheduler import lineages
 from tailrace.scheduler.catalogue import Catalogue
@@ -59,11 +59,18 @@ class Campaigns:
             return NUMBER_TAKEN
         if (old or self._catalogue.running(request.name)) and not request.replace:
             return NAME_TAKEN
-        new = Campaign(request.campaign, request.name, request.priority, request.deadline_s, request.resume)
+        new = Campaign(
+            request.campaign,
+            request.name,
+            request.priority,
+            request.deadline_s,
+            request.resume,
+            request.campaign,
+        )
         if catalogue.run and catalogue.admission.ledger.notice.reached > catalogue.run.first_step:
             new = replace(new, joined=catalogue.run.id)
         if old:
-            new = replace(new, history=old.history, saved=new.saved or old.saved)
+            new = replace(new, history=old.history, saved=new.saved or old.saved, cluster=old.cluster)
             self._table.retire_campaign(old.name, "replaced")
         self._table.put_campaign(new)
         catalogue.documents[new.document] = recipe
@@ -192,20 +199,19 @@ class Campaigns:
         return track.head if track and not lane.span else lane.resume
 
     def _with_live_states(self, campaign: Campaign, reached: int) -> History:
-        """Returns the campaign's history with its running lanes' states, as if the run were at step
-        `reached`.
-        """
+        """The campaign's history with its running lanes' states, as if the run were at step `reached`."""
         run, history = self._catalogue.run, campaign.history
+        lanes = self._live_lanes(campaign)
+        live = [each for job, lane in lanes for each in lineages.states_of(job, lane, self._head(lane))]
+        states = [*history.snapshots, *live]
+        # Noting each checkpoint as it comes would change the placement, which all workers must then be sent.
+        marked = [each for each in (states if reached else history.snapshots) if each.is_checkpoint]
         legs = [
             replace(leg, end=max(leg.end, reached)) if run and leg.run == run.id else leg
             for leg in history.legs
         ]
-        live = [
-            s
-            for job, lane in self._live_lanes(campaign)
-            for s in lineages.states_of(job, lane, self._head(lane))
-        ]
-        return History(legs, [*history.snapshots, *live])
+        legs = [leg.with_checkpoints(each.step for each in marked if each.run == leg.run) for leg in legs]
+        return History(legs, states)
 
     def _pruned(self, campaign: Campaign) -> History:
         ledger = self._catalogue.admission.ledger
@@ -229,17 +235,15 @@ class Campaigns:
         past = lane.past
         if past is None or not (past.awaits or (past.origin and RESUMED not in self._head(lane).bases)):
             return
-        catalogue, origin = self._catalogue, None
+        catalogue, settled = self._catalogue, replace(past, origin=None, awaits=0)
         for job in catalogue.jobs.values():
             for old in (each for each in job.lanes if each.id == past.awaits):
                 head = self._head(old)
                 if (old.past and old.past.awaits) or head.step < catalogue.admission.ledger.end_of(old):
                     return
-                origin = next(
-                    (each for each in lineages.states_of(job, old, head) if not each.is_checkpoint), None
-                )
-        past, lanes = replace(past, origin=origin, awaits=0), catalogue.jobs[job_id].lanes
-        self._table.put_lanes(job_id, [replace(n, past=past) if n.id == lane.id else n for n in lanes])
+                settled = lineages.taking_over(past, job, old, head)
+        lanes = catalogue.jobs[job_id].lanes
+        self._table.put_lanes(job_id, [replace(n, past=settled) if n.id == lane.id else n for n in lanes])
 
     def _unready_priorities(self) -> list[int]:
         """Until the run has begun: the priority of each recipe whose job has yet to start."""
@@ -251,30 +255,17 @@ class Campaigns:
         return [job.priority for job in starting] + [campaign.priority for campaign in compiling]
 
     def _start(self, campaign: Campaign, offer: _Offer, placement: Placement) -> None:
-        compiled, packed, first_step = offer.compiled, offer.packed, self._first_step()
-        catalogue, run = self._catalogue, self._catalogue.run
+        catalogue, run, first_step = self._catalogue, self._catalogue.run, self._first_step()
         assert run
         assert first_step is not None
-        known = lineages.with_saved(self._with_live_states(campaign, 0), compiled.saved)
+        known = lineages.with_saved(self._with_live_states(campaign, 0), offer.compiled.saved)
         history = snapshots.with_run(known, run.id, first_step)
         digest = hashlib.sha256(f"{campaign.id} {run.id}".encode()).digest()
-        job_id, error, pasts = (int.from_bytes(digest[:8]) >> 4) + 1, compiled.error, []
-        if not error:
-            started = (each for each in self._live_lanes(campaign) if catalogue.has_started(each[0]))
-            stuck = catalogue.admission.tally.stuck if catalogue.admission.tally else frozenset[int]()
-            replaced = {  # A lane that is stuck is not waited for, so its present state has to do.
-                lane.name: lane
-                for job, lane in started
-                if job.state == "running" and not lane.leftover and lane.id not in stuck
-            }
-            try:
-                for lane, analysis in enumerate(documents.unpack(packed, JobSpec).analyses, job_id):
-                    pasts.append(lineages.lineage_of(lane, analysis, history, replaced.get(analysis.name)))
-            except ValueError as refusal:
-                error = f"{refusal} Restore that, or give the analysis another name to start it afresh."
+        job_id, kept = (int.from_bytes(digest[:8]) >> 4) + 1, campaign.history.snapshots
+        error = offer.compiled.error
+        pasts = [] if error else self._lineages(campaign, job_id, offer.packed, history)
         request = Submit(job_id, campaign.priority, replace=True)
-        error = error or catalogue.submit(request, packed, placement, campaign.id)
-        kept = campaign.history.snapshots
+        error = error or catalogue.submit(request, offer.packed, placement, campaign.id)
         if not error:
             job = catalogue.jobs[job_id]
             lanes = [
@@ -292,3 +283,23 @@ class Campaigns:
             kept = kept + [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins]
         attempts = [*campaign.attempts, Attempt(run.id, job_id, error, offer.worker)][-RETAINED_ATTEMPTS:]
         self._table.put_campaign(replace(campaign, attempts=attempts, history=History(history.legs, kept)))
+
+    def _lineages(
+        self, campaign: Campaign, job_id: int, packed: Payload, history: History
+    ) -> list[Lineage | None]:
+        """Where each lane of the campaign's new job takes its state from."""
+        admission, leg = self._catalogue.admission, history.legs[-1]
+        stuck = admission.tally.stuck if admission.tally else frozenset[int]()
+        replaced = {  # A lane that is stuck is not waited for, so its present state has to do.
+            lane.name: lane
+            for job, lane in self._live_lanes(campaign)
+            if job.state == "running"
+            and self._catalogue.has_started(job)
+            and not lane.leftover
+            and lane.id not in stuck
+        }
+        first_step = admission.ledger.notice.reached if campaign.joined == leg.run else leg.first_step
+        return [
+            lineages.lineage_of(lane, analysis, history, replaced.get(analysis.name), first_step)
+            for lane, analysis in enumerate(documents.unpack(packed, JobSpec).analyses, job_id)
+        ]

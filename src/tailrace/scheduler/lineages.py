@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from tailrace.protocol import snapshots
-from tailrace.protocol.jobs import AnalysisSpec, Signature
+from tailrace.protocol.jobs import PADDED, AnalysisSpec, Signature
 from tailrace.protocol.placement import RESUMED, Head, JobEntry, Lane
 from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, History, Lineage, Snapshot
 
@@ -14,16 +14,14 @@ def states_of(job: JobEntry, lane: Lane, head: Head) -> Iterator[Snapshot]:
     """A lane's states at its checkpoints, and its latest."""
     if (past := lane.past) is None:
         return
-    for step, base, is_checkpoint in [
-        *((*each, True) for each in head.checkpoints),
-        (head.step, head.base, False),
-    ]:
+    latest = (head.step, head.base, head.since, head.remark, False)
+    for step, base, since, remark, is_checkpoint in [*((*each, True) for each in head.checkpoints), latest]:
         if base == RESUMED and past.origin and (step > past.origin.base or not is_checkpoint):
-            yield replace(past.origin, step=max(step, past.origin.base + 1), is_checkpoint=is_checkpoint)
+            step = max(step, past.origin.base + 1)
+            yield replace(past.origin, step=step, is_checkpoint=is_checkpoint, remark=past.remark)
         elif base is not None and base >= 0:
-            yield Snapshot(
-                lane.name, past.signature, past.line, job.run, job.id, lane.id, base, step, is_checkpoint
-            )
+            owner = lane.name, past.signature, past.line, job.run, job.id, lane.id
+            yield Snapshot(*owner, base, step, is_checkpoint, since, remark)
 
 
 def with_saved(history: History, saved: History) -> History:
@@ -35,48 +33,100 @@ def with_saved(history: History, saved: History) -> History:
     return History(snapshots.merged_legs(saved.legs, history.legs), others + own)
 
 
-def lineage_of(lane: int, analysis: AnalysisSpec, history: History, replaced: Lane | None) -> Lineage | None:
-    """Raises ValueError if the saved state that the analysis should go on from is that of something else."""
+def lineage_of(
+    lane: int, analysis: AnalysisSpec, history: History, replaced: Lane | None, first_step: int
+) -> Lineage | None:
+    """`replaced` is the running lane that it takes over from, and `first_step` is where it will begin."""
     if (signature := analysis.states.signature) is None:
         return None
-    name, leg = analysis.name, history.legs[-1]
     checkpoints = KEPT_CHECKPOINTS if analysis.snapshots > 1 else 1
-    afresh = Lineage(signature, lane, checkpoints, "starts afresh")
-    if replaced and replaced.past:
-        if change := _change(replaced.past.signature, signature):
-            return replace(afresh, note=f"starts afresh, since {change}", is_whole=False)
-        return replace(
-            afresh, line=replaced.past.line, note="goes on from the job that it replaces", awaits=replaced.id
-        )
-    usable = snapshots.usable(history, name)
+    fresh = Lineage(signature, lane, checkpoints, "starts afresh")
+    if replaced and (past := replaced.past):
+        if change := _change(past.signature, signature):
+            return _afresh(fresh, change)
+        note = "goes on from the job that it replaces"
+        return replace(_going_on(fresh, past.signature, past.line), note=note, awaits=replaced.id)
+    own = [each for each in history.snapshots if each.analysis == analysis.name]
+    usable = _with_definitions(snapshots.usable(history, analysis.name), own)
     if fitting := [each for each in usable if not _change(each.signature, signature)]:
-        origin = fitting[-1]
-        note = f"goes on from its state after step {origin.base}"
-        is_whole = origin.run == leg.run or not analysis.steps.between(origin.step, leg.first_step)
-        if not is_whole:
-            note += f", since it has none after step {leg.first_step - 1}: the steps between are left out"
-        return Lineage(signature, origin.line, checkpoints, note, is_whole, origin)
-    own = [each for each in history.snapshots if each.analysis == name]
+        return _resumed(fresh, fitting[-1], analysis, first_step)
     if usable:
-        change = _change(usable[-1].signature, signature)
-        if not usable[-1].held and all(_change(each.signature, signature) for each in own):
-            raise ValueError(f"the saved state of analysis {name!r} cannot be used, since {change}.")
-        return replace(afresh, note=f"starts afresh, since {change}", is_whole=False)
-    if leg.first_step or own:
-        note = f"starts afresh, since it has no state from before step {leg.first_step}"
-        if own:
-            note += f"; its latest is from after step {max(each.base for each in own)}, and is kept"
-        return replace(afresh, note=note, is_whole=False)
-    return afresh
+        return _afresh(fresh, _change(usable[-1].signature, signature))
+    if own:
+        latest = max(each.base for each in own)
+        cause = f"it has no state from before step {first_step}; its latest is from after step {latest}"
+        return _afresh(fresh, cause)
+    leg = history.legs[-1]
+    return _afresh(fresh, f"it has no state from before step {leg.first_step}") if leg.first_step else fresh
+
+
+def taking_over(past: Lineage, job: JobEntry, old: Lane, head: Head) -> Lineage:
+    """The lineage of a replacement, once the lane that it replaces has stopped at `head`."""
+    origin = next((each for each in states_of(job, old, head) if not each.is_checkpoint), None)
+    if origin is None and old.past and (remark := head.remark or old.past.remark):
+        past = replace(past, note=remark, is_whole=False)
+    return replace(past, origin=origin, awaits=0)
+
+
+def _afresh(fresh: Lineage, cause: str) -> Lineage:
+    """An analysis that has only lags and windows lacks nothing, as its results say that it warms up."""
+    return replace(fresh, note=f"starts afresh, since {cause}", is_whole=not fresh.signature.shapes)
+
+
+def _going_on(fresh: Lineage, old: Signature, line: int) -> Lineage:
+    new = fresh.signature
+    is_padded = old.coverage not in ("", new.coverage)
+    return replace(
+        fresh,
+        signature=replace(new, coverage=PADDED) if is_padded else new,
+        line=line,
+        with_history=bool(new.history) and old.history == new.history,
+    )
+
+
+def _resumed(fresh: Lineage, origin: Snapshot, analysis: AnalysisSpec, first_step: int) -> Lineage:
+    past = _going_on(fresh, origin.signature, origin.line)
+    note = f"goes on from its state after step {origin.base}"
+    if analysis.steps.between(origin.step, first_step):
+        if not fresh.signature.shapes:
+            return _afresh(fresh, f"it has no state after step {first_step - 1}")
+        note += f", since it has none after step {first_step - 1}: the steps between are left out"
+        past = replace(past, is_whole=False, with_history=False)
+    if not origin.signature.scans:
+        note += ". That was saved in format 1, and is taken up by its name, shape and type alone"
+        origin = replace(
+            origin, signature=replace(fresh.signature, coverage=origin.signature.coverage, history="")
+        )
+        past = replace(past, is_whole=False)
+    return replace(past, note=note, origin=origin)
+
+
+def _with_definitions(usable: list[Snapshot], own: list[Snapshot]) -> list[Snapshot]:
+    """A state of format 1 has the definition that first took it up. Only the latest line is taken up."""
+    known = {each.line: each.signature for each in reversed(own) if each.signature.scans}
+    signed = []
+    for each in usable:
+        if not each.signature.scans and each.line in known:
+            adopted = replace(known[each.line], coverage=each.signature.coverage, history="")
+            signed.append(replace(each, signature=adopted))
+        elif each.signature.scans or each.line == usable[-1].line:
+            signed.append(each)
+    return signed
 
 
 def _change(old: Signature, new: Signature) -> str:
     """Why a state that was made under one signature does not serve the other. Empty if it does."""
     if old.grid != new.grid:
-        return f"it was made from {old.grid}, and the run has {new.grid}"
-    if old.scans != new.scans or not (old.is_complete or old.whole == new.whole):
-        pythons = f", or Python has, from {old.python} to {new.python}" if old.python != new.python else ""
-        return f"its definition has changed{pythons}"
+        return f"its state was made from {old.grid}, and the run has {new.grid}"
+    if old.scans and old.labels != new.labels:
+        return "the coordinates or the units of its input have changed"
+    if old.scans not in ("", new.scans):
+        if doubt := new.doubt or old.doubt:
+            return f"{doubt}, so it may have changed: version= lets such an analysis go on"
+        return "its definition has changed"
     if old.shapes != new.shapes:
-        return f"the shape of its state depends on the ranks: it was {old.shapes}, and is {new.shapes}"
+        return f"its state had the shape {old.shapes}, and now has {new.shapes}"
+    # The very same analysis reads nothing that a partial state lacks, however that is cut.
+    if old.coverage not in ("", new.coverage) and old.whole != new.whole:
+        return "only a part of its state was kept, and it may now need other parts"
     return ""

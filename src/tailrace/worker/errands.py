@@ -232,7 +232,7 @@ class Errands:
             if roomy[campaign.id % len(roomy)] == self._view.me:
                 room_bytes = int(CHECKPOINT_SHARE * sum(memory.divide(limit).data_bytes for limit in limits))
                 details = (campaign.name, placement.run, campaign.deadline_s, campaign.saved, room_bytes)
-                yield (campaign.document, placement.run), e.Compile(campaign.id, *details)
+                yield (campaign.document, placement.run), e.Compile(campaign.id, *details, campaign.cluster)
 
     def _resumptions(self) -> Iterator[tuple[Hashable, e.Order]]:
         """Yields an order for each lane that has to resume from an earlier state.
@@ -249,7 +249,8 @@ class Errands:
                 for home in homes:
                     self._seed(lane, home, b"")
             elif view.ledger.complete:
-                yield (lane, view.epoch), e.Resume(-analysis.static_step, lane, homes, past.origin)
+                order = e.Resume(-analysis.static_step, lane, homes, past.origin, past.with_history)
+                yield (lane, view.epoch), order
 
     def _unseeded(self, analysis: Analysis) -> list[int]:
         view, lane = self._view, analysis.lane

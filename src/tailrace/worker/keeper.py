@@ -11,11 +11,14 @@ from tailrace.protocol.captures import Shelf, explain_drops
 from tailrace.protocol.jobs import KEEPER, ResultStatus
 from tailrace.protocol.ledger import Ledger, Track
 from tailrace.protocol.machine import Payload
-from tailrace.protocol.placement import FORFEIT, Head
+from tailrace.protocol.placement import FORFEIT, RESUMED, Checkpoint, Head
+from tailrace.protocol.snapshots import Lineage
 from tailrace.protocol.steering import Numbers, Setting
 from tailrace.worker.feeder import Surroundings
 from tailrace.worker.results import ResultStore
 from tailrace.worker.view import Analysis, View
+
+AFTER_LOSS = "starts afresh, since no copy was left of its state"
 
 
 class Keeper:
@@ -32,6 +35,7 @@ class Keeper:
         if self._lane.leftover:  # It must not steer a run that it has never seen.
             self._steers = ""
         self._state_homes = set(analysis.spec.state_bytes)
+        self._has_scans = bool(self._state_homes and analysis.spec.states.slots)
         self._state_workers = sorted({view.primary(home, self._lane) for home in self._state_homes})
         self._written = self._lane.resume
         self._outcomes: dict[int, tuple[m.Ended, Payload]] = {}
@@ -82,6 +86,10 @@ class Keeper:
     def _ledger(self) -> Ledger:
         return self._view.ledger.seen_by(self._lane)
 
+    @property
+    def _past(self) -> Lineage | None:
+        return self._view.lanes[self._lane.id].past
+
     def _write_next(self, track: Track) -> bool:
         """Writes the next record if its outcome is known, and returns whether it did."""
         ledger, head = self._ledger, self._written
@@ -112,6 +120,8 @@ class Keeper:
         if ended and time is not None and ended.status == "failed":
             pass
         elif ended and time is not None and self._is_secure(ended):
+            if self._past and self._past.awaits:  # Only its origin can say which steps the state covers.
+                return False
             base = step if self._state_homes else None
         elif self.error and step < self._ledger.notice.reached:
             ended, payload = m.Ended(self._lane.id, step, "failed", self.error), b""
@@ -127,12 +137,29 @@ class Keeper:
             waiting.pop(step, None)
         shelf, reason = self._shelve(ended)
         head = self._noting_checkpoints(replace(self._written, step=step), step)
-        head = self._noting_checkpoints(replace(head, step=step + 1, base=base, shelf=shelf), step)
+        head = self._with_base(head, base)
+        if ended.status == "ok" and head.remark:
+            reason = "; ".join(filter(None, [reason, f"the analysis {head.remark}"]))
+            head = replace(head, remark="")
+        head = self._noting_checkpoints(replace(head, step=step + 1, shelf=shelf), step)
         status = None if unsure else ended.status
         self._write(head, status, reason, time, payload, ended.numbers if self._steers else None)
         for worker in self._state_workers:
             self._around.tell(worker, m.Turn(self._lane.id, self._written), b"")
         return True
+
+    def _with_base(self, head: Head, base: int | None) -> Head:
+        """Gives the head another state, and notes which steps that covers."""
+        if not self._has_scans or base == head.base:
+            return replace(head, base=base)
+        if base is None:
+            return replace(head, base=None, since=None, remark=AFTER_LOSS)
+        if head.since is not None:
+            return replace(head, base=base)
+        past = self._past
+        origin = past.origin if past and head.base == RESUMED else None
+        remark = head.remark or (past.remark if past else "")
+        return replace(head, base=base, since=origin.since if origin else base, remark=remark)
 
     def _is_secure(self, ended: m.Ended) -> bool:
         """Whether all that the step has made is on two workers. A step in warm-up has no portions."""
@@ -161,9 +188,11 @@ class Keeper:
         past, base, noted = self._lane.past, head.base, head.checkpoints
         if past is None or base is None or base == FORFEIT:
             return head
-        since = max(base, noted[-1][0] if noted else 0)
+        first = max(base, noted[-1].step if noted else 0)
         named = self._stamps[step].checkpoints if step in self._stamps else ()
-        marked = [(each + 1, base) for each in named if since <= each < head.step]
+        marked = [
+            Checkpoint(each + 1, base, head.since, head.remark) for each in named if first <= each < head.step
+        ]
         return replace(head, checkpoints=(*noted, *marked)[-past.checkpoints :]) if marked else head
 
     def _write(

@@ -1,0 +1,258 @@
+"""Digests of the values that an analyst passes to Tailrace, which are equal in every process.
+
+Data counts by value, and a library's function by its name. An analyst's own function counts by its source
+text, and by the values of the variables that it uses. Saved states hold these digests, so whoever changes how
+one is made starts the analyses of running campaigns afresh.
+"""
+
+import dis
+import hashlib
+import sys
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import fields, is_dataclass
+from functools import cache, cached_property, partial
+from importlib import import_module
+from operator import attrgetter
+from types import CodeType, FunctionType, MappingProxyType, MethodType, ModuleType
+from typing import Any, NamedTuple, TypeAlias
+
+import dask.array as da
+import numpy as np
+from dask.delayed import Delayed
+
+from tailrace.campaign.sources import SourceFile, is_library, nested_code
+from tailrace.protocol.labels import Labels
+
+COMPUTED_BYTES = 256 << 20
+"""A larger Dask array counts by Dask's own name for it, which is a digest of how it was made."""
+_HEAP_TYPE = 1 << 9
+"""The flag of a class that was made while Python ran."""
+_LITERALS = (type(None), bool, int, float, complex, str, bytes, range, type(...))
+
+Texts: TypeAlias = dict[CodeType | str, str]
+"""The digests of source texts: by code for a function, and by name for a module."""
+
+
+class _Used(NamedTuple):
+    """A module, and the names that a function may look up in it."""
+
+    module: ModuleType
+    names: frozenset[str]
+
+
+def digest(*parts: object) -> str:
+    """The parts must be plain data, whose `repr` says all about them."""
+    return hashlib.sha256(repr(parts).encode()).hexdigest()[:32]
+
+
+def texts_behind(recipe: object) -> Texts:
+    """The source texts that a recipe can reach. They travel with it, as the workers may lack the files."""
+    digests = Digests({})
+    digests.of(recipe)
+    return digests.texts
+
+
+class Digests:
+    """It remembers each object by its `id`, so it serves only while none of them changes."""
+
+    def __init__(self, texts: Texts) -> None:
+        self.texts = texts
+        self.doubt = ""
+        """Why the digests so far may have missed a change."""
+        self._known: dict[object, tuple[Any, str]] = {}
+        """Each object beside its digest, so that it stays alive and no other takes its id."""
+        self._file = cache(SourceFile)
+
+    def of(self, value: Any) -> str:
+        if type(value) in _LITERALS:
+            return repr(value)
+        key = value if isinstance(value, _Used) else id(value)
+        if key not in self._known:
+            self._known[key] = (value, "itself")  # A recursive function meets this.
+            self._known[key] = (value, digest(*map(self.of, self.parts(value))))
+        return self._known[key][1]
+
+    def parts(self, value: Any) -> Iterable[Any]:
+        match value:
+            case np.ndarray() | np.generic():
+                return _parts_of_array(value)
+            case np.dtype():
+                return "dtype", value.descr
+            case da.Array() if not value.nbytes <= COMPUTED_BYTES:
+                return "dask", value.name
+            case da.Array() | Delayed():
+                return "dask", value.compute(scheduler="sync")  # type: ignore[no-untyped-call]
+            case Labels():
+                return "labels", value.dims, sorted(value.coords.items()), value.units, value.coord_units
+            case _ if type(value) in (tuple, list):
+                return "sequence", *value
+            case _ if type(value) in (dict, MappingProxyType):
+                return "dict", *value.items()
+            case set() | frozenset():
+                return "set", *sorted(map(self.of, value))
+            case slice():
+                return "slice", value.start, value.stop, value.step
+        return self._parts_of_code(value)
+
+    def _parts_of_code(self, value: Any) -> Iterable[Any]:
+        match value:
+            case partial():
+                return "partial", value.func, value.args, value.keywords
+            case MethodType():
+                return "method", value.__func__, value.__self__
+            case staticmethod() | classmethod():
+                return type(value), value.__func__
+            case property():
+                return "property", value.fget, value.fset
+            case cached_property():
+                return "property", value.func
+            case FunctionType():
+                return self._parts_of_function(value)
+            case type():
+                return _parts_of_class(value)
+            case ModuleType():
+                return self._parts_of_module(value, [name for name in vars(value) if name[0] != "_"])
+            case _Used(module, names):
+                return self._parts_of_module(module, names)
+        return self._parts_of_object(value)
+
+    def _parts_of_function(self, function: FunctionType) -> Iterable[Any]:
+        code, variables = function.__code__, _closure(function)
+        if is_library(code.co_filename):
+            # A library's decorator takes the name of what it wraps, which may be an analyst's function.
+            wrapped = getattr(function, "__wrapped__", None)
+            is_named = _is_importable(function) and _is_installed(sys.modules[function.__module__])
+            return "library", _public_name(function), None if is_named else (variables, wrapped)
+        codes = list(nested_code(code))
+        instructions = [each for inner in codes for each in dis.get_instructions(inner)]
+        read = sorted({each.argval for each in instructions if each.opname in ("LOAD_GLOBAL", "LOAD_NAME")})
+        variables |= {name: function.__globals__[name] for name in read if name in function.__globals__}
+        variables |= _imported(function, instructions)
+        names = frozenset(name for inner in codes for name in inner.co_names)
+        used = {name: _within(value, names) for name, value in variables.items()}
+        text = self._text_of(code)
+        for inner in codes[1:]:  # The function may make and return these, when its file is out of reach.
+            self._look_up(inner)
+        return "function", text, function.__defaults__, function.__kwdefaults__, used, vars(function)
+
+    def _text_of(self, code: CodeType) -> Any:
+        if text := self._look_up(code):
+            return text
+        self.doubt = f"the function {code.co_name!r} has no source text"
+        return [
+            (each.co_code, each.co_names, [c for c in each.co_consts if not isinstance(c, CodeType)])
+            for each in nested_code(code)
+        ]
+
+    def _look_up(self, code: CodeType) -> str | None:
+        if code not in self.texts and (text := self._file(code.co_filename).digest_of(code)):
+            self.texts[code] = text
+        return self.texts.get(code)
+
+    def _parts_of_module(self, module: ModuleType, names: Iterable[str]) -> Iterable[Any]:
+        if _is_installed(module):
+            return "library", module.__name__
+        name, file, names = module.__name__, vars(module).get("__file__"), frozenset(names)
+        # A module that was imported here has its text here. A copy of the analyst's came with its text.
+        if file and sys.modules.get(name) is module and (text := self._file(file).digest()):
+            self.texts[name] = text
+        values = {name: _within(vars(module)[name], names) for name in sorted(names & vars(module).keys())}
+        return "module", self.texts.get(name), values
+
+    def _parts_of_object(self, value: Any) -> Iterable[Any]:
+        package = _package(type(value))
+        if package == "tailrace" and is_dataclass(value):  # A mark such as `without_copies`.
+            return "marked", *(getattr(value, each.name) for each in fields(value))
+        if package == "numba" and hasattr(value, "__wrapped__"):  # Its pickle differs in every process.
+            return "numba", value.__wrapped__
+        if isinstance(value, np.ufunc):
+            return "ufunc", value.__name__
+        try:
+            reduced = value.__reduce_ex__(4)
+        except Exception:
+            self.doubt = f"an object of the type {type(value).__name__} cannot be compared"
+            return "object", type(value)
+        if isinstance(reduced, str):  # It is known by its name, but may wrap a function, as a cache does.
+            return "named", _public_name(value, reduced), getattr(value, "__wrapped__", None)
+        return "object", *reduced[:3], *(list(items or ()) for items in reduced[3:5])
+
+
+def _parts_of_array(value: Any) -> Iterable[Any]:
+    data = np.ascontiguousarray(value)
+    content = data.tolist() if data.dtype.hasobject else hashlib.sha256(data.view(np.uint8).data).hexdigest()
+    mask = np.ma.getmaskarray(value) if np.ma.is_masked(value) else None
+    return "array", value.shape, value.dtype, content, mask, getattr(value, "dims", None)
+
+
+def _parts_of_class(kind: type) -> Iterable[Any]:
+    module = sys.modules.get(kind.__module__)
+    is_compiled = not kind.__flags__ & _HEAP_TYPE
+    if is_compiled or (module and _is_installed(module) and _is_importable(kind)):
+        return "library", _public_name(kind)
+    written = sorted((name, item) for name, item in vars(kind).items() if _is_written(name, item))
+    defaults = [(each.name, each.default_factory) for each in fields(kind)] if is_dataclass(kind) else []
+    return "class", kind.__name__, kind.__bases__, written, defaults
+
+
+def _is_importable(item: Any) -> bool:
+    """Whether its name leads to it. That of a copy from an analyst's file may be a library's name too."""
+    with suppress(AttributeError):
+        return attrgetter(item.__qualname__)(sys.modules.get(item.__module__)) is item
+    return False
+
+
+def _is_written(name: str, item: Any) -> bool:
+    """Whether a class attribute is its author's own, and not one that Python or a decorator has added."""
+    if not name.startswith("__"):
+        return name != "_abc_impl"
+    item = getattr(item, "__func__", item)
+    return isinstance(item, FunctionType) and not (
+        _is_generated(item) or is_library(item.__code__.co_filename)
+    )
+
+
+def _is_generated(function: FunctionType) -> bool:
+    """Whether it is a method that a dataclass or a named tuple was given."""
+    return function.__code__.co_qualname.startswith("__create_fn__") or _package(function).startswith(
+        "namedtuple_"
+    )
+
+
+def _is_installed(module: ModuleType) -> bool:
+    file = vars(module).get("__file__")
+    return is_library(file) if file else module.__name__.partition(".")[0] in sys.stdlib_module_names
+
+
+def _package(item: Any) -> str:
+    return str(getattr(item, "__module__", "")).partition(".")[0]
+
+
+def _public_name(item: Any, name: str = "") -> str:
+    """It leaves out the private modules, and all of Tailrace's, so that code may move among those."""
+    module = "tailrace" if _package(item) == "tailrace" else str(getattr(item, "__module__", ""))
+    return f"{module.partition('._')[0]}.{name or item.__qualname__}"
+
+
+def _within(value: Any, names: frozenset[str]) -> Any:
+    return _Used(value, names) if isinstance(value, ModuleType) else value
+
+
+def _closure(function: FunctionType) -> dict[str, Any]:
+    values = {}
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        with suppress(ValueError):  # The variable has no value yet.
+            values[name] = cell.cell_contents
+    return values
+
+
+def _imported(function: FunctionType, instructions: list[dis.Instruction]) -> dict[str, ModuleType]:
+    """The modules that a function imports when it runs."""
+    found = {}
+    for name in sorted({each.argval for each in instructions if each.opname == "IMPORT_NAME"}):
+        for candidate in name, f".{name}":
+            with suppress(ImportError, TypeError, ValueError):
+                found[f"import {candidate}"] = import_module(
+                    candidate, function.__globals__.get("__package__")
+                )
+    return found

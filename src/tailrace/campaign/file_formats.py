@@ -1,0 +1,187 @@
+"""What `states.json` and `parts.json` hold, in each format that Tailrace has written.
+
+The fields' names here are the files' keys, so they must never change. The rest of Tailrace has types of its
+own for the same things, which may.
+"""
+
+import re
+from collections.abc import Callable
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import astuple, replace
+
+from tailrace.protocol import boxes, formats, snapshots
+from tailrace.protocol.jobs import Signature, StateMap, StateSlot
+from tailrace.protocol.snapshots import History, Leg, Snapshot
+
+FORMAT = 2
+
+
+class Parts(NamedTuple):
+    """What a state's folder holds."""
+
+    map: StateMap
+    files: dict[int, str]
+    """By home, the name of the file that holds its slots."""
+
+
+class _Run(Struct):
+    run: str
+    first_step: int
+    end: int
+    follows: str
+    checkpoints: tuple[int, ...] = ()
+
+
+class _Identity(Struct):
+    scans: str
+    grid: str
+    shapes: str
+    labels: str = ""
+    whole: str = ""
+    coverage: str = ""
+    history: str = ""
+    doubt: str = ""
+
+
+class _State(Struct):
+    analysis: str
+    signature: _Identity
+    line: int
+    run: str
+    job: int
+    lane: int
+    base: int
+    step: int
+    is_checkpoint: bool
+    folder: str
+    since: int | None = None
+    remark: str = ""
+    size_bytes: int = 0
+
+
+class _History(Struct):
+    legs: list[_Run]
+    snapshots: list[_State]
+
+
+class _Manifest(formats.Versioned, frozen=True):
+    history: _History
+
+
+class _Chunk(Struct, array_like=True):
+    """Format 1 has only the first five fields."""
+
+    number: int
+    home: int
+    array: str
+    start: tuple[int, ...]
+    shape: tuple[int, ...]
+    strides: tuple[int, ...] = ()
+    kind: Literal["value", "lag", "window"] = "value"
+    length: int = 0
+
+
+class _Map(Struct):
+    arrays: dict[str, str]
+    slots: list[_Chunk]
+    is_complete: bool
+    history: list[_Chunk] = []
+
+
+class _Parts(Struct):
+    map: _Map
+    files: dict[int, str]
+
+
+def encode_history(history: History) -> bytes:
+    """Folders are stored by their names alone, so that the directory can be moved."""
+    runs = [_Run(leg.run, leg.first_step, leg.end, leg.follows, leg.checkpoints) for leg in history.legs]
+    states = [
+        _State(
+            analysis=each.analysis,
+            signature=_Identity(*astuple(each.signature)),
+            line=each.line,
+            run=each.run,
+            job=each.job,
+            lane=each.lane,
+            base=each.base,
+            step=each.step,
+            is_checkpoint=each.is_checkpoint,
+            folder=Path(each.folder).name,
+            since=each.since,
+            remark=each.remark,
+            size_bytes=each.size_bytes,
+        )
+        for each in history.snapshots
+    ]
+    return formats.encode(_Manifest(FORMAT, _History(runs, states)))
+
+
+def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts]) -> History:
+    manifest = formats.decode(text, _Manifest, FORMAT, path)
+    legs = [Leg(r.run, r.first_step, r.end, r.follows, r.checkpoints) for r in manifest.history.legs]
+    states = [
+        Snapshot(
+            *(each.analysis, Signature(*astuple(each.signature)), each.line, each.run, each.job, each.lane),
+            *(each.base, each.step, each.is_checkpoint, each.since, each.remark),
+            held=False,
+            folder=str(path.parent / Path(each.folder).name),
+            size_bytes=each.size_bytes,
+        )
+        for each in manifest.history.snapshots
+    ]
+    history = History(legs, states)
+    return _from_format_1(history, read_parts) if manifest.format == 1 else history
+
+
+def _from_format_1(history: History, read_parts: Callable[[Path], Parts]) -> History:
+    """Drops the digests, which cannot be made again, and works out what format 1 did not store."""
+
+    def upgraded(state: Snapshot) -> Snapshot:
+        grid = ", ".join(sorted(set(re.findall(r" of (\w+\[[\d, ]*\])", state.signature.grid))))
+        coverage = read_parts(Path(state.folder)).map.coverage
+        signature = Signature("", grid, state.signature.shapes, coverage=coverage)
+        return replace(state, signature=signature, since=_first_step(state, history))
+
+    marked = [each for each in history.snapshots if each.is_checkpoint]
+    legs = [leg.with_checkpoints(s.step for s in marked if s.run == leg.run) for leg in history.legs]
+    return History(legs, [*map(upgraded, history.snapshots)])
+
+
+def _first_step(state: Snapshot, history: History) -> int:
+    """Where the run began in which the state started afresh, or else where its chain of runs did."""
+    started = {each.run for each in history.snapshots if each.lane == state.line}
+    place = next((n for n, leg in enumerate(history.legs) if leg.run == state.run), -1)
+    runs = started or snapshots.surviving(history.legs[: place + 1]).keys()
+    return min((leg.first_step for leg in history.legs if leg.run in runs), default=0)
+
+
+def encode_parts(parts: Parts) -> bytes:
+    def chunk(slot: StateSlot) -> _Chunk:
+        start, strides = tuple(axis[0] for axis in slot.box), tuple(axis[2] for axis in slot.box)
+        shape = boxes.shape(slot.box)
+        return _Chunk(slot.number, slot.home, slot.array, start, shape, strides, slot.kind, slot.length)
+
+    states = parts.map
+    stored = _Map(
+        states.arrays, [*map(chunk, states.slots)], states.is_complete, [*map(chunk, states.history)]
+    )
+    return msgspec.json.encode(_Parts(stored, parts.files))
+
+
+def decode_parts(text: bytes) -> Parts:
+    def slot(chunk: _Chunk) -> StateSlot:
+        axes = zip(chunk.start, chunk.shape, chunk.strides or (1,) * len(chunk.shape), strict=True)
+        box = tuple(boxes.span(range(start, start + n * stride, stride)) for start, n, stride in axes)
+        return StateSlot(chunk.number, chunk.home, chunk.array, box, chunk.kind, chunk.length)
+
+    parts = msgspec.json.decode(text, type=_Parts)
+    stored = parts.map
+    states = StateMap(
+        stored.arrays, [*map(slot, stored.slots)], stored.is_complete, [*map(slot, stored.history)]
+    )
+    return Parts(states, parts.files)

@@ -1,0 +1,84 @@
+"""Which saved states stay in a directory. These functions change nothing."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Set
+from typing import TypeAlias
+
+from tailrace.protocol import snapshots
+from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, History, Snapshot
+
+DEFAULT_CHECKPOINTS = 100
+DEFAULT_BYTES = 50 * 10**9
+
+_Place: TypeAlias = tuple[int, str]
+"""A step and a run. The states of all analyses in one place stay or go together."""
+
+
+def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[Snapshot]:
+    """Thins the states out until they fit the room. `lines` are those of the states that are being saved.
+
+    The states of another line that a run has superseded neither count nor go, since that run may have
+    forgotten its first step.
+    """
+    states, stops = _without_passed_ends(history.snapshots), snapshots.surviving(history.legs)
+
+    def survives(state: Snapshot) -> bool:
+        return state.base < stops.get(state.run, 0)
+
+    places: dict[_Place, list[Snapshot]] = defaultdict(list)
+    for state in sorted(states, key=lambda each: each.step):
+        if survives(state) or state.line in lines:
+            places[state.step, state.run].append(state)
+    fixed = _latest(filter(survives, states))
+    gone: set[Snapshot] = set()
+    while not _fits(places, room_bytes) and (spare := [p for p in places if not fixed.issuperset(places[p])]):
+        superseded = [place for place in spare if not any(map(survives, places[place]))]
+        place = superseded[0] if superseded else _least_missed(spare, list(places))
+        gone |= set(places[place]) - fixed
+        places[place] = [each for each in places[place] if each in fixed]
+        if not places[place]:
+            del places[place]
+    return [each for each in states if each not in gone]
+
+
+def _without_passed_ends(states: list[Snapshot]) -> list[Snapshot]:
+    """A state that is at no checkpoint is of use only until its line has gone on from there."""
+    furthest: dict[tuple[int, str], int] = {}
+    for each in states:
+        furthest[each.line, each.run] = max(each.step, furthest.get((each.line, each.run), 0))
+    last_runs = {each.line: each.run for each in states}
+    # The end of the run before stays, in case the present run was started with the wrong first step.
+    before = {each.line: each.run for each in states if each.run != last_runs[each.line]}
+    return [
+        each
+        for each in states
+        if each.is_checkpoint
+        or (
+            each.step == furthest[each.line, each.run]
+            and each.run in (last_runs[each.line], before.get(each.line))
+        )
+    ]
+
+
+def _latest(states: Iterable[Snapshot]) -> set[Snapshot]:
+    """The states that always stay: each line's latest, and those at its last checkpoints."""
+    by_line: dict[int, list[Snapshot]] = defaultdict(list)
+    for state in sorted(states, key=lambda each: (each.base, each.step)):
+        by_line[state.line].append(state)
+    return {each for own in by_line.values() for each in snapshots.furthest(own, KEPT_CHECKPOINTS)}
+
+
+def _fits(places: dict[_Place, list[Snapshot]], room_bytes: int | None) -> bool:
+    size_bytes = sum({each.id: each.size_bytes for own in places.values() for each in own}.values())
+    if room_bytes is None:
+        return len(places) <= DEFAULT_CHECKPOINTS and size_bytes <= DEFAULT_BYTES
+    return size_bytes <= room_bytes
+
+
+def _least_missed(spare: list[_Place], ascending: list[_Place]) -> _Place:
+    """The place that leaves the shortest stretch of steps without a state. The oldest goes last."""
+    gaps = {
+        place: after[0] - before[0]
+        for before, place, after in zip(ascending, ascending[1:], ascending[2:], strict=False)
+    }
+    return min((place for place in spare if place in gaps), key=gaps.__getitem__, default=spare[0])

@@ -1,0 +1,111 @@
+"""Finds the source text of an analyst's own functions and modules, and tells those from libraries."""
+
+import __future__
+
+import ast
+import hashlib
+import linecache
+import sysconfig
+from collections.abc import Iterator
+from functools import cache, cached_property
+from importlib.metadata import distributions
+from pathlib import Path
+from types import CodeType
+from typing import Any
+
+import tailrace
+
+_BUILT_IN = Path(sysconfig.get_path("stdlib")).resolve(), Path(tailrace.__file__).resolve().parent
+_DOCUMENTED = (ast.Module, ast.ClassDef, ast.FunctionDef, ast.AsyncFunctionDef)
+
+
+@cache
+def is_library(file: str) -> bool:
+    """Whether a file belongs to Python, to Tailrace or to an installed package, wherever that lies."""
+    if file.startswith("<"):
+        return file.startswith("<frozen ")
+    path = Path(file).resolve()
+    return (
+        any(map(path.is_relative_to, _BUILT_IN))
+        or not {"site-packages", "dist-packages"}.isdisjoint(path.parts)
+        or any(path.relative_to(folder).parts[0] in _installed_in(folder) for folder in path.parents)
+    )
+
+
+@cache
+def _installed_in(folder: Path) -> set[str]:
+    """The files and folders that a package manager has put here, as `pip install --target` does."""
+    records = (each.read_text("RECORD") or "" for each in distributions(path=[str(folder)]))
+    return {line.partition(",")[0].partition("/")[0] for record in records for line in record.splitlines()}
+
+
+class SourceFile:
+    """A file or a notebook's cell as it is now, which may not be how it was when Python ran it."""
+
+    def __init__(self, name: str) -> None:
+        linecache.checkcache(name)
+        self._name, self._text = name, "".join(linecache.getlines(name))
+
+    @cached_property
+    def _tree(self) -> ast.Module | None:
+        try:
+            return ast.parse(self._text) if self._text else None
+        except (SyntaxError, ValueError):
+            return None
+
+    def digest(self) -> str | None:
+        return _digest(self._tree) if self._tree else None
+
+    def digest_of(self, code: CodeType) -> str | None:
+        """The digest of a function's text. None if this file does not compile to that very function."""
+        if self._tree is None or not any(code in each for each in self._compilations(code)):
+            return None
+        found = [node for node in ast.walk(self._tree) if _may_be(node, code)]
+        return _digest(found[-1]) if found else None  # The walk comes to the innermost last.
+
+    def _compilations(self, code: CodeType) -> Iterator[Iterator[CodeType]]:
+        """Python compiles a file as a whole, and a notebook each statement by itself."""
+        assert self._tree
+        flags = code.co_flags & __future__.annotations.compiler_flag | ast.PyCF_ALLOW_TOP_LEVEL_AWAIT
+        around = (each for each in self._tree.body if code.co_firstlineno <= (each.end_lineno or 0))
+        for tree in (self._tree, *(ast.Module([each], []) for each in around)):
+            yield nested_code(compile(tree, self._name, "exec", flags, dont_inherit=True))
+
+
+def nested_code(code: CodeType) -> Iterator[CodeType]:
+    """The code itself, and that of all the functions that are written inside it."""
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from nested_code(constant)
+
+
+def _may_be(node: ast.AST, code: CodeType) -> bool:
+    if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef):
+        first_line = min(each.lineno for each in (node, *node.decorator_list))
+        return (node.name, first_line) == (code.co_name, code.co_firstlineno)
+    if not isinstance(node, ast.Lambda) or ("<lambda>", node.lineno) != (code.co_name, code.co_firstlineno):
+        return False
+    # A line may hold several lambdas, so the places of the instructions have to decide.
+    start, end = (node.body.lineno, node.body.col_offset), (node.body.end_lineno, node.body.end_col_offset)
+    return all(
+        start <= (line, column) and (end_line, end_column) <= end
+        for line, end_line, column, end_column in code.co_positions()
+        if end_column
+    )
+
+
+def _digest(node: ast.AST) -> str:
+    return hashlib.sha256(repr(_outline(node)).encode()).hexdigest()
+
+
+def _outline(node: Any) -> Any:
+    """A syntax tree without docstrings, and without the empty fields that later Pythons add."""
+    if isinstance(node, list):
+        return [*map(_outline, node)]
+    if not isinstance(node, ast.AST):
+        return node
+    fields = {name: value for name, value in ast.iter_fields(node) if value not in (None, [])}
+    if isinstance(node, _DOCUMENTED) and ast.get_docstring(node) is not None:
+        fields["body"] = node.body[1:]
+    return type(node).__name__, [(name, _outline(fields[name])) for name in sorted(fields) if name != "kind"]

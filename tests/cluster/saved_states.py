@@ -1,0 +1,69 @@
+"""The campaign behind the samples of saved states: every built-in analysis with state, on a small field.
+
+`python tests/cluster/saved_states.py DIRECTORY` writes a sample in the format of the Tailrace that runs it.
+"""
+
+import sys
+
+import dask.array as da
+import numpy as np
+from dask.delayed import delayed
+
+import tailrace
+
+SHAPE, RESTART = (24, 22), 4
+
+
+def field(step):
+    """Three waves, so that a truncated PCA drops nothing."""
+    x, y = np.ogrid[: SHAPE[0], : SHAPE[1]]
+    return 3 * np.sin(x / 5 - step / 3) * np.cos(y / 4) + np.cos(x / 3 + y / 7) * np.sin(step * step / 9)
+
+
+def recipe(arrays):
+    phi = arrays["phi"]
+    probe, row = phi[:, 0, 0], phi[:, 3]
+
+    def remember(alerts, alert):
+        alerts = delayed(lambda old, new: (*old, new))(alerts[0], alert)
+        return [alerts], delayed(lambda all_of: sum(each.peak for each in all_of))(alerts)
+
+    return {
+        "average": tailrace.time_average(phi[:, :, :4]),
+        "covariance": tailrace.incremental_pca(phi[:, :, :5], 2, feature_axes=2, forget=0.9),
+        "few_features": tailrace.incremental_pca(row[:, :6], 2, weights=np.arange(1.0, 7)),
+        "pod": tailrace.incremental_pca(phi, 2, spare=1),
+        "pod_of_rows": tailrace.incremental_pca(phi.astype("float32"), 1, spare=2, components=False),
+        "sum": tailrace.scan(lambda old, new: (old + new,) * 2, da.zeros_like, row),
+        "objects": tailrace.scan(remember, [delayed(())], tailrace.alert(phi, above=1)),
+        "increments": tailrace.scan(lambda old, new: (old + abs(new),) * 2, 0.0, probe - probe.lag(1)),
+        "window": row.window(3).mean(axis=1),
+    }
+
+
+def simulate(address, job, steps, edges):
+    """Ranks that share the first axis put the steps, and the job reaches their end."""
+    bridges = [
+        tailrace.Bridge(
+            address,
+            rank=rank,
+            size=len(edges) - 1,
+            arrays={"phi": tailrace.Block(SHAPE, (start, 0), (edges[rank + 1] - start, SHAPE[1]), "float64")},
+            first_step=steps[0],
+        )
+        for rank, start in enumerate(edges[:-1])
+    ]
+    for step in steps:
+        assert all(bridge.wait_for_analysis(60) for bridge in bridges)
+        for bridge, piece in zip(bridges, np.split(field(step), edges[1:-1]), strict=True):
+            bridge.put({"phi": piece}, time=float(step), checkpoint=step + 1 == RESTART)
+    for bridge in bridges:
+        bridge.close()
+    return {name: list(job.latest().results(name, timeout=60)) for name in job.analyses}
+
+
+if __name__ == "__main__":
+    with tailrace.LocalCluster(1) as cluster, tailrace.Client(cluster.address) as client:
+        sampled = client.submit(recipe, name="sample")
+        simulate(cluster.address, sampled, range(RESTART), [0, 10, 24])
+        sampled.save(sys.argv[1])
