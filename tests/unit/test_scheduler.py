@@ -41,6 +41,16 @@ def test_a_new_scheduler_does_not_deny_a_document_before_the_workers_have_come_b
     assert (fresh.take("analyst", m.Fetched), fresh.hung_up("analyst")) == ([], True)
 
 
+def test_a_restarted_scheduler_with_only_new_workers_does_not_at_once_take_a_job_for_cancelled():
+    cluster = DrivenScheduler()
+    cluster.machine.has_predecessor = True
+    cluster.hear("analyst", m.Cancel(77))
+    assert (cluster.take("analyst", m.Answer), cluster.hung_up("analyst")) == ([], True)
+    cluster.tick(TIMEOUTS.rejoin)
+    cluster.hear("analyst again", m.Cancel(77))
+    assert cluster.take("analyst again", m.Answer) == [m.Answer()]
+
+
 def test_a_worker_that_the_scheduler_cannot_call_back_is_refused(cluster):
     cluster.hear("worker d", m.Enlist(member("d"), 0, False))
     cluster.lose("d", Ending.REFUSED)

@@ -222,7 +222,7 @@ class Scheduler(Machine):
                 self.send(
                     link, m.Counted(SchedulerStatistics(0, 0, 0, 0, self.epochs, self.roster.evictions))
                 )
-            case m.Fetch() if not self.epochs and message.name not in self.catalogue.documents:
+            case m.Fetch(name) | m.Cancel(name) if self._may_yet_learn_of(str(name)):
                 self.hangup(link)  # The workers may yet bring it, so the client should ask again.
             case m.Fetch():
                 self.send(link, m.Fetched(message.name), self.catalogue.documents.get(message.name, b""))
@@ -390,6 +390,12 @@ class Scheduler(Machine):
     def _has_heard_of_a_run(self) -> bool:
         """Whether only new workers have come, while ranks hear old ones. A new run would erase their jobs."""
         return self.catalogue.run is None and any(join.hears_holder for join in self._lobby.joins.values())
+
+    def _may_yet_learn_of(self, document: str) -> bool:
+        """Whether this scheduler lacks a document that the workers of an earlier one may still bring."""
+        is_early = self.has_predecessor and self.catalogue.run is None and self.ticks < TIMEOUTS.rejoin
+        awaits_workers = not self.epochs or is_early or self._has_heard_of_a_run
+        return awaits_workers and document not in self.catalogue.documents
 
     @property
     def _is_simulation_restarted(self) -> bool:
