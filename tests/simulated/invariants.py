@@ -76,7 +76,8 @@ class Invariants:
         view, size_bytes = store.view, 0
         for key, item in store._replicas.items.items():
             if key.kind is Kind.PIECE and key.step >= 0:
-                size_bytes += len(item.payload)
+                # The plan of memory leaves summaries out, as it does the items' own bookkeeping.
+                size_bytes += len(item.payload) * any(not part.summary for part in item.copy.parts)
                 self._holders[key.step, key.home].add(store.member.id)
                 if view.serving and view.placement.standbys[view.me] == view.me:
                     self._holders[key.step, key.home].add("alone")

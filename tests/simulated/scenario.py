@@ -4,7 +4,8 @@ Most seeds bring one fault at a time, each after the repair of the last, and not
 storm faults overlap and may destroy every copy, so losses are allowed, but wrong answers are not.
 
 Seeds from `EXTENDED` on draw more kinds of trouble. Lower ones make none of those draws, so that a seed which
-once found a fault keeps its story.
+once found a fault keeps its story. From `SUMMARISED` on, ranks also send summaries, which pass their other
+tiles.
 """
 
 import random
@@ -29,11 +30,13 @@ from tests.simulated.users import Canceller, Reader, Simulation, Submitter
 from tests.simulated.world import World
 
 EXTENDED = 1_000_000
+SUMMARISED = 1_500_000
 RANK_TIMEOUT_TICKS = 50
 MACHINE_BYTES = 1 << 40
 LONG_S = 45
 """Longer than every timeout but that of a draining `close`."""
 ANALYSES = ("total", "chunked", "change", "rare", "corner", "salted")
+OF_SUMMARIES = ("peak", "climb", "peaks")
 
 
 class Cluster:
@@ -195,11 +198,13 @@ def run(seed, trace=None):
             patches.enter_context(mock.patch.object(memory, "DATA_SHARE", data_bytes / MACHINE_BYTES))
         if rng.random() < 0.2:  # Every program is large enough to go to its keepers in fragments.
             patches.enter_context(mock.patch.multiple(fragments, INLINE_BYTES=0, FRAGMENT_BYTES=300))
-        return _Scenario(rng, trace, seed >= EXTENDED).run()
+        if seed >= SUMMARISED:
+            patches.enter_context(users.in_floats())
+        return _Scenario(rng, trace, seed >= EXTENDED, seed >= SUMMARISED).run()
 
 
 class _Scenario:
-    def __init__(self, rng, trace, extended):
+    def __init__(self, rng, trace, extended, summarised):
         self.rng, self.note, self.extended = rng, trace or (lambda *_: None), extended
         with_sparse = self._draws_extra(0.2)
         self.storm = rng.random() < 0.3
@@ -222,6 +227,9 @@ class _Scenario:
         self.faults = Faults(self.cluster, self.simulation)
         self.outages = Outages(self.cluster, self.simulation)
         self.names = ("even", "slope") if with_sparse else tuple(sorted(rng.sample(ANALYSES, 3)))
+        if summarised and not with_sparse:
+            self.names = (*rng.sample(OF_SUMMARIES, 2), *self.names[: rng.choice([0, 1, 2])])
+            world.bulk_s = rng.choice([0, 0.3]) * self.simulation.period_s
         users.job_spec(self.size, self.names)  # Tracing draws too, but only the first time.
         users.job_spec(self.size, ("total",))
         users.draws.seed(rng.random())

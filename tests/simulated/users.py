@@ -24,6 +24,8 @@ TURN_ROUNDS = 8
 """How many of the network's delays a put waits at most for its thread to connect."""
 draws = random.Random()
 """Seeded by the scenario. It makes a result differ each time that it is computed."""
+DTYPE = "int64"
+"""That of the array "x". Its values and their sums are exact in float64 too."""
 
 
 def length(rank):
@@ -44,26 +46,39 @@ def declarations(size, with_sparse=False):
     starts = np.cumsum([0, *map(length, range(size))])
     declared = [
         {
-            "x": tailrace.Block((starts[-1],), (starts[rank],), (length(rank),), "int64"),
+            "x": tailrace.Block((starts[-1],), (starts[rank],), (length(rank),), DTYPE),
             "mesh": tailrace.Block((starts[-1],), (starts[rank],), (length(rank),), "int64", static=True),
         }
         for rank in range(size)
     ]
     for blocks in declared if with_sparse else ():
         x = blocks["x"]
-        blocks["sparse"] = tailrace.Block(x.global_shape, x.start, x.shape, "int64", every=2)
+        blocks["sparse"] = tailrace.Block(x.global_shape, x.start, x.shape, DTYPE, every=2)
     return declared
 
 
 @contextmanager
-def rows_by_rank(rows):
-    """Gives all ranks blocks of one length."""
-    with mock.patch(f"{__name__}.length", lambda rank: rows):
+def _declaring(name, value):
+    def forget():
         for remembered in (declarations, job_spec):
             remembered.cache_clear()
-        yield
-    for remembered in (declarations, job_spec):
-        remembered.cache_clear()
+
+    forget()
+    try:
+        with mock.patch(f"{__name__}.{name}", value):
+            yield
+    finally:
+        forget()
+
+
+def rows_by_rank(rows):
+    """Gives all ranks blocks of one length."""
+    return _declaring("length", lambda rank: rows)
+
+
+def in_floats():
+    """Makes the array one that ranks can summarise."""
+    return _declaring("DTYPE", "float64")
 
 
 def _salted(block):
@@ -85,6 +100,12 @@ def job_spec(size, names):
         "rare": (x[1::3] * mesh).sum(axis=1),
         "corner": x[:, :1].sum(axis=1),
         "salted": x.map_blocks(_salted, dtype="int64").sum(axis=1),
+    }
+    peak = x.max(axis=1)
+    analyses |= {
+        "peak": peak,
+        "climb": peak - peak.lag(1),
+        "peaks": tailrace.scan(_accumulate, np.int64(0), peak),
     }
     if "even" in names:  # Only "even" reads rank 0, so on odd steps that rank sends just the time.
         analyses["even"] = source("", layouts["sparse"]).sum(axis=1)
@@ -113,6 +134,11 @@ def models(size, accepted, lossy=False, lost=()):
     of a `lossy` run.
     """
     whole = cache(lambda step: total(size, step))
+    before = dict(zip(accepted[1:], accepted, strict=False))
+
+    def peak(step):
+        return cell(size - 1, step)
+
     two_before = dict(zip(accepted[2:], accepted, strict=False))
     return {
         "total": RunningSum(whole),
@@ -122,6 +148,9 @@ def models(size, accepted, lossy=False, lost=()):
             lambda step: lossy or any(two_before.get(step, step) <= each < step for each in lost),
         ),
         "even": OfStep(whole),
+        "peak": OfStep(peak),
+        "climb": OfStep(lambda step: peak(step) - peak(before[step]) if step in before else None),
+        "peaks": RunningSum(peak),
         "rare": OfStep(lambda step: 3 * whole(step)),
         "corner": OfStep(lambda step: cell(0, step)),
     }
@@ -195,7 +224,7 @@ class Simulation:
     def _finish(self, rank, due, step, reservation):
         node = self.nodes[rank]
         if reservation and node.alive:
-            arrays = dict.fromkeys(("x", "sparse"), np.full(length(rank), cell(rank, step)))
+            arrays = dict.fromkeys(("x", "sparse"), np.full(length(rank), cell(rank, step), DTYPE))
             node.machine.finish(step, step / 2, reservation.cut.copy(arrays, reservation.piece, step, rank))
             if self.waits and rank not in self.hasty:
                 node.machine.outbox.awaited = step

@@ -9,6 +9,7 @@ import heapq
 from collections import deque
 from itertools import count, product
 
+from tailrace.bridge.machine import Rank
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
 from tailrace.protocol import tasks
@@ -115,6 +116,8 @@ class World:
         """Lanes with a pace of their own, lanes that hang, and each worker with a lane it cannot load."""
         self.lane_load_s = {}
         """For the lanes that are slow to load, how long each new executor takes over that."""
+        self.bulk_s = 0.0
+        """How long each tile takes up a rank's bulk link."""
         self.trace = None
         self.check = lambda node: None
         """Runs after each batch of events on a node."""
@@ -303,6 +306,13 @@ class World:
     def _post(self, end, item):
         local = end.node.host or end.other.node.host
         end.due = max(end.due, self.now + (0 if local else self._delay()))
+        if (
+            end.use is Use.BULK
+            and isinstance(end.other.node.machine, Rank)
+            and type(item) is tuple
+            and item[1]
+        ):
+            end.due += self.bulk_s
         end.inbox.append((end.due, item))
         if not end.waking:
             end.waking = True

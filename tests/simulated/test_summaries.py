@@ -1,0 +1,54 @@
+"""A summary waits behind no bulk data, neither for a link nor for a buffer."""
+
+import pytest
+
+from tests.checker.judge import USED, judge
+from tests.checker.records import Record
+from tests.simulated import users
+from tests.simulated.story import SIZE, Story
+
+PERIOD_S = 0.5
+FOUR_PIECES_BYTES = 4 * 8 * users.length(1)
+
+
+@pytest.fixture(autouse=True)
+def floats():
+    with users.in_floats():
+        yield
+
+
+def start(analysis, bulk_priority, **options):
+    story = Story(analysis=analysis, period_s=PERIOD_S, buffer_bytes=FOUR_PIECES_BYTES, **options)
+    bulk = story.submit(200, "total", priority=bulk_priority).reading
+    bulk.priority = bulk_priority
+    story.world.run(5)
+    return story, bulk
+
+
+@pytest.mark.parametrize("holds_gil", [False, True])
+@pytest.mark.parametrize("analysis", ["peak", "climb"])
+def test_a_higher_priority_gets_every_step_on_links_that_carry_a_tenth_of_the_field(analysis, holds_gil):
+    story, bulk = start(analysis, -1, holds_gil=holds_gil)
+    story.world.bulk_s, slowed_at = 10 * PERIOD_S, len(story.results)
+    story.world.run(100 * PERIOD_S)
+    assert {got.status for got in story.results[slowed_at:]} == {"ok"}
+    assert story.results[-1].step >= story.simulation.position - 2
+    statuses = [got.status for got in bulk.results]
+    assert statuses.count("skipped") > 50 and "ok" in statuses[-30:]
+    assert story.finish() == []
+    story.world.run(60, lambda: bulk.ended)
+    assert judge(Record(story.simulation.logs(), [story.reader.reading, bulk]), models(story)) == []
+
+
+def models(story):
+    return users.models(SIZE, [got.step for got in story.results if got.status in USED])
+
+
+def test_a_summary_of_the_same_priority_passes_the_transfer():
+    story, bulk = start("peak", 0)
+    story.world.bulk_s, slowed_at = 0.8 * PERIOD_S, story.simulation.position
+    story.world.run(20 * PERIOD_S)
+    totals = {got.step: got.at for got in bulk.results if got.step > slowed_at}
+    leads_s = [totals[got.step] - got.at for got in story.results if got.step in totals]
+    assert len(leads_s) > 10 and min(leads_s) > 0.5 * PERIOD_S
+    assert story.finish() == []
