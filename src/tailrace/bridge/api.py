@@ -128,9 +128,12 @@ class Bridge:
         self._check_process()
         machine = self._machine
         with self._lock:
-            if machine.release_wants():
+            if released := machine.release_wants():
                 self._loop.call_soon_threadsafe(self._shell.flush)
         self._shell.wait(lambda: machine.is_ready or machine.waiting.fatal, timeout)
+        with self._lock:
+            for name in released if machine.admitted else ():
+                machine.wants(name)  # Where the answer is still no, `put` must go on doing without the array.
         if machine.waiting.fatal:
             raise ValueError(machine.waiting.reason)
         return machine.admitted

@@ -122,10 +122,10 @@ class Rank(Machine):
             self.promise.unwanted.add(name)
         return wanted
 
-    def release_wants(self) -> bool:
-        """Lets the next step read the arrays that `wants` has said no to. Returns whether there were any."""
+    def release_wants(self) -> set[str]:
+        """Lets the next step read the arrays that `wants` has said no to, and returns their names."""
         released, self.promise.unwanted = self.promise.unwanted, set()
-        return bool(released)
+        return released
 
     def lend(self, key: BlockKey) -> memoryview | None:
         """Returns the next step's piece from the block's offset on, if the block lies there as one part."""

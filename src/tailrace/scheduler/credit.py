@@ -48,8 +48,11 @@ UNREADY = Refusal(
     "wait_for_analysis waits for the recipes of the highest priority.",
 )
 ROUNDING = 1e-9
-RESTART_SHARE = 3 / 4
-"""After a skip, a level with a time window waits until this share of its credits is free."""
+RESTART_WINDOWS, RESTART_SHARE = 2, 3 / 4
+"""After a skip, a level with a time window waits for the credits to fill that window this many times.
+
+It makes do with this share of all its credits, as long as those fill the window once.
+"""
 
 
 class Grant(NamedTuple):
@@ -230,7 +233,7 @@ class Credit:
         rarer = len({lane.steps.stride for lane in level.lanes if lane.steps.stride > rarest})
         needed = 1 + max(0, min(rarer, level.limit - 1, self._budget.credits - 1))
         if level.window and (stretch := self._stretch_to_begin(level, asking, step)):
-            needed = max(needed, stretch, int(RESTART_SHARE * level.limit))
+            needed = max(needed, stretch, min(RESTART_WINDOWS * stretch, int(RESTART_SHARE * level.limit)))
         cost = self._step_cost(asking)
         is_lower = any(self._jobs[lane].priority > level.priority for lane in self._top)
         return (
