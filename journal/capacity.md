@@ -47,6 +47,25 @@ one worker in a run of 20 steps was relieved for 22 s for no lasting reason.
 | One rank machine's link at half of its need | None | 10 of 20 | 12 |
 | Every link at three quarters of its need | None | 5 of 20 | 9 |
 
+## A simpler rule, which lost
+
+The controller is over 500 lines. The alternative needs no link test and no measured speed: only while the slowest worker takes longer than a step,
+and gets through at most 0.7 of what the others do, halve its share for a term of 20 s that triples each time (f4395ed). We expected it to cost a
+skip or two more, and to be worth that. Both ran `benchmarks.uneven` on one busy machine, the first three rows side by side and the last in turn.
+
+| Trouble | Measured capacity | Halving |
+|---|---|---|
+| One link at half of its need | 1 skip, one move, and the ranks back 17 s after the end | 2 skips, two moves, and back 42 s after the end |
+| One rank machine's link at half of its need | 10 skips, no move, and the reason names the ranks | 11 skips, six futile moves, and the reason names an innocent worker |
+| Every link at three quarters of its need | 5 skips, no move, and the reason names the links | 5 skips, and one move after the trouble had ended |
+| One worker's core is crowded | 1 and 1 skips | 4 skips, in one run |
+
+Halving takes a measurement of about 10 s for each step down, and cannot tell a slow sender from a slow worker. So the measured capacity stays.
+
+One run spoke against it. With both clusters' crowded workers on the same core by mistake, and a load of 35 on 32 cores, it read most workers as slow,
+and left one with 25 of 48 ranks for 20 s: 14 skips, against 9 for halving. Under a flood it also moved ranks between identical workers.
+Both come from trusting small differences while everybody is busy. While most workers have no headroom, one now has to be twice as slow as the rest.
+
 ## Overlapping the transfer
 
 A store reads three large pieces at a time, so that tasks can start on the first. It used to let all in at once if none was completed within a tick,

@@ -117,6 +117,14 @@ def test_a_skip_names_the_links_if_all_are_too_slow(run):
     assert run.moves == 0
 
 
+def test_overloaded_workers_that_differ_a_little_keep_their_ranks(run):
+    run.cores = {f"worker{number}": ORDINARY / 8 for number in range(WORKERS)} | {"worker1": ORDINARY / 12}
+    run.world.run(20)
+    assert run.moves == 0
+    run.cores["worker1"] = ORDINARY / 32
+    assert run.world.run(10, lambda: run.ranks_of("worker1") < 4)
+
+
 def test_a_worker_joins_between_two_steps():
     run = story.Story()
     run.simulation.period_s, run.world.task_s = 3.0, 0.3

@@ -152,3 +152,13 @@ def test_nothing_is_read_into_a_buffer_until_it_is_ready():
         assert not worker.sockets[0].held
 
     asyncio.run(receive())
+
+
+def test_a_rank_of_an_earlier_run_is_not_named_as_the_slowest():
+    worker = Worker(link=25e6)
+    worker.view.ranks = list(range(RANKS))
+    worker.settle()
+    assert worker.gauge.effort.slowest_rank in range(RANKS)
+    worker.view.ranks = []
+    worker.settle()
+    assert worker.gauge.effort.slowest_rank is None

@@ -353,3 +353,19 @@ def test_a_step_whose_run_is_over_stays_pending_as_does_one_that_others_may_have
         "skipped",
     ]
     assert driven.rank.outbox.undelivered() == [0, 1]
+
+
+def test_skipped_steps_are_reported_together_and_the_last_is_not_forgotten():
+    driven = Driven(offers=())
+    for _ in range(5):
+        driven.rank.begin()
+        assert not driven.sent(m.Standing)
+    assert not driven.rank.may_rest()
+    later = [action.message for action in driven.rank.flush(0.2) if isinstance(action, Send)]
+    assert [message.position for message in later if isinstance(message, m.Standing)] == [5]
+
+
+def test_a_step_that_was_voted_for_is_reported_at_once():
+    driven = Driven()
+    driven.put()
+    assert [standing.position for standing in driven.sent(m.Standing)] == [1]

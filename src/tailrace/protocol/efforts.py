@@ -28,7 +28,8 @@ class Effort(Struct, frozen=True, array_like=True):
     """What its link can carry, however slowly the ranks send. It is infinite until that matters."""
     tasks_s: float
     """For how long the busiest executor of the highest priority has a core, or waits for one."""
-    slowest_rank: int
+    slowest_rank: int | None
+    """The rank whose piece took the longest, if any has come under this placement."""
     latest_s: float = 0.0
     """Like `took_s`, but for the latest window alone and not the median of several."""
 

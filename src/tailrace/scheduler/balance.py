@@ -16,6 +16,8 @@ SLOWER = 0.75
 """A worker's speed is lowered only if the measured speed is at most this fraction of the present one."""
 SLOWER_IF_BEHIND = 0.85
 """Replaces `SLOWER` for a worker that cannot keep up with the simulation."""
+SLOWER_IF_OVERLOADED = 0.5
+"""Replaces it while most workers have no headroom, since equal workers then differ widely by chance."""
 FASTER = 1.4
 """A worker's speed is raised only if it grows by at least this factor, or returns to 1."""
 RECOVERED = 0.9
@@ -80,6 +82,8 @@ class Balance:
     def wants_move(self, placement: Placement, ticks: int) -> bool:
         tally = self._catalogue.admission.tally
         live = tally and not tally.ranks.left and not self._catalogue.ended and placement.fed()
+        if live:
+            self._pause_if_ranks_are_costly(placement, ticks)
         measured = self._measured(placement, ticks) if live else {}
         if not measured or (self._is_optional and ticks < self._optional_at):
             self._balanced_at, self._weighed, self._speeds = ticks, {}, {}
@@ -120,13 +124,17 @@ class Balance:
         effort, run = self._efforts.latest, self._catalogue.run
         if effort is None or run is None or effort.took_s < BOTTLENECK_SHARE * effort.period_s:
             return ""
-        name, most = placement.members[effort.worker].name, 2 * self._efforts.full > len(placement.members)
+        name, most = placement.members[effort.worker].name, self._are_most_full(placement)
         if effort.tasks_s >= effort.transfer_s:
             return "the workers' cores are full" if most else f"the cores of worker {name} are full"
         if effort.link_s >= SLOWER * effort.transfer_s:
             return "the workers' links are too slow" if most else f"the link of worker {name} is too slow"
-        machine = run.machines[effort.slowest_rank]
-        return "the ranks' links are too slow" if most else f"the ranks on {machine} send too slowly"
+        if most or effort.slowest_rank is None:
+            return "the ranks' links are too slow"
+        return f"the ranks on {run.machines[effort.slowest_rank]} send too slowly"
+
+    def _are_most_full(self, placement: Placement) -> bool:
+        return 2 * self._efforts.full > len(placement.members)
 
     def _measured(self, placement: Placement, ticks: int) -> dict[int, float]:
         """Returns, by worker, the measured speeds that differ enough from the placement's to act on."""
@@ -138,21 +146,30 @@ class Balance:
             if rested and speed >= min(1.0, FASTER * effort.speed):
                 speeds[effort.worker] = speed
         for effort in self._efforts.slowest:
-            speed = max(LEAST_SPEED, self._efforts.speed_of(effort))
-            if _needs_relief(effort, speed) and not self._has_costly_ranks(effort, placement, ticks):
-                speeds[effort.worker] = speed
+            is_paused = effort.is_held_by_cores and ticks < self._pause[0]
+            if self._needs_relief(effort, placement) and not is_paused:
+                speeds[effort.worker] = max(LEAST_SPEED, self._efforts.speed_of(effort))
         return speeds
 
-    def _has_costly_ranks(self, effort: Effort, placement: Placement, ticks: int) -> bool:
-        """Whether full cores have lately followed some ranks to another worker, so that moving is no use."""
-        if not effort.is_held_by_cores:
-            return False
-        ended_at, length = self._pause
-        if ticks < self._watch_until and placement.members[effort.worker].id not in self._crowded:
+    def _needs_relief(self, effort: Effort, placement: Placement) -> bool:
+        share = max(LEAST_SPEED, self._efforts.speed_of(effort)) / effort.speed
+        if effort.needed_s > effort.period_s:
+            return share <= (SLOWER_IF_OVERLOADED if self._are_most_full(placement) else SLOWER_IF_BEHIND)
+        is_full = effort.needed_s >= FULL_SHARE * effort.period_s
+        return share <= SLOWER and (is_full or (1 - share) * effort.needed_s >= NOTICEABLE_S)
+
+    def _pause_if_ranks_are_costly(self, placement: Placement, ticks: int) -> None:
+        """If full cores have lately followed some ranks to another worker, moving them again is no use."""
+        crowded = {
+            placement.members[effort.worker].id
+            for effort in self._efforts.slowest
+            if effort.is_held_by_cores and self._needs_relief(effort, placement)
+        }
+        if ticks < self._watch_until and crowded - self._crowded:
+            ended_at, length = self._pause
             length = FIRST_PAUSE_TICKS if ticks - ended_at > length else REST_GROWTH * length
             length = min(LONGEST_REST_TICKS, length)
             self._pause, self._watch_until = (ticks + length, length), 0
-        return ticks < self._pause[0]
 
     def _affordable(self, placement: Placement, speeds: dict[int, float]) -> dict[int, float]:
         """Returns as much of the speed changes as the other workers have memory for.
@@ -168,14 +185,6 @@ class Balance:
             ):
                 return milder if moved.primaries != placement.primaries else {}
         return {}
-
-
-def _needs_relief(effort: Effort, speed: float) -> bool:
-    share = speed / effort.speed
-    if effort.needed_s > effort.period_s:
-        return share <= SLOWER_IF_BEHIND
-    is_full = effort.needed_s >= FULL_SHARE * effort.period_s
-    return share <= SLOWER and (is_full or (1 - share) * effort.needed_s >= NOTICEABLE_S)
 
 
 def _with_speeds(placement: Placement, speeds: dict[int, float]) -> Placement:

@@ -140,6 +140,7 @@ class Gauge:
         )
         self._start = end
         if len(self._windows) > 1:
+            slowest_rank = self._intake.take_slowest_rank()  # It may have sent for an earlier run.
             periods_s, transfers_s, links_bytes_per_s, all_tasks_s = zip(*self._windows, strict=True)
             self.effort = Effort(
                 self._view.me,
@@ -149,6 +150,6 @@ class Gauge:
                 median_low(transfers_s),
                 median_high(links_bytes_per_s),
                 median_low(all_tasks_s),
-                self._intake.take_slowest_rank(),
+                slowest_rank if slowest_rank in self._view.ranks else None,
                 max(transfers_s[-1], all_tasks_s[-1]),
             )
