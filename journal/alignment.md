@@ -76,3 +76,9 @@ So the step gets no weight and marks the state, and all later steps fail with th
 For 4,096 ranks it makes 619,000 tasks, of which 524,000 cut one part for each pair of cells in two exchanges of 64 by 64. No function takes
 more than an eighth of the time, so halving it takes fewer tasks. Going through the ranks' own blocks between the two would need three exchanges of 16, so 197,000 parts,
 but would move the field once more on every step. We did not try it.
+
+## A test that failed once
+
+One run of an old test failed, and no rerun did. Python's ranges of one element are equal whatever their strides, so a cache gave back
+`range(15, 20, 5)` for `range(15, 16)`, and `reshape` used its end. Filling the cache with such ranges made it fail in 27 of 30 tries, on 0.4.0 too.
+A plain `x.reshape(...)[:, ::2]` on pieces one row wide failed every time. A field now builds the region that it asked for, not an equal one.

@@ -262,6 +262,14 @@ def test_a_long_list_takes_a_few_reads_and_leaves_its_wide_gaps_out(arranged):
     assert sum(map(len, sim.compile(sim["x"][:, nodes]).reads.values())) == 3 * 2
 
 
+@pytest.mark.parametrize("key", [slice(None, None, 2), slice(1, None, 3), slice(None, None, -2)])
+def test_a_stride_may_take_a_cell_that_is_one_element_wide(key):
+    """Ranges of one element are equal whatever their strides, though their ends differ."""
+    sim = Simulation({"x": DATA[:, :6, :2, 0].reshape(3, 12)}, (6,))
+    for f in (lambda x: x.reshape(-1, 6, 2)[:, key], lambda x: np.roll(x, 2, 1).reshape(-1, 6, 2)[:, key]):
+        np.testing.assert_array_equal(sim.values(f(sim["x"])), f(sim.arrays["x"]))
+
+
 def test_a_list_reads_only_its_elements():
     sim = Simulation({"x": DATA}, SPLITS)
     expected = np.zeros(SHAPE)

@@ -62,7 +62,9 @@ def as_slice(indices: range, origin: int = 0) -> slice:
 
 @lru_cache(1 << 12)
 def _within(indices: range, positions: range) -> range:
-    return indices[as_slice(positions)]
+    """One index always comes back with a stride of 1, since the cache cannot tell such ranges apart."""
+    taken = indices[as_slice(positions)]
+    return range(taken.start, taken.start + 1) if len(taken) == 1 else taken
 
 
 @lru_cache(1 << 12)
@@ -113,9 +115,10 @@ class Field(ABC):
         key = (self, region, lag)
         task = graph.known.get(key)
         if task is None:
+            # Equal ranges can have different ends and strides, so `build` gets the one that it asked for.
             whole = self.enclosing(region, lag)
             task = (
-                self.build(graph, region, lag) if whole == region else self._part(graph, whole, region, lag)
+                self.build(graph, whole, lag) if whole == region else self._part(graph, whole, region, lag)
             )
             graph.known[key] = task
         return task
