@@ -117,9 +117,7 @@ class Field(ABC):
         if task is None:
             # Equal ranges can have different ends and strides, so `build` gets the one that it asked for.
             whole = self.enclosing(region, lag)
-            task = (
-                self.build(graph, whole, lag) if whole == region else self._part(graph, whole, region, lag)
-            )
+            task = self.build(graph, whole, lag) if whole == region else self._part(graph, whole, region, lag)
             graph.known[key] = task
         return task
 
