@@ -54,11 +54,7 @@ read at least every 0.8 s, and a scheduler that replaces a contact file waits 3 
 A second check found that workers stayed away for over a minute after a cut of 128 s had healed. Their link to the scheduler had unanswered
 bytes, which stop the keepalive, and TCP's next retry was up to 120 s off. That link now ends after 30 s, and they were back in 3 s.
 
-## Seeds that are still open
+## Two seeds that we misjudged
 
-Seeds 0 to 19,999 pass at `04e72f0`. Of 15,000 new ones from 500,000 on, two fail, and in both we believe that the simulator is wrong.
-
-| Seed | What happens |
-|---|---|
-| 502481 | The simulator takes the cluster for repaired while the scheduler is sealing. One worker is then left out, and the next fault kills the other. Readers get `ResultsMissed`. |
-| 507473 | The rank and its worker die together, so pending steps are lost. A carried lag then gives `warmup`, which the model allows only after several faults. |
+Of 15,000 seeds from 500,000 on, 502481 and 507473 failed at `04e72f0`, and we blamed the simulator for both. That was right for 507473 only.
+[takeover.md](takeover.md) has the fault behind the other.

@@ -1,0 +1,29 @@
+# A failover while the solver holds the GIL
+
+## Problem
+
+A rank whose solver holds the GIL runs its background thread only inside `put`. With 25 s steps and one killed worker, results stopped for 72, 73 and 73 s
+in our three runs of 0.4.0. The first guess was the 20 s limit on a handshake. A trace of one rank's events, with 4 s steps, showed that the limit is not needed:
+results stopped for two steps or more there too.
+
+| Cause | Cost | Now |
+|---|---|---|
+| The thread's turn ended once the links were open. The primary's `Want` for the lost piece came a moment later. | One step | The turn lasts until the offer is answered, and both lifelines are open. |
+| After one late verdict, `put` waits again only once several steps in a row were prompt. This rank reads a verdict only while it waits, so none ever was. | A small run's last step was never on two workers when `put` returned. | Such a rank always waits, within the usual limits. |
+| A turn waits only for a dial of the last two ticks, and a shell that ends its rest runs five ticks at once. The handshake is then left half done, the worker gives it up after 20 s, and the next dial waits for every fourth tick. | Up to four steps, by reading the code | The rest ends before the dial, and each turn dials what is missing. |
+
+The simulator had missed the first because it never judged how soon results came back. A scripted test now does, and fails on 0.4.0 for three ranks of four.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A longer limit on handshakes | It would cure only part of the third cause. |
+| Send the lost pieces without offering them first | Not built. Every epoch would resend every pending piece, even to a primary that has it. |
+| Do the failover in the native sender | Not built. It would need the handshake and the routes in C. |
+| **Prolong the one turn that finds a new route** | That `put` may take three quarters of `put_timeout`. The others are unchanged. |
+
+## Result
+
+The longest gap between results was 25.0 s in four runs of four, on a busy machine. That run is small, so its steps are forwarded before `put` returns. In a large run, a
+piece that dies with its worker is sent again in the next `put`, so that step's result comes one step late.

@@ -1,0 +1,84 @@
+# A scheduler that has been out of touch
+
+## Problem
+
+0.4.0 had one rule for ending a seal: go on 0.8 s after the last report. That suits a scheduler that hears nearly everybody. A reading of the code
+found three ways in which it fails a scheduler that hears nearly nobody, each with no second fault.
+
+| Case, with real processes | 0.4.0 | Now |
+|---|---|---|
+| A worker is paused before a job is submitted, and reaches a restarted scheduler 2 s before the others. | Its placement had no lanes, so nobody seemed to be needed. Every job was erased. | 0 of 130 accepted steps missing |
+| The scheduler is cut off for 20 s. TCP brings the links back seconds apart, and then one worker crashes. | It had gone on with the first worker alone. Up to 11 steps were lost. | 0 of 305 |
+| The scheduler's machine is lost with its workers. | It could not rule out that they had gone on, so it forfeited every state. | 0 of 90 |
+
+We had seen the second as seed 502481, and blamed the simulator, whose `is_repaired` was indeed wrong during a seal. Mending only that would have hidden
+the fault. The third was in the manual as a limit, although it is the layout of our own Slurm example.
+
+## When is a scheduler out of touch?
+
+It cannot measure its own links, but it can see what the reports add up to. It is in touch if a majority has answered, or if a worker that answered
+accuses one that did not. So a real failure is handled as fast as before. Otherwise it waits until every known worker has reported or refuses a connection,
+or until none has returned for 10 s. It also drops the accusations, which date from the same trouble.
+
+A plain longer timer would have had to cover TCP's back-off, up to the 30 s after which a worker gives its link up. Instead the scheduler's probe now carries
+its epoch, and a worker that is behind dials afresh. Ten seconds is a judgement: it is what one silent worker now costs after a restart of the scheduler.
+
+## Which placement is the latest?
+
+| Option | Outcome |
+|---|---|
+| Both keepers of some lane have reported, as in 0.4.0 | Lanes come and go within an epoch, so a stale placement's lanes prove nothing. With none, it proved everything. |
+| Wait for every member | Not built. One worker without power would stop 255 others until an operator came. |
+| One worker of every pair must answer the old scheduler, and both of some pair the new | Not built. Any two neighbours that fall silent would stop an idle cluster. |
+| A majority of workers | Not built. One machine with three of four workers is a single fault, and would leave no majority. |
+| **A majority in which each machine counts as one** | A scheduler may go on with half, so two machines still survive the loss of one. A new scheduler needs more than half. |
+
+A worker counts only if no earlier scheduler has sealed it since, because its report may have gone into a placement that never reached it.
+
+Two machines have no majority without each other, and there the ranks decide. No step is admitted without every rank's vote, and every rank has a lifeline to
+both machines. So the sealed workers ask their ranks, and a rank that answers promises to follow no earlier epoch. Without that promise, the old scheduler
+could take the ranks away a moment after they had answered.
+
+| The ranks' answers | The missing workers are silent | They are dead or given up |
+|---|---|---|
+| All have stayed, or some have and the others have ended | Go on | Go on |
+| One has stayed | Wait, since a lone worker may have accepted another rank's piece | Go on, since no step was admitted |
+| None has answered yet | Wait | Wait for one, unless the ranks are given up |
+| All ended while they had their lifelines here | Wait | Go on |
+| They have moved on | Wait | Forfeit the states |
+
+We considered installing at once, and forfeiting later if a rank turned out to have moved on. That evidence would have had to survive further epochs, and a silent
+machine needs the question before the install in any case.
+
+One more change was needed. A worker without ranks did not vote, so steps could be admitted that it had never heard of, and 0.4.0 forfeited the states if only such
+workers were left. With one rank and two machines, that is every second loss of a machine. Now every worker votes.
+
+## What the simulator found
+
+Seeds from 1,000,000 on draw faults while no job runs, workers that return in any order and seconds apart, a crash just after the scheduler's cut has healed, the
+scheduler's machine lost in four ways, and arrays of different `every`. With the simulator of `bb4a98b` on the source of 0.4.0, 27 of the first 400 fail.
+
+| Fault in 0.4.0 | A seed that finds it |
+|---|---|
+| A stale worker erases the jobs | 1000256 |
+| The first worker back is installed alone | 1000325 |
+| States are forfeited with the scheduler's machine | 1000008, and most of the others |
+| `accepted` before an earlier time label is safe | 1000147 |
+
+One of the 27 was the checker's mistake (1000266): a rank with nothing to send is told `accepted`, and dies with the others before any worker hears of the step.
+
+The same draws then found three holes in the new code.
+
+| Hole | Now |
+|---|---|
+| A machine loses power, so the surviving worker keeps its link to the dead scheduler for 30 s. A new worker and the lost ranks formed a new run meanwhile, which erased the jobs (3 of 780 seeds at least, such as 1000157). | A rank says that it still hears a holder, and no run forms then. A worker whose accusation has no answer for 7.5 s dials again. |
+| In the same gap, a cancel was granted for a job that the scheduler had yet to learn of (1000226). | The client is made to ask again. |
+| The question to a rank was overtaken by the new placement, and turned the rank away from its new primary for 7.5 s. A scripted test found this one. | A rank heeds it only for an epoch that is new to it. |
+
+We hoped to drop the 3 s that a scheduler waits when it replaces a contact file. It stays: with no simulation running, nobody but the old workers knows that they exist.
+
+## `accepted` and the time label
+
+A rank accepted a step without a piece at once, as nothing could lag to its earlier pieces. But rank 0 sends every step's time label, and a lag needs the earlier labels,
+which travel with earlier pieces. Now only a step that sends nothing at all is free of the earlier ones. Securing every label at once would have been more exact, but it wakes
+rank 0 once more in each step.
