@@ -51,6 +51,7 @@ class Cluster:
     def restart_scheduler(self):
         incarnation = 1000 + int(self.world.now * 1000)
         self.scheduler = self.world.start("scheduler", Scheduler(incarnation, None, RANK_TIMEOUT_TICKS))
+        self.scheduler.machine.has_predecessor = bool(self.workers)
 
     def add_worker(self, limit_bytes=MACHINE_BYTES):
         number = next(self._numbers)
