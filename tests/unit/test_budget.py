@@ -62,7 +62,7 @@ def test_workers_whose_memory_differs_a_little_all_hold_second_copies():
     assert (sorted(placement.standbys), placement.weights) == ([0, 1, 2, 3], [1.0] * 4)
 
 
-@pytest.mark.parametrize(("limit", "credits"), [(2200 * MB, 1), (4300 * MB, 3), (6300 * MB, 4)])
+@pytest.mark.parametrize(("limit", "credits"), [(3200 * MB, 2), (4300 * MB, 3), (6300 * MB, 4)])
 def test_haldens_main_job_is_charged_one_copy_of_each_step_that_the_ranks_keep(limit, credits):
     reads = {rank: [Read("x", ((rank, rank + 1, 1), (0, 48 * MB, 1)))] for rank in range(4096)}
     run = Run("run", {"x": Layout("x", (4096, 48 * MB), "uint8", {})}, [""] * 4096, [None] * 4096, 0.2)

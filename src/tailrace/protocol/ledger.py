@@ -168,9 +168,12 @@ class Ledger(Message):
         )
 
     def why_skipped(self, step: int, lane: int) -> tuple[str, int]:
-        """The reason, and the step up to which it holds."""
+        """The reason, and the step up to which it holds.
+
+        A lane's later entries go first, because a step may be offered after the steps on both sides of it.
+        """
         until = FOREVER
-        for skip in (*self.tracks[lane].skips, *self.skips):
+        for skip in (*reversed(self.tracks[lane].skips), *self.skips):
             if skip.start <= step < skip.stop:
                 return skip.reason, min(until, skip.stop)
             if step < skip.start:

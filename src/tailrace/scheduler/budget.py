@@ -181,8 +181,11 @@ def _plan(loads: _Loads, demand: Demand) -> Budget:
     if is_tight and second.any() and all(claim.spec.stretch == 1 for claim in demand.top()):
         step = np.maximum(step - second, second)  # One worker may stand by for several.
         copy_cost = float((second / np.maximum(1, step)).max())
-        lagging = _lagging_on_ranks(demand, slots)
-        lagged = lagged - loads.second_copy(demand.pinned_by(lagging))
+        on_ranks = _lagging_on_ranks(demand, slots)
+        lighter = lagged - loads.second_copy(demand.pinned_by(on_ranks))
+        # Only the next step frees a lagged one, so that must fit even if the lag has been copied after all.
+        if loads.steps_in(data - state - lighter, step).min() >= 1 + copy_cost:
+            lagging, lagged = on_ranks, lighter
     rooms = loads.steps_in(data - state - lagged, step)
     room, tight = max(0.0, float(rooms.min())), int(rooms.argmin())
     cramped = int(np.where(loads.working, loads.tasks - tasks, np.inf).argmin())

@@ -1,0 +1,10 @@
+"""Jobs that compete, under seeded draws. Replay a seed with `python -m tests.simulated SEED`."""
+
+import pytest
+
+from tests.simulated import crowds
+
+
+@pytest.mark.parametrize("number", [*range(6), 41, 67])
+def test_the_promises_hold(number):
+    assert crowds.run(crowds.FIRST_SEED + number) == []
