@@ -33,7 +33,7 @@ import numpy as np
 from benchmarks import rig, usage
 from benchmarks.rig import Cores, Phase, Run, milliseconds
 from benchmarks.simulation import Pace, Simulation
-from benchmarks.workload import COMPONENTS, Field, main_job, main_job_with_pod
+from benchmarks.workload import COMPONENTS, Field, alert_job, main_job, main_job_with_pod
 
 SHAPES = {
     "S": {"ranks": 64, "chunk": (64, 64, 64), "period": 1.0, "steps": 15, "warm": 3},
@@ -65,6 +65,9 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
     add("--strided", action="store_true", help="the job reads x[..., ::2]")
     add("--fortran", action="store_true", help="the ranks' arrays are in Fortran order")
     add("--ghosts", action="store_true", help="they have two ghost cells on every side")
+    add("--wide", action="store_true", help="they are float64, twice as large, and the job casts to float32")
+    add("--alert-only", action="store_true", help="the job has only the alert")
+    add("--on-workers", action="store_true", help=rig.ON_WORKERS_HELP)
     add("--pod", action="store_true", help="the job also has a POD of the whole field")
     add("--memory-limit", help="each worker's; by default a share of the machine")
     add("--kill-worker-at", type=int, metavar="STEP", help="SIGKILL the last worker during this timed step")
@@ -85,16 +88,20 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
 
 
 def measure(options: argparse.Namespace) -> dict[str, Any]:
-    variations = {name: getattr(options, name) for name in ("uneven", "strided", "fortran", "ghosts")}
+    variations = {name: getattr(options, name) for name in ("uneven", "strided", "fortran", "ghosts", "wide")}
     field = Field(options.ranks, tuple(options.chunk), options.seed, **variations)
     cores = Cores.plan(options.workers, options.pin)
     shown = "ranks", "workers", "processes", "chunk", "steps", "period", "seed", "kill_worker_at", "wait"
     setup = {name: value for name, value in vars(options).items() if name in shown and value is not None}
-    setup |= {name: True for name in ("buffer", "pin", "pod", *variations) if getattr(options, name)}
+    flags = "buffer", "pin", "pod", "alert_only", "on_workers", *variations
+    setup |= {name: True for name in flags if getattr(options, name)}
     with Simulation(field, [cores.ranks] * options.processes) as simulation:
         unbridged = usage.memory({"ranks": simulation.pids})["ranks"].pss_bytes
-        job = main_job_with_pod if options.pod else main_job
-        with rig.running(simulation, cores, job, options.memory_limit) as run:
+        job = main_job_with_pod if options.pod else alert_job if options.alert_only else main_job
+        with (
+            rig.reducing_on_workers(options.on_workers),
+            rig.running(simulation, cores, job, options.memory_limit) as run,
+        ):
             start_s = {"join": round(run.join_s, 2), "submit": round(run.submit_s, 2)}
             figures = {"setup": setup, "start_s": start_s}
             with usage.Sampler(run.roles, cores.scheduler) as sampler:

@@ -10,10 +10,11 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from importlib import import_module
 from typing import Any, NamedTuple
+from unittest import mock
 
 import numpy as np
 from threadpoolctl import threadpool_limits
@@ -22,6 +23,9 @@ import tailrace
 from benchmarks import usage
 from benchmarks.simulation import PATIENCE_S, Pace, Played, Simulation
 from benchmarks.workload import Checker, main_job
+from tailrace.protocol import pushdown
+
+ON_WORKERS_HELP = "the ranks send plain elements, and neither summarise nor narrow them"
 
 
 class Cores(NamedTuple):
@@ -129,6 +133,16 @@ class Run:
             "worst_error": float(f"{checker.worst_error:.2g}"),
             "first_wrong": [error[:150] for error in checker.errors[:2]],
         }
+
+
+@contextmanager
+def reducing_on_workers(is_wanted: bool) -> Iterator[None]:
+    """Jobs that are compiled meanwhile ask the ranks for no reduction, if that is wanted."""
+    compiler = import_module("tailrace.graph.compiler")
+    compile_lane = compiler._compile
+    patch = mock.patch.object(compiler, "_compile", lambda *given: pushdown.unreduced(compile_lane(*given)))
+    with patch if is_wanted else nullcontext():
+        yield
 
 
 @contextmanager

@@ -40,6 +40,8 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
     add("--warm", type=int, default=2, help="untimed before a bridged stretch; default: 2")
     add("--rounds", type=int, default=4, help="pairs of stretches; default: 4")
     add("--buffer", action="store_true", help="the ranks fill bridge.buffer, and put that")
+    add("--wide", action="store_true", help="float64, twice as large, and the job casts to float32")
+    add("--on-workers", action="store_true", help=rig.ON_WORKERS_HELP)
     add("--pin", action="store_true", help="cores: 2 a worker in 0-7, scheduler 8-9, analyst 10, ranks 11-23")
     return parser.parse_args(arguments)
 
@@ -51,13 +53,13 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     work = _products_in(options.seconds)
     pace = Pace([0.0] * options.steps, work=work, buffer=options.buffer)
     plain, bridged, answers = [], [], []
-    field = Field(options.ranks, tuple(options.chunk), options.seed)
+    field = Field(options.ranks, tuple(options.chunk), options.seed, wide=options.wide)
     with Simulation(field, [[core] for core in cores.ranks[-options.ranks :]]) as simulation:
         for stretch in range(2 * options.rounds):
             if stretch % 4 in (0, 3):
                 plain.append(simulation.play(pace))
                 continue
-            with rig.running(simulation, cores) as run:
+            with rig.reducing_on_workers(options.on_workers), rig.running(simulation, cores) as run:
                 run.play(replace(pace, periods_s=[0.0] * options.warm))
                 bridged.append(run.play(pace).played)
                 answers.append(run.answers())

@@ -43,6 +43,8 @@ class Field:
     fortran: bool = False
     ghosts: bool = False
     """Each chunk is the inside of an array with two ghost cells on every side."""
+    wide: bool = False
+    """The ranks hold these values in float64, and the job first casts them back."""
 
     @cached_property
     def edges(self) -> tuple[np.ndarray, np.ndarray]:
@@ -69,7 +71,7 @@ class Field:
             global_shape=(down[-1], across[-1], self.chunk[2]),
             start=(down[row], across[column], 0),
             shape=(down[row + 1] - down[row], self.chunk[1], self.chunk[2]),
-            dtype="float32",
+            dtype="float64" if self.wide else "float32",
         )
 
     def variant(self, rank: int, number: int) -> np.ndarray:
@@ -77,7 +79,7 @@ class Field:
         chunk = random.standard_normal(self.block(rank).shape, dtype=np.float32)
         chunk += 0.25
         width = 2 * self.ghosts
-        padded = np.asarray(np.pad(chunk, width), order="F" if self.fortran else "C")
+        padded = np.asarray(np.pad(chunk, width), self.block(rank).dtype, order="F" if self.fortran else "C")
         return padded[tuple(slice(width, width + length) for length in chunk.shape)]
 
     def stamp(self, rank: int | np.ndarray, step: int) -> np.ndarray:
@@ -89,7 +91,8 @@ class Field:
         return 4 * np.random.default_rng(self.seed).random((STAMPS, self.chunk[2]), dtype=np.float32)
 
     def select(self, array: Any) -> Any:
-        return array[..., :: self.features.step]
+        chosen = array[..., :: self.features.step]
+        return chosen.astype("float32") if self.wide else chosen
 
 
 def time_of(step: int) -> float:
@@ -103,6 +106,10 @@ def main_job(x: Any) -> dict[str, Any]:
         "modes": tailrace.incremental_pca(x, COMPONENTS, feature_axes=(3,)),
         "alert": tailrace.alert(x, above=THRESHOLD),
     }
+
+
+def alert_job(x: Any) -> dict[str, Any]:
+    return {"alert": main_job(x)["alert"]}
 
 
 def pod_thinning(shape: tuple[int, ...]) -> tuple[int, int, int]:

@@ -3,11 +3,13 @@
 import argparse
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from msgspec.structs import asdict
 
 import tailrace
+from benchmarks import rig
 from benchmarks.machines import notes
 from tests.checker.analyst import analyses_of, follow_all, whole_pod
 
@@ -31,6 +33,8 @@ def main() -> None:
     parser.add_argument("--only", nargs="+", default=[], help="which of the checker's analyses to submit")
     parser.add_argument("--pod", action="store_true", help="add the POD of the whole field")
     parser.add_argument("--count-period", type=float, default=10, help="seconds between readings")
+    parser.add_argument("--alert-priority", type=int, default=0, help="if not 0, it gets a job of its own")
+    parser.add_argument("--on-workers", action="store_true", help=rig.ON_WORKERS_HELP)
     options = parser.parse_args()
     out = options.out
     with tailrace.Client(options.address, timeout=PATIENCE_S) as client:
@@ -40,13 +44,23 @@ def main() -> None:
         analyses = {name: analyses[name] for name in options.only or analyses}
         if options.pod:
             analyses["whole"] = whole_pod(phi)
+        jobs = {"checker": (analyses, 0)}
+        if options.alert_priority:
+            jobs = {"alert": ({"alert": analyses.pop("alert")}, options.alert_priority), **jobs}
         submitting_at = time.time()
-        job = client.submit(analyses, name="checker")
+        with rig.reducing_on_workers(options.on_workers):
+            for name, (own, priority) in jobs.items():
+                client.submit(own, name=name, priority=priority)
         notes.write(out / "submitted.notes", joined_at=joined_at, submitting_at=submitting_at)
         threading.Thread(target=count_traffic, args=(client, out, options.count_period), daemon=True).start()
-        follow_all(job, "live", out, PATIENCE_S)
+
+        def follow(reader: tailrace.Client, kind: str) -> None:
+            with ThreadPoolExecutor(len(jobs)) as pool:
+                list(pool.map(lambda n: follow_all(reader.job(n), kind, out, PATIENCE_S, jobs[n][1]), jobs))
+
+        follow(client, "live")
     with tailrace.Client(options.address, timeout=PATIENCE_S) as client:
-        follow_all(client.job("checker"), "replay", out, PATIENCE_S)
+        follow(client, "replay")
 
 
 if __name__ == "__main__":

@@ -95,7 +95,9 @@ def plain(analysis: str, result) -> Got:
     return Got(result.step, result.time, result.status, value, result.reason, time.time())
 
 
-def follow(job, analysis: str, log: Log, patience_s: float, visit: Visit | None = None) -> None:
+def follow(
+    job, analysis: str, log: Log, patience_s: float, visit: Visit | None = None, priority: int = 0
+) -> None:
     """Reads to the end. A visit's job is cancelled on the way, unless its run ends first."""
     results = job.results(analysis, timeout=patience_s)
     length = random.Random(analysis).randrange(LONGEST_VISIT + 1)
@@ -108,7 +110,7 @@ def follow(job, analysis: str, log: Log, patience_s: float, visit: Visit | None 
             log.write(Read(analysis, missed=list(missed.steps)))
         except StopIteration:
             break
-    log.write(Read(analysis, ended=True))
+    log.write(Read(analysis, ended=True, priority=priority))
 
 
 def pay_visits(
@@ -139,9 +141,9 @@ def pay_visits(
         log.write(Visited(visit))
 
 
-def follow_all(job, kind: str, out: Path, patience_s: float) -> None:
+def follow_all(job, kind: str, out: Path, patience_s: float, priority: int = 0) -> None:
     def follow_one(analysis: str) -> None:
-        follow(job, analysis, Log(out / f"{kind}-{analysis}.jsonl"), patience_s)
+        follow(job, analysis, Log(out / f"{kind}-{analysis}.jsonl"), patience_s, priority=priority)
 
     with ThreadPoolExecutor(len(job.analyses)) as pool:
         list(pool.map(follow_one, job.analyses))

@@ -38,6 +38,8 @@ class Read(Struct, tag=True):
     got: Got | None = None
     missed: list[int] = []
     ended: bool = False
+    priority: int = 0
+    """That of the job. The last entry has it."""
 
 
 class Polled(Struct, tag=True):
@@ -75,7 +77,7 @@ def load_reading(path: Path) -> Reading:
     for entry in entries(path):
         reading.results += [entry.got] if entry.got else []
         reading.missed += entry.missed
-        reading.ended = entry.ended
+        reading.ended, reading.priority = entry.ended, entry.priority
     return reading
 
 
@@ -103,6 +105,10 @@ def load(directories: Iterable[Path]) -> tuple[Field, Record]:
         raise ValueError(f"{len(absent)} ranks have no log, rank {min(absent)} first; give every directory")
     readings = [load_reading(path) for path in paths if path.name.startswith(("live-", "replay-"))]
     record = Record([logs[rank] for rank in range(field.size)], readings, put_timeout_s)
+    top = max((reading.priority for reading in readings), default=0)
+    if {reading.analysis for reading in readings if reading.priority == top} == {"alert"}:
+        for log in record.ranks:  # A step may then have sent a summary alone.
+            log.contracted_bytes = None
     for path in paths:
         for entry in entries(path) if path.name.startswith("visitor-") else ():
             _add_visit(record, field, entry.visit, sorted(path.parent.glob(f"read?-{entry.visit.name}.*")))

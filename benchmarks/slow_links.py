@@ -1,0 +1,69 @@
+"""An alert beside a PCA of the same field, on workers whose links are capped. It needs root.
+
+The ranks, the scheduler, the analyst and each worker have a network namespace of their own. A link's need is
+the rate of its worker's pieces, and a capped link queues up to 50 ms of packets. The checker judges every
+result, and a broken promise exits with 1. Other options, such as --alert-priority 1, --only alert and
+--on-workers, go to `benchmarks.machines.analyst`.
+"""
+
+import argparse
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from tests.checker import logs, report
+from tests.checker.field import Field
+from tests.checker.judge import judge
+from tests.checker.models import models_of
+from tests.promises.main_job import sent_bytes
+from tests.promises.network import Network
+from tests.promises.processes import Python
+from tests.promises.run import TOLERANT, Run
+from tests.promises.site import Site
+
+
+def measure(options: argparse.Namespace, for_the_analyst: list[str], directory: Path) -> None:
+    field, out = Field(options.ranks, options.chunk_bytes, heavy=1), directory / "run"
+    machines = [f"w{number}" for number in range(len(options.shares))]
+    need_mbit_s = 8e-6 * field.size * field.chunk_bytes / len(machines) / options.period
+    with (
+        Network() as network,
+        Site(directory, machines, network) as site,
+        Run(site.address, out, site.on) as run,
+    ):
+        for machine, share in zip(machines, options.shares, strict=True):
+            site.enter_context(network.capped(machine, share * need_mbit_s))
+        out.mkdir()
+        line = ("-m", "benchmarks.machines.analyst", site.address, "--out", out, "--only", "alert", "modes")
+        analyst = run.enter_context(Python(*line, *for_the_analyst, prefix=site.on("analyst")))
+        flags = ["--steps", options.steps, "--close-timeout", 600, *["--hold-gil"] * options.hold_gil]
+        flags += ["--start-at", time.time() + options.lead]
+        run.start_ranks(*flags, field=field, period_s=options.period, processes=field.size)
+        counted = []
+        for step in (2, options.steps - 1):
+            while run.steps_put() < step:
+                assert all(each.pids for each in (*run.simulation, analyst)), "a user's process ended"
+                time.sleep(0.1)
+            counted.append(sent_bytes(network, ["ranks"]))
+        assert not any(each.process.wait() for each in (*run.simulation, analyst)), "a user raised"
+    _, record = logs.load([out])
+    violations = judge(record, models_of(field), TOLERANT)
+    print(*report.figures(record, gap_s=1e9), *report.verdicts(violations), sep="\n")
+    size_bytes = (counted[1] - counted[0]) / (options.steps - 3) / field.size
+    print(f"on the wire for each rank and step, with heartbeats and TCP's headers: {size_bytes:,.0f} bytes")
+    sys.exit(bool(violations))
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    add = parser.add_argument
+    add("--shares", type=float, nargs="+", default=[2, 2], help="for each worker: its link over its need")
+    add("--ranks", type=int, default=4)
+    add("--chunk-bytes", type=int, default=48_000_000)
+    add("--period", type=float, default=5, help="seconds between steps")
+    add("--steps", type=int, default=12)
+    add("--lead", type=float, default=15, help="seconds for all to start, before the first step")
+    add("--hold-gil", action="store_true", help="the solver keeps the GIL from one put to the next")
+    with tempfile.TemporaryDirectory() as scratch:
+        measure(*parser.parse_known_args(), Path(scratch))
