@@ -16,6 +16,7 @@ import signal
 import threading
 import time
 from contextlib import suppress
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -71,7 +72,11 @@ def measure(
     ):
         with usage.Sampler({"workers": run.roles["workers"]}, cores.client) as sampler:
             threading.Timer((steps / 3 + 0.3) * period_s, begin, (trouble, run)).start()
-            phase = run.play(Pace([period_s] * steps))
+            # A step that only a hung analysis has yet to use may stay pending, but it is not skipped.
+            played = ranks.play(Pace([period_s] * steps, awaits_verdicts=trouble != "hung-equal"))
+            if trouble == "hung-equal":
+                played = replace(played, accepted=field.ranks - played.skipped)
+            phase = run.collect(played)
             figures |= {"skipped": f"{(~phase.accepted).sum()}/{steps}", "state": run.client.status().state}
             if trouble in SLOW:
                 ranks.play(Pace([period_s] * 6, awaits_verdicts=False))
