@@ -7,7 +7,7 @@
  * A worker makes the same pass over elements that came without their summary. */
 
 #define STREAM_BYTES (256 << 10) /* Less may well fit in the cache, and stay there until it is sent. */
-#define STRETCH_BYTES 1024
+#define STRETCH_BYTES 2048
 #define SHORT_COPY_BYTES 64 /* Shorter runs are collected in the cache before they are copied. */
 #define SHORT_RUN_BYTES 512 /* The same, before they are narrowed or surveyed. */
 #define AHEAD_BYTES 2048
