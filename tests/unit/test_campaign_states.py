@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.campaign import files, recipes
+from tailrace.campaign import files, recipes, retention
 from tailrace.campaign.errand import Errand
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.executor import parcels
@@ -186,3 +186,35 @@ def test_a_later_format_and_a_damaged_list_are_named(tmp_path):
         path.write_text(text)
         with pytest.raises(ValueError, match=message):
             files.read_history(path.parent)
+
+
+def saved(run, step, line=1, is_checkpoint=True):
+    return Snapshot("x", None, line, run, 1, ord(run), step - 1, step, is_checkpoint, size_bytes=1000)
+
+
+@pytest.mark.parametrize(("room_bytes", "most"), [(None, 100), (10_000, 10), (1, 2)])
+def test_saved_states_are_thinned_evenly_and_the_latest_two_stay(room_bytes, most):
+    kept = []
+    for step in range(10, 4001, 10):
+        kept = retention.to_keep(History([Leg("a", 0, step)], [*kept, saved("a", step)]), {1}, room_bytes)
+    steps = [each.step for each in kept]
+    assert (len(steps), steps[-2:]) == (most, [3990, 4000])
+    assert most == 2 or max(np.diff([0, *steps])) <= 2.5 * 4000 / most
+
+
+def test_a_run_that_forgot_its_first_step_thins_only_its_own_states():
+    old = [saved("a", step) for step in (10, 20, 30)]
+    new = [saved("b", step, line=2) for step in (10, 20, 30, 40, 50)]
+    kept = retention.to_keep(History([Leg("a", 0, 30), Leg("b", 0, 50)], old + new), {2}, 3000)
+    assert kept == [*old, new[0], *new[-2:]]
+
+
+def test_what_a_rollback_superseded_makes_way_first_and_a_runs_end_stays_for_one_more_run():
+    legs = [Leg("a", 0, 45), Leg("b", 20, 45, "a"), Leg("c", 40, 55, "b")]
+    ends = [saved(run, step, is_checkpoint=False) for run, step in (("a", 45), ("b", 45), ("c", 52), ("c", 55))]
+    first = [saved("a", step) for step in (10, 20, 30, 40)]
+    later = [saved("b", 30), saved("b", 40), saved("c", 50)]
+    states = sorted(first + later + ends, key=lambda each: (each.run, each.step))
+    roomy = retention.to_keep(History(legs, states), {1}, None)
+    assert set(states) - set(roomy) == {ends[0], ends[2]}
+    assert set(roomy) - set(retention.to_keep(History(legs, states), {1}, 7000)) == set(first[2:])
