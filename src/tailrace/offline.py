@@ -167,6 +167,7 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         runner.receive(arrived, payload)
     states = dict.fromkeys(spec.state_bytes, PackedState(b"", {}))
     earlier: list[int] = []
+    since: int | None = None
     held = spec.portions and HeldPortions(spec.portions)
     for step in spec.steps.between(0, len(recording.times)):
         time = float(recording.times[step])
@@ -183,10 +184,11 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
             emitted += runner.work()
         outcome, value = next((each, load) for each, load in emitted if isinstance(each, tasks.Outcome))
         if outcome.status != "failed":
-            states = saved_states(emitted, states)
+            states, since = saved_states(emitted, states), step if since is None else since
         published = pickle.loads(value) if value else None
         if held and outcome.status == "ok":
             portioned = [(each, bytes(load)) for each, load in emitted if isinstance(each, tasks.Portioned)]
             published = held.add(step, bool(published), portioned)
-        yield Result(step, time, outcome.status, published, outcome.reason)
+        covers = since if outcome.status == "ok" and spec.states.slots else None
+        yield Result(step, time, outcome.status, published, outcome.reason, since=covers)
         earlier = [step, *earlier][: spec.depth]

@@ -1,8 +1,14 @@
 """Campaigns in the simulated world."""
 
-import pytest
+from functools import partialmethod
 
+import pytest
+from msgspec.structs import replace
+
+from tailrace.campaign import retention
+from tailrace.campaign.rechunk import Rechunk
 from tailrace.protocol import snapshots
+from tailrace.scheduler import lineages
 from tailrace.worker.keeper import Keeper
 from tests.simulated.campaign import Campaign, Run
 
@@ -15,11 +21,19 @@ def test_every_surviving_step_counts_once(seed):
     Campaign(seed).play()
 
 
+def _without_history(self, original, old, new, homes, with_history):
+    original(self, old, new, homes)
+
+
 @pytest.mark.parametrize(
     ("owner", "name", "bug"),
     [
         (Keeper, "_noting_checkpoints", lambda self, head, step: head),
         (snapshots, "surviving", lambda legs: {leg.run: 1 << 60 for leg in legs}),
+        (lineages, "_change", lambda old, new: ""),
+        (lineages, "_change", lambda old, new, real=lineages._change: real(replace(old, coverage=""), new)),
+        (Rechunk, "__init__", partialmethod(_without_history, Rechunk.__init__)),
+        (retention, "to_keep", lambda history, lines, room_bytes: [*retention._latest(history.snapshots)]),
     ],
 )
 def test_a_planted_bug_is_found(monkeypatch, owner, name, bug):

@@ -211,7 +211,9 @@ def test_a_run_that_forgot_its_first_step_thins_only_its_own_states():
 
 def test_what_a_rollback_superseded_makes_way_first_and_a_runs_end_stays_for_one_more_run():
     legs = [Leg("a", 0, 45), Leg("b", 20, 45, "a"), Leg("c", 40, 55, "b")]
-    ends = [saved(run, step, is_checkpoint=False) for run, step in (("a", 45), ("b", 45), ("c", 52), ("c", 55))]
+    ends = [
+        saved(run, step, is_checkpoint=False) for run, step in (("a", 45), ("b", 45), ("c", 52), ("c", 55))
+    ]
     first = [saved("a", step) for step in (10, 20, 30, 40)]
     later = [saved("b", 30), saved("b", 40), saved("c", 50)]
     states = sorted(first + later + ends, key=lambda each: (each.run, each.step))

@@ -4,6 +4,7 @@ import inspect
 import linecache
 import runpy
 import sys
+from unittest import mock
 
 import cloudpickle
 import numpy as np
@@ -73,6 +74,7 @@ EDITS = {
     "a closure": ("def make(g): return lambda x: g * x.sum()\nf = make(#)", ""),
     "an array": ("W = np.full(4, #)\ndef f(x): return W @ x", ""),
     "a Dask array": ("W = da.from_array(np.full(4, #))\ndef f(x): return W.compute() @ x", ""),
+    "a DataArray": ("import xarray\nW = xarray.DataArray([1], {'r': [#]})\ndef f(x): return W.r.item()", ""),
     "a class attribute": ("class C:\n    g = (#,)\ndef f(x): return C.g[0] * x.sum()", ""),
     "a property": ("class C:\n    @property\n    def g(self): return #\ndef f(x): return C().g * x[0]", ""),
     "a dataclass": ("@dataclasses.dataclass\nclass C:\n    g: int = #\ndef f(x): return C().g * x[0]", ""),
@@ -92,6 +94,22 @@ def test_an_edit_starts_a_state_afresh_and_the_same_text_goes_on_elsewhere(tmp_p
     old = version("old", "1", cluster=1)
     assert restart(old, version("same", "1", cluster=2)).origin
     assert restart(old, version("new", "2", cluster=1)).note.endswith("its definition has changed")
+
+
+def test_a_module_that_a_function_imports_when_it_runs_counts_too(tmp_path, monkeypatch):
+    def f(x):
+        from late_import import settings
+
+        return settings.GAIN * x.sum()
+
+    def with_gain(gain):
+        (package := tmp_path / f"{gain}" / "late_import").mkdir(parents=True)
+        (package / "settings.py").write_text(f"GAIN = {gain}")
+        with monkeypatch.context() as patches, mock.patch.dict(sys.modules):
+            patches.syspath_prepend(package.parent)
+            return compiled(lambda x: tailrace.time_average(x.apply(f, shape=(), dtype=float))).analyses[0]
+
+    assert not restart(with_gain(1), with_gain(2)).origin
 
 
 def test_comments_and_layout_do_not_count(tmp_path):
@@ -117,7 +135,9 @@ def typed_in(text, cluster, version=None):
     variables = {}
     exec(text, variables)
     f = variables["f"]
-    return analysis_of(recipes.pack(lambda a: {"x": tailrace.scan(f, 0.0, a["phi"], version=version)}), cluster)
+    return analysis_of(
+        recipes.pack(lambda a: {"x": tailrace.scan(f, 0.0, a["phi"], version=version)}), cluster
+    )
 
 
 def test_a_function_without_source_needs_a_version_on_another_cluster():
@@ -178,7 +198,9 @@ def test_a_partial_state_never_serves_an_analysis_that_may_read_more():
 
 
 def test_a_state_of_format_1_belongs_to_the_definition_that_first_took_it_up():
-    sine, cosine = (compiled(lambda x, f=f: tailrace.time_average(f(x))).analyses[0] for f in (np.sin, np.cos))
+    sine, cosine = (
+        compiled(lambda x, f=f: tailrace.time_average(f(x))).analyses[0] for f in (np.sin, np.cos)
+    )
     history = history_of(replace(sine.states.signature, scans="", labels="", whole=""))
     first = lineages.lineage_of(2, sine, history, None, 5)
     assert first.origin and "format 1" in first.remark

@@ -69,13 +69,14 @@ class Definitions:
         self._made[id(x)] = x, Definition(own, own)
 
     def __call__(self, name: str, arguments: BoundArguments, call: Callable[[], Any]) -> Any:
-        result, given = call(), _given(name, arguments)
+        given = _given(name, arguments)
         version = given.pop("version", None) if name in WITH_STATE else None
         made = self._define(name, given, version)
         states = dict(made.states)
         if name in WITH_STATE:
             own = {key: value for key, value in given.items() if key not in WITH_STATE[name]}
             states[len(self._made)] = made if len(own) == len(given) else self._define(name, own, version)
+        result = call()
         for number, x in enumerate(result if isinstance(result, tuple | list) else [result]):
             if isinstance(x, VirtualArray | Reaction):
                 definition = Definition(
@@ -108,6 +109,8 @@ def _given(name: str, arguments: BoundArguments) -> dict[Any, Any]:
     given: dict[Any, Any] = {}
     for place, (key, value) in enumerate(arguments.arguments.items()):
         parameter = arguments.signature.parameters[key]
+        if (name, place) == ("__array_function__", 2):  # NumPy lists the arguments' classes here.
+            continue
         if not place or name.startswith("__") or parameter.kind is Parameter.VAR_POSITIONAL:
             given[place] = value
         elif parameter.kind is Parameter.VAR_KEYWORD:

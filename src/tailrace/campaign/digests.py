@@ -13,6 +13,7 @@ from contextlib import suppress
 from dataclasses import fields, is_dataclass
 from functools import cache, cached_property, partial
 from importlib import import_module
+from importlib.util import find_spec
 from operator import attrgetter
 from types import CodeType, FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import Any, NamedTuple, TypeAlias
@@ -49,7 +50,8 @@ def digest(*parts: object) -> str:
 def texts_behind(recipe: object) -> Texts:
     """The source texts that a recipe can reach. They travel with it, as the workers may lack the files."""
     digests = Digests({})
-    digests.of(recipe)
+    with suppress(RecursionError):  # The workers may find the rest, or else know that they lack it.
+        digests.of(recipe)
     return digests.texts
 
 
@@ -70,7 +72,7 @@ class Digests:
         key = value if isinstance(value, _Used) else id(value)
         if key not in self._known:
             self._known[key] = (value, "itself")  # A recursive function meets this.
-            self._known[key] = (value, digest(*map(self.of, self.parts(value))))
+            self._known[key] = (value, digest(*[self.of(part) for part in self.parts(value)]))
         return self._known[key][1]
 
     def parts(self, value: Any) -> Iterable[Any]:
@@ -82,7 +84,10 @@ class Digests:
             case da.Array() if not value.nbytes <= COMPUTED_BYTES:
                 return "dask", value.name
             case da.Array() | Delayed():
-                return "dask", value.compute(scheduler="sync")  # type: ignore[no-untyped-call]
+                return "dask", self._computed(value)
+            case _ if _package(type(value)) == "xarray" and hasattr(value, "variable"):  # A DataArray.
+                coords = sorted((str(name), each.dims, each.values) for name, each in value.coords.items())
+                return "labelled", value.values, value.dims, coords, value.attrs.get("units")
             case Labels():
                 return "labels", value.dims, sorted(value.coords.items()), value.units, value.coord_units
             case _ if type(value) in (tuple, list):
@@ -94,6 +99,13 @@ class Digests:
             case slice():
                 return "slice", value.start, value.stop, value.step
         return self._parts_of_code(value)
+
+    def _computed(self, lazy: Any) -> Any:
+        try:
+            return lazy.compute(scheduler="sync")
+        except Exception:
+            self.doubt = "a Dask value that it uses cannot be computed where the recipe is compiled"
+            return lazy.__dask_keys__()
 
     def _parts_of_code(self, value: Any) -> Iterable[Any]:
         match value:
@@ -247,12 +259,19 @@ def _closure(function: FunctionType) -> dict[str, Any]:
 
 
 def _imported(function: FunctionType, instructions: list[dis.Instruction]) -> dict[str, ModuleType]:
-    """The modules that a function imports when it runs."""
+    """The analyst's own modules among those that a function imports when it runs."""
+    names, module = set(), ""
+    for each in instructions:
+        if each.opname == "IMPORT_NAME":
+            names.add(module := each.argval)
+        elif each.opname == "IMPORT_FROM":
+            names.add(f"{module}.{each.argval}".lstrip("."))
+    if package := function.__globals__.get("__package__"):  # An import may be relative.
+        names |= {f"{package}.{name}" for name in names}
     found = {}
-    for name in sorted({each.argval for each in instructions if each.opname == "IMPORT_NAME"}):
-        for candidate in name, f".{name}":
-            with suppress(ImportError, TypeError, ValueError):
-                found[f"import {candidate}"] = import_module(
-                    candidate, function.__globals__.get("__package__")
-                )
+    for name in sorted(names):
+        with suppress(Exception):  # Many of the names are no modules.
+            top = find_spec(name.partition(".")[0])
+            if top and not (top.origin and (not top.has_location or is_library(top.origin))):
+                found[f"import {name}"] = import_module(name)
     return found

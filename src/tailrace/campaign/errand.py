@@ -1,5 +1,6 @@
 """What an errand does. It is a generator, which yields messages for its store and is sent the answers."""
 
+from bisect import bisect_right
 from collections.abc import Generator
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -76,10 +77,12 @@ def _compile(order: e.Compile) -> _Work:
 def _within_reach(saved: History, first_step: int) -> History:
     """The few saved states that a run could go on from, since the scheduler is not to be sent hundreds.
 
-    The latest are among them, for a simulation that has outlived its cluster and is long past its first step.
+    Those are the last before any run began, and the last of all, which serve a simulation that has outlived
+    its cluster and is long past its first step.
     """
+    starts = sorted({first_step, *(leg.first_step for leg in saved.legs)})
     furthest = {
-        (each.analysis, each.line, each.run, each.base < first_step): each
+        (each.analysis, each.line, each.run, bisect_right(starts, each.base)): each
         for each in sorted(saved.snapshots, key=lambda each: (each.base, each.step))
     }
     return History(saved.legs, list(furthest.values()))

@@ -1,13 +1,18 @@
 """An errand's process. Its store ends it once it has the outcome."""
 
 import socket
+import sys
 
 from tailrace.campaign.errand import Errand
 from tailrace.executor.process import Inbox, send_frame, set_up_after_fork
 
+RECURSION_LIMIT = 50_000
+"""Digests recurse through all of an analyst's code that a function can reach, which can go this deep."""
+
 
 def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int) -> None:
     set_up_after_fork()
+    sys.setrecursionlimit(RECURSION_LIMIT)
     inbox, errand = Inbox(store, memoryview(b"")), Errand()
     while True:
         for message, payload in inbox.take(wait=True):

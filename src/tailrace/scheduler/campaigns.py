@@ -298,7 +298,11 @@ class Campaigns:
             and not lane.leftover
             and lane.id not in stuck
         }
-        first_step = admission.ledger.notice.reached if campaign.joined == leg.run else leg.first_step
+        notice, first_step = admission.ledger.notice, leg.first_step
+        if any(map(self._catalogue.has_started, self._catalogue.running(campaign.name))):
+            first_step = max([notice.reached, *(step + 1 for step in notice.offers + notice.admitted)])
+        elif campaign.joined == leg.run:
+            first_step = notice.reached
         return [
             lineages.lineage_of(lane, analysis, history, replaced.get(analysis.name), first_step)
             for lane, analysis in enumerate(documents.unpack(packed, JobSpec).analyses, job_id)

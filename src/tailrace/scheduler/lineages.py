@@ -41,17 +41,16 @@ def lineage_of(
         return None
     checkpoints = KEPT_CHECKPOINTS if analysis.snapshots > 1 else 1
     fresh = Lineage(signature, lane, checkpoints, "starts afresh")
-    if replaced and (past := replaced.past):
-        if change := _change(past.signature, signature):
-            return _afresh(fresh, change)
+    past = replaced.past if replaced else None
+    if replaced and past and not _change(past.signature, signature):
         note = "goes on from the job that it replaces"
         return replace(_going_on(fresh, past.signature, past.line), note=note, awaits=replaced.id)
     own = [each for each in history.snapshots if each.analysis == analysis.name]
     usable = _with_definitions(snapshots.usable(history, analysis.name), own)
     if fitting := [each for each in usable if not _change(each.signature, signature)]:
         return _resumed(fresh, fitting[-1], analysis, first_step)
-    if usable:
-        return _afresh(fresh, _change(usable[-1].signature, signature))
+    if before := past or next(reversed(usable), None):
+        return _afresh(fresh, _change(before.signature, signature))
     if own:
         latest = max(each.base for each in own)
         cause = f"it has no state from before step {first_step}; its latest is from after step {latest}"
