@@ -255,6 +255,9 @@ def watch(
     "aborted, until one has stopped (the same, but an abort is no error), or until the job is cancelled.",
 )
 @options.size(
+    "--keep-states", help="With --keep: the room for checkpoints' states. Default: 100 states or 50GB."
+)
+@options.size(
     "--keep-captures", default="50GB", help="With --keep: the room for captures. Later ones are left out."
 )
 @click.option(
@@ -268,6 +271,7 @@ def submit(
     name: str | None,
     keep: Path | None,
     until: "Until",
+    keep_states: int | None,
     keep_captures: int,
     priority: int,
     replace: bool,
@@ -278,12 +282,14 @@ def submit(
     log_as("submit")
     from tailrace.cli.submit import Keep, Submission, load_recipe, submit, submit_and_keep
 
+    if keep is None and keep_states is not None:
+        raise click.UsageError("--keep-states needs --keep, which names the directory")
     wanted = Submission(file, load_recipe(file), name or file.stem, priority, replace)
     with _connect(address, timeout) as client:
         if keep is None:
             submit(client, wanted)
         else:
-            submit_and_keep(client, wanted, Keep(keep, until, keep_captures))
+            submit_and_keep(client, wanted, Keep(keep, until, keep_states, keep_captures))
 
 
 @app.command(epilog=f"{ADDRESS} JOB is the name that the job was submitted under.")

@@ -53,6 +53,7 @@ class Keep(NamedTuple):
 
     directory: Path
     until: Until
+    states_bytes: int | None
     captures_bytes: int
 
 
@@ -83,8 +84,6 @@ def submit(client: Client, wanted: Submission, resume: Path | None = None) -> Re
     except TypeError as error:
         raise ValueError(str(error)) from None
     assert isinstance(job, RecipeJob)
-    if job.is_compiling() or job.campaign().attempts:
-        job.latest()
     say(job.name)
     return job
 
@@ -189,7 +188,7 @@ def _saving(job: RecipeJob, of_run: Job, keep: Keep) -> Iterator[None]:
 
     def save() -> None:
         if job.campaign().state == "standing":
-            job.save(keep.directory / STATES)
+            job.save(keep.directory / STATES, keep.states_bytes)
 
     def has_saved(pause_s: float) -> bool:
         try:
