@@ -1,0 +1,60 @@
+"""Ranks that send summaries and narrower floats, on a cluster of real processes."""
+
+import numpy as np
+from numpy.testing import assert_array_equal
+
+import tailrace
+from tailrace.bridge import cutting
+from tailrace.protocol.summaries import SUMMARY
+from tests.cluster.playing import published, run, values
+from tests.system import PATIENCE_S
+
+PHI = np.random.default_rng(0).normal(size=(9, 40, 30, 20)).round(1)
+PHI[4, 17, 3, 2] = np.nan
+ALL = (1, 2, 3)
+
+
+def assert_alerts(results, fields, level):
+    for result in results:
+        alert, sizes = result.value, abs(fields[result.step])
+        assert alert.count == np.count_nonzero(~(sizes <= level))
+        assert alert.index == np.unravel_index(sizes.argmax(), sizes.shape)
+        assert_array_equal(alert.peak, sizes.max())
+
+
+def test_what_is_sent_follows_the_jobs_and_the_results_do_not(cluster, client):
+    with run(cluster, {"phi": PHI}, {"phi": ([7, 30], 2)}) as ranks:
+        x = client.array("phi")
+        watch = client.submit(
+            {"alert": tailrace.alert(abs(x), above=3), "low": x.min(axis=ALL)}, name="watch"
+        )
+        assert ranks.put(2) == [6 * 2 * SUMMARY.size] * 2 == [watch.contract.nbytes] * 2
+        assert all(bridge.statistics().sent_bytes == 2 * 2 * SUMMARY.size for bridge in ranks.bridges)
+        narrow = client.submit({"x": x.astype("float32")}, name="narrow", priority=-1)
+        assert ranks.put(3)[-1] == PHI[0].nbytes // 2 + watch.contract.nbytes
+        many = client.submit({str(n): tailrace.alert(abs(x), above=n) for n in range(5)}, name="many")
+        assert ranks.put(4)[-1] == PHI[0].nbytes
+    results = published(watch)
+    assert_array_equal(values(results["low"]), PHI.min(axis=ALL))
+    assert_alerts(results["alert"], PHI, 3)
+    narrowed = published(narrow)["x"]
+    assert_array_equal(values(narrowed), PHI[narrowed[0].step :].astype("float32"), strict=True)
+    for level, found in published(many).items():
+        assert found[-1].step == len(PHI) - 1
+        assert_alerts(found, PHI, int(level))
+
+
+def test_put_makes_no_pass_over_a_lent_block_for_a_summary(cluster, client, monkeypatch):
+    in_put, gather = [], cutting._native.gather
+    monkeypatch.setattr(cutting._native, "gather", lambda *given: in_put.append(given[-1]) or gather(*given))
+    block = tailrace.Block(PHI.shape[1:], (0, 0, 0), PHI.shape[1:], "float64")
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"phi": block}) as bridge:
+        job = client.submit({"alert": tailrace.alert(abs(client.array("phi")[:, :30]), above=3)})
+        for step, field in enumerate(PHI):
+            assert bridge.wait_for_analysis(PATIENCE_S)
+            lent = bridge.buffer("phi", "CF"[step % 2])
+            lent[...] = field
+            assert bridge.put({"phi": lent}).wait(PATIENCE_S) == "accepted"
+    assert in_put == [False] * len(PHI)
+    assert len(alerts := published(job)["alert"]) == len(PHI)
+    assert_alerts(alerts, PHI[:, :30], 3)
