@@ -14,11 +14,15 @@ class Lobby:
     def __init__(self, machine: Machine) -> None:
         self.joins: dict[Link, Join] = {}
         self.state = Wait("a simulation")
-        self.has_run = False
-        """Whether a whole simulation is waiting."""
+        self._waiting: list[Run] = []
+        """The whole simulations that are waiting."""
         self._machine = machine
         self._told: dict[Link, tuple[bool, int]] = {}
         self._judged: dict[str, tuple[list[Link], Run | Wait]] = {}
+
+    def has_rival(self, run: Run | None) -> bool:
+        """Whether another whole simulation is waiting. The run's own ranks come here too, if lost."""
+        return any(run is None or each.instances != run.instances for each in self._waiting)
 
     def enter(self, link: Link, join: Join) -> None:
         self.joins[link] = join
@@ -33,7 +37,7 @@ class Lobby:
         for link, join in self.joins.items():
             cohorts[join.cohort].append(link)
         judged, self._judged = self._judged, {}
-        self.state, self.has_run = Wait("a simulation"), False
+        self.state, self._waiting = Wait("a simulation"), []
         for cohort, links in sorted(cohorts.items(), reverse=True):
             known, verdict = judged.get(cohort, (None, self.state))
             if known != links or (isinstance(verdict, Run) and not obstacle):
@@ -41,7 +45,8 @@ class Lobby:
             self._judged[cohort] = (links, verdict)
             if isinstance(verdict, Run) and not obstacle:
                 return verdict
-            self.has_run = self.has_run or isinstance(verdict, Run)
+            if isinstance(verdict, Run):
+                self._waiting.append(verdict)
             self.state = Wait(obstacle) if isinstance(verdict, Run) else verdict
             for link in links:
                 fatal, told_at = self._told.get(link, (None, 0))

@@ -324,7 +324,7 @@ class Scheduler(Machine):
             self.custody.settle(self.placement)
             if not awaited:
                 admission.declare_complete()
-        admission.forsake(self._lobby.has_run or self.ticks < self._forsaking_until)
+        admission.forsake(self._are_ranks_given_up)
         catalogue.end_jobs()
         self._desk.serve(self.placement)
         self._campaigns.serve(self.placement, self.ticks)
@@ -375,9 +375,8 @@ class Scheduler(Machine):
             more_may_come = may_be_outdated or any(member.id not in self.custody.dead for member in missing)
             if more_may_come and self.ticks - phase.reported_at < TIMEOUTS.rejoin:
                 return
-        is_replaced = self._lobby.has_run and self._is_simulation_restarted
-        are_ranks_given_up = is_replaced or self.ticks < self._forsaking_until
-        if reports and not self._awaited() and (are_ranks_given_up or not takeover.awaits_ranks(placement)):
+        awaits_ranks = takeover.awaits_ranks(placement) and not self._are_ranks_given_up
+        if reports and not (self._awaited() or awaits_ranks):
             self._install(reports)
 
     def _is_in_touch(self, reported: Set[str]) -> bool:
@@ -398,8 +397,9 @@ class Scheduler(Machine):
         return awaits_workers and document not in self.catalogue.documents
 
     @property
-    def _is_simulation_restarted(self) -> bool:
-        return any(not join.cohort for join in self._lobby.joins.values())
+    def _are_ranks_given_up(self) -> bool:
+        """Whether silent ranks are no longer waited for."""
+        return self._lobby.has_rival(self.catalogue.run) or self.ticks < self._forsaking_until
 
     def _has_heard_enough(self, phase: Sealing) -> bool:
         """Whether every report has come that a scheduler in touch with its workers would wait for."""
@@ -467,7 +467,8 @@ class Scheduler(Machine):
     def _overview(self, known: tuple[int, int] | None) -> m.Overview:
         catalogue, tally = self.catalogue, self.catalogue.admission.tally
         # A simulation may be restarted before the old one is known to be dead. Then the new arrays are meant.
-        dying = tally and (tally.ranks.severed or (self._is_simulation_restarted and not tally.present))
+        restarted = any(not join.cohort for join in self._lobby.joins.values())
+        dying = tally and (tally.ranks.severed or (restarted and not tally.present))
         is_open = catalogue.open_run and catalogue.open_run.id == self.placement.run and not dying
         rejected = self._lobby.state.reason if self._lobby.state.fatal else ""
         placement = None if self.placement.version == known else self.placement

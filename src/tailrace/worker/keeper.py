@@ -128,8 +128,9 @@ class Keeper:
         elif step in self._losses:
             ended, payload = self._losses[step], b""
             # Keepers that are gone may have published a value for it, which must not turn into `lost`.
-            ledger = self._ledger
-            unsure = step < max(min(self._lane.forfeited, ledger.rerouted), ledger.notice.unknown_before)
+            ledger, forfeited = self._ledger, self._lane.forfeited
+            unsure_before = max(min(forfeited, ledger.rerouted), ledger.notice.unknown_before)
+            unsure = forfeited > 0 and step < unsure_before
             base = None if ended.restart and not unsure else base
         else:
             return False
