@@ -158,7 +158,8 @@ export class Chart {
       this.#pointer = event;
       this.#describe();
     };
-    over.onmouseleave = () => this.#leave();
+    // A mouse that rests elsewhere "leaves" after every tap, on a screen that has both.
+    over.onmouseleave = () => this.#isTouched || this.#leave();
     // A finger never leaves, so its value goes with the next touch, which every scroll begins with.
     // A tap only reads a value.
     const options = { passive: true, signal: this.#listening.signal };
