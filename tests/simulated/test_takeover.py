@@ -159,3 +159,16 @@ def test_ranks_whose_workers_all_lose_power_form_a_run_on_the_next_cluster():
     for node in cluster.workers[:2]:
         world.lose_power(node)
     assert world.run(10, lambda: cluster.scheduler.machine.placement.run)
+
+
+def test_ranks_that_close_while_the_schedulers_machine_is_away_get_every_verdict():
+    story = Story()
+    world, cluster = story.world, story.cluster
+    for node in (cluster.scheduler, story.primary(0)):
+        world.kill(node)
+    world.run(3)
+    story.simulation.last_step = story.simulation.position + 1
+    world.run(5)
+    cluster.restart_scheduler()
+    assert story.finish() == []
+    assert story.reader.reading.missed == []

@@ -144,17 +144,19 @@ class Admission:
         won = [step for step in old.offers if step in (tally.yes or ())]
         late = [step for step in old.offers if step in tally.no and step not in won]
         undecided = [step for step in old.offers if step not in won and step not in late]
+        # A rank that is leaving has the offers withdrawn. Those that an earlier scheduler may have admitted
+        # first wait for every rank's vote, and are unknown if some rank has put them all the same.
+        inherited = [step for step in undecided if step in self._inherited_offers]
+        offers = undecided if not ranks.left else [] if tally.present else inherited
         unknown_before = old.unknown_before
         if self.verdicts_unknown:
             unknown_before = reached if tally.present else FOREVER
-        elif ranks.left:
-            unknown_before = max(
-                [unknown_before, *(s + 1 for s in self._inherited_offers.intersection(undecided))]
-            )
+        elif not offers:
+            unknown_before = max([unknown_before, *(step + 1 for step in inherited if step < reached)])
         notice = replace(
             old,
             reached=reached,
-            offers=[] if ranks.left else undecided,
+            offers=offers,
             admitted=sorted(old.admitted + won),
             aborted=old.aborted or self._why_aborted(ranks),
             unknown_before=unknown_before,
