@@ -19,6 +19,8 @@ change. The price is that a skipped checkpoint is saved only after the next acce
 
 ## When are two analyses the same?
 
+This was the first answer. [A state's identity](state-identity.md) tells how it failed, and what replaced it.
+
 A hash of the compiled tasks changes with the decomposition, and with any release of Dask. A hash of the recipe's source would reset
 the PCA whenever a threshold beside it changed. Names alone would resume a changed analysis silently.
 
