@@ -57,6 +57,10 @@ def test_a_refusal_names_a_rank_that_has_yet_to_put_the_oldest_step():
     }
 
 
+def test_a_rank_that_is_only_just_behind_the_fastest_is_not_blamed():
+    assert credit([job(1)], {1: 1}, room=1).grant(100, 99).withheld[1].cause is Cause.SLOW_ANALYSIS
+
+
 @pytest.mark.parametrize(("backlogs", "lanes"), [({1: 0, 2: 8, 3: 0}, [1]), ({1: 4, 2: 0, 3: 0}, [])])
 def test_a_step_goes_down_the_levels_as_far_as_the_first_that_is_full(backlogs, lanes):
     grant = credit([job(3, -5), job(1, 5), job(2)], backlogs).grant(100, 100)

@@ -57,6 +57,8 @@ class Budget:
     """The lanes whose latest lagged step has no room reserved for its second copy."""
     is_covered: bool = True
     """Whether all of this would still fit after the loss of a worker."""
+    fits: bool = True
+    """Whether the analyses can run on the present workers, with cover or without."""
     summarised: frozenset[int] = frozenset()
     """The lanes that ranks send no elements for. A step that only they get takes no slot."""
 
@@ -165,7 +167,7 @@ def plan(placement: Placement, demand: Demand) -> Budget:
     if not covered.shortfall:
         return covered
     uncovered = _plan(_Loads(placement, demand, with_cover=False), demand)
-    return replace(uncovered, shortfall=covered.shortfall, is_covered=False)
+    return replace(uncovered, shortfall=covered.shortfall, is_covered=False, fits=not uncovered.shortfall)
 
 
 def _plan(loads: _Loads, demand: Demand) -> Budget:

@@ -115,7 +115,7 @@ class Catalogue:
         """Takes a job on, or returns why not. `campaign` is the recipe that it was compiled from."""
         if isinstance(spec := self._validate(request, packed), str):
             return spec
-        if isinstance(plan := self._plan(request, spec, placement, is_recipe=bool(campaign)), str):
+        if isinstance(plan := self._plan(request, spec, placement, campaign), str):
             return plan
         self._apply(request, spec, plan, placement.epoch, campaign)
         self.documents[str(request.job)] = packed
@@ -133,20 +133,22 @@ class Catalogue:
             return NAME_TAKEN
         return self.why_not_steer([each.steers for each in spec.analyses]) or spec
 
-    def _plan(self, request: Submit, spec: JobSpec, placement: Placement, is_recipe: bool) -> _Plan | str:
+    def _plan(self, request: Submit, spec: JobSpec, placement: Placement, campaign: int) -> _Plan | str:
         """Finds room and a first step for a job, or returns why there is none. It changes no job."""
         assert self.run
         claims = [Claim(lane, request.priority, each) for lane, each in enumerate(spec.analyses, request.job)]
         rooms, plan, emptied = self._make_room(claims, placement)
-        if plan.shortfall:
+        # A recipe that has had a job was admitted then, so it too goes on after the loss of a worker.
+        has_run = campaign and any(not attempt.error for attempt in self.table.campaigns[campaign].attempts)
+        if plan.shortfall and not (has_run and plan.fits):
             return ("together with the running jobs, " if self._specs else "") + plan.shortfall
         if refusal := self._why_unfair(claims, plan, placement, emptied):
             return refusal
         first = self.admission.first_step_within(plan)
         past = [each.name for each in spec.analyses if not each.steps.between(first)]
-        if past and not is_recipe:
+        if past and not campaign:
             return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
-        if is_recipe and first == self.admission.ledger.notice.reached:
+        if campaign and first == self.admission.ledger.notice.reached:
             first = self.run.first_step  # No promised step is in the way, so none is cut off.
         return _Plan(first, rooms, emptied)
 

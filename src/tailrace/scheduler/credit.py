@@ -310,7 +310,8 @@ class Credit:
         behind = max(level.lanes, key=lambda lane: len(backlogs[lane.id]))
         if not backlogs[behind.id]:
             return Refusal(Cause.MEMORY, "overload: the workers' memory is taken up by other steps")
-        if slowest_rank is not None and slowest_rank <= min(backlogs[behind.id]):
+        # Ranks that keep together are one step apart while they put.
+        if slowest_rank is not None and slowest_rank <= min(*backlogs[behind.id], reached - 2):
             return Refusal(Cause.SLOW_RANK, f"overload: the slowest rank is only at step {slowest_rank}")
         job = self._jobs[behind.id]
         return Refusal(
