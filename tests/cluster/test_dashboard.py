@@ -352,12 +352,15 @@ def test_a_paused_page_drops_the_values_that_a_restart_supersedes(live, page):
     simulate(range(6), 1.0)
     for each in field, mean:
         expect(each.locator(".when")).to_contain_text("step 5")
+    expect(mean.locator(".when")).to_contain_text("since step 0")
     page.click("#pause")
     simulate(range(3, 8), 2.0)
     expect(page.locator("#step")).to_have_text("7")
     expect(field.locator(".summary")).to_contain_text("from 2 to 2")
     expect(field.locator(".when")).to_contain_text("step 5")
     assert {row[2] for row in saved_table(field.locator("figure"))[1]} == {2}
+    expect(mean.locator(".when")).to_contain_text("since step 3 · step 5")
+    expect(mean.locator(".reason")).to_contain_text("afresh")
 
 
 def test_metrics_need_the_token_match_the_status_and_spare_the_scheduler(live):

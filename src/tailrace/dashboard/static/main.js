@@ -85,5 +85,7 @@ if (location.hash.startsWith("#token=")) {
   rememberToken(location.hash);
   history.replaceState(null, "", location.pathname);
 }
+// These tables follow the chosen step, so a click shows in them at once.
+addEventListener("viewchange", () => latest && [showAlerts, showCaptures].forEach((part) => part(latest)));
 addEventListener("hashchange", () => location.reload());
 poll();
