@@ -5,12 +5,15 @@ text, and by the values of the variables that it uses. Saved states hold these d
 one is made starts the analyses of running campaigns afresh.
 """
 
+import copyreg
 import dis
 import hashlib
+import re
 import sys
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import fields, is_dataclass
+from enum import Enum
 from functools import cache, cached_property, partial
 from importlib import import_module
 from importlib.util import find_spec
@@ -27,6 +30,8 @@ from tailrace.protocol.labels import Labels
 
 COMPUTED_BYTES = 256 << 20
 """A larger Dask array counts by Dask's own name for it, which is a digest of how it was made."""
+_ADDED = re.compile(r"_abc_impl|_make|_replace|_asdict|_\w+_")
+"""What Python adds to abstract classes, named tuples and enums, which differs between its versions."""
 _HEAP_TYPE = 1 << 9
 """The flag of a class that was made while Python ran."""
 _LITERALS = (type(None), bool, int, float, complex, str, bytes, range, type(...))
@@ -108,6 +113,8 @@ class Digests:
             return lazy.__dask_keys__()
 
     def _parts_of_code(self, value: Any) -> Iterable[Any]:
+        if _is_named_in_library(value):
+            return "library", _public_name(value)
         match value:
             case partial():
                 return "partial", value.func, value.args, value.keywords
@@ -133,9 +140,7 @@ class Digests:
         code, variables = function.__code__, _closure(function)
         if is_library(code.co_filename):
             # A library's decorator takes the name of what it wraps, which may be an analyst's function.
-            wrapped = getattr(function, "__wrapped__", None)
-            is_named = _is_importable(function) and _is_installed(sys.modules[function.__module__])
-            return "library", _public_name(function), None if is_named else (variables, wrapped)
+            return "wrapper", _public_name(function), variables, getattr(function, "__wrapped__", None)
         codes = list(nested_code(code))
         instructions = [each for inner in codes for each in dis.get_instructions(inner)]
         read = sorted({each.argval for each in instructions if each.opname in ("LOAD_GLOBAL", "LOAD_NAME")})
@@ -178,10 +183,13 @@ class Digests:
             return "marked", *(getattr(value, each.name) for each in fields(value))
         if package == "numba" and hasattr(value, "__wrapped__"):  # Its pickle differs in every process.
             return "numba", value.__wrapped__
+        if isinstance(value, Enum):
+            return "member", type(value), value.name, value.value
         if isinstance(value, np.ufunc):
             return "ufunc", value.__name__
         try:
-            reduced = value.__reduce_ex__(4)
+            registered = copyreg.dispatch_table.get(type(value))
+            reduced = registered(value) if registered else value.__reduce_ex__(4)
         except Exception:
             self.doubt = f"an object of the type {type(value).__name__} cannot be compared"
             return "object", type(value)
@@ -198,26 +206,25 @@ def _parts_of_array(value: Any) -> Iterable[Any]:
 
 
 def _parts_of_class(kind: type) -> Iterable[Any]:
-    module = sys.modules.get(kind.__module__)
-    is_compiled = not kind.__flags__ & _HEAP_TYPE
-    if is_compiled or (module and _is_installed(module) and _is_importable(kind)):
+    if not kind.__flags__ & _HEAP_TYPE:
         return "library", _public_name(kind)
     written = sorted((name, item) for name, item in vars(kind).items() if _is_written(name, item))
     defaults = [(each.name, each.default_factory) for each in fields(kind)] if is_dataclass(kind) else []
     return "class", kind.__name__, kind.__bases__, written, defaults
 
 
-def _is_importable(item: Any) -> bool:
-    """Whether its name leads to it. That of a copy from an analyst's file may be a library's name too."""
-    with suppress(AttributeError):
-        return attrgetter(item.__qualname__)(sys.modules.get(item.__module__)) is item
+def _is_named_in_library(item: Any) -> bool:
+    """Whether its name leads to it in a library. An analyst's file may be called like a library too."""
+    with suppress(Exception):  # An object may do anything when it is asked for an attribute.
+        module = sys.modules[item.__module__]
+        return attrgetter(item.__qualname__)(module) is item and _is_installed(module)
     return False
 
 
 def _is_written(name: str, item: Any) -> bool:
     """Whether a class attribute is its author's own, and not one that Python or a decorator has added."""
     if not name.startswith("__"):
-        return name != "_abc_impl"
+        return not _ADDED.fullmatch(name)
     item = getattr(item, "__func__", item)
     return isinstance(item, FunctionType) and not (
         _is_generated(item) or is_library(item.__code__.co_filename)
