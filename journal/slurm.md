@@ -14,15 +14,18 @@ queued a second one. Both ran, and overwrote one checkpoint.
 | Queue first, and have the successor ask how its predecessor ended. | `squeue` forgets a job after five minutes, and `sacct` needs accounting. |
 | One job that requeues itself. | Some sites forbid it, and no link is ever `COMPLETED`. |
 
-These three were reasoned about, not built. Queueing last needs no memory: a link that is cancelled or requeued never gets there. A job that dies
-with its first node is requeued by Slurm itself. At the time limit the trap does it, and `Reason=TimeLimit` tells that SIGTERM from a cancel's.
+These three were reasoned about, not built. Queueing last needs no memory: a link that is cancelled or requeued never gets there. A job that loses
+its first node is requeued. At the time limit the trap does it, and `Reason=TimeLimit` tells that SIGTERM from a cancel's.
 A comment on each link covers what is left, such as a second `sbatch` of the same campaign.
 
 ## Whose node may be lost
 
-`--no-kill` on the job is not enough. Slurm ends a job with the node of its batch script, which is the first, and that was an analysis node. Now the
+`--no-kill` on the job is not enough. A job cannot go on without the node of its batch script, which is the first, and that was an analysis node. Now the
 simulation has the first node, since the link cannot go on without that one anyway. The scheduler and the recorder could have stayed with the
 script, and would then never need a restart. But they would take CPU time from ranks, so they are steps on an analysis node, and start again on the next.
+
+Slurm 22.05 does not end such a job under `--no-kill`: it drops the script's node like any other, and the job idles until its time limit with
+nobody to queue a successor. So a step on an analysis node looks for that node in the allocation, and has the job requeued.
 
 ## Signals
 

@@ -34,7 +34,7 @@ commas() { (IFS=, && echo "$*"); }
 step() { srun --overlap --no-kill=off "$@"; }
 
 # The last nodes analyse and the rest simulate. A single node does both. Slurm runs this script on the first
-# node and ends the job with that node, so the script must not lie on a node that the job can do without.
+# node, so that must not be a node whose loss the job should survive.
 mapfile -t nodes < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 if ((${#nodes[@]} > 1 && ANALYSIS_NODES >= ${#nodes[@]})); then
     say "ANALYSIS_NODES=$ANALYSIS_NODES leaves none of ${#nodes[@]} nodes to the simulation"
@@ -50,7 +50,10 @@ if [[ $KEEP ]] || ((LINKS > 1)); then
     : "${TAILRACE_CHAIN:=tailrace-$(realpath -m -- "${KEEP:-.}" | sha256sum | cut -c -16)}"
 fi
 if [[ ${TAILRACE_CHAIN:-} ]]; then
-    scontrol update JobId="$SLURM_JOB_ID" Comment="$TAILRACE_CHAIN"
+    for _ in {1..10}; do # Slurm refuses an update while it enters a job in its accounts.
+        scontrol update JobId="$SLURM_JOB_ID" Comment="$TAILRACE_CHAIN" && break
+        sleep 2
+    done
     other=$(squeue --noheader --me --states=PENDING,CONFIGURING,RUNNING,SUSPENDED --format='%A %k' |
         awk -v me="$SLURM_JOB_ID" -v chain="$TAILRACE_CHAIN" '$1 != me && $2 == chain { print $1 }')
     if [[ $other ]]; then
@@ -85,21 +88,28 @@ trap stop_steps EXIT
 trap 'trap "" TERM; if [[ $(about_job %r) == TimeLimit ]]; then queue_next_link; fi; exit 143' TERM
 trap 'scancel --signal=USR1 "$SLURM_JOB_ID"' USR1 # A warning that came to this script alone is passed on.
 
-# Runs a command on an analysis node. If that node is lost, it runs the command again on the next.
+# Runs a command on an analysis node. If that node is lost, it runs the command again on the next, unless
+# it is the analyst's own script, which may not be safe to run twice.
 on_analysis_node() {
     local name=$1 node exit_code=1
     shift
     trap : TERM
     for node in "${analysis_nodes[@]}"; do
-        is_allocated "$node" || continue
+        has_lost "$node" && continue
         step --mpi=none --job-name="$name" --nodelist="$node" --nodes=1 --ntasks=1 \
             bash -c 'trap "" USR1 USR2; exec "$@"' "$name" "$@" && exit_code=0 || exit_code=$?
-        if is_allocated "$node" || [[ $name == analyst || $(about_job %T) != RUNNING ]]; then break; fi
+        if [[ $name == analyst ]] || ! has_lost "$node"; then break; fi
         say "node $node is lost, and the $name with it"
     done
     return "$exit_code"
 }
-is_allocated() { grep -qxF "$1" <(scontrol show hostnames "$(about_job %N)"); }
+
+# Whether Slurm says that the job runs on without this node. No answer is no evidence of that.
+has_lost() {
+    local state list
+    read -r state list < <(about_job '%T %N') && [[ $state == RUNNING ]] &&
+        list=$(scontrol show hostnames "$list") && ! grep -qxF "$1" <<<"$list"
+}
 
 # Slurm's warning goes to the steps and not to this script, so one step listens for it. A simulation that is
 # still running CHECKPOINT_S later is stopped, so that the analyses can catch up with it.
@@ -113,6 +123,17 @@ listen_for_warning() {
 }
 step --mpi=none --job-name=warning --nodelist="${nodes[0]}" --nodes=1 --ntasks=1 \
     bash -c "$(declare -f listen_for_warning); listen_for_warning $CHECKPOINT_S" &
+
+# With --no-kill, Slurm 22.05 keeps the job even if it loses this script's node. Another node then has it requeued.
+requeue_without() {
+    trap 'exit 0' TERM
+    while :; do
+        sleep "${WATCH_S:-30}" &
+        wait $!
+        if has_lost "$1"; then scontrol requeue "$SLURM_JOB_ID" || scancel "$SLURM_JOB_ID"; fi
+    done
+}
+on_analysis_node watchdog bash -c "$(declare -f about_job has_lost requeue_without); requeue_without ${nodes[0]}" &
 
 # The roles wait for each other. This script waits too, only so that a wrong INTERFACE ends the job now.
 on_analysis_node scheduler tailrace scheduler --interface "$INTERFACE" --contact-file "$contact" &

@@ -1,6 +1,7 @@
 """A real Slurm with several nodes on this machine, in namespaces that have only loopback and end with it."""
 
 import os
+import signal
 import subprocess
 from contextlib import suppress
 from pathlib import Path
@@ -92,12 +93,17 @@ class Slurm:
         return dict(line.split() for line in steps.splitlines())[step]
 
     def lose(self, node):
-        """Slurm is told at once, since it would take minutes to notice."""
+        """Kills the node's daemons and tasks. Slurm is told at once, as it would take minutes to notice."""
         tasks = []
         for process in psutil.Process(self._daemons.pid).children(recursive=True):
             with suppress(psutil.Error):
-                tasks += [process] * (process.environ().get("SLURMD_NODENAME") == node)
-        self.run("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=test")
-        for task in tasks:
-            with suppress(psutil.NoSuchProcess):
-                task.kill()
+                if process.cmdline() == ["slurmd", "-N", node]:
+                    tasks.append(process)
+                elif process.environ().get("SLURMD_NODENAME") == node:
+                    tasks += [process, *(each for each in process.parents() if each.name() == "slurmstepd")]
+        for request in (signal.SIGSTOP, signal.SIGKILL):  # No process may live to act on another's death.
+            for task in tasks:
+                with suppress(psutil.NoSuchProcess):
+                    task.send_signal(request)
+            if request == signal.SIGSTOP:
+                self.run("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=test")

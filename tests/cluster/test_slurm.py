@@ -56,6 +56,12 @@ def wait_for_recorded_steps(folder):
     eventually(has_value, "recorded steps")
 
 
+def start_again(slurm, folder, job):
+    slurm.wait_for("PENDING")
+    slurm.run("scontrol", "update", f"JobId={job}", "StartTime=now")
+    wait_for_recorded_steps(folder)
+
+
 def test_a_chain_outlives_an_analysis_node_and_goes_on_from_the_step_of_a_warning(slurm, folder):
     first = start_chain(slurm, folder, "--nodes=3", ANALYSIS_NODES="2")
     wait_for_recorded_steps(folder)
@@ -88,12 +94,13 @@ def test_a_requeued_link_has_one_successor_and_its_ranks_write_a_checkpoint_at_t
     )
     assert slow != simulation
     (folder / "restarting.py").write_text(slow)
-    first = start_chain(slurm, folder, "--nodes=2", "--signal=CONT@1", RANKS_PER_NODE="2")  # No warning.
+    # The harmless signal takes the place of the warning.
+    first = start_chain(slurm, folder, "--nodes=2", "--signal=CONT@1", RANKS_PER_NODE="2", WATCH_S="1")
     wait_for_recorded_steps(folder)
     slurm.run("scontrol", "requeue", first)
-    slurm.wait_for("PENDING")
-    slurm.run("scontrol", "update", f"JobId={first}", "StartTime=now")
-    wait_for_recorded_steps(folder)
+    start_again(slurm, folder, first)
+    slurm.lose(slurm.node_of(first, "batch"))
+    start_again(slurm, folder, first)
     slurm.run("scontrol", "update", f"JobId={first}", "EndTime=now+1")
     slurm.wait_for("TIMEOUT", "RUNNING")
     assert (folder / f"slurm-{first}.out").read_text().count("Stopped with a checkpoint after step") == 2
