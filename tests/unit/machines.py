@@ -152,9 +152,9 @@ class DrivenStore(Driver):
 
     def put(self, step):
         """Both ranks send their pieces, and rank 0 the time too."""
-        self.hear("bulk0", m.Copy(m.Key(m.Kind.STAMP, step, 0), time=step / 2))
+        self.hear("bulk0", m.StampCopy(m.Key(m.Kind.STAMP, step, 0), time=step / 2))
         for rank in range(2):
-            self.hear(f"bulk{rank}", m.Copy(piece(step, rank), counts=[1]), payload=bytes(16))
+            self.hear(f"bulk{rank}", m.TileCopy(piece(step, rank), [], 0, [1]), payload=bytes(16))
 
     def confirm(self):
         """The standby confirms all that it has been sent or offered. Returns those keys."""

@@ -61,7 +61,7 @@ class Worker:
             record = m.Record(step, Head(step + 1), "ok", "", step / 2)
             payload = frames.allocate(None, len(value))
             payload[:] = value
-            self.add(m.Copy(m.Key(m.Kind.RESULT, step, KEEPER, lane), record=record), payload)
+            self.add(m.ResultCopy(m.Key(m.Kind.RESULT, step, KEEPER, lane), record=record), payload)
             if commit:
                 self.ledger.tracks[lane] = Track(0, record.head)
             self.subject.answer(True, False)

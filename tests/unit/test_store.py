@@ -120,7 +120,7 @@ def test_a_piece_goes_to_the_standby_only_when_asked_for_and_is_secured_once_tha
 
 def test_a_rank_cannot_supply_another_ranks_piece(store):
     store.follow([0], reached=1)
-    store.hear("bulk0", m.Copy(piece(0, 1), counts=[1]), payload=bytes(16))
+    store.hear("bulk0", m.TileCopy(piece(0, 1), [], 0, [1]), payload=bytes(16))
     assert not store.holds(piece(0, 1))
 
 
@@ -164,7 +164,7 @@ def test_a_rank_is_dead_only_on_a_close_from_its_machine_that_the_standby_confir
 
 
 def test_a_rank_that_has_said_farewell_is_not_dead_when_its_lifelines_close(store):
-    store.hear("bulk1", m.Copy(m.Key(m.Kind.FAREWELL, 3, 1)))
+    store.hear("bulk1", m.FarewellCopy(m.Key(m.Kind.FAREWELL, 3, 1)))
     store.lose("rank1", Ending.CLOSED)
     store.hear("b", m.Sightings(NOBODY, frozenset([1])))
     store.tick(2 * RANK_TIMEOUT_TICKS)

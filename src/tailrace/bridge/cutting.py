@@ -13,7 +13,7 @@ from tailrace.bridge.blocks import BlockKey, all_blocks, array_name, blocks_of, 
 from tailrace.protocol import boxes, documents, pushdown, tiles
 from tailrace.protocol.arrays import Block, Declaration, as_list
 from tailrace.protocol.jobs import Part, Read
-from tailrace.protocol.messages import Copy, Key, Kind
+from tailrace.protocol.messages import Key, Kind, TileCopy
 from tailrace.protocol.summaries import native_reduction
 from tailrace.protocol.tiles import Term, Tile
 from tailrace.simd import _native
@@ -85,7 +85,7 @@ class Cut:
 
     def copy(
         self, arrays: Arrays, piece: memoryview, step: int, rank: int, *, hold_gil: bool = True
-    ) -> list[tuple[Copy, memoryview]]:
+    ) -> list[tuple[TileCopy, memoryview]]:
         """Fills the piece, and returns its tiles."""
         return self.tiles(self.fill(arrays, piece, hold_gil), piece, step, rank)
 
@@ -100,13 +100,15 @@ class Cut:
                 offsets.append(offset)
         return dict(zip(offsets, _native.gather(piece, parts, hold_gil), strict=True)) if parts else {}
 
-    def tiles(self, orders: Orders, piece: memoryview, step: int, rank: int) -> list[tuple[Copy, memoryview]]:
+    def tiles(
+        self, orders: Orders, piece: memoryview, step: int, rank: int
+    ) -> list[tuple[TileCopy, memoryview]]:
         """The messages and payloads of a piece that has been filled."""
         filled = []
         for number, (readers, counts, start, stop, moves) in enumerate(self._extents):
             parts = [move.in_f if orders[move.offset] else move.in_c for move in moves]
             key = Key(Kind.PIECE, step, rank, readers=readers)
-            filled.append((Copy(key, parts, tile=number, counts=counts), piece[start:stop]))
+            filled.append((TileCopy(key, parts, number, counts), piece[start:stop]))
         return filled
 
     def _lay_out(self, reads: list[Read], start: int, declared: Declaration) -> list[_Move]:

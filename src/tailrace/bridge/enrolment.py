@@ -233,7 +233,7 @@ class Enrolment:
         self.said_farewell = True
         self._outbox.abandon()
         self._static_pieces.clear()
-        self._add(m.Copy(m.Key(m.Kind.FAREWELL, now.position, self._rank), failure=now.failure), b"")
+        self._add(m.FarewellCopy(m.Key(m.Kind.FAREWELL, now.position, self._rank), failure=now.failure), b"")
 
     def _add(self, copy: m.Copy, payload: Payload) -> Parcel:
         parcel = self._outbox.parcels[copy.key.step] = Parcel(admitted=True)

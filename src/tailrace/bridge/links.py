@@ -222,4 +222,6 @@ class Links:
 
 
 def _is_urgent(copy: m.Copy) -> bool:
-    return copy.key.kind is m.Kind.STAMP or (bool(copy.parts) and all(part.summary for part in copy.parts))
+    if isinstance(copy, m.TileCopy):
+        return bool(copy.parts) and all(part.summary for part in copy.parts)
+    return isinstance(copy, m.StampCopy)

@@ -165,7 +165,7 @@ class Rank(Machine):
     def finish(self, step: int, time: float, tiles: Sequence[tuple[m.Copy, Payload]]) -> None:
         if self.join.rank == 0:
             marked = self._marked.pop(step, ())
-            stamp = m.Copy(m.Key(m.Kind.STAMP, step, 0), time=time, checkpoints=marked)
+            stamp = m.StampCopy(m.Key(m.Kind.STAMP, step, 0), time, marked)
             tiles = [(stamp, b""), *tiles]
         self.outbox.fill(step, tiles)
         if self.enrolment and step not in self.enrolment.notice.uncommitted:

@@ -21,7 +21,7 @@ from tailrace.net.connection import Connection
 from tailrace.net.shell import Shell
 from tailrace.net.waiting import Waiting
 from tailrace.protocol.machine import TICK_S, Ending, Link, Message, Payload
-from tailrace.protocol.messages import Beat, Copy, Route
+from tailrace.protocol.messages import Beat, Route, TileCopy
 from tailrace.protocol.timeouts import TIMEOUTS
 
 REST_TICKS = TIMEOUTS.beat + 1
@@ -136,7 +136,7 @@ class RankShell(Shell[Rank]):
 
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         to.send(message, payload)
-        if payload and type(message) is Copy:
+        if payload and type(message) is TileCopy:
             to.drain(max(0.0, self._quiet_until - perf_counter()))
 
     def flush(self) -> None:

@@ -8,7 +8,7 @@ from tailrace.bridge.blocks import all_blocks
 from tailrace.bridge.buffers import touched
 from tailrace.bridge.cutting import Arrays, Cut
 from tailrace.protocol.arrays import Declaration
-from tailrace.protocol.messages import Copy
+from tailrace.protocol.messages import TileCopy
 from tailrace.simd import _native
 
 
@@ -16,7 +16,7 @@ class Statics:
     def __init__(self, blocks: Declaration) -> None:
         self.arrays: Arrays | None = None
         """The rank's own copy of its static arrays, or None until the first step."""
-        self.pieces: dict[int, tuple[Copy, memoryview]] = {}
+        self.pieces: dict[int, tuple[TileCopy, memoryview]] = {}
         """By static step, the pieces that have been cut and are waiting to be sent."""
         self._room = {
             key: touched(prod(block.shape) * np.dtype(block.dtype).itemsize)

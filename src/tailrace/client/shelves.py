@@ -130,14 +130,15 @@ class RemoteShelf:
             for reader in readers:
                 reader.cancel()
 
-    async def _read(self, event: Event, key: m.Key) -> tuple[m.Copy, memoryview]:
+    async def _read(self, event: Event, key: m.Key) -> tuple[m.PortionCopy, memoryview]:
         """Reads one portion, trying its new holders after a failover."""
         directory, began = self._directory, time.monotonic()
         while time.monotonic() - began < directory.timeout_s:
             try:
                 holders = directory.placement.portion_holders(key.home, self._placed_lane())
-                if found := await self._reader.read(key, holders):
-                    return found
+                match await self._reader.read(key, holders):
+                    case m.PortionCopy() as copy, payload:
+                        return copy, payload
             except ItemLostError:
                 await self._catch_up()
                 self._require_held(event)

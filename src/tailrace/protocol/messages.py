@@ -71,22 +71,53 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Copy(Message):
-    """Payload: the tile, the state or the result's value."""
+    """One item on its way. The kinds of item that need more than a key and a payload have a subclass."""
 
     key: Key
-    parts: list[Part] = []
-    time: float = 0.0
-    record: Record | None = None
-    tile: int = 0
+
+
+class TileCopy(Copy):
+    """Payload: a tile of a piece."""
+
+    parts: list[Part]
+    tile: int
     """Tells the tiles of one piece apart."""
-    counts: list[int] = []
-    """For each of a tile's readers: how many of the piece's tiles it reads."""
-    failure: str = ""
-    """For a farewell: the error that made the rank close."""
+    counts: list[int]
+    """For each of the tile's readers: how many of the piece's tiles it reads."""
+
+
+class StampCopy(Copy):
+    time: float
     checkpoints: tuple[int, ...] = ()
-    """For a stamp: the last two steps up to this one that were put as checkpoints."""
+    """The last two steps up to this one that were put as checkpoints."""
+
+
+class FarewellCopy(Copy):
+    failure: str = ""
+    """The error that made the rank close."""
+
+
+class StateCopy(Copy):
+    """Payload: a home's carried state."""
+
     blobs: list[BlobId] = []
-    """For a state: its blobs, which are part of the item."""
+    """Its blobs, which are part of the item."""
+
+
+class ResultCopy(Copy):
+    """Payload: the result's value, or a page of results."""
+
+    record: Record
+
+
+class PortionCopy(Copy):
+    """Payload: the parts, end to end."""
+
+    parts: list[Part]
+    time: float
+
+
+AnyCopy: TypeAlias = Copy | TileCopy | StampCopy | FarewellCopy | StateCopy | ResultCopy | PortionCopy
 
 
 class Have(Message):
@@ -596,7 +627,7 @@ class Take(Message):
 class Slice(Message):
     """Answers `Take` at once. Payload: the next part of the item's own."""
 
-    copy: Copy | None
+    copy: AnyCopy | None
     """None if the worker does not have the item."""
     size_bytes: int = 0
     complete_in: int = 0
@@ -644,7 +675,7 @@ class Died(Message):
 
 
 Wire: TypeAlias = (
-    Copy | Have | Want | Lack | Got | Beat
+    AnyCopy | Have | Want | Lack | Got | Beat
     | Join | Directions | Wait
     | Attach | Detach | Route | Assignment | Complaint | Standing | Notice | Secure | Secured
     | Hello | Sightings | Alive | Padding | Routed | Saved | Ended | Turn | Ledger | Tally

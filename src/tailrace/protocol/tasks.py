@@ -49,7 +49,7 @@ class Stamped(Message):
     step: int
     time: float
     checkpoints: tuple[int, ...] = ()
-    """As in `Copy`."""
+    """As in `StampCopy`."""
 
 
 class Carry(Message):

@@ -133,7 +133,7 @@ class Feeder:
 
     def added(self, item: Item) -> None:
         key = item.copy.key
-        if key.kind is m.Kind.PIECE and key.home in self._reads:
+        if isinstance(item.copy, m.TileCopy) and key.home in self._reads:
             copy, lane = item.copy, self._lane.id
             if key.step == self.analysis.static_step:
                 self._machine.send(self.link, tasks.Arrived(key.step, key.home, copy.parts), item.payload)
@@ -177,7 +177,9 @@ class Feeder:
                 self._save(message, payload)
             case tasks.Portioned():
                 key = m.Key(m.Kind.PORTION, message.step, message.home, self._lane.id)
-                self._replicas.add(m.Copy(key, message.parts, message.time), payload, shared=True, fresh=True)
+                self._replicas.add(
+                    m.PortionCopy(key, message.parts, message.time), payload, shared=True, fresh=True
+                )
             case tasks.Outcome():
                 self._end(message.step, message.status, message.reason, payload, message.numbers)
             case tasks.Finished():
@@ -343,7 +345,7 @@ class Feeder:
             return
         if carried.step == self._carried and not self._replicas.get(key):
             self._unchanged.add(carried.home)
-        self._replicas.add(m.Copy(key, blobs=carried.blobs), parcel, shared=True, fresh=True, blobs=parts)
+        self._replicas.add(m.StateCopy(key, carried.blobs), parcel, shared=True, fresh=True, blobs=parts)
 
     def _end(
         self,

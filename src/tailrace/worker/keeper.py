@@ -209,5 +209,5 @@ class Keeper:
         record = m.Record(
             start, head, status, reason, time, self._results.oldest_to_keep(self._lane), numbers
         )
-        copy = m.Copy(m.Key(m.Kind.RESULT, start, KEEPER, self._lane.id), record=record)
+        copy = m.ResultCopy(m.Key(m.Kind.RESULT, start, KEEPER, self._lane.id), record)
         self._around.replicas.add(copy, value, shared=True, fresh=True)

@@ -39,6 +39,9 @@ from tailrace.worker.stamps import Stamps, stamp_of
 from tailrace.worker.uplink import Uplink
 from tailrace.worker.view import View
 
+_ROUTINE = (m.Copy, m.Standing, m.Beat, m.Take)
+"""These messages come often, and do not by themselves call for a new tally."""
+
 
 class Store(Machine):
     def __init__(self, member: Member) -> None:
@@ -52,7 +55,7 @@ class Store(Machine):
         self.refusal = ""
         """Why the scheduler will not have this worker."""
         self._sealed = 0
-        """The latest epoch heard of. The store runs only while its view is of that epoch."""
+        """The epoch of the latest seal, which is the only one that the store will install."""
         self._documents: dict[str, Payload] = {}
         self._specs: dict[int, JobSpec] = {}
         self._uplink = Uplink(self)
@@ -79,7 +82,7 @@ class Store(Machine):
 
     @property
     def running(self) -> bool:
-        return self.view.epoch == self._sealed > 0
+        return not self.view.is_sealed
 
     @property
     def suspects(self) -> list[str]:
@@ -103,7 +106,7 @@ class Store(Machine):
         self._uplink.tell(m.Enlist(self.member, self._sealed, self.leaving))
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
-        self._stirred = self._stirred or type(message) not in (m.Copy, m.Standing, m.Beat, m.Take)
+        self._stirred = self._stirred or not isinstance(message, _ROUTINE)
         if isinstance(message, m.EpochChecked) and self._epoch_check:
             self._epoch_check.answered(link, message)
         elif self._ranks.owns(link):
@@ -262,7 +265,8 @@ class Store(Machine):
 
     def _take_copy(self, link: Link, copy: m.Copy, payload: Payload) -> None:
         key, replicas = copy.key, self._replicas
-        parts = self._incoming[link].claim(copy.blobs, replicas.blobs_beside(key)) if copy.blobs else {}
+        names = copy.blobs if isinstance(copy, m.StateCopy) else []
+        parts = self._incoming[link].claim(names, replicas.blobs_beside(key)) if names else {}
         if parts is None:  # It builds on a state that is not here, so it is asked for in full.
             self.send(link, m.Got(replicas.consider(link, [key])))
             return
@@ -344,11 +348,11 @@ class Store(Machine):
     def _seal(self, epoch: int) -> None:
         self._sealed, self._relay, self._keepers = epoch, None, {}
         self._epoch_check = None
+        self.view.seal()
         self._uplink.forget_told()
         self._peers.seal()
         self._incoming.clear()
         self._replicas.seal()
-        self._ranks.seal()
 
     def _install(self, install: m.Install) -> None:
         placement, before, self._installed = install.placement, self.view, install
@@ -420,7 +424,7 @@ class Store(Machine):
         assert self._relay
         if ledger.notice.epoch != self.view.epoch:
             return
-        self.view.ledger = ledger
+        self.view.follow(ledger)
         self._relay.pass_down(ledger)
         self._ranks.announce()
         for feeder in self.feeders.values():
@@ -436,7 +440,8 @@ class Store(Machine):
             feeder.stamped(stamped)
 
     def _held_stamps(self) -> list[tasks.Stamped]:
-        return [stamp_of(item.copy) for key, item in self._replicas.items.items() if key.kind is m.Kind.STAMP]
+        copies = (item.copy for item in self._replicas.items.values())
+        return [stamp_of(copy) for copy in copies if isinstance(copy, m.StampCopy)]
 
     def _added(self, item: Item) -> None:
         key = item.copy.key
@@ -444,7 +449,7 @@ class Store(Machine):
         self._ranks.note(item.copy)
         if key.kind is m.Kind.RESULT:
             self._results.added(item)
-        elif key.kind is m.Kind.STAMP:
+        elif isinstance(item.copy, m.StampCopy):
             if self._relay and self.view.me == self.view.placement.root:
                 self._stamp(stamp_of(item.copy))
         elif self.running:

@@ -30,9 +30,11 @@ from tailrace.protocol.messages import (
     Beat,
     Copy,
     Install,
-    Kind,
     Padding,
+    PortionCopy,
+    StateCopy,
     Stuck,
+    TileCopy,
     Vitals,
     Wait,
 )
@@ -156,16 +158,15 @@ class _StoreShell(Shell[Store]):
                     await asyncio.sleep(TICK_S / 2)
 
     def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
-        if isinstance(message, Copy) and message.key.kind is Kind.PIECE:
+        if isinstance(message, TileCopy):
             self.connections[link].fillers = self._fillers
             self._intake.begin(link, message.key, size_bytes)
             return self._take_buffer(link, size_bytes)
         if isinstance(message, Blob):
             self.connections[link].fillers = self._fillers
             return self._take_buffer(link, size_bytes)
-        if size_bytes >= REUSED_STATE_BYTES and (
-            isinstance(message, tasks.Carried | tasks.Portioned)
-            or (isinstance(message, Copy) and message.key.kind in (Kind.STATE, Kind.PORTION))
+        if size_bytes >= REUSED_STATE_BYTES and isinstance(
+            message, tasks.Carried | tasks.Portioned | StateCopy | PortionCopy
         ):
             return self._take_buffer(link, size_bytes)
         return super().allocate(link, message, size_bytes)

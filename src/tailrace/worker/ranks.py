@@ -35,19 +35,15 @@ class Ranks:
         self._bulk: dict[Link, m.Attach] = {}
         self._sightings: dict[int, m.Sightings] = {}
         """By worker, the lifelines that it has reported in this epoch."""
-        self._sealed = True
         self._heard: set[int] = set()
         """The ranks that were heard since the last heartbeat."""
 
     def owns(self, link: Link) -> bool:
         return link in self._bulk or link in self._lifelines.attached
 
-    def seal(self) -> None:
-        self._sealed = True
-
     def install(self, view: View) -> None:
         before = self._seats if view.placement.run == self._view.placement.run else {}
-        self._view, self._sealed, self._sightings = view, False, {}
+        self._view, self._sightings = view, {}
         self._lifelines.install(view)
         self._seats = {rank: Seat(silent_ticks=before.get(rank, Seat()).silent_ticks) for rank in view.ranks}
         for item in self._replicas.items.values():
@@ -72,7 +68,7 @@ class Ranks:
             self._bulk[link] = attach
             return
         link = self._lifelines.attach(link, attach)
-        if not self._sealed:
+        if not self._view.is_sealed:
             self._route(link)
             self._find_severed()
 
@@ -86,8 +82,10 @@ class Ranks:
             case m.Complaint() if not attach.bulk:
                 self._lifelines.complain(link, message)
                 self._machine.send(link, m.Beat(adrift))
-            case m.Copy(m.Key(m.Kind.FAREWELL)) if seat is None and self._lifelines.of(attach.rank) == link:
-                if _may_send(attach.rank, message.key) and attach.rank < len(self._view.placement.primaries):
+            case m.FarewellCopy() if seat is None and self._lifelines.of(attach.rank) == link:
+                if _is_well_formed(attach.rank, message) and attach.rank < len(
+                    self._view.placement.primaries
+                ):
                     self._replicas.add(message, b"", shared=True)
             case _ if seat is None:
                 pass
@@ -96,9 +94,9 @@ class Ranks:
             case m.Standing() if link == seat.link and message.epoch == self._view.epoch:
                 before, seat.standing = seat.standing, message
                 self.has_news = self.has_news or is_news(self._seats, before, message)
-            case m.Copy() if _may_send(attach.rank, message.key):
+            case m.Copy() if _is_well_formed(attach.rank, message):
                 self._take(seat, message, payload)
-            case m.Have() if not self._sealed:
+            case m.Have() if not self._view.is_sealed:
                 keys = [key for key in message.keys if _may_send(attach.rank, key)]
                 self._machine.send(link, m.Got(self._replicas.consider(link, keys)))
             case m.Lack():
@@ -130,7 +128,7 @@ class Ranks:
         key = copy.key
         if key.lane or (seat := self._seats.get(key.home)) is None or self._view.is_leftover(key):
             return
-        if key.kind is m.Kind.FAREWELL:
+        if isinstance(copy, m.FarewellCopy):
             seat.farewell = copy
         elif key.kind is m.Kind.DEATH:
             seat.gone = seat.farewell is None
@@ -155,14 +153,17 @@ class Ranks:
             seat.silent_ticks = 0 if rank in heard_now else seat.silent_ticks + 1
         if self._machine.ticks % TIMEOUTS.beat == 0:
             self._beat(adrift)
-        if not self._sealed:
+        if not self._view.is_sealed:
             self._lifelines.report_sightings()
             for worker, sightings in self._sightings.items():
                 if alive := sightings.closed & heard_now:
                     self._lifelines.refute(worker, alive)
-        if not (self._sealed or adrift):
+        if not (self._view.is_sealed or adrift):
             for rank, seat in self._seats.items():
-                if not seat.has_left and self._is_dead(rank, seat):
+                seat.dead_ticks = seat.dead_ticks + 1 if self._seems_dead(rank, seat) else 0
+                silent_ticks = seat.silent_ticks if self._view.ledger.forsaken else 0
+                is_overdue = max(seat.dead_ticks, silent_ticks) > self._view.placement.rank_timeout_ticks
+                if is_overdue and not seat.has_left:
                     self._replicas.add(m.Copy(m.Key(m.Kind.DEATH, 0, rank)), b"", shared=True, fresh=True)
 
     def never_put(self, rank: int, step: int) -> bool:
@@ -195,18 +196,13 @@ class Ranks:
                 self._tell(seat, m.Beat(adrift))
         self._heard.clear()
 
-    def _is_dead(self, rank: int, seat: Seat) -> bool:
-        """Whether the rank should be declared dead.
-
-        It also counts `seat.dead_ticks`, so call it once a tick.
-        """
+    def _seems_dead(self, rank: int, seat: Seat) -> bool:
+        """Whether the rank's machine has closed a lifeline, and no worker has another."""
         view = self._view
         standby = view.placement.standbys[view.me]
         reported = standby == view.me or standby in self._sightings
         borne_out = reported and not any(rank in each.open for each in self._sightings.values())
-        seat.dead_ticks = seat.dead_ticks + 1 if seat.severed and borne_out else 0
-        silent_ticks = seat.silent_ticks if view.ledger.forsaken else 0
-        return max(seat.dead_ticks, silent_ticks) > view.placement.rank_timeout_ticks
+        return seat.severed and borne_out
 
     def _find_severed(self) -> None:
         for rank, seat in self._seats.items():
@@ -260,8 +256,6 @@ class Ranks:
         return sum(documents.bytes_by_rank(specs, view.run.layouts, ranks, as_read=True)) <= SMALL_BYTES
 
     def _take(self, seat: Seat, copy: m.Copy, payload: Payload) -> None:
-        if len(copy.counts) != len(copy.key.readers):
-            return
         self.received_bytes += len(payload)
         self._replicas.add(copy, payload, shared=False)
         seat.received.append(copy.key)
@@ -276,7 +270,7 @@ class Ranks:
 
     def _secure(self, seat: Seat) -> None:
         """Passes on to the standby what the rank is waiting for, as it comes, and says when it is there."""
-        if self._sealed and len(self._view.placement.members) == 1:
+        if self._view.is_sealed and len(self._view.placement.members) == 1:
             return  # One copy is enough for a lone worker, but the seal may be for another that has come.
         if keys := sorted(seat.to_secure):
             for key in keys:
@@ -285,6 +279,16 @@ class Ranks:
             if done and seat.link is not None:
                 seat.to_secure.difference_update(done)
                 self._tell(seat, m.Secured(done))
+
+
+def _is_well_formed(rank: int, copy: m.Copy) -> bool:
+    """Whether the copy is one that this rank could have made."""
+    match copy:
+        case m.TileCopy(m.Key(m.Kind.PIECE) as key):
+            return _may_send(rank, key) and len(copy.counts) == len(key.readers)
+        case m.StampCopy(m.Key(m.Kind.STAMP) as key) | m.FarewellCopy(m.Key(m.Kind.FAREWELL) as key):
+            return _may_send(rank, key)
+    return False
 
 
 def _may_send(rank: int, key: m.Key) -> bool:

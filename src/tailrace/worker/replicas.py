@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 from tailrace.protocol.blobs import Blobs, messages
 from tailrace.protocol.machine import Link, Machine, Payload
-from tailrace.protocol.messages import Copy, Got, Have, Key, Kind, Lack, Want
+from tailrace.protocol.messages import Copy, Got, Have, Key, Kind, Lack, TileCopy, Want
 from tailrace.worker.peers import Peers
 from tailrace.worker.view import View
 
@@ -53,7 +53,6 @@ class Replicas:
         self.results: dict[Key, Item] = {}
         self._machine, self._peers, self._view = machine, peers, view
         self._added, self._secured = added, secured
-        self._sealed = True
         self._sources: dict[Key, list[Link]] = {}
         """For each item on its way, the links that have offered it. The first has been asked to send it."""
         self._moving: set[Key] = set()
@@ -74,7 +73,8 @@ class Replicas:
 
     def pieces_coming(self, lane: int) -> set[tuple[int, int]]:
         """The steps and ranks of which every tile that the lane needs is here, or some are on their way."""
-        here = [item.copy for key, item in self.items.items() if lane in key.readers]
+        copies = (item.copy for key, item in self.items.items() if lane in key.readers)
+        here = [copy for copy in copies if isinstance(copy, TileCopy)]
         counts = Counter((copy.key.step, copy.key.home) for copy in here)
         needed = {(c.key.step, c.key.home): c.counts[c.key.readers.index(lane)] for c in here}
         whole = {piece for piece, count in counts.items() if count == needed[piece]}
@@ -91,11 +91,10 @@ class Replicas:
         return item is not None and item.shared and not item.waiting
 
     def seal(self) -> None:
-        self._sealed = True
         self._sources.clear()
 
     def install(self, view: View, is_void: Callable[[Key], bool]) -> None:
-        self._view, self._sealed = view, False
+        self._view = view
         self._moving.clear()
         for key in [
             *filter(is_void, self.results),
@@ -116,7 +115,7 @@ class Replicas:
 
         They go in batches, so that new results can pass between them.
         """
-        while self._backlog and len(self._moving) < BATCH_KEYS and not self._sealed:
+        while self._backlog and len(self._moving) < BATCH_KEYS and not self._view.is_sealed:
             batch = map(self.results.get, self._backlog[-BATCH_KEYS:])
             self._announce([item for item in batch if item])
             del self._backlog[-BATCH_KEYS:]
@@ -151,7 +150,7 @@ class Replicas:
         item.waiting = set(self._view.holders(key)) - {self._view.me}
         if not item.waiting:
             self._secured(key)
-        elif not self._sealed:
+        elif not self._view.is_sealed:
             link = self._peers.link(next(iter(item.waiting)), item.largest)
             if fresh:
                 self._send(link, item, first_saved=key.step)

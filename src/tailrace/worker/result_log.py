@@ -112,7 +112,7 @@ class ResultLog:
         key = m.Key(m.Kind.RESULT, _start(items[-1]), KEEPER, lane.id, page=True)
         extent = m.Record(_start(items[0]), _record(items[-1]).head, None, oldest=self.oldest)
         encoded = msgpack.encode([(_record(item), item.payload) for item in items])
-        self._replicas.add(m.Copy(key, record=extent), encoded, shared=True, fresh=True)
+        self._replicas.add(m.ResultCopy(key, extent), encoded, shared=True, fresh=True)
 
     def _covering(self, step: int) -> Item | None:
         place = bisect_right(self._items, step, key=_start)
@@ -139,7 +139,7 @@ def _make_a_page(items: list[Item], following: Item) -> bool:
 
 
 def _record(item: Item) -> m.Record:
-    assert item.copy.record
+    assert isinstance(item.copy, m.ResultCopy)
     return item.copy.record
 
 

@@ -83,7 +83,7 @@ class ResultStore:
         if self._view.ledger.complete and (gap := log.gap_at(step, lane.resume.step)):
             # No copy of these results is left, so a record without a status stands in for them.
             blank = m.Record(gap.start, replace(lane.resume, step=gap.stop), None)
-            copy = m.Copy(m.Key(m.Kind.RESULT, gap.start, KEEPER, lane.id), record=blank)
+            copy = m.ResultCopy(m.Key(m.Kind.RESULT, gap.start, KEEPER, lane.id), blank)
             self._replicas.add(copy, b"", shared=True, fresh=True)
         return log.read(step)
 

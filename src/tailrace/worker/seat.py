@@ -21,7 +21,7 @@ class Seat:
     """For how many ticks the rank has been severed while no other worker has reported a lifeline to it."""
     standing: m.Standing | None = None
     """The rank's latest standing in this epoch."""
-    farewell: m.Copy | None = None
+    farewell: m.FarewellCopy | None = None
     gone: bool = False
     """The run is being ended without it, so whatever it brings now comes too late."""
     reached: int = 0

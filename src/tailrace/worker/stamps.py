@@ -1,12 +1,12 @@
 """The steps' time labels. Rank 0 sends them to the root, and they travel down the relay tree."""
 
 from tailrace.protocol.ledger import Notice
-from tailrace.protocol.messages import Copy
+from tailrace.protocol.messages import StampCopy
 from tailrace.protocol.placement import Lane
 from tailrace.protocol.tasks import Stamped
 
 
-def stamp_of(copy: Copy) -> Stamped:
+def stamp_of(copy: StampCopy) -> Stamped:
     return Stamped(copy.key.step, copy.time, copy.checkpoints)
 
 

@@ -1,4 +1,7 @@
-"""One worker's picture of the cluster during an epoch."""
+"""One worker's picture of the cluster during an epoch.
+
+All of a store's parts read it. Only the store itself changes it, by `follow`, `amend` and `seal`.
+"""
 
 from collections.abc import Mapping
 from typing import NamedTuple
@@ -37,7 +40,15 @@ class View:
         self.me = next((i for i, worker in enumerate(self.workers) if worker.id == member), -1)
         self.serving = 0 <= self.me < len(placement.members)
         self.ranks = [rank for rank, primary in enumerate(placement.primaries) if primary == self.me]
+        self.is_sealed = not self.epoch
+        """Whether the epoch is over, or there has been none. A sealed worker starts no work."""
         self.amend(placement, specs)
+
+    def follow(self, ledger: Ledger) -> None:
+        self.ledger = ledger
+
+    def seal(self) -> None:
+        self.is_sealed = True
 
     def amend(self, placement: Placement, specs: Mapping[int, JobSpec]) -> None:
         """Takes a placement that differs in its jobs alone."""
