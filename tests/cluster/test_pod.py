@@ -1,15 +1,21 @@
 """A POD on real processes, whose frozen bases and snapshots travel once, and outlive their workers."""
 
 import os
+import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
 import numpy as np
+import pytest
 from numpy.testing import assert_allclose
 from sklearn.decomposition import PCA
 
 import tailrace
+from tailrace.analyses import pca
 from tests.cluster.playing import published, run, values
+from tests.cluster.saved_states import RESTART, simulate
+from tests.system import ROOT
 from tests.unit.harness import grid
 
 STEPS, SHAPE = 24, (80, 1000)
@@ -83,3 +89,102 @@ def test_a_pod_resumes_in_the_middle_of_a_batch_under_other_decompositions(clust
     job = client.submit(recipe, name="second", resume=tmp_path / "pod.state")
     play(cluster, (2,), range(16, STEPS))
     assert_batch(latest(job))
+
+
+def assert_sketch(value, cut, tolerance=0.03):
+    rows = PHI[: value.n_samples].reshape(value.n_samples, -1).astype(float)
+    batch = PCA(3, svd_solver="full").fit(rows)
+    shown = np.vstack([batch.components_, batch.mean_]).reshape(4, *SHAPE)[:, *cut].reshape(4, -1)
+    signs = np.sign(np.vecdot(value.components, shown[:3]))
+    found = np.vstack([value.components * signs[:, None], value.mean])
+    assert value.method == "sketch"
+    assert_allclose(value.explained_variance, batch.explained_variance_, rtol=0.015)
+    assert_allclose(
+        value.scores * signs, batch.transform(rows[-1:])[0], atol=0.02 * batch.singular_values_[0]
+    )
+    assert (np.linalg.norm(found - shown, axis=1) < tolerance * np.linalg.norm(shown, axis=1)).all()
+
+
+def test_a_sketch_outlives_a_worker_and_lends_only_the_points_that_it_keeps():
+    with tailrace.LocalCluster(workers=3) as cluster, tailrace.Client(cluster.address) as client:
+        with run(cluster, {"phi": PHI}, {"phi": (2, 3)}) as ranks:
+            phi = client.array("phi")
+            sketch = tailrace.incremental_pca(phi, 3, method="sketch", thin=(1, 10))
+            job = client.submit({"pod": sketch})
+            ranks.put(9)
+            cluster.workers[0].kill()
+            ranks.put(9)
+            for others in {"method": "sketch", "thin": 7}, {}:
+                with pytest.raises(tailrace.JobRefused, match='method="full"'):
+                    client.peek(tailrace.incremental_pca(phi, 3, **others)["components"][:, 0])
+            with ThreadPoolExecutor(1) as threads:
+                peek = threads.submit(client.peek, sketch)
+                for _ in range(STEPS - 18):
+                    wait([peek], timeout=0.7)
+                    ranks.put(1)
+                assert_sketch(peek.result(60), np.s_[:, ::10])
+        results = values(published(job)["pod"])
+    assert [result.n_samples for result in results] == list(range(1, STEPS + 1))
+    assert_sketch(results[-1], np.s_[:, ::10])
+
+
+def last_value(job):
+    job.results("pod", timeout=60).to_pandas()
+    result = list(job.results("pod").so_far())[-1]
+    assert (result.value.n_samples, result.since) == (result.step + 1, 0)
+    return result.value
+
+
+def test_a_sketch_goes_on_under_other_decompositions_and_at_other_points(cluster, client, tmp_path):
+    def recipe(**points):
+        return lambda arrays: {"pod": tailrace.incremental_pca(arrays["phi"], 3, method="sketch", **points)}
+
+    job = client.submit(recipe(thin=(1, 10)), name="thinned")
+    play(cluster, (4,), range(7), checkpoint=4)
+    play(cluster, (1, 3), range(5, 9))
+    assert_sketch(value := last_value(job), np.s_[:, ::10])
+    assert value.n_mode_samples == 9
+    job.save(tmp_path / "pod.state")
+    job.cancel()
+    job = client.submit(recipe(components=np.s_[:, 5::10]), name="strips", resume=tmp_path / "pod.state")
+    play(cluster, (2, 2), range(9, STEPS))
+    assert_sketch(value := last_value(job), np.s_[:, 5::10])
+    assert value.n_mode_samples == STEPS - 9
+    job.cancel()
+
+
+def test_the_default_method_stays_full_for_a_state_that_is_full(cluster, client, tmp_path):
+    def recipe(sketched_bytes):
+        def analyses(arrays):
+            pca.SKETCHED_BYTES = sketched_bytes  # This is in a process that only compiles the recipe.
+            modes = tailrace.incremental_pca(arrays["phi"], 8, thin=(1, 10))
+            return {"pod": modes, "scores": tailrace.time_average(modes["scores"])}
+
+        return analyses
+
+    job = client.submit(recipe(np.inf), name="older")
+    play(cluster, (4,), range(10))
+    last_value(job)
+    job.save(tmp_path / "pod.state")
+    job.cancel()
+    job = client.submit(recipe(1000), name="resumed", resume=tmp_path / "pod.state")
+    for split, steps in ((1, 3), range(10, 13)), ((2,), range(13, 16)):
+        play(cluster, split, steps)
+        assert_batch(last_value(job))
+        assert list(job.latest().results("scores", timeout=60))[-1].since == 0
+    job.cancel()
+    job = client.submit(recipe(1000), name="fresh")
+    play(cluster, (2,), range(2))
+    assert last_value(job).method == "sketch"
+    job.cancel()
+
+
+def test_a_full_pod_of_format_1_resumes_where_the_default_would_sketch(cluster, client, tmp_path):
+    def recipe(arrays):
+        pca.SKETCHED_BYTES = 1000
+        return {"pod": tailrace.incremental_pca(arrays["phi"], 2, spare=1)}
+
+    path = shutil.copytree(ROOT / "tests/unit/samples/built-in-states-1", tmp_path / "states")
+    job = client.submit(recipe, name="sample", resume=path)
+    value = simulate(cluster.address, job, range(RESTART, RESTART + 2), [0, 5, 24])["pod"][-1].value
+    assert (value.method, value.n_samples) == ("full", RESTART + 2)

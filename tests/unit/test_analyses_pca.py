@@ -340,6 +340,19 @@ def test_scores_without_components_keep_their_signs_from_step_to_step():
     assert all(abs(np.corrcoef(scores[20:, n], batch[20:, n])[0, 1]) > 0.97 for n in range(2))
 
 
+@pytest.mark.parametrize("dtype", ["f4", "c8"])
+@pytest.mark.parametrize("side", [12, 30], ids=["exact", "truncated"])
+def test_the_score_of_a_standing_wave_keeps_its_sign(side, dtype):
+    """Its largest entries have opposite signs, and noise decides which of them leads."""
+    amplitudes, wave = np.sin(0.3 * np.arange(40)), np.sin(2 * np.pi * np.arange(side) / side)
+    noise = np.random.default_rng(0).normal(size=(40, side, side))
+    phi = (amplitudes[:, None, None] * wave + 1e-3 * noise).astype(dtype)
+    sim = Simulation({"phi": phi}, (3,))
+    scores = np.array(sim.values(incremental_pca(sim["phi"], 2, components=False)["scores"]))[1:, 0]
+    right = (amplitudes - np.cumsum(amplitudes) / np.arange(1, 41))[1:] * side / 2**0.5
+    np.testing.assert_allclose(scores / np.sign(scores[0]), right, atol=0.01)
+
+
 def test_only_the_fields_that_are_published_are_gathered():
     sim = Simulation({"phi": np.broadcast_to(np.float32(0), (1, 300, 300, 300))}, (4, 4))
     pca = incremental_pca(sim["phi"], 8)

@@ -202,6 +202,21 @@ def state_bytes(analyses):
     return [sum(lane.state_bytes.values()) for lane in compile_job("job", analyses, None).analyses]
 
 
+def test_the_arrays_of_a_saved_sketch_depend_on_neither_ranks_nor_points():
+    maps = [
+        compile_job("job", {"pod": incremental_pca(unread((400,) * 3, splits), 8, **points)}, None)
+        .analyses[0]
+        .states
+        for splits, points in [((3,), {"thin": 9}), ((2, 5), {"components": False})]
+    ]
+    rows = ["float64[8, 8, 65536]", "int32[22, 8, 65536]", "float32[8, 65536]", "float64[8, 65536]"]
+    assert maps[0].arrays == maps[1].arrays
+    assert [*maps[0].arrays.values()][:-1] == [*rows, "uint8[8, 65536]", *["float64[1, 8, 65536]"] * 17]
+    assert "0.22 of points [(0, 396, 45), (0, 396, 45), (0, 396, 45)]: float32[45, 45, 45]" in {
+        slot.array for slot in maps[0].slots
+    }
+
+
 def test_auto_sketches_a_large_pod_unless_the_job_reads_whole_modes():
     x, field_bytes = unread((400, 400, 400), (2, 2)), 256e6
     whole = incremental_pca(x, 8)

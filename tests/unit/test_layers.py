@@ -49,9 +49,9 @@ def test_the_layers_have_no_cycle():
 
 
 def test_the_built_in_analyses_use_only_the_public_names_of_the_graph():
-    """The sketched POD is the exception: it places its own merges, and its method depends on the job."""
+    """Except for the PCA, which places its own merges, picks a method by the job, and has optional state."""
     used = {name for name in imports_of("analyses") if name.startswith("tailrace.graph")}
-    assert used <= {f"tailrace.graph.{name}" for name in [*tailrace.__all__, "tiling", "fallbacks"]}
+    assert used <= {f"tailrace.graph.{name}" for name in [*tailrace.__all__, "tiling", "fallbacks", "scans"]}
 
 
 def test_only_the_adapter_uses_private_names_of_dask():

@@ -2,8 +2,7 @@
 
 from dataclasses import replace
 from functools import partial
-from operator import itemgetter
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import dask.array as da
 import numpy as np
@@ -17,15 +16,28 @@ from tailrace.analyses.request import Counts, Request
 from tailrace.analyses.spectrum import orientation, pivots
 from tailrace.analyses.values import PCA
 from tailrace.analyses.weighting import Inputs, checked
-from tailrace.graph import VirtualArray, map_chunks, reduce_groups, without_copies
+from tailrace.graph import VirtualArray, map_chunks, reduce_groups, scans, without_copies
 
-State: TypeAlias = tuple[Any, Any]
-"""The fields of `Counts` as an array, and the table of the moments."""
+State: TypeAlias = tuple[Any, Any, Any]
+"""The fields of `Counts` as an array, the table of the moments, and the latest components."""
+
+
+class _Directions(NamedTuple):
+    scatters: NDArray[np.float64]
+    total: float
+    rows: NDArray[Any]
+    """The components, each with the sign that is nearest to its last one."""
+    scores: NDArray[Any]
 
 
 def covariance_pca(inputs: Inputs, request: Request) -> VirtualArray:
-    table = da.zeros((request.features + 1, request.features), dtype=precise(inputs.x.dtype), chunks=-1)
-    return inputs.scan(partial(_advance, request), lambda step: (np.array(Counts(), float), table))
+    table, rows = (
+        da.zeros((count, request.features), dtype=precise(inputs.x.dtype), chunks=-1)
+        for count in (request.features + 1, request.n_components)
+    )
+    pca = inputs.scan(partial(_advance, request), lambda step: (np.array(Counts(), float), table, rows))
+    scans.mark_optional(pca.step, "signs", first=2)
+    return pca
 
 
 def _advance(request: Request, state: State, step: da.Array, weights: Any) -> tuple[State, PCA]:
@@ -35,12 +47,14 @@ def _advance(request: Request, state: State, step: da.Array, weights: Any) -> tu
         regroup(step, request.feature_axes),
         nbytes=state[1].size * state[1].dtype.itemsize,
     )
-    updated = delayed(without_copies(partial(_absorb, request.forget)))(*state, moments)
-    counts, table = (
-        map_chunks(itemgetter(n), updated, chunks=old.chunks, dtype=old.dtype) for n, old in enumerate(state)
+    updated = delayed(without_copies(partial(_absorb, request.forget)))(*state[:2], moments)
+    found = delayed(without_copies(partial(_directions, request.feature_shape)))(updated, weights, state[2])
+    counts, table, rows = (
+        map_chunks(np.asarray, new, chunks=old.chunks, dtype=old.dtype)
+        for new, old in zip((updated[0], updated[1], found.rows), state, strict=True)
     )
-    answer = delayed(without_copies(partial(_describe, request)))(updated, weights)
-    return (counts, table), request.by_field(answer, table.dtype, table.dtype)
+    answer = delayed(without_copies(partial(_describe, request)))(updated, found)
+    return (counts, table, rows), request.by_field(answer, table.dtype, table.dtype)
 
 
 def _absorb(
@@ -55,21 +69,30 @@ def _absorb(
     return np.array(counts.with_step(step.samples, forget)), merged, step.table[0] - merged[0]
 
 
-def _describe(request: Request, updated: tuple[Any, Any, NDArray[Any]], weights: NDArray[Any] | None) -> PCA:
+def _directions(
+    shape: tuple[int, ...], updated: tuple[Any, Any, Any], weights: NDArray[Any] | None, last: NDArray[Any]
+) -> _Directions:
     counts, table, offset = Counts(*updated[0].tolist()), updated[1], updated[2]
     if weights is None:
-        scatters, leading = lanczos.leading(table[1:], int(counts.samples), request.n_components)
+        scatters, leading = lanczos.leading(table[1:], int(counts.samples), len(last))
         total = table[1:].trace().real
     else:
-        weights = np.broadcast_to(checked(weights), request.feature_shape).ravel().astype(np.float64)
-        scatters, leading = _weighted_directions(table[1:], weights, counts, request.n_components)
-        offset, total = weights * offset, weights @ table[1:].diagonal().real
-    leading = leading * orientation(pivots(leading))
-    answer = request.answer(scatters, float(total), counts, leading.conj() @ offset)
+        weights = np.broadcast_to(checked(weights), shape).ravel().astype(np.float64)
+        scatters, leading = _weighted_directions(table[1:], weights, counts, len(last))
+        offset, total, last = weights * offset, weights @ table[1:].diagonal().real, weights * last
+    leading = leading * orientation(np.where(last.any(axis=1), np.vecdot(last, leading), pivots(leading)))
+    return _Directions(scatters, float(total), leading, leading.conj() @ offset)
+
+
+def _describe(request: Request, updated: tuple[Any, Any, Any], found: _Directions) -> PCA:
+    """Published components have scikit-learn's signs. Without them, the scores keep theirs."""
+    answer = request.answer(found.scatters, found.total, Counts(*updated[0].tolist()), found.scores)
     if request.points is None:
         return answer
-    rows = np.vstack([leading, table[0]]).reshape(-1, *request.feature_shape)[:, *request.thinning]
-    return replace(answer, components=rows[:-1].reshape(request.n_components, -1), mean=rows[-1].flatten())
+    signs = orientation(pivots(found.rows))
+    rows = np.vstack([found.rows * signs, updated[1][0]]).reshape(-1, *request.feature_shape)
+    rows, scores = rows[:, *request.thinning].reshape(len(rows), -1), found.scores * signs.conj().ravel()
+    return replace(answer, components=rows[:-1], mean=rows[-1].copy(), scores=scores)
 
 
 def _weighted_directions(

@@ -26,7 +26,7 @@ from tailrace.analyses.request import Counts, Request
 from tailrace.analyses.sketch import PROBES, Bookkeeping
 from tailrace.analyses.values import PCA
 from tailrace.analyses.weighting import Inputs
-from tailrace.graph import VirtualArray, map_chunks, scan, tiling, without_copies
+from tailrace.graph import VirtualArray, map_chunks, scan, scans, tiling, without_copies
 
 POINT_FIELDS = ("components", "mean", "n_mode_samples")
 """The fields of a `PCA` that come from the published points."""
@@ -56,6 +56,7 @@ def sketched_pod(inputs: Inputs, request: Request, spare: int) -> VirtualArray:
         partial(_initial_points, request.n_components, form),
         (points, sketch["before"], sketch["after"]),
     )
+    scans.mark_optional(kept.step, f"points {[(axis[0], axis[-1], len(axis)) for axis in request.points]}")
     return pca.derive(replace(pca.step, **kept.step))
 
 

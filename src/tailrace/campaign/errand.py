@@ -5,6 +5,8 @@ from collections.abc import Generator
 from pathlib import Path
 from typing import Any, TypeAlias
 
+from msgspec.structs import replace
+
 from tailrace.campaign import files, stored_values
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.campaign.recipes import compile_recipe
@@ -65,8 +67,9 @@ def _carry_out(order: e.Order) -> _Work:
 def _compile(order: e.Compile) -> _Work:
     recipe = yield Fetch(str(order.campaign)), b""
     run = documents.unpack((yield Fetch(order.run), b""), Run)
-    job = compile_recipe(recipe, run, order)
     saved = files.read_history(Path(order.saved)) if order.saved else History()
+    earlier = {each.analysis: each.signature for each in saved.snapshots} | order.earlier
+    job = compile_recipe(recipe, run, replace(order, earlier=earlier))
     job, apart = fragments.split(job)
     for analysis, own in enumerate(apart):
         for fragment in own:

@@ -2,6 +2,7 @@
 
 import pickle
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from typing import TypeAlias
 
 from msgspec.structs import replace
@@ -9,9 +10,11 @@ from msgspec.structs import replace
 from tailrace.campaign.definitions import Definition, Definitions
 from tailrace.campaign.digests import Digests, digest, texts_behind
 from tailrace.executor import bytecode
-from tailrace.graph import Analysis, VirtualArray, compile_job, foreign, scans, source, twins
+from tailrace.graph import Analysis, VirtualArray, compile_job, fallbacks, foreign, scans, source, twins
+from tailrace.graph.expressions import Expression
 from tailrace.graph.fields import Source
 from tailrace.graph.reactions import Reaction
+from tailrace.graph.tasks import Graph
 from tailrace.protocol.arrays import check_name
 from tailrace.protocol.documents import Run
 from tailrace.protocol.errands import Compile
@@ -47,6 +50,35 @@ def compile_recipe(packed: Payload, run: Run, order: Compile) -> JobSpec:
         definitions.add_source(array, run.layouts[name])
     with observed_by(definitions):
         analyses = pickle.loads(pickled)(arrays)
+    job = _compile_signed(analyses, definitions, order)
+    # An analysis that chooses its own method keeps the one that made its earlier state.
+    forced = [
+        x
+        for lane in job.analyses
+        if _needs_fallback(lane, own := _expressions(analyses[lane.name]), order.earlier.get(lane.name))
+        for x in own
+    ]
+    if not forced:
+        return job
+    with fallbacks.settled(forced, forced):
+        return _compile_signed(analyses, definitions, order)
+
+
+def _expressions(analysis: Analysis) -> list[Expression]:
+    return (analysis if isinstance(analysis, Reaction) else Reaction(analysis)).expressions
+
+
+def _needs_fallback(lane: AnalysisSpec, expressions: list[Expression], old: Signature | None) -> bool:
+    """Whether the earlier state is of the same analysis, and fits it only if it falls back."""
+    new = lane.states.signature
+    if not (old and new) or old.shapes == new.shapes or old.scans not in ("", new.scans):
+        return False
+    with suppress(ValueError), fallbacks.settled(expressions, expressions):  # It may refuse to.
+        return ", ".join(scans.map_state(Graph(1, 0), expressions).arrays.values()) == old.shapes
+    return False
+
+
+def _compile_signed(analyses: Mapping[str, Analysis], definitions: Definitions, order: Compile) -> JobSpec:
     job = compile_job(order.name, analyses, order.deadline_s, is_recipe=True)
     for name in job.by_name():
         check_name(name, "an analysis' name")
@@ -69,10 +101,7 @@ def compile_recipe(packed: Payload, run: Run, order: Compile) -> JobSpec:
 
 
 def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> Signature:
-    states, inputs = (
-        analysis.states,
-        (written if isinstance(written, Reaction) else Reaction(written)).expressions,
-    )
+    states, inputs = analysis.states, _expressions(written)
     # Without a scan, all that an analysis does decides what its lags and windows hold.
     own = [whole.states[number] for number in sorted(whole.states)] if states.slots else [whole]
     if states.slots:

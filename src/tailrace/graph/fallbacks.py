@@ -10,6 +10,7 @@ from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, Region
 from tailrace.graph.fields import Derived
 from tailrace.graph.lowering import compute
+from tailrace.graph.scans import scans_behind
 from tailrace.graph.tasks import Graph, Task
 from tailrace.graph.twins import fields_behind
 
@@ -23,8 +24,17 @@ def with_fallback(
 
     The two must have the same items, each with the same shape, chunks and type.
     """
-    items, fallback = nested.children(preferred.step) or {}, cache(fallback)
-    either = {name: _Item(name, x, fallback, name in needed_for).view() for name, x in items.items()}
+    items = nested.children(preferred.step) or {}
+
+    @cache
+    def in_its_place() -> VirtualArray:
+        """It is made late, but saved states know a scan by the order in which the analyst wrote it."""
+        other = fallback()
+        own, theirs = (scans_behind(nested.split(x.step, Expression)[1])[-1] for x in (preferred, other))
+        theirs.order = own.order
+        return other
+
+    either = {name: _Item(name, x, in_its_place, name in needed_for).view() for name, x in items.items()}
     return preferred.derive(nested.rebuild(preferred.step, either))
 
 
@@ -43,6 +53,10 @@ class _Item(Derived):
         return compute(graph, self.arguments[0], region, lag)
 
 
+def _items_behind(expressions: Iterable[Expression]) -> list[_Item]:
+    return [field for field in fields_behind(expressions) if isinstance(field, _Item)]
+
+
 @contextmanager
 def settled(expressions: Iterable[Expression], forced: Iterable[Expression] = ()) -> Iterator[None]:
     """Within this, the items behind a job's expressions stand for the way that the job needs.
@@ -51,13 +65,10 @@ def settled(expressions: Iterable[Expression], forced: Iterable[Expression] = ()
     array and decide differently, hence the lock.
     """
 
-    def items_behind(some: Iterable[Expression]) -> list[_Item]:
-        return [field for field in fields_behind(some) if isinstance(field, _Item)]
-
     with _LOCK:
-        items = items_behind(expressions)
+        items = _items_behind(expressions)
         needed = {item.fallback for item in items if item.needs_fallback}
-        needed |= {item.fallback for item in items_behind(forced)}
+        needed |= {item.fallback for item in _items_behind(forced)}
         changed = [item for item in items if item.fallback in needed and item.arguments[0] is item.preferred]
         try:
             for item in changed:

@@ -65,6 +65,8 @@ class Scan:
     states: Sequence[State]
     order: int = field(default_factory=count().__next__)
     """Later calls have higher numbers."""
+    optional: dict[State, str] = field(default_factory=dict)
+    """The states that `mark_optional` has named."""
 
 
 class Scanned(Traced):
@@ -131,21 +133,51 @@ def scans_behind(expressions: Sequence[Expression]) -> list[Scan]:
     return sorted(found, key=lambda scan: scan.order)
 
 
+def mark_optional(outputs: Any, name: str, first: int = 0) -> None:
+    """Takes a scan's arrays, from number `first` on, out of the identity of the analysis' state.
+
+    They go on only from an earlier state that has them under this name, in the same shapes and types.
+    Otherwise they start from their initial values, while the rest goes on.
+    """
+    scanned = nested.split(outputs, Expression)[1][0].views[0].field
+    assert isinstance(scanned, Scanned)
+    scanned.scan.optional = dict.fromkeys(scanned.scan.states[first:], name)
+
+
 def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
-    """Names each array of state by the number of its scan and its own, and finds its chunks' slots."""
-    arrays, slots, is_complete = {}, [], True
-    for scan_number, scan in enumerate(scans_behind(expressions)):
+    """Names each array of state by the number of its scan and its own, and finds its chunks' slots.
+
+    A scan whose arrays are all optional shares the number of the one before it.
+    """
+    slots: list[StateSlot] = []
+    arrays, is_complete, scan_number = {}, True, -1
+    for scan in scans_behind(expressions):
+        scan_number += not scan.optional or len(scan.optional) < len(scan.states)
+        optional: list[StateSlot | None] = []
         for number, state in enumerate(scan.states):
-            name = f"{scan_number}.{number}"
-            shape = tuple(edges[-1] for edges in state.edges)
-            arrays[name] = "an object" if state.opaque else describe(shape, state.dtype)
-            for region in product(*map(cells, state.edges)):
-                recall = graph.known.get((state, region, 0))
-                if recall is None or recall.home is None:
-                    is_complete = False
-                    continue
-                slots.append(StateSlot(recall.details[0], recall.home, name, tuple(map(boxes.span, region))))
+            name, shape = f"{scan_number}.{number}", tuple(edges[-1] for edges in state.edges)
+            kind = "an object" if state.opaque else describe(shape, state.dtype)
+            if state in scan.optional:
+                optional += _slots(graph, state, f"{name} of {scan.optional[state]}: {kind}")
+                continue
+            arrays[name], own = kind, _slots(graph, state, name)
+            slots += filter(None, own)
+            is_complete &= None not in own
+        if None not in optional:  # A part of them would not fit the initial values of the others.
+            slots += filter(None, optional)
     return StateMap(arrays, slots, is_complete)
+
+
+def _slots(graph: Graph, state: State, name: str) -> list[StateSlot | None]:
+    """The slot of each chunk, or None if that is not carried."""
+    slots: list[StateSlot | None] = []
+    for region in product(*map(cells, state.edges)):
+        recall = graph.known.get((state, region, 0))
+        if recall is None or recall.home is None:
+            slots.append(None)
+        else:
+            slots.append(StateSlot(recall.details[0], recall.home, name, tuple(map(boxes.span, region))))
+    return slots
 
 
 def describe(shape: Sequence[int], dtype: Any) -> str:

@@ -58,9 +58,9 @@ def encode(
 def fold(values: _Array, scales: _Array, places: _Array, transposed: bool, out: _Array, /) -> None:
     """Add float32 or float64 `values`, times float64 `scales` and signs, to the 256 x 256 buckets of `out`.
 
-    `places` has two int64 rows: the global index of the first value, and for each axis how much the number of a
-    patch grows from one to the next. With `transposed`, the axes are the field's in reverse, and so are `out`'s.
-    Any strides will do, but a short or strided last axis is slow.
+    `places` has two int64 rows: the global index of the first value, and for each axis how much the
+    number of a patch grows from one to the next. With `transposed`, the axes are the field's in reverse, and
+    so are those of `out`. Any strides will do, but a short or strided last axis is slow.
     """
 
 def limit_lanes(lanes: int, /) -> None:

@@ -93,17 +93,23 @@ TARGET static void TYPED(fold)(const Fold *fold) {
     /* A tile may hold only a stretch of each line, so what comes soon after a short one is in a later line. */
     Py_ssize_t lines_ahead = 2 * PREFETCH_BYTES / (view->shape[view->ndim - 1] * sizeof(REAL));
     Py_ssize_t ahead_bytes = lines_ahead ? lines_ahead * view->strides[view->ndim - 2] : PREFETCH_BYTES;
+    /* The lines follow each other along the axis `inner`, and `index` counts on the axes before it. */
+    int inner = view->ndim - 2;
     for (int moved = 0; moved >= 0;) {
         const char *values = view->buf, *scales = fold->scales->buf;
-        uint64_t patch = 0;
-        for (int axis = 0; axis < view->ndim - 1; axis++) {
+        uint64_t patch = 0, stop = fold->starts[inner] + view->shape[inner];
+        for (int axis = 0; axis < inner; axis++) {
             uint64_t place = fold->starts[axis] + index[axis];
             patch += (axis ? place : place / SIDE) * fold->patch_steps[axis];
             values += index[axis] * view->strides[axis], scales += index[axis] * fold->scales->strides[axis];
         }
-        TYPED(fold_line)(fold, (const REAL *)values, (const double *)scales, fold->starts[0] + index[0], patch,
-                         ahead_bytes);
-        for (moved = view->ndim - 2; moved >= 0 && ++index[moved] == view->shape[moved]; moved--)
+        for (uint64_t place = fold->starts[inner]; place < stop; place++) {
+            TYPED(fold_line)(fold, (const REAL *)values, (const double *)scales,
+                             inner ? fold->starts[0] + index[0] : (int64_t)place,
+                             patch + (inner ? place : place / SIDE) * fold->patch_steps[inner], ahead_bytes);
+            values += view->strides[inner], scales += fold->scales->strides[inner];
+        }
+        for (moved = inner - 1; moved >= 0 && ++index[moved] == view->shape[moved]; moved--)
             index[moved] = 0;
     }
 }

@@ -232,7 +232,11 @@ class Errands:
             if roomy[campaign.id % len(roomy)] == self._view.me:
                 room_bytes = int(CHECKPOINT_SHARE * sum(memory.divide(limit).data_bytes for limit in limits))
                 details = (campaign.name, placement.run, campaign.deadline_s, campaign.saved, room_bytes)
-                yield (campaign.document, placement.run), e.Compile(campaign.id, *details, campaign.cluster)
+                lanes = [lane for job in placement.jobs if job.name == campaign.name for lane in job.lanes]
+                earlier = {each.analysis: each.signature for each in campaign.history.snapshots}
+                earlier |= {lane.name: lane.past.signature for lane in lanes if lane.past}
+                order = e.Compile(campaign.id, *details, campaign.cluster, earlier)
+                yield (campaign.document, placement.run), order
 
     def _resumptions(self) -> Iterator[tuple[Hashable, e.Order]]:
         """Yields an order for each lane that has to resume from an earlier state.
