@@ -1,6 +1,8 @@
-"""States that this and earlier versions saved, and a rollback to one that the workers have long forgotten."""
+"""States that this and earlier versions saved, and what a peek may read of a resumed one."""
 
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, is_dataclass
 
 import numpy as np
@@ -8,6 +10,7 @@ import pytest
 
 import tailrace
 from tailrace.campaign import files
+from tests.cluster.campaigns import Simulation
 from tests.cluster.saved_states import RESTART, field, recipe, simulate
 from tests.system import ROOT
 
@@ -43,3 +46,32 @@ def test_the_sample_of_each_format_resumes_and_can_be_added_to(cluster, client, 
         assert [bool(result.reason) for result in own] == [number == 1, False, False]
         assert number == 2 or "format 1" in own[0].reason
     assert before < {each.folder for each in files.read_history(path).snapshots}
+
+
+def test_a_peek_borrows_a_recipes_lags_and_never_the_zeros_of_a_partial_state(cluster, client):
+    def work(phi):
+        return tailrace.time_average(phi - phi.lag(1) + 10)
+
+    def analyses(arrays):
+        return {"edge": tailrace.time_average(arrays["phi"])[:, :2], "work": work(arrays["phi"])}
+
+    def peeked(simulation, x):
+        with ThreadPoolExecutor(1) as pool:
+            peek = pool.submit(client.peek, x, 30)
+            while not peek.done():
+                for bridge in simulation.bridges:
+                    bridge.put({"phi": np.full((36, 10), 10.0)})
+                time.sleep(0.05)
+        return peek.result()
+
+    job = client.submit(analyses, name="sliced")
+    with Simulation(cluster.address, (2, 1)) as simulation:
+        simulation.put_until(2)
+    job.results("edge").to_pandas()
+    with Simulation(cluster.address, (1, 2), first_step=2) as simulation:
+        simulation.put_until(3)
+        phi = client.array("phi")
+        assert peeked(simulation, work(phi)).shape == (36, 20)
+        with pytest.raises(tailrace.JobRefused, match="carries all of its state"):
+            client.peek(tailrace.time_average(phi), 30)
+    job.cancel()

@@ -68,3 +68,21 @@ def test_an_analysis_that_hangs_before_its_checkpoint_delays_neither_the_next_ru
         "changed": 7,
     }
     assert [lane.name for lane in job.lanes if not lane.past.is_whole] == ["chunked"]
+
+
+def test_a_replacement_stops_waiting_for_an_analysis_that_turns_out_to_hang():
+    campaign = Campaign(0)
+    world, campaign.world.task_s = campaign.world, 0.001
+    campaign.propose()
+    run = Run(world, "run", 0, 1.0)
+    assert world.run(20, run.is_admitted)
+    run.put()
+    world.run(3.9)
+    world.hung.add(campaign.placement.jobs[0].by_name()["chunked"].id)
+    world.run(2)
+    campaign.propose()
+    world.run(35)
+    lanes = campaign.placement.fed()[-1].by_name()
+    tracks = campaign.cluster.scheduler.machine.catalogue.admission.ledger.tracks
+    assert all(tracks[lanes[name].id].head.base >= run.position - 2 for name in ("chunked", "total"))
+    assert lanes["chunked"].past.note.startswith("leaves out the steps from 4 on")

@@ -4,7 +4,7 @@ A worker's errand compiles the recipe. All that is known here is in the placemen
 """
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -194,6 +194,10 @@ class Campaigns:
             if job.name == campaign.name and self._is_inherited(job):
                 yield from ((job, lane) for lane in job.lanes if lane.past)
 
+    def _stuck(self) -> Set[int]:
+        tally = self._catalogue.admission.tally
+        return tally.stuck if tally else frozenset()
+
     def _head(self, lane: Lane) -> Head:
         track = self._catalogue.admission.ledger.tracks.get(lane.id)
         return track.head if track and not lane.span else lane.resume
@@ -228,7 +232,7 @@ class Campaigns:
         return History(whole.legs, kept)
 
     def _settle_origin(self, job_id: int, lane: Lane) -> None:
-        """Gives a replacement its origin, once the lane that it replaces has committed its last step.
+        """Gives a replacement its origin, once the lane that it replaces has ended or hangs.
 
         It takes the origin away again once the lane has states of its own in place of that.
         """
@@ -239,9 +243,10 @@ class Campaigns:
         for job in catalogue.jobs.values():
             for old in (each for each in job.lanes if each.id == past.awaits):
                 head = self._head(old)
-                if (old.past and old.past.awaits) or head.step < catalogue.admission.ledger.end_of(old):
+                is_behind = head.step < catalogue.admission.ledger.end_of(old)
+                if (old.past and old.past.awaits) or (is_behind and old.id not in self._stuck()):
                     return
-                settled = lineages.taking_over(past, job, old, head)
+                settled = lineages.taking_over(past, job, old, head, is_behind)
         lanes = catalogue.jobs[job_id].lanes
         self._table.put_lanes(job_id, [replace(n, past=settled) if n.id == lane.id else n for n in lanes])
 
@@ -289,14 +294,13 @@ class Campaigns:
     ) -> list[Lineage | None]:
         """Where each lane of the campaign's new job takes its state from."""
         admission, leg = self._catalogue.admission, history.legs[-1]
-        stuck = admission.tally.stuck if admission.tally else frozenset[int]()
         replaced = {  # A lane that is stuck is not waited for, so its present state has to do.
             lane.name: lane
             for job, lane in self._live_lanes(campaign)
             if job.state == "running"
             and self._catalogue.has_started(job)
             and not lane.leftover
-            and lane.id not in stuck
+            and lane.id not in self._stuck()
         }
         notice, first_step = admission.ledger.notice, leg.first_step
         if any(map(self._catalogue.has_started, self._catalogue.running(campaign.name))):

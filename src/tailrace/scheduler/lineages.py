@@ -59,10 +59,13 @@ def lineage_of(
     return _afresh(fresh, f"it has no state from before step {leg.first_step}") if leg.first_step else fresh
 
 
-def taking_over(past: Lineage, job: JobEntry, old: Lane, head: Head) -> Lineage:
-    """The lineage of a replacement, once the lane that it replaces has stopped at `head`."""
+def taking_over(past: Lineage, job: JobEntry, old: Lane, head: Head, hangs: bool) -> Lineage:
+    """The lineage of a replacement, once the lane that it replaces has ended or hangs at `head`."""
     origin = next((each for each in states_of(job, old, head) if not each.is_checkpoint), None)
-    if origin is None and old.past and (remark := head.remark or old.past.remark):
+    if hangs:
+        note = f"leaves out the steps from {head.step} on, at which the job that it replaces hangs"
+        past = replace(past, note=note, is_whole=not past.signature.shapes, with_history=False)
+    elif origin is None and old.past and (remark := head.remark or old.past.remark):
         past = replace(past, note=remark, is_whole=False)
     return replace(past, origin=origin, awaits=0)
 
