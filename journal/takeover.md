@@ -67,12 +67,14 @@ scheduler's machine lost in four ways, and arrays of different `every`. With the
 
 One of the 27 was the checker's mistake (1000266): a rank with nothing to send is told `accepted`, and dies with the others before any worker hears of the step.
 
-The same draws then found three holes in the new code.
+The same draws then found more holes, some of them old ones that the longer waits had widened.
 
 | Hole | Now |
 |---|---|
 | A machine loses power, so the surviving worker keeps its link to the dead scheduler for 30 s. A new worker and the lost ranks formed a new run meanwhile, which erased the jobs (3 of 780 seeds at least, such as 1000157). | A rank says that it still hears a holder, and no run forms then. A worker whose accusation has no answer for 7.5 s dials again. |
 | In the same gap, a cancel was granted for a job that the scheduler had yet to learn of (1000226). | The client is made to ask again. |
+| After a long seal, all of a run's ranks wait at the scheduler. It took them for a second simulation, and gave up a rank that had been silent (1001136). | Only other ranks count as one. |
+| Offers inherited without the root were withdrawn as soon as one rank was closing. Steps before them then had no status, though every rank was there to vote (1500046, 1000878). | They wait for every rank's vote. A loss is in doubt only where state was forfeited. |
 | The question to a rank was overtaken by the new placement, and turned the rank away from its new primary for 7.5 s. A scripted test found this one. | A rank heeds it only for an epoch that is new to it. |
 
 We hoped to drop the 3 s that a scheduler waits when it replaces a contact file. It stays: with no simulation running, nobody but the old workers knows that they exist.
