@@ -1,7 +1,6 @@
 """A real Slurm with several nodes on this machine, in namespaces that have only loopback and end with it."""
 
 import os
-import signal
 import subprocess
 from contextlib import suppress
 from pathlib import Path
@@ -35,14 +34,16 @@ NodeName=n[1-{nodes}] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[7001-{last
 PartitionName=all Nodes=ALL Default=YES MaxTime=INFINITE State=UP
 """
 DAEMONS = """hostname localhost
-mount -t tmpfs none /dev/shm  # MPICH names its files after the job's number, which another Slurm may use too.
 ip link set lo up
 ip address add 127.0.0.2/8 dev lo  # With 127.0.0.1 alone, getaddrinfo takes the machine to have no IPv4.
 (umask 077 && head -c 128 /dev/urandom >munge.key)
 munged --force --socket="$PWD/munge.socket" --key-file="$PWD/munge.key" --pid-file="$PWD/munge.pid" \\
     --log-file="$PWD/munge.log" --seed-file="$PWD/munge.seed"
 slurmctld
-for n in $(seq "$1"); do mkdir "spool-n$n"; slurmd -N "n$n"; done
+for n in $(seq "$1"); do  # Each node has its own /dev/shm, where MPICH leaves files with the step's number.
+    mkdir "spool-n$n"
+    unshare --mount sh -ec "mount -t tmpfs none /dev/shm; exec slurmd -N n$n"
+done
 echo started
 read -r
 """
@@ -94,16 +95,21 @@ class Slurm:
 
     def lose(self, node):
         """Kills the node's daemons and tasks. Slurm is told at once, as it would take minutes to notice."""
-        tasks = []
+        doomed = set()
         for process in psutil.Process(self._daemons.pid).children(recursive=True):
             with suppress(psutil.Error):
                 if process.cmdline() == ["slurmd", "-N", node]:
-                    tasks.append(process)
+                    doomed.add(process)
                 elif process.environ().get("SLURMD_NODENAME") == node:
-                    tasks += [process, *(each for each in process.parents() if each.name() == "slurmstepd")]
-        for request in (signal.SIGSTOP, signal.SIGKILL):  # No process may live to act on another's death.
-            for task in tasks:
-                with suppress(psutil.NoSuchProcess):
-                    task.send_signal(request)
-            if request == signal.SIGSTOP:
-                self.run("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=test")
+                    doomed |= {process, *(each for each in process.parents() if each.name() == "slurmstepd")}
+        # No process may act on another's death, so all are stopped first. Children then die before their
+        # parents, because Linux wakes a stopped group that loses its parent.
+        depths = {}
+        for process in doomed:
+            with suppress(psutil.NoSuchProcess):
+                process.suspend()
+                depths[process] = len(process.parents())
+        for process in sorted(depths, key=depths.get, reverse=True):
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+        self.run("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=test")
