@@ -56,5 +56,6 @@ def test_put_makes_no_pass_over_a_lent_block_for_a_summary(cluster, client, monk
             lent[...] = field
             assert bridge.put({"phi": lent}).wait(PATIENCE_S) == "accepted"
     assert in_put == [False] * len(PHI)
-    assert len(alerts := published(job)["alert"]) == len(PHI)
+    alerts = published(job)["alert"]
+    assert len(alerts) == len(PHI)
     assert_alerts(alerts, PHI[:, :30], 3)

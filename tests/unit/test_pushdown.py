@@ -42,13 +42,15 @@ def as_a_solver_sets_it():
     libm.fegetenv(before)
     altered = (ctypes.c_uint32 * 8)(*before)
     altered[7] = (before[7] | 0x8040 | 0x4000) & ~0x0480 & ~0x3F
+    after = (ctypes.c_uint32 * 8)()
     libm.fesetenv(altered)
     try:
         yield
-        libm.fegetenv(after := (ctypes.c_uint32 * 8)())
+        libm.fegetenv(after)
     finally:
         libm.fesetenv(before)
-    assert after[7] == altered[7], "the solver's settings and flags are as it left them"
+    # Python itself may have raised the flag of an inexact result.
+    assert after[7] & ~0x20 == altered[7], "the solver's settings and flags are as it left them"
 
 
 class Ranks:

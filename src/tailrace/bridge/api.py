@@ -21,7 +21,7 @@ from tailrace.bridge.handover import Handover
 from tailrace.bridge.machine import Rank
 from tailrace.bridge.promptness import Promptness
 from tailrace.bridge.receipt import Receipt
-from tailrace.bridge.shell import MAX_QUIET_S, MIN_QUIET_S, RankShell
+from tailrace.bridge.shell import MAX_QUIET_S, MIN_QUIET_S, SUMMARY_QUIET_S, RankShell
 from tailrace.bridge.steering import latest_values
 from tailrace.net import contact, loops
 from tailrace.protocol.arrays import Block
@@ -201,11 +201,10 @@ class Bridge:
                 shell.hand_on(0)
                 raise
         copied = reservation is not None
+        least_s = SUMMARY_QUIET_S if reservation and reservation.cut.has_summaries else MIN_QUIET_S
         del reservation, lent  # Their buffers may be wanted for another step while this thread waits.
         now = perf_counter()
-        quiet_s = (
-            0 if machine.outbox.awaited == receipt.step else _clamp(now - began, MIN_QUIET_S, MAX_QUIET_S)
-        )
+        quiet_s = 0 if machine.outbox.awaited == receipt.step else _clamp(now - began, least_s, MAX_QUIET_S)
         if starved:
             shell.take_turn(quiet_s, self._turn_s(began))
             if receipt.step > machine.join.first_step:

@@ -60,6 +60,7 @@ class Cut:
         """The contracted bytes, each counted once."""
         self.bulk_bytes = tiles.read_bytes([read for read in reads if not read.summary], blocks)
         """The bytes of elements, with the separate copies that some lanes get. Summaries do not count."""
+        self.has_summaries = any(read.summary for read in reads)
         self.size_bytes = 0
         """The room that the piece takes, with padding."""
         self.wholes: dict[BlockKey, int] = {}

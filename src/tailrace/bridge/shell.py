@@ -32,6 +32,8 @@ MAX_QUIET_S = 0.05
 
 The pause lasts as long as the copy took, because sending would compete with the ranks that are still copying.
 """
+SUMMARY_QUIET_S = 0.008
+"""Replaces `MIN_QUIET_S` for a step with summaries, so that workers see to those before the elements come."""
 NO_LINKS: frozenset[Link] = frozenset()
 
 
