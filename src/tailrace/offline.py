@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import ArrayLike, NDArray
 
 from tailrace.client import Result
@@ -17,6 +18,7 @@ from tailrace.protocol.arrays import Block, assemble
 from tailrace.protocol.jobs import AnalysisSpec, Part
 from tailrace.protocol.labels import Labels
 from tailrace.protocol.machine import Payload
+from tailrace.protocol.placement import Head
 
 Recipe = Callable[[Mapping[str, VirtualArray]], Mapping[str, Analysis]]
 
@@ -165,9 +167,9 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         raise ValueError(f"analysis {spec.name!r} cannot be loaded: {loaded.error}")
     for arrived, payload in recording.piece(spec, _STATIC_STEP):
         runner.receive(arrived, payload)
-    states = dict.fromkeys(spec.state_bytes, PackedState(b"", {}))
+    states = empty = dict.fromkeys(spec.state_bytes, PackedState(b"", {}))
     earlier: list[int] = []
-    since: int | None = None
+    head = Head()
     held = spec.portions and HeldPortions(spec.portions)
     for step in spec.steps.between(0, len(recording.times)):
         time = float(recording.times[step])
@@ -184,11 +186,18 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
             emitted += runner.work()
         outcome, value = next((each, load) for each, load in emitted if isinstance(each, tasks.Outcome))
         if outcome.status != "failed":
-            states, since = saved_states(emitted, states), step if since is None else since
+            states, since = saved_states(emitted, states), step if head.since is None else head.since
+            head = replace(head, base=step, since=since)
+        elif outcome.clock_is_behind:
+            head = head.after_time_went_back()
+            states = empty if head.base is None else states
+        reason = outcome.reason
+        if outcome.status == "ok":
+            head, reason = head.after_value(reason)
         published = pickle.loads(value) if value else None
         if held and outcome.status == "ok":
             portioned = [(each, bytes(load)) for each, load in emitted if isinstance(each, tasks.Portioned)]
             published = held.add(step, bool(published), portioned)
-        covers = since if outcome.status == "ok" and spec.states.slots else None
-        yield Result(step, time, outcome.status, published, outcome.reason, since=covers)
+        covers = head.since if outcome.status == "ok" and spec.states.slots else None
+        yield Result(step, time, outcome.status, published, reason, since=covers)
         earlier = [step, *earlier][: spec.depth]

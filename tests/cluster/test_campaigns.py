@@ -262,3 +262,28 @@ def test_a_simulation_that_outlives_its_cluster_is_not_taken_for_a_rollback(tmp_
             job = client.submit(recipe(), "edge", resume=tmp_path)
             job.latest()
             assert notes(client, "edge")["pod"] == "goes on from its state after step 6"
+
+
+@pytest.mark.parametrize("fault", ["none", "worker"])
+def test_an_average_begins_afresh_when_a_restart_has_a_new_clock(fault):
+    """A step's value is its number. Step 2 has a stray time, and the new clock passes the old one."""
+    runs = {0: [0, 1, 0, 3], 4: [0, 1, 2, 3, 4], 9: [5, 6]}
+    arrays = {"x": tailrace.Block((3,), (0,), (3,), "float64")}
+    results = []
+    with tailrace.LocalCluster(workers=3) as cluster, tailrace.Client(cluster.address) as client:
+        job = client.submit(lambda arrays: {"mean": tailrace.time_average(arrays["x"])[:, 0]})
+        for first, times in runs.items():
+            bridge = tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays, first_step=first)
+            for step, time in enumerate(times, first):
+                assert bridge.wait_for_analysis(60)
+                assert bridge.put({"x": np.full(3, float(step))}, time=time).wait(60) == "accepted"
+                if (fault, step) == ("worker", 4):
+                    next(job.latest().results("mean", timeout=60))
+                    cluster.workers[0].kill()
+            bridge.close()
+            results += job.latest().results("mean", timeout=60)
+    assert [each.step for each in results if each.status != "ok"] == [2, 4, 5]
+    good = [each for each in results if each.status == "ok"]
+    assert [each.since for each in good] == [0] * 3 + [6] * 5
+    np.testing.assert_allclose([each.value for each in good], [(each.since + each.step) / 2 for each in good])
+    assert [each.step for each in good if "time went back" in each.reason] == [6]

@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tailrace import VirtualArray, alert, derivative, scan, time_average
+from tailrace import VirtualArray, alert, derivative, evaluate, scan, time_average
 from tailrace.graph import history, source
 from tailrace.graph.compiler import compile_job
 from tailrace.protocol.arrays import Layout
@@ -212,12 +212,29 @@ def test_a_time_average_is_the_trapezoidal_rule_over_the_used_steps(f, dtype):
     np.testing.assert_allclose(actual, [values[0], *means], atol=1e-12)
 
 
-def test_a_time_average_never_mixes_two_clocks():
-    values = np.array([[9.0], [2], [99], [4], [99], [6], [7]])
-    sim = Simulation({"x": values}, times=[1, 1, np.nan, 2, 0, 1.5, 3])
+def test_a_time_average_fails_only_while_time_is_behind():
+    sim = Simulation({"x": np.array([[9.0], [2], [4], [99], [6]])}, times=[1, 1, 2, 0, 3])
     results = sim.run(time_average(sim["x"])[:, 0])
-    assert [result.value for result in results] == [9, 2, None, 3, 3, None, None]
-    assert "finite" in results[2].reason and "two clocks" in results[-1].reason
+    assert [result.value for result in results] == [9, 2, 3, None, 4]
+    assert "0 follows 2" in results[3].reason
+
+
+def test_a_time_average_leaves_stray_times_out_and_begins_afresh_on_a_new_clock():
+    times = [10, 11, 0, np.nan, 12, 0, 13, 0, 5, 10, 15, 20]
+    values = np.array([2.0, 4, 99, 99, 6, 99, 8, 99, 99, 20, 40, 60])
+    results = evaluate(lambda arrays: {"mean": time_average(arrays["x"])}, {"x": values}, times)["mean"]
+    found = [(each.step, each.value, each.since) for each in results if each.status == "ok"]
+    assert found == [(0, 2, 0), (1, 3, 0), (4, 4, 0), (6, 5, 0), (9, 20, 9), (10, 30, 9), (11, 40, 9)]
+    assert "finite" in results[3].reason
+    assert [each.step for each in results if "starts afresh" in each.reason] == [9]
+
+
+def test_the_warm_up_of_a_window_does_not_hide_a_new_clock():
+    def recipe(arrays):
+        return {"mean": time_average(arrays["x"].window(2).max(axis=1))}
+
+    results = evaluate(recipe, {"x": np.arange(16.0)}, [4, 5, 6, *range(13)])["mean"]
+    assert (results[-1].value, results[-1].since) == (pytest.approx(np.mean(range(7, 16))), 6)
 
 
 def test_memory_is_reserved_for_a_joined_step_and_for_its_chunks():

@@ -144,7 +144,9 @@ def test_a_piece_is_read_in_place_unless_it_is_in_several_parts():
     for fragment in (False, True):
         parts, payload = SIM.piece([read], 1, fragment)
         memory = bytearray(payload)
-        leaf = pieces.BoxReader("x", "float64", ((4, 6, 1),)).read([parts], [memoryview(memory)])
+        leaf = pieces.BoxReader("x", "float64", ((4, 6, 1),)).read(
+            pieces.PartIndex([parts]), [memoryview(memory)]
+        )
         assert leaf.tolist() == DATA[1, 4:].tolist()
         assert not leaf.flags.writeable
         assert np.shares_memory(leaf, np.frombuffer(memory, "uint8")) != fragment
@@ -155,9 +157,10 @@ def test_a_reader_follows_a_change_of_the_contract():
     narrow, wide, apart = ([Read("x", (span,))] for span in ((4, 6, 1), (0, 6, 1), (0, 5, 1)))
     for reads, fragment in ((narrow, False), (wide, False), (wide, True), (narrow, False)):
         parts, payload = SIM.piece(reads, 1, fragment)
-        assert reader.read([parts], [payload]).tolist() == DATA[1, 4:].tolist()
+        assert reader.read(pieces.PartIndex([parts]), [payload]).tolist() == DATA[1, 4:].tolist()
+    parts, payload = SIM.piece(apart, 1)
     with pytest.raises(LookupError, match="lacks elements"):
-        reader.read(*([each] for each in SIM.piece(apart, 1)))
+        reader.read(pieces.PartIndex([parts]), [payload])
 
 
 def test_one_pieces_intermediates_are_gone_before_the_next_is_begun():

@@ -9,7 +9,7 @@ from numpy.testing import assert_array_equal
 
 from tailrace.bridge.blocks import all_blocks
 from tailrace.bridge.cutting import Cut
-from tailrace.executor.pieces import BoxReader
+from tailrace.executor.pieces import BoxReader, PartIndex
 from tailrace.protocol import boxes
 from tailrace.protocol.arrays import Block, assemble
 from tailrace.protocol.documents import bytes_by_rank
@@ -33,7 +33,9 @@ def test_a_read_is_allowed_if_the_rank_holds_all_of_it_and_is_then_cut_exactly(s
         arrays = {key: X[slice(*block.box[0])] for key, block in all_blocks(OWN).items()}
         ((copy, payload),) = cut.copy(arrays, memoryview(bytearray(cut.size_bytes)), 0, 0)
         assert len(payload) == 8 * len(indices)
-        assert_array_equal(BoxReader("x", "float64", read.box).read([copy.parts], [payload]), indices)
+        assert_array_equal(
+            BoxReader("x", "float64", read.box).read(PartIndex([copy.parts]), [payload]), indices
+        )
 
 
 def test_the_estimate_of_a_piece_leaves_out_the_space_between_blocks():

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from tailrace.analyses.arguments import require_numbers
 from tailrace.analyses.moments import precise
+from tailrace.executor.failures import ClockError
 from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
 from tailrace.protocol.public_calls import public_call
 
@@ -23,8 +24,9 @@ def time_average(x: VirtualArray, *, version: int | str | None = None) -> Virtua
     """The mean of all steps so far, weighted by simulation time, in float64 or complex128.
 
     It is the integral by the trapezoidal rule divided by the time since the first step, so uneven and skipped
-    steps need no care. The first step's mean is that step. Once time has gone back, every later step is
-    `failed`, since nothing says how the two clocks fit together. `version` is as in `scan`.
+    steps need no care. The first step's mean is that step. A step whose time goes back is `failed` and
+    left out. After two in a row the clock has begun again, and so does the analysis.
+    `version` is as in `scan`.
     """
     require_numbers("time_average", x)
     if x.static:
@@ -48,25 +50,16 @@ def _advance(state: State, now: tuple[da.Array, da.Array]) -> tuple[State, da.Ar
 
 
 def _next_interval(times: NDArray[np.float64], time: float) -> tuple[NDArray[np.float64], float | None]:
-    """The new times, and the latest interval's share of all time. That is None until some has passed.
-
-    A failed step leaves the state as it was. So the step at which time goes back must not fail, or the
-    average would go on once the new clock had passed the old one. That step gets no weight instead, and
-    makes the latest time infinite.
-    """
+    """The new times, and the latest interval's share of all time. That is None until some has passed."""
     if not np.isfinite(time):
         raise ValueError(f"a time average needs finite times, not {time:g}: have rank 0 pass one to put")
     start, latest = (time, time) if np.isnan(times[0]) else times
-    if latest == np.inf:
-        raise ValueError(
-            f"the time went back after this average began at {start:g}, so it would mix two clocks: "
-            "have rank 0 pass an increasing `time` to put, or begin afresh with another `version=`"
+    if time < latest:
+        raise ClockError(
+            f"a time average needs times that do not go back, but {time:g} follows {latest:g}: "
+            "have rank 0 pass an increasing `time` to put"
         )
-    if time < latest and start < latest:
-        return np.array([start, np.inf]), 0.0
-    if time <= start:
-        return np.array([time, time]), None
-    return np.array([start, time]), float((time - latest) / (time - start))
+    return np.array([start, time]), float((time - latest) / (time - start)) if time > start else None
 
 
 def _next_mean(mean: NDArray[Any], previous: NDArray[Any], step: NDArray[Any], share: float | None) -> Any:

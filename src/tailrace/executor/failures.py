@@ -8,6 +8,10 @@ _LIBRARIES = {"cloudpickle", "dask", "numpy", "scipy", "tailrace", "toolz", *sys
 """A failure is reported at the innermost line of code that lies outside these packages."""
 
 
+class ClockError(ValueError):
+    """The step's time lies before one that the carried state has taken in. See `Head.clock_is_behind`."""
+
+
 def explain(error: BaseException) -> str:
     """Describes an exception in text that any message can carry.
 

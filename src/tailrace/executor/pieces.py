@@ -3,7 +3,8 @@
 A rank may leave a reduction to the worker, so whatever a task asks for can be made from the plain elements.
 """
 
-from typing import Any, NamedTuple, TypeAlias
+from functools import cached_property
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,8 +16,36 @@ from tailrace.protocol.jobs import Part
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.summaries import BoxSummary, SummarySpec
 
-Parts: TypeAlias = list[list[Part]]
-"""For each tile of a piece, the parts that its payload holds."""
+
+class PartIndex:
+    """For each tile of a piece, the parts that its payload holds.
+
+    A list of indices makes thousands of parts, and a reader for each, so none may look through them all.
+    """
+
+    def __init__(self, tiles: list[list[Part]]) -> None:
+        self.tiles = tiles
+
+    def near(self, array: str, box: Box) -> list[tuple[int, Part]]:
+        """The array's parts whose bounds overlap the box's, each with the number of its tile."""
+        if array not in self._by_array:
+            return []
+        held, spans = self._by_array[array]
+        wanted = np.array(box, int).reshape(-1, 3)
+        overlap = (spans[..., 0] < wanted[:, 1]) & (wanted[:, 0] < spans[..., 1])
+        return [held[n] for n in np.flatnonzero(overlap.all(axis=1))]
+
+    @cached_property
+    def _by_array(self) -> dict[str, tuple[list[tuple[int, Part]], NDArray[Any]]]:
+        """Each array's parts, and their boxes as one NumPy array."""
+        found: dict[str, list[tuple[int, Part]]] = {}
+        for tile, held in enumerate(self.tiles):
+            for part in held:
+                found.setdefault(part.array, []).append((tile, part))
+        return {
+            array: (held, np.array([part.box for _, part in held], int).reshape(len(held), -1, 3))
+            for array, held in found.items()
+        }
 
 
 class _Overlap(NamedTuple):
@@ -33,19 +62,19 @@ class BoxReader:
 
     def __init__(self, array: str, dtype: str, box: Box, narrowed: str = "") -> None:
         self._array, self._dtype, self._box, self._narrowed = array, dtype, box, narrowed
-        self._parts: Parts = []
+        self._parts: PartIndex | None = None
         self._overlaps: list[_Overlap] = []
         """The parts of the box, all in one type, or none if the piece lacks some of its elements."""
 
-    def view(self, parts: Parts, payloads: list[Payload]) -> NDArray[Any] | None:
+    def view(self, parts: PartIndex, payloads: list[Payload]) -> NDArray[Any] | None:
         """A read-only view, if one part holds all of the box, in the type that is wanted."""
-        if parts != self._parts:
+        if parts is not self._parts:
             self._parts, self._overlaps = parts, self._cover(parts, self._narrowed) or self._cover(parts, "")
         if len(self._overlaps) == 1 and self._overlaps[0].part.narrowed == self._narrowed:
             return self._values(self._overlaps[0], payloads)
         return None
 
-    def read(self, parts: Parts, payloads: list[Payload]) -> NDArray[Any]:
+    def read(self, parts: PartIndex, payloads: list[Payload]) -> NDArray[Any]:
         """Returns the box as a read-only view if it can, or else as a read-only copy."""
         if (whole := self.view(parts, payloads)) is not None:
             return whole
@@ -57,17 +86,16 @@ class BoxReader:
         whole.flags.writeable = False
         return whole
 
-    def _cover(self, parts: Parts, narrowed: str) -> list[_Overlap]:
+    def _cover(self, parts: PartIndex, narrowed: str) -> list[_Overlap]:
         overlaps = [
             overlap
-            for tile, held in enumerate(parts)
-            for part in held
+            for tile, part in parts.near(self._array, self._box)
             if part.narrowed == narrowed and not part.summary and (overlap := self._overlap(tile, part))
         ]
         return overlaps if sum(boxes.size(each.box) for each in overlaps) == boxes.size(self._box) else []
 
     def _overlap(self, tile: int, part: Part) -> _Overlap | None:
-        if part.array != self._array or (shared := boxes.intersect(self._box, part.box)) is None:
+        if (shared := boxes.intersect(self._box, part.box)) is None:
             return None
         key = None if shared == part.box else boxes.locate(shared, part.box)
         return _Overlap(tile, part, boxes.shape(part.box), shared, key)
@@ -86,15 +114,15 @@ class SummaryReader:
         self._wanted, self._spec, self._shape = (array, box, narrowed, spec), spec, boxes.shape(box)
         self._elements = BoxReader(array, dtype, box, narrowed)
 
-    def view(self, parts: Parts, payloads: list[Payload]) -> BoxSummary | None:
+    def view(self, parts: PartIndex, payloads: list[Payload]) -> BoxSummary | None:
         """The summary, if the rank has made it."""
-        for held, payload in zip(parts, payloads, strict=True):
+        for held, payload in zip(parts.tiles, payloads, strict=True):
             for part in held:
                 if (part.array, part.box, part.narrowed, part.summary) == self._wanted:
                     return BoxSummary.unpack(payload, part.offset, self._shape)
         return None
 
-    def read(self, parts: Parts, payloads: list[Payload]) -> BoxSummary:
+    def read(self, parts: PartIndex, payloads: list[Payload]) -> BoxSummary:
         return self.view(parts, payloads) or summarise(self._elements.read(parts, payloads), self._spec)
 
 

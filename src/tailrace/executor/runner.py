@@ -139,7 +139,8 @@ class Runner:
             with np.errstate(all="ignore"):
                 self._advance(step, out_of_time)
         except (Exception, SystemExit) as error:
-            self._emit(Outcome(self._load.epoch, number, "failed", failures.explain(error)))
+            reason, is_behind = failures.explain(error), isinstance(error, failures.ClockError)
+            self._emit(Outcome(self._load.epoch, number, "failed", reason, clock_is_behind=is_behind))
             step.unfinished = 0
         if not (step.ready and step.unfinished):
             self._runnable.remove(number)
@@ -170,6 +171,8 @@ class Runner:
         self._arrivals: dict[_Arrival, Any] = {}
         self._tiles: dict[_Arrival, dict[int, tuple[list[Part], Payload]]] = {}
         """By number, the tiles of each piece that is not whole yet."""
+        self._parts: dict[int, pieces.PartIndex] = {}
+        """By rank: those of its latest piece. Readers know by the same object that nothing has changed."""
         self._waiting: dict[_Arrival, list[tuple[int, _Task]]] = {}
         self._retained = Retain(0, [])
 
@@ -230,14 +233,17 @@ class Runner:
 
     def _add_tile(self, message: Arrived, payload: Payload) -> None:
         arrival = PIECE, message.step, message.rank
-        if message.tiles == 1:
-            self._arrive(arrival, ([message.parts], [payload]))
-        elif arrival not in self._arrivals and self._is_kept(arrival):
-            tiles = self._tiles.setdefault(arrival, {})
-            tiles.setdefault(message.tile, (message.parts, payload))
-            if len(tiles) == message.tiles:
-                in_order = [tile for _, tile in sorted(self._tiles.pop(arrival).items())]
-                self._arrive(arrival, tuple(map(list, zip(*in_order, strict=True))))
+        if arrival in self._arrivals or not self._is_kept(arrival):
+            return
+        tiles = self._tiles.setdefault(arrival, {})
+        tiles.setdefault(message.tile, (message.parts, payload))
+        if len(tiles) < message.tiles:
+            return
+        in_order = [tile for _, tile in sorted(self._tiles.pop(arrival).items())]
+        parts = [held for held, _ in in_order]
+        if message.rank not in self._parts or self._parts[message.rank].tiles != parts:
+            self._parts[message.rank] = pieces.PartIndex(parts)
+        self._arrive(arrival, (self._parts[message.rank], [data for _, data in in_order]))
 
     def _arrive(self, arrival: _Arrival, value: Any) -> None:
         if arrival not in self._arrivals and self._is_kept(arrival):

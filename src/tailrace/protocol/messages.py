@@ -349,7 +349,8 @@ class Ended(Message):
     restart: bool = False
     """The carried state is lost too."""
     numbers: Numbers | None = None
-    """As in `tasks.Outcome`."""
+    clock_is_behind: bool = False
+    """These two are as in `tasks.Outcome`."""
 
 
 class Turn(Message):

@@ -47,6 +47,8 @@ FORFEIT = -1
 RESUMED = -2
 """The base of an analysis that goes on from `Lineage.origin`, until its first step has changed that state."""
 
+AFTER_NEW_CLOCK = "starts afresh, since the simulation's time went back and stayed there"
+
 
 class Checkpoint(NamedTuple):
     """An analysis' state where the simulation can restart. `Head` explains the other fields."""
@@ -71,6 +73,22 @@ class Head(Struct, frozen=True, array_like=True):
     """The first step that its scans have taken in, in this run or an earlier one."""
     remark: str = ""
     """What its next value has to say: that the state began afresh, or left steps out."""
+    clock_is_behind: bool = False
+    """Whether a step has failed, since the last value, because its time lay before the state's.
+
+    A failed step cannot change the state, so this is remembered here.
+    """
+
+    def after_value(self, reason: str) -> tuple["Head", str]:
+        """The head once a value has been published, and that value's reason with the remark."""
+        reason = "; ".join(filter(None, [reason, self.remark and f"the analysis {self.remark}"]))
+        return replace(self, remark="", clock_is_behind=False), reason
+
+    def after_time_went_back(self) -> "Head":
+        """One such time is taken for a stray, and a second for a new clock, which needs a new state."""
+        if self.clock_is_behind:
+            return replace(self, base=None, since=None, remark=AFTER_NEW_CLOCK, clock_is_behind=False)
+        return replace(self, clock_is_behind=True)
 
     @property
     def bases(self) -> set[int]:

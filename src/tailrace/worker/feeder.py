@@ -181,7 +181,14 @@ class Feeder:
                     m.PortionCopy(key, message.parts, message.time), payload, shared=True, fresh=True
                 )
             case tasks.Outcome():
-                self._end(message.step, message.status, message.reason, payload, message.numbers)
+                self._end(
+                    message.step,
+                    message.status,
+                    message.reason,
+                    payload,
+                    message.numbers,
+                    message.clock_is_behind,
+                )
             case tasks.Finished():
                 self._finished.add(message.step)
                 self._values.pop(message.step, None)
@@ -354,9 +361,9 @@ class Feeder:
         reason: str,
         payload: Payload = b"",
         numbers: Numbers | None = None,
+        clock_is_behind: bool = False,
     ) -> None:
         if status == "failed":
             self._finished.add(step)
-        self._tell(
-            self._lane.keepers[0], m.Ended(self._lane.id, step, status, reason, numbers=numbers), payload
-        )
+        ended = m.Ended(self._lane.id, step, status, reason, numbers=numbers, clock_is_behind=clock_is_behind)
+        self._tell(self._lane.keepers[0], ended, payload)

@@ -138,10 +138,9 @@ class Keeper:
             waiting.pop(step, None)
         shelf, reason = self._shelve(ended)
         head = self._noting_checkpoints(replace(self._written, step=step), step)
-        head = self._with_base(head, base)
-        if ended.status == "ok" and head.remark:
-            reason = "; ".join(filter(None, [reason, f"the analysis {head.remark}"]))
-            head = replace(head, remark="")
+        head = head.after_time_went_back() if ended.clock_is_behind else self._with_base(head, base)
+        if ended.status == "ok":
+            head, reason = head.after_value(reason)
         head = self._noting_checkpoints(replace(head, step=step + 1, shelf=shelf), step)
         status = None if unsure else ended.status
         self._write(head, status, reason, time, payload, ended.numbers if self._steers else None)
@@ -154,7 +153,7 @@ class Keeper:
         if not self._has_scans or base == head.base:
             return replace(head, base=base)
         if base is None:
-            return replace(head, base=None, since=None, remark=AFTER_LOSS)
+            return replace(head, base=None, since=None, remark=AFTER_LOSS, clock_is_behind=False)
         if head.since is not None:
             return replace(head, base=base)
         past = self._past
