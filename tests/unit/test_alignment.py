@@ -182,6 +182,13 @@ def test_the_time_average_of_a_slice_is_still_a_part_of_its_grid():
         (lambda x, y: np.roll(x, 1, "r") * ROW, "other coordinates"),
         (lambda x, y: x * Y, "choose one time"),
         (lambda x, y: ROW * x, "put the virtual array first"),
+        (lambda x, y: np.maximum(ROW, x), "put the virtual array first"),
+        (lambda x, y: x.apply(np.add, y.swapaxes(1, 2), shape=(3, 3), dtype=float), "would meet"),
+        (lambda x, y: x.apply(np.add, W[::-1], shape=(3, 3), dtype=float), "other coordinates"),
+        (lambda x, y: x.map(np.add, y[:, ::-1]), "other coordinates"),
+        (lambda x, y: x.map_blocks(np.add, y.mean("theta")), "would meet"),
+        (lambda x, y: tailrace.scan(lambda s, n: (s, sum(n)), 0, (x, y.swapaxes(1, 2))), "would meet"),
+        (lambda x, y: x.map(lambda a, b: a * b, tailrace.alert(y, above=1)["fired"]), r"fired\.apply"),
         (lambda x, y: x.compute(), r"client\.peek"),
         (lambda x, y: x.r, r"x\.coords\['r'\]"),
     ],
@@ -189,6 +196,27 @@ def test_the_time_average_of_a_slice_is_still_a_part_of_its_grid():
 def test_what_does_not_belong_together_is_refused_with_a_way_out(f, message):
     with pytest.raises((AttributeError, TypeError, ValueError), match=message):
         evaluated(f)
+
+
+def test_an_analysts_own_function_gets_its_arrays_as_they_are():
+    def f(x, y):
+        fired = tailrace.alert(y, above=1)["fired"].apply(np.asarray, shape=(), dtype=bool)
+        outer = x.mean("theta").apply(np.outer, y.mean("r"), shape=(3, 3), dtype=float)
+        scaled = x.apply(
+            lambda a, b, c: a * b[:, None] + c.values, y.mean("theta"), W, shape=(3, 3), dtype=float
+        )
+        total = tailrace.scan(lambda s, now: (s + now[0] * now[1],) * 2, 0.0, (x, fired))
+        return (outer + scaled + total).labelled(x.labels)
+
+    expected = X.mean("theta") * Y.mean("r") + X * Y.mean("theta") + W + X.cumsum("time")
+    xr.testing.assert_allclose(evaluated(f), expected)
+
+
+@pytest.mark.parametrize(("wanted", "index"), [(0.3, 6), (0, 3), ([0.1, -0.2], [4, 1])])
+def test_sel_finds_a_coordinate_that_rounding_has_moved(wanted, index):
+    x = xr.DataArray(np.arange(8.0)[None], {"r": np.arange(8) * 0.1 - 0.3}, ("time", "r"))
+    (result,) = tailrace.evaluate(lambda a: {"f": a["x"].sel(r=wanted)}, {"x": x})["f"]
+    assert result.value.tolist() == index
 
 
 def test_coordinates_keep_their_axis_only_while_they_lie_along_it():

@@ -262,6 +262,15 @@ def test_a_long_list_takes_a_few_reads_and_leaves_its_wide_gaps_out(arranged):
     assert sum(map(len, sim.compile(sim["x"][:, nodes]).reads.values())) == 3 * 2
 
 
+@pytest.mark.parametrize("splits", [(1,), (500,)])
+def test_a_long_sparse_list_reads_only_its_elements_however_the_mesh_is_divided(splits):
+    """The first 100th of the mesh has all of them, as a few ranks have all of a boundary."""
+    nodes = np.cumsum(np.random.default_rng(0).integers(1025, 1100, 2000))
+    sim = Simulation({"x": np.broadcast_to(0.0, (1, 100 * nodes[-1]))}, splits)
+    reads = sim.compile(sim["x"][:, nodes]).reads.values()
+    assert sorted(n for own in reads for read in own for n in range(*read.box[0])) == nodes.tolist()
+
+
 @pytest.mark.parametrize("key", [slice(None, None, 2), slice(1, None, 3), slice(None, None, -2)])
 def test_a_stride_may_take_a_cell_that_is_one_element_wide(key):
     """Ranges of one element are equal whatever their strides, though their ends differ."""

@@ -6,10 +6,12 @@ as in NumPy, and are refused if their labels say that they do not belong togethe
 
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass, replace
+from itertools import combinations
 from typing import Any
 
 import numpy as np
 
+from tailrace.executor import nested
 from tailrace.graph import labelling, selecting
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.calls import constant
@@ -106,6 +108,33 @@ def along(x: VirtualArray, given: Any, axes: Sequence[int]) -> Any:
     frame = _Operand(np.broadcast_to(False, shape), [x.axes[n] for n in axes], is_constant=False)
     operands = [frame, _by_name(_operand(given), frame.axes)]
     return _paired(operands, [range(-len(each.axes), 0) for each in operands])[1]
+
+
+def check_arguments(given: Any, broadcasts: bool = False) -> None:
+    """The arguments of an analyst's own function are never rearranged, since only it knows how they meet.
+
+    Two of one shape and with the same names could be paired by position unnoticed, so they must agree.
+    So must all virtual arrays, if the caller `broadcasts` them.
+    """
+    operands = [_operand(x) for x in nested.split(given, object)[1] if _is_labelled_step(x)]
+    # They count as virtual arrays, since a constant would be looked up.
+    for a, b in combinations([replace(x, is_constant=False) for x in operands], 2):
+        if _lengths(a) == _lengths(b) or (
+            broadcasts and all(isinstance(x.values, VirtualArray) for x in (a, b))
+        ):
+            _paired([a, b], [range(-len(x.axes), 0) for x in (a, b)])
+
+
+def _is_labelled_step(x: Any) -> bool:
+    """A constant that has a time axis is a table for the function to look into."""
+    if isinstance(x, VirtualArray):
+        return any(axis.name for axis in x.axes)
+    return hasattr(type(x), "variable") and TIME_DIM not in x.dims and x.dtype.kind in "biufc"
+
+
+def _lengths(x: _Operand) -> tuple[Any, ...]:
+    """The names in no order, and the lengths in theirs."""
+    return {axis.name for axis in x.axes}, [x.length(n) for n in range(len(x.axes))]
 
 
 def _by_name(x: _Operand, frame: Sequence[Axis]) -> _Operand:

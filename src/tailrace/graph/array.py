@@ -167,6 +167,7 @@ class VirtualArray(ArrayMethods, Labelled):
                 args = tuple(next(unified) if isinstance(arg, da.Array) else arg for arg in args)
             return da.map_blocks(f, *args, **options)
 
+        alignment.check_arguments([self, *others], broadcasts=True)
         return self.map(blockwise, *others)
 
     @public_call
@@ -302,6 +303,7 @@ def _unwrap(value: Any) -> tuple[Any, Timeline]:
     skeleton, arrays = nested.split(value, VirtualArray)
     if not arrays:
         raise TypeError(f"expected a virtual array, or a tuple of them, but got a {type(value).__name__}")
+    alignment.check_arguments(value)
     return nested.fill(skeleton, *(x.step for x in arrays)), common_timeline(arrays)
 
 

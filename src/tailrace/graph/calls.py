@@ -16,6 +16,10 @@ from tailrace.executor import nested
 from tailrace.protocol import dlpack
 
 USE_APPLY = "run plain NumPy or SciPy code on each whole step with x.apply(f, shape=..., dtype=...)"
+PUT_IT_FIRST = (
+    "a DataArray cannot take a virtual array as its operand: put the virtual array first, as in "
+    "x * weights, np.maximum(x, floor), or -x + mine for a difference"
+)
 
 WITHOUT_EFFECT = ("subok", "overwrite_input", "optimize")
 """These parameters change how NumPy works, and no number in its answer."""

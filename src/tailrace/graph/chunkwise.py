@@ -16,8 +16,8 @@ from tailrace.graph.tasks import Graph, Task
 
 LEAST_GAP_BYTES = 8192
 """A rank copies this much in about the time that one more read costs it."""
-MOST_GAPS = 1 << 15
-MOST_GAPS_A_PIECE = 500
+MOST_GAPS = 1 << 17
+"""In all pieces together. Each takes two tasks, so this keeps a submit to some seconds."""
 
 
 class AlongCells(Derived):
@@ -40,8 +40,8 @@ class AlongCells(Derived):
 class Picked(AlongCells):
     """The elements at some indices of an axis, which are in ascending order and may repeat.
 
-    Each cell reads one stretch of the argument, from its first index to its last. So the tasks and the reads
-    do not grow with the number of indices. The widest gaps between indices end a cell, and are not read.
+    Each cell reads one stretch of the argument, from its first index to its last. A wide gap between two
+    indices ends a cell, and is not read. So a dense list takes few reads, and a sparse one few bytes.
     """
 
     def __init__(self, argument: Expression, axis: int, chosen: np.ndarray[Any, Any]) -> None:
@@ -60,17 +60,14 @@ class Picked(AlongCells):
 
 def _stretch_edges(argument: Expression, axis: int, chosen: np.ndarray[Any, Any]) -> list[int]:
     """The places in `chosen` where a cell of the argument begins, or one of its widest gaps ends."""
-    borders = np.unique(np.searchsorted(chosen, argument.edges[axis])).tolist()
+    borders = np.searchsorted(chosen, argument.edges[axis])
     across = [edges for n, edges in enumerate(argument.edges) if n != axis]
-    pieces = (len(borders) - 1) * prod(len(edges) - 1 for edges in across)
     least_gap = LEAST_GAP_BYTES / (prod(map(widest, across)) * argument.dtype.itemsize)
-    edges = list(borders)
-    for start, stop in pairwise(borders):
-        gaps = np.diff(chosen[start:stop]) - 1
-        wide = np.flatnonzero(gaps >= least_gap)
-        widest_first = wide[np.argsort(-gaps[wide], kind="stable")]
-        edges += (start + 1 + widest_first[: min(MOST_GAPS_A_PIECE, MOST_GAPS // pieces)]).tolist()
-    return sorted(edges)
+    gaps = np.diff(chosen, prepend=chosen[0]) - 1
+    wide = np.setdiff1d(np.flatnonzero(gaps >= least_gap), borders)
+    widest_first = wide[np.argsort(-gaps[wide], kind="stable")]
+    most = MOST_GAPS // prod(len(edges) - 1 for edges in across)
+    return [*np.union1d(borders, widest_first[:most]).tolist()]
 
 
 class Accumulated(AlongCells):

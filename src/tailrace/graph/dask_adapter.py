@@ -60,10 +60,17 @@ class ChunkSize(NamedTuple):
 @contextmanager
 def explaining_gaps() -> Iterator[None]:
     """Adds advice to the NotImplementedError, often empty, that much of `dask.array` raises under query
-    planning.
+    planning, and to the TypeError of an array that meets a `Delayed`.
     """
     try:
         yield
+    except TypeError as error:
+        if not str(error).startswith("Delayed objects of unspecified length"):
+            raise
+        raise TypeError(
+            "a Python object arrives as a Delayed, whose shape Dask does not know: give it one before it is "
+            "passed in, as in fired.apply(np.asarray, shape=(), dtype=bool)"
+        ) from error
     except NotImplementedError as error:
         if not QUERY_PLANNING:
             raise

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import replace
-from typing import TYPE_CHECKING, Any, cast
+from typing import TYPE_CHECKING, Any, NoReturn, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from tailrace.executor import nested
 from tailrace.graph import labelling, selecting
 from tailrace.graph.axis_arrays import AxisArray
-from tailrace.graph.calls import constant
+from tailrace.graph.calls import PUT_IT_FIRST, constant
 from tailrace.graph.expressions import with_axis
 from tailrace.graph.labelling import Axis
 from tailrace.protocol.labels import TIME_DIM, Labels
@@ -20,6 +20,17 @@ if TYPE_CHECKING:
     from tailrace.graph.array import VirtualArray
 
 WINDOW_DIM = "window"
+
+
+class _Coordinates(dict[str, NDArray[Any]]):
+    @property
+    def variables(self) -> NoReturn:
+        """A ufunc whose first operand is a DataArray asks the others' coordinates for this."""
+        raise TypeError(PUT_IT_FIRST)
+
+    def __reduce__(self) -> Any:
+        """Workers, and the identity of a state, see a plain dict."""
+        return dict, (dict(self),)
 
 
 class Labelled:
@@ -42,7 +53,7 @@ class Labelled:
     def coords(self) -> dict[str, NDArray[Any]]:
         """A NumPy array for each axis that has coordinates. In maths with `x` it meets that axis."""
         located = [(axis.name, axis.coords) for axis in self.axes if axis.name and axis.coords is not None]
-        return {name: AxisArray.along((name,), coords.copy()) for name, coords in located}
+        return _Coordinates({name: AxisArray.along((name,), coords.copy()) for name, coords in located})
 
     @property
     def labels(self) -> Labels:

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
 
-from tailrace.graph.calls import FUNCTIONS, USE_APPLY, refuse_writing
+from tailrace.graph.calls import FUNCTIONS, PUT_IT_FIRST, USE_APPLY, refuse_writing
 
 if TYPE_CHECKING:
     from tailrace.graph.array import VirtualArray
@@ -60,10 +60,7 @@ class ArrayMethods(NDArrayOperatorsMixin):
                 "a masked array cannot take a virtual array as its operand: write mine.filled(np.nan) for it"
             )
         if name == "variable":  # A DataArray asks for this, and never gives way either.
-            raise TypeError(
-                "a DataArray cannot take a virtual array as its operand: put the virtual array first, as in "
-                "x * weights, or -x + mine for a difference"
-            )
+            raise TypeError(PUT_IT_FIRST)
         if name in _GIVE_DATA:
             raise AttributeError(f"a virtual array holds no data, so it has no {name!r}: {_GET_DATA}")
         if any(axis.name == name for axis in vars(self).get("axes", ())):

@@ -12,6 +12,9 @@ from tailrace.graph.calls import constant
 from tailrace.graph.labelling import Axis, same_coordinates
 from tailrace.protocol.coordinates import canonical
 
+CELL_ROUNDING = 1e-9
+"""A share of one cell's width, and not of the axis' extent, since the cells may differ by many orders."""
+
 
 def index_of(axis: Axis, wanted: Any, method: str | None, tolerance: float | None) -> Any:
     """An integer, a slice or an array of integers, for one coordinate, a slice of them or a list of them."""
@@ -31,7 +34,8 @@ def index_of(axis: Axis, wanted: Any, method: str | None, tolerance: float | Non
         raise TypeError("sel takes a coordinate, a slice, a flat list of coordinates, or a mask")
     if labels.dtype == bool and labels.ndim:
         return labels
-    found = _find(axis.name, axis.coords, _as_declared(labels.ravel(), axis.coords), method, tolerance)
+    flat = _as_declared(labels.ravel(), axis.coords)
+    found = _find(axis.name, axis.coords, flat if method else _snapped(flat, axis.coords), method, tolerance)
     return found if labels.ndim else int(found[0])
 
 
@@ -54,6 +58,16 @@ def _as_declared(labels: NDArray[Any], coords: NDArray[Any]) -> NDArray[Any]:
             return labels
         rounded = canonical(labels.astype(np.float32))
     return np.where(np.isin(rounded, coords), rounded, labels)
+
+
+def _snapped(labels: NDArray[Any], coords: NDArray[Any]) -> NDArray[Any]:
+    """A number stands for a coordinate that it misses only by rounding, as 0.3 does for 3 * 0.1."""
+    if coords.dtype.kind != "f" or labels.dtype.kind not in "iuf" or len(ordered := np.unique(coords)) < 2:
+        return labels
+    after = np.searchsorted(ordered, labels).clip(1, len(ordered) - 1)
+    low, high = ordered[after - 1], ordered[after]
+    nearest = np.where(labels - low < high - labels, low, high)
+    return np.where(abs(labels - nearest) <= CELL_ROUNDING * (high - low), nearest, labels)
 
 
 def _find(name: str | None, coords: NDArray[Any], labels: Any, method: Any, tolerance: Any) -> NDArray[Any]:
