@@ -84,3 +84,18 @@ def test_ranks_that_close_with_a_backlog_hand_over_what_fits_and_wait_for_the_re
         story.world.run(30)
         assert story.finish() == []
         assert "skipped" in statuses(story.reader)
+
+
+@pytest.mark.parametrize("trouble", ["hangs", "is slow"])
+def test_a_higher_job_gets_its_steps_beside_the_backlog_of_the_job_that_it_displaces(trouble):
+    with tight_story(5.2) as story:
+        story.submit(200, "total", replaces=100)
+        story.world.run(5)
+        if trouble == "hangs":
+            story.world.hung.add(200)
+        else:
+            story.world.lane_task_s[200] = 3
+        story.world.run(8)
+        higher = story.submit(300, "total", priority=1)
+        story.world.run(30)
+        assert statuses(higher) == {"ok"}

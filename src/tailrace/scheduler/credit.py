@@ -191,10 +191,10 @@ class Credit:
         spared = 0.0 if is_ending else budget.cost(self._top)
         for step in sorted(self._unreplicated.intersection(notice.leased)):
             if is_ending or step not in notice.kept or not budget.is_lean:
-                before = self._cost_of(self._held)
+                before = self._in_use(self._held)
                 self._unreplicated.remove(step)
-                after = self._cost_of(self._held)
-                if after > before + ROUNDING and max(after, self._cost_of(others) + spared) > budget.room:
+                after = self._in_use(self._held)
+                if after > before + ROUNDING and max(after, self._in_use(others) + spared) > budget.room:
                     self._unreplicated.add(step)
         return sorted(self._unreplicated)
 
@@ -235,6 +235,9 @@ class Credit:
         if level.window and (stretch := self._stretch_to_begin(level, asking, step)):
             needed = max(needed, stretch, min(RESTART_WINDOWS * stretch, int(RESTART_SHARE * level.limit)))
         cost = self._step_cost(asking)
+        if asking[0].id in self._top and not level.window and self._budget.is_lean:
+            # A level that has just been displaced from the top is owed more copies than may ever fit.
+            return self._in_use(self._held) + needed * cost <= level.room and needed <= level.limit
         is_lower = any(self._jobs[lane].priority > level.priority for lane in self._top)
         return (
             len(level.window) + needed <= level.limit
@@ -278,7 +281,11 @@ class Credit:
         return copies * self._budget.cost([lane.id for lane in lanes])
 
     def _cost_of(self, held: Mapping[int, Set[int]]) -> float:
-        """What these lanes' steps take, with the second copies that have been admitted or will have to be."""
+        """What these lanes' steps take, with the second copies that the lower levels are still owed."""
+        return self._in_use(held, owed=self._active - self._top)
+
+    def _in_use(self, held: Mapping[int, Set[int]], owed: Set[int] = frozenset()) -> float:
+        """What these lanes' steps take, with the second copies that have been admitted or are `owed`."""
         holders: dict[int, list[int]] = defaultdict(list)
         for lane, steps in held.items():
             for step in steps:
@@ -294,7 +301,7 @@ class Credit:
         for step, lanes in copied.items():
             first = self._first_copy(step, holders[step])
             if step in self._unreplicated:
-                lower = (self._active - self._top).intersection(holders[step])
+                lower = [lane for lane in holders[step] if lane in owed]
                 total += max(first, (1 + copy_cost) * self._first_copy(step, lower))
             else:
                 total += first + copy_cost * self._first_copy(step, lanes)
