@@ -5,7 +5,6 @@ its state. A cluster of another size then resumes from the files. The field is t
 the last result is checked against the batch PCA of all steps. A step is put once the one before is published.
 """
 
-import math
 import statistics
 import tempfile
 import time
@@ -16,14 +15,14 @@ import psutil
 
 import tailrace
 from benchmarks import rig
-from benchmarks.pod import COMPONENTS, LIMITS, PATIENCE_S, PUBLISHED_SIDE, Field
+from benchmarks.pod import COMPONENTS, LIMITS, PATIENCE_S, Field, square_split
 
 CHECKPOINT_EVERY = 4
 
 
 def simulate(address, field, ranks, steps, results):
     """Returns the last result, and lists of seconds by what they are of."""
-    places, seconds, began = field.places(ranks), defaultdict(list), time.monotonic()
+    places, seconds, began = field.places(square_split(ranks)), defaultdict(list), time.monotonic()
     bridges = []
     for rank, place in enumerate(places):
         start, shape = [cut.start for cut in place], [cut.stop - cut.start for cut in place]
@@ -32,7 +31,7 @@ def simulate(address, field, ranks, steps, results):
     for step in steps:
         assert all(bridge.wait_for_analysis(PATIENCE_S) for bridge in bridges)
         seconds["ready"].append(time.monotonic() - began)
-        checkpoint, pieces = (step + 1) % CHECKPOINT_EVERY == 0, [field.piece(step, *each) for each in places]
+        checkpoint, pieces = (step + 1) % CHECKPOINT_EVERY == 0, [field.piece(step, each) for each in places]
         put_at = time.monotonic()
         for bridge, piece in zip(bridges, pieces, strict=True):
             before = time.perf_counter()
@@ -52,11 +51,12 @@ def main():
     parser.add_argument("--steps", type=int, default=20, help="of the first run, a multiple of 4")
     parser.add_argument("--directory", help="for the saved state; default: a temporary one")
     options = parser.parse_args()
-    field, thin = Field(options.side, options.seed), math.ceil(options.side / PUBLISHED_SIDE)
+    field = Field(options.side, options.seed)
+    thin = field.thin
     steps = range(options.steps + 2 * CHECKPOINT_EVERY)
 
     def analyses(arrays):
-        return {"pod": tailrace.incremental_pca(arrays["n"], COMPONENTS, thin=thin)}
+        return {"pod": tailrace.incremental_pca(arrays["n"], COMPONENTS, thin=thin, method="full")}
 
     with tempfile.TemporaryDirectory(dir=options.directory) as folder:
         with tailrace.LocalCluster(workers=8) as cluster, tailrace.Client(cluster.address) as client:

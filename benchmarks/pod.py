@@ -35,11 +35,17 @@ LIMITS = {"variance": 0.02, "component": 0.1, "mean": 1e-3}
 """Relative errors. The method stays well within them, and a step that is lost or doubled does not."""
 
 
+def square_split(ranks):
+    rows = max(n for n in range(1, math.isqrt(ranks) + 1) if ranks % n == 0)
+    return [rows, ranks // rows]
+
+
 class Field:
     def __init__(self, side, seed, axes=2):
         self.side, self.seed, self.shape = side, seed, (side,) * axes
         profiles = np.linalg.qr(np.random.default_rng(seed).normal(size=(axes, side, MODES))).Q
         self.profiles = (profiles * math.sqrt(side)).astype(np.float32)
+        self.thin = math.ceil(side / PUBLISHED_POINTS ** (1 / axes))
 
     def amplitudes(self, step):
         return np.random.default_rng([self.seed, 1, step]).normal(size=MODES) / np.arange(1, MODES + 1)
@@ -125,7 +131,7 @@ def analyse(options, after_step=lambda step: None):
     with tailrace.Client(options.address) as client:
         density = client.array("n", timeout=PATIENCE_S)
         field, before = Field(density.shape[1], options.seed, density.ndim - 1), client.status()
-        thin, began = math.ceil(field.side / PUBLISHED_POINTS ** (1 / len(field.shape))), time.monotonic()
+        thin, began = field.thin, time.monotonic()
         method = {"method": options.method} if options.method else {}
         job = client.submit({"pod": tailrace.incremental_pca(density, COMPONENTS, thin=thin, **method)})
         submit_s, statuses, used, delays_s = time.monotonic() - began, Counter(), [], []
@@ -219,8 +225,7 @@ def main():
     local.add_argument("--kill-worker-at", type=int, metavar="STEP")
     local.add_argument("--cores", type=int, help="pins each worker to this many")
     options = parser.parse_args()
-    rows = max(n for n in range(1, math.isqrt(options.ranks) + 1) if options.ranks % n == 0)
-    options.split = options.split or [rows, options.ranks // rows]
+    options.split = options.split or square_split(options.ranks)
     options.ranks = math.prod(options.split)
     if options.role and not (options.address and any(word.startswith("--seed") for word in sys.argv)):
         parser.error(f"{options.role} needs the cluster's address, and the --seed that all machines share")

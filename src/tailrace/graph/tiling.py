@@ -25,6 +25,8 @@ MOST_PARTIALS = 256
 NEIGHBOURS = 4
 GOLDEN_RATIO = (5**0.5 - 1) / 2
 """The fractions of its multiples are evenly spread, whichever run of them is taken."""
+TURN_STEP = 7919
+"""A prime. Chunks that are joined from the same ranks then go to different workers among those."""
 
 Deposit: TypeAlias = Callable[..., None]
 """It takes a tile's sums, the global start of a part of that tile, and that part of each array."""
@@ -56,7 +58,8 @@ class _Regridded(Derived):
         self.edges, self.dtype = edges, argument.dtype
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        return gather(graph, self.arguments[0], region, lag, turn=sum(self.locate(region)))
+        number = np.ravel_multi_index(self.locate(region), [len(axis) - 1 for axis in self.edges])
+        return gather(graph, self.arguments[0], region, lag, turn=int(number) * TURN_STEP)
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,106 @@
+# The POD of a whole field, without state of its size
+
+The full POD keeps 31 times the field. For one Halden worker's 16 pieces it took 12 to 16 CPU s a step, sent 2.4 fields to a second
+worker, skipped 14 of 35 steps, and asked for 91 GB. Any design at full resolution must send each snapshot to a second worker, on links that
+are already full. Variances and scores need only inner products, so the method had to change.
+
+A first probe folded each piece, with NumPy's random signs, into 131,072 buckets of its own: 1.1 CPU s, 0.05 fields, 0.19% and 0.75°. Its
+state could not survive another decomposition, and with 64 kB pieces it would be 16 times the field. Before it, these had been worse: one
+global sketch (252 MB a step into one worker), subsampling (misses lines and points), float32 sums (1.8% noise on a large mean), and bases
+of 8 bits or bfloat16 (34° and more).
+
+## Which elements share a bucket
+
+Only the last of these was built. The figures of the others are worked out, not measured.
+
+| Scheme | Why not |
+|---|---|
+| A bucket for each small block of cells | Hardly any traffic, but a blob of 1,000 cells has 8 buckets, and a variance 50% off. |
+| Tiles that are stretches of the C order | A cube of Halden meets 229 tiles, and has fewer elements in each than it has buckets. |
+| Cubic tiles of a fixed size | Halden would have 5,860. A slab meets 324 of them, and its sums are 170 MB for a piece of 48. |
+| Cubic tiles, whose number grows as the root of the field's size, up to 64 | Chosen. A slab of Halden meets 16. |
+
+Accuracy needs a number of buckets, and not a share of the field. With 64 tiles a spread mode's variance has a deviation of 0.07%, which is
+below the truncation's error on all but the steepest spectra. A mode within one tile has 0.55%, whatever the field's size.
+
+The fold must be quick in both C and Fortran order. If a bucket's number rose by one along both the first and the last axis, diagonal
+neighbours would collide. So the buckets are a square of 256 x 256, the first axis moves along one side and the last along the other, and
+Fortran order folds into the transposed square. One hash serves a patch of 256 x 256 cells: two cyclic shifts, and signs that are a product of
+the row's and the column's. Cells of one patch never collide, and other pairs do with a chance of 1 in 65,536. The price is a heavy tail for
+very small modes: two stretches of a line share a row of buckets once in 256 times, and then cost about 6%.
+
+The hash is SplitMix64's output function, written out in `fold.h`. A test has the definition in NumPy, and another pins a digest.
+
+## The loop
+
+CPU seconds to fold 768 MB from shared memory, on a busy machine. Reading it once takes 0.04 s.
+
+| Pieces | Fetching 4 kB ahead | Fetching whole lines ahead (b6cb484) | And a tight loop over lines (3ddb7a7) |
+|---|---|---|---|
+| Slabs, runs of 288 | 0.24 | 0.16 | 0.16 |
+| Pencils in Fortran order, runs of 144 | 0.49 | 0.24 to 0.30 | 0.26 |
+| Slabs across the fastest axis, runs of 36 | 0.31 | 0.30 | 0.25 |
+| Runs of 8 | 0.45 | 0.45 to 0.53 | 0.37 |
+
+One piece alone took 5.5 ms, so I expected 0.09 s a step, and a profile of the executor showed 0.44. A tile holds only a stretch of each
+line, so fetching a fixed distance ahead brought in other tiles' data. With no fetching ahead the pencils took 0.62 s.
+
+## Getting the sums together
+
+The program does not know the workers, only that consecutive ranks mostly share one. Sums therefore merge in pairs by rank, and each tile
+ends at a rank that the golden ratio picks. The compiler's usual merge of 16 at the first rank would put all of a slab's 16 tiles on one worker.
+That placement is why the fold is a field of the compiler, and not Dask code. Pieces that are smaller than their sums share one task.
+
+At Halden's count the POD compiles in 0.6 to 1.0 s, to 1.4 to 1.7 MB. By the program, the busiest worker receives 17 MB a step for slabs, 11 for
+pencils and 10 for cubes, beside 768 MB of pieces. For pencils, one worker at first got 2,964 small values a step, since the joins of the published
+points all chose the first of their ranks. Spreading the joins made that 825.
+
+With 4,096 pieces of 64 kB on three workers, the state is about half of the 256 MB field. A step took 4.7 CPU s and 0.2 fields of traffic,
+which counts the ranks' own messages too. That misses the 0.1 of large pieces.
+
+I first read 0.09 fields for large pieces, and looked for the waste in the merges, which were only 15 to 21 MB. The benchmark was counting the last step,
+which the ranks' `close` has copied to a second worker.
+
+## `error`
+
+The fold's share is the deviation, the root of 2 x (the sum of the tiles' squared shares of the mode) / 65,536, times the root of 2 ln(2n), about the
+largest of n normal errors. The probe's factor of 3 would overstate by more than five times in a fifth of all runs with two components. Working the shares
+out from every bucket took 0.1 s a step, as much as the fold, so they come from every 31st.
+
+It was within five times the truth in 72 of 72 trials with spread, block and plane modes. In all 48 with lines and blobs of 12³ cells it was over five times
+too high, since those had few collisions or none. I kept it: it is the right deviation, and it errs on the safe side.
+
+## Other points after a restart
+
+The published points are a second scan, whose arrays are optional: they are no part of the state's identity. When they change, the old steps' values there are
+gone. Going on from zeros would give modes that are too short by the share of the steps that they missed. So the scan also carries the Gram matrix of the
+coefficients that its own steps have in each row. Inverting that is a least-squares fit against the scores. The rows' scatters and the dropped variance give the
+ridge, so it has no tuned constant.
+
+The distance of the worst of 8 unit components from those of an unbroken run, after a change at step 300, as medians of 5 fields in a float64 model:
+
+| Steps since | 3 | 10 | 30 | 100 | 300 |
+|---|---|---|---|---|---|
+| Amplitudes 0.7^i | 1.0 | 0.57 | 0.002 | 0.0001 | under 0.0001 |
+| 1/i | 1.0 | 0.87 | 0.38 | 0.14 | 0.06 |
+| 1/i, with `forget=0.99` | 1.0 | 0.83 | 0.35 | 0.08 | 0.02 |
+
+Since early pictures are poor, a value says in `n_mode_samples` how many steps they rest on. A sketch's signs follow from step to step, and not from
+the largest published entry, or other points would change the scores. The exact method's memory of its signs is an optional array too, so its saved states still fit.
+
+## `"auto"`
+
+The method depends on what the whole job reads, which `incremental_pca` cannot see. So each field of its value stands for either method until the job is compiled,
+and the full one is traced only if it is needed. A saved full state could have been folded instead of kept. That needs the weights, which may be a static array that
+the resuming process lacks, and a pass over 31 times the field. Staying full needs one comparison of shapes, and changes no numbers.
+
+## The demo's turbulence
+
+After 300 steps, with each cell repeated 6 x 6 times so that cells share buckets, and two tiles:
+
+| Field | Full: angle, variance, `error` | Sketch |
+|---|---|---|
+| Potential | 9.3°, 0.8%, 0.5% | 7.6°, 1.7%, 1.7% |
+| Density | 16°, 1.1%, 2.0% | 13°, 1.3%, 2.0% |
+
+Both methods have large angles here, so those come from the truncation. At its own size of 128 x 128 the field fits one patch, and the sketch gave the full method's errors.
