@@ -75,3 +75,23 @@ def test_a_peek_borrows_a_recipes_lags_and_never_the_zeros_of_a_partial_state(cl
         with pytest.raises(tailrace.JobRefused, match="carries all of its state"):
             client.peek(tailrace.time_average(phi), 30)
     job.cancel()
+
+
+def test_saves_go_on_after_a_rollback_has_thinned_out_the_state_that_a_run_resumed(cluster, client, tmp_path):
+    def analyses(arrays):
+        return {"count": tailrace.scan(lambda n, _: (n + 1,) * 2, 0, arrays["phi"][:, 0, 0])}
+
+    def run(job, first_step, *stops, keep_bytes=None):
+        with Simulation(cluster.address, (1, 1), first_step) as simulation:
+            for stop in stops:
+                simulation.put_until(stop)
+                result = next(job.latest().results("count", start=stop - 1, timeout=20))
+                assert (result.value, result.since, result.reason) == (stop, 0, "")
+                job.save(tmp_path, keep_bytes)
+
+    run(job := client.submit(analyses, name="count"), 0, 6, 11, 16, 21, 26)
+    job.cancel()
+    run(job := client.submit(analyses, name="count", resume=tmp_path), 25, 26)
+    run(job, 5, 6, 7, 11, keep_bytes=1)
+    job.cancel()
+    assert {each.step for each in files.read_history(tmp_path).snapshots if each.is_checkpoint} == {5, 10}

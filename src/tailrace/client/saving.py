@@ -95,7 +95,12 @@ async def _try_to_save(
     held, _ = await directory.ask(Pin(campaign), Pinned, patience_s=directory.timeout_s)
     if held.refusal:
         raise ClusterError(held.refusal)
-    present = [each for each in held.history.snapshots if misses[each.id] < MISSES_OF_A_LOST_STATE]
+    in_files = {each.id for each in (*before.snapshots, *elsewhere.snapshots)}
+    present = [
+        each
+        for each in held.history.snapshots
+        if (misses[each.id] < MISSES_OF_A_LOST_STATE if each.held else each.id in in_files)
+    ]
     everything = await _with_folders(
         directory, path, [before, elsewhere, History(held.history.legs, present)], misses
     )

@@ -27,7 +27,10 @@ def states_of(job: JobEntry, lane: Lane, head: Head) -> Iterator[Snapshot]:
 def with_saved(history: History, saved: History) -> History:
     """A state that is both in memory and in a file is taken from memory, with the file as its second copy."""
     folders = {each.id: each.folder for each in saved.snapshots}
-    own = [replace(each, folder=folders.get(each.id, each.folder)) for each in history.snapshots]
+    # One that was only ever in a file may since have been thinned out.
+    own = [
+        replace(s, folder=folders.get(s.id, s.folder)) for s in history.snapshots if s.held or s.id in folders
+    ]
     held = {each.id for each in own if each.held}
     others = [replace(each, held=each.id in held) for each in saved.snapshots]
     return History(snapshots.merged_legs(saved.legs, history.legs), others + own)
