@@ -37,7 +37,14 @@ over one would have gone by name in `evaluate` and by position on the cluster. N
 Our own look-up had a tolerance of 1e-9 of the axis' extent, which is several cells on a logarithmic axis. pandas now does it. Ranks send
 float32 coordinates as their shortest decimals, and the type is lost. We could have carried the type through declarations and recordings.
 Instead a number is rounded to float32 if the axis has no more digits than that and the result is a coordinate. On a float64 axis of short
-decimals this accepts `0.1 + 0.2` for `0.3`, which xarray does not.
+decimals this accepts `0.1 + 0.2` for `0.3`, which xarray does not. Leaving the rest to pandas also refused `sel(r=0.55)` on a `linspace` that
+holds 0.5499999999999999, which 0.4.0 took, and nobody gains from that. So the tolerance is back, as a share of the cell. A slice's ends stay exact, since
+there xarray gives an answer, and ours should be the same.
+
+## An analyst's own functions
+
+`apply`, `map` and `scan` cannot arrange their arguments: `np.add` wants the same order of axes, and `np.matmul` the opposite. Lining up by name would
+also change the shapes that existing functions get. So they only refuse, and only where nothing else would: for two arrays with the same names and shape.
 
 ## Long lists of indices
 
@@ -47,7 +54,12 @@ Sorting boxes into groups that cannot overlap removes that square, but not the r
 
 A contract with lists of indices would be exact, but every user of boxes would need a second case. We did not build it. Beyond 1,000 runs a
 list is read as stretches, and the workers pick. The first version left out only the 256 widest gaps, which for a sparse list on a large mesh would read
-most of the field. Now every gap of 8 KiB is left out, up to a limit for each piece and one in all. The 8 KiB is an estimate, not a measurement.
+most of the field. The second shared 32,768 gaps evenly among the pieces, which at 4,096 ranks is eight each. But a boundary lies on few ranks, which then sent
+nearly all their data. Now every gap of 8 KiB is left out, up to 131,072 wherever they lie. A box costs its rank about 5 µs in `put`: 1,250 probes took
+6 ms, against 0.15 ms for the rank's whole 400 kB. So exact reads of a dense list would slow the simulation, and 8 KiB errs on the side of few bytes.
+
+The probes' 10.8 s were mostly another square: each reader looked through all of a piece's parts, and compared them with the last step's.
+With one index for each piece, the first step of 10,000 probes fell from 6.6 s to 0.8 s, and later ones from 1.3 s to 0.3 s. Writing and submitting them still takes 3 s.
 
 | Indices, of | Ranks | Submit | Share read |
 |---|---|---|---|
@@ -57,6 +69,17 @@ most of the field. Now every gap of 8 KiB is left out, up to a limit for each pi
 
 These are single runs on a busy machine, with evenly scattered indices, which is the worst case for the share.
 
+For 4,096 ranks of 48 MB, in CPU time on a busy machine:
+
+| Scattered indices | Compile | Read a step |
+|---|---|---|
+| 16,000, on a hundredth of the ranks | 1.3 s | 4.5 MB |
+| 100,000, on all | 7.3 s | 2.5 MB |
+| 1,000,000, on a thousandth | 0.1 s | 197 MB |
+| 1,000,000, on all, which is past the limit | 10.2 s | 117 GB of 197 |
+
+The last row needs a contract that holds a list of indices.
+
 ## A clock that goes back
 
 `time_average` failed while the time was behind, and went on when a reset clock had passed the old one. A failed step cannot change the
@@ -64,12 +87,22 @@ state, so the state could not remember the reset.
 
 | Option | Why not |
 |---|---|
-| Begin afresh | One wrong time would erase a campaign's average, and `since` would be untrue. |
+| Begin afresh inside the scan | One wrong time would erase a campaign's average, and `since` would be untrue. |
 | Go on, weighting each stretch by its own clock | A solver that rolls back would count an interval twice. |
 | Look at `x.time.lag(1)` | It adds a lease and a warm-up to every average, and a reset then looks like any failed step. |
 | Make that step `warmup` | A value must exist exactly when its gates say so, or a later scan saves a missing state. |
 
-So the step gets no weight and marks the state, and all later steps fail with the way out. A single stray time used to cost one step, and now ends the average.
+Our first answer (`c87bcbc`) gave the step no weight and marked the state, so that all later steps failed. That published a step as `ok` that it had
+left out without a word, and one stray time ended a campaign's average for good, where it used to cost one step.
+
+The mark now lives with the keeper, which does see failed steps. The first time that lies behind fails, as it always did. A second before the next
+value makes the keeper drop the state, as it does after a loss, so `since` and `reason` are true with no further mechanism. All of the analysis starts
+afresh, since one `since` could not describe two scans that began at different steps. We first cleared the mark whenever the state changed. But a window
+before the average refills after each failed step, which changes the state, so the second failure never counted.
+
+The new average lacks the new clock's first two steps. Keeping them would take a third field in the state, because a stray and a new clock look the same
+until the next step. Beginning afresh at once is worse: after a stray 0, the jump back to the true time would outweigh everything. A new clock that
+passes the old one within one used step is still taken for a stray.
 
 ## Not done: the 3-D FFT's compile time
 
