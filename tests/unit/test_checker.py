@@ -14,7 +14,7 @@ from sklearn.decomposition import PCA
 from tests.checker import logs, sums
 from tests.checker.field import PSI, THRESHOLD, Field, time_of
 from tests.checker.judge import Load, judge, judge_loads
-from tests.checker.models import COMPONENTS, POD_THIN, models_of
+from tests.checker.models import COMPONENTS, POD_THIN, models_of, whole_points
 from tests.checker.records import Closed, Excuses, Got, Put, RankLog, Reading, Record, Visit
 
 FIELD = Field(size=5, chunk_bytes=1024)
@@ -29,6 +29,7 @@ def answers(used):
     now, times = arrays[-1], [time_of(step) for step, _ in used]
     pca = PCA(COMPONENTS, svd_solver="full").fit(np.concatenate(arrays))
     names = ("components", "explained_variance", "explained_variance_ratio", "mean")
+    singular = np.linalg.svdvals((arrays - arrays.mean(axis=0)).reshape(len(used), -1))
     return {
         "total": int(arrays.sum()),
         "carried": int(arrays.sum(axis=(0, 2)) @ (np.arange(len(now)) % 251 + 1)),
@@ -40,6 +41,12 @@ def answers(used):
             "index": [int(at) for at in np.unravel_index(now.argmax(), now.shape)],
         },
         "modes": {name: getattr(pca, f"{name}_").tolist() for name in names} | {"n_samples": pca.n_samples_},
+        "whole": {
+            "explained_variance": (singular[:COMPONENTS] ** 2 / max(1, len(used) - 1)).tolist(),
+            "mean": arrays.mean(axis=0)[whole_points(len(now))].tolist(),
+            "n_samples": len(used),
+            "dropped": 0.0,
+        },
     }
 
 
@@ -99,7 +106,7 @@ def test_one_wrong_chunk_shows_at_its_step(mangle):
 
 def test_chunks_that_swap_places_show_in_the_chunked_state():
     violations = judge(record_of(lambda step: np.roll(FIELD.assembled(step), 32, axis=0)), models_of(FIELD))
-    assert {violation.what.split(":")[0] for violation in violations} == {"carried", "alert"}
+    assert {violation.what.split(":")[0] for violation in violations} == {"carried", "alert", "whole"}
 
 
 def result(analysis, at, /, **changes):
