@@ -22,10 +22,13 @@ def reading(piece_bytes=2 * MB, **changes):
     return replace(AnalysisSpec("light", Steps(), 0, reads, [KEEPER], {}, {}, Program({}, {}, {})), **changes)
 
 
+def rows(ranks, length):
+    blocks = {rank: ((rank, rank + 1, 1), (0, length, 1)) for rank in range(ranks)}
+    return {"x": Layout("x", (ranks, length), "uint8", blocks)}
+
+
 def placed(analyses=None, limits=(1000 * MB,) * 4, buffer_bytes=None):
-    run = Run(
-        "run", {"x": Layout("x", (RANKS, 10**9), "uint8", {})}, [""] * RANKS, [buffer_bytes] * RANKS, 0.2
-    )
+    run = Run("run", rows(RANKS, 10**9), [""] * RANKS, [buffer_bytes] * RANKS, 0.2)
     demand = Demand(run, [Claim(lane, 0, spec) for lane, spec in enumerate(analyses or [reading()])])
     members = [Member(str(number), "", "", 0, limit) for number, limit in enumerate(limits)]
     return placing.arrange(Placement(), members, demand, {}), demand
@@ -65,7 +68,7 @@ def test_workers_whose_memory_differs_a_little_all_hold_second_copies():
 @pytest.mark.parametrize(("limit", "credits"), [(3200 * MB, 2), (4300 * MB, 3), (6300 * MB, 4)])
 def test_haldens_main_job_is_charged_one_copy_of_each_step_that_the_ranks_keep(limit, credits):
     reads = {rank: [Read("x", ((rank, rank + 1, 1), (0, 48 * MB, 1)))] for rank in range(4096)}
-    run = Run("run", {"x": Layout("x", (4096, 48 * MB), "uint8", {})}, [""] * 4096, [None] * 4096, 0.2)
+    run = Run("run", rows(4096, 48 * MB), [""] * 4096, [None] * 4096, 0.2)
     demand = Demand(run, [Claim(0, 0, reading(reads=reads, depth=1))])
     members = [Member(str(number), "", "", 0, limit) for number in range(256)]
     found = budget.plan(placing.arrange(Placement(), members, demand, {}), demand)

@@ -17,6 +17,7 @@ from tailrace.graph import Contract, compile_job, source
 from tailrace.protocol import arrays, documents, pushdown, tasks
 from tailrace.protocol.summaries import SUMMARY
 from tailrace.protocol.tiles import Term
+from tailrace.scheduler.demand import Claim, Demand
 from tailrace.simd import _native
 from tests.unit.harness import _Run
 
@@ -272,3 +273,10 @@ def test_the_contract_shows_what_is_sent(ranks):
     assert shown(alert=tailrace.alert(x)) == ("summaries", 8 * SUMMARY.size)
     assert shown(alert=tailrace.alert(x), mean=x.mean(axis=1)) == ("elements and summaries", whole_bytes)
     assert shown(mean=x.astype("float32").mean(axis=1)) == ("float32", whole_bytes // 2)
+
+
+def test_a_job_of_summaries_needs_no_memory_but_its_pass_must_fit_in_the_put_timeout(ranks):
+    (spec,) = compile_job("", {"alert": tailrace.alert(ranks.x)}, None).analyses
+    demand = Demand(documents.Run("", ranks.layouts, [""] * 3, [None] * 3, 0.2), [Claim(1, 0, spec)])
+    held = [sum(np.prod(block.shape) for block in declared["x"]) for declared in ranks.declared]
+    assert (demand.whole.sum(), demand.passed.max()) == (0, 8 * max(held))

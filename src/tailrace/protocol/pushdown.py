@@ -6,6 +6,8 @@ result. The rank and the scheduler's plan of memory both make it here.
 """
 
 from collections.abc import Collection, Container, Iterable, Mapping, Sequence
+from itertools import groupby
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -51,12 +53,13 @@ def choose(
         if form.array in widened and not form.summary:
             sent[read] = Read(form.array, form.box)
     chosen = {}
-    for lane, priority, reads in ordered:
-        forms = [sent[read] for read in reads]
-        if any(form.summary and form.array in lent for form in forms):
-            anyway = {sent[read] for other in ordered if other.priority >= priority for read in other.reads}
-            forms = [in_place_of(form, anyway) if form.array in lent else form for form in forms]
-        chosen[lane] = reads if forms == reads else documents.union(forms)
+    anyway: set[Read] = set()
+    for _, level in groupby(ordered, attrgetter("priority")):
+        lanes = list(level)
+        anyway.update(sent[read] for each in lanes for read in each.reads if not sent[read].summary)
+        for lane, _, reads in lanes:
+            forms = [in_place_of(sent[read], anyway) if read.array in lent else sent[read] for read in reads]
+            chosen[lane] = reads if forms == reads else documents.union(forms)
     return chosen
 
 
@@ -83,7 +86,7 @@ def planned(
 ) -> list[AnalysisSpec]:
     """For each lane, priority and spec: the spec with the most that these ranks may send for it.
 
-    That is what they send if all arrays are lent. A spec that this leaves as it is stays the same object.
+    That is what they send if all arrays are lent.
     """
     changed: dict[int, dict[int, list[Read]]] = {lane: {} for lane, _, _ in lanes}
     for rank in ranks:

@@ -214,7 +214,7 @@ def _plan(loads: _Loads, demand: Demand) -> Budget:
             f"rank {rank} would send {_mb(pieces[rank])} a step, and its buffer_bytes is "
             f"{run.buffer_bytes[rank]}. Raise that, or read less."
         )
-    elif (passed_bytes := max(*pieces, demand.passed_bytes)) > COPY_BYTES_PER_S * run.put_timeout_s:
+    elif (passed_bytes := max(*pieces, demand.passed.max())) > COPY_BYTES_PER_S * run.put_timeout_s:
         shortfall = (
             f"a rank would copy {_mb(passed_bytes)} a step, which may not fit in its put_timeout of "
             f"{run.put_timeout_s:g} s. Make that {passed_bytes / COPY_BYTES_PER_S:.3g} s, or read less."
@@ -238,8 +238,10 @@ def _plan(loads: _Loads, demand: Demand) -> Budget:
     credits = int(min(LEAST_SLOTS if budget.is_lean else MAX_CREDITS, room - budget.forwarding_room(room)))
     # Lower priorities get only what the top one leaves, so its offers must not take up all of the room.
     parts = 2 if len({claim.priority for claim in demand.claims}) < 2 else 3
+    # Reductions put the offers no further ahead, or a job for the plain elements would have to start later.
+    plain_slots = min(map(buffer_slots, map(int, demand.passed), run.buffer_bytes))
     # A rank whose thread runs only inside `put` needs to see two offers: its vote goes out a step early.
-    ahead = max(1, min(2, slots, credits), min(slots // 2, (credits + 1) // parts))
+    ahead = max(1, min(2, slots, credits), min(slots // 2, plain_slots // 2, (credits + 1) // parts))
     return replace(budget, credits=credits, ahead=ahead)
 
 

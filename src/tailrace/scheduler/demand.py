@@ -1,6 +1,6 @@
 """What the running lanes ask of memory, by rank. It does not depend on the placement."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Hashable, Mapping, Sequence
 from itertools import pairwise
 from typing import NamedTuple, TypeAlias
 
@@ -8,8 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.protocol import documents, pushdown, tiles
+from tailrace.protocol.boxes import Box
 from tailrace.protocol.documents import Run
-from tailrace.protocol.jobs import KEEPER, AnalysisSpec, Steps
+from tailrace.protocol.jobs import KEEPER, AnalysisSpec, Read, Steps
 
 Bytes: TypeAlias = NDArray[np.float64]
 
@@ -22,21 +23,26 @@ class Claim(NamedTuple):
 
 class Demand:
     def __init__(self, run: Run, claims: Sequence[Claim], earlier: "Demand | None" = None) -> None:
-        """An `earlier` demand in the same run saves working out again what each lane reads."""
+        """An `earlier` demand in the same run saves finding out again which ranks are alike to each lane."""
         self.run, self.claims = run, claims
-        known = earlier._known() if earlier and earlier.run is run else {}
-        self._sent = sent = pushdown.planned(claims, run.layouts, range(run.size))
-        self._read: dict[int, Bytes] = {
-            lane: known[id(spec)] if id(spec) in known else self._union([spec])
-            for (lane, _, _), spec in zip(claims, sent, strict=True)
+        known = earlier._kinds if earlier and earlier.run is run else {}
+        self._kinds: dict[int, list[int]] = {
+            id(spec): known.get(id(spec)) or _kinds_of_rank(spec, run) for _, _, spec in claims
         }
-        self.passed_bytes = max(
-            documents.bytes_by_rank(
-                [claim.spec for claim in claims], run.layouts, range(run.size), as_read=True
-            )
-        )
-        """The most that any rank's `put` reads, which may be far more than it sends."""
-        self.piece: Bytes = self._union(sent)
+        # Most ranks are like many others, so sizes are worked out for one rank of each kind.
+        kinds = np.array([[0] * run.size, *self._kinds.values()])
+        _, firsts, kind_of = np.unique(kinds, axis=1, return_index=True, return_inverse=True)
+        samples: list[int] = firsts.tolist()
+
+        def sizes(specs: Sequence[AnalysisSpec], as_read: bool = False) -> Bytes:
+            found = documents.bytes_by_rank(specs, run.layouts, samples, as_read=as_read)
+            return np.array(found, np.float64)[kind_of.ravel()]
+
+        sent = pushdown.planned(claims, run.layouts, samples)
+        self._read = {claim.lane: sizes([spec]) for claim, spec in zip(claims, sent, strict=True)}
+        self.passed: Bytes = sizes([claim.spec for claim in claims], as_read=True)
+        """What each rank's `put` reads, which may be far more than it sends."""
+        self.piece: Bytes = sizes(sent)
         """What each rank sends on a step that all lanes ask for, with each element counted once."""
         self.whole: Bytes = self.piece.copy()
         """By rank, `piece` plus the separate copies that some lanes get."""
@@ -82,9 +88,27 @@ class Demand:
         """The tiles of a step that stay alive while only these lanes lease it."""
         return np.minimum(self.whole, sum(self.pinned[claim.lane] for claim in claims))
 
-    def _known(self) -> dict[int, Bytes]:
-        """What each lane reads, by the `id` of its spec."""
-        return {id(spec): self._read[claim.lane] for claim, spec in zip(self.claims, self._sent, strict=True)}
 
-    def _union(self, specs: Sequence[AnalysisSpec]) -> Bytes:
-        return np.array(documents.bytes_by_rank(specs, self.run.layouts, range(self.run.size)), np.float64)
+def _kinds_of_rank(spec: AnalysisSpec, run: Run) -> list[int]:
+    """By rank: a number that is the same where the reads and the blocks differ only by a shift."""
+
+    def shifted(box: Box, origin: Box) -> Box:
+        return tuple(
+            [
+                (start - at, stop - at, stride)
+                for (start, stop, stride), (at, _, _) in zip(box, origin, strict=True)
+            ]
+        )
+
+    def outline(read: Read, rank: int) -> Hashable:
+        blocks = run.layouts[read.array].boxes_of(rank)
+        return (
+            read.array,
+            read.narrowed,
+            read.summary,
+            *[shifted(box, blocks[0]) for box in (read.box, *blocks)],
+        )
+
+    numbers: dict[Hashable, int] = {}
+    outlines = (tuple([outline(read, rank) for read in spec.reads.get(rank, ())]) for rank in range(run.size))
+    return [numbers.setdefault(each, len(numbers)) for each in outlines]
