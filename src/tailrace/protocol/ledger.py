@@ -148,6 +148,11 @@ class Ledger(Message):
     """The running jobs would still fit in the workers' memory after the loss of one more worker."""
 
     @property
+    def is_open(self) -> bool:
+        """Whether the run has neither ended nor been aborted."""
+        return self.end == FOREVER and not self.notice.aborted
+
+    @property
     def bottleneck(self) -> str:
         """The reason for the latest skip, while that is recent."""
         skip = self.latest_skip

@@ -138,6 +138,11 @@ class Lane(Struct, frozen=True):
     lender: int | None = None
     """The lane whose state it borrows. It has the same keepers, since some of that state lies there."""
 
+    @property
+    def waits_for_commits(self) -> bool:
+        """Whether it has room for so few steps that a late word of its commit would leave it idle."""
+        return self.at_once < 3
+
 
 class JobEntry(Struct, frozen=True):
     """A job as the placement lists it. Its programs and reads are in its document, a `JobSpec`."""

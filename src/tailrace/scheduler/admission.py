@@ -252,7 +252,7 @@ class Admission:
 
         These include the heads of large captures, whose next step cannot start until the head moves.
         """
-        lanes = (lane for job in self._running for lane in job.lanes if lane.room and lane.at_once < 3)
+        lanes = (lane for job in self._running for lane in job.lanes if lane.room and lane.waits_for_commits)
         heads = [track.head.step for lane in lanes if (track := ledger.tracks.get(lane.id))]
         return ledger.tracks.keys(), ledger.notice.steering, heads
 

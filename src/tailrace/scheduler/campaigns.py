@@ -16,14 +16,15 @@ from tailrace.protocol.machine import Payload
 from tailrace.protocol.messages import Submit
 from tailrace.protocol.placement import RESUMED, Attempt, Campaign, Head, JobEntry, Lane, Placement
 from tailrace.protocol.snapshots import History, Lineage
-from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.scheduler import lineages
 from tailrace.scheduler.catalogue import Catalogue
 from tailrace.scheduler.job_table import NAME_TAKEN, NUMBER_TAKEN, JobTable
 
 RETAINED_CAMPAIGNS = 32
 RETAINED_ATTEMPTS = 32
-PATIENCE_TICKS = TIMEOUTS.abandon
+PIN_TICKS = 50
+"""A save has this long to reach the workers, before the states that it has named may be dropped."""
+PATIENCE_TICKS = 300
 """The longest that a run's first step waits for a recipe to be compiled."""
 
 
@@ -113,7 +114,7 @@ class Campaigns:
         """
         lanes = [lane.id for _, lane in self._live_lanes(campaign)]
         self._catalogue.admission.hold_states(lanes)
-        self._held_until |= dict.fromkeys(lanes, ticks + TIMEOUTS.install)
+        self._held_until |= dict.fromkeys(lanes, ticks + PIN_TICKS)
 
     def serve(self, placement: Placement, ticks: int) -> None:
         """Turns compiled recipes into jobs, and lets go of what is no longer needed."""

@@ -56,7 +56,7 @@ class Catalogue:
     @property
     def open_run(self) -> Run | None:
         """The run, unless it has ended or was aborted."""
-        return None if self.ended or self.admission.ledger.notice.aborted else self.run
+        return self.run if self.admission.ledger.is_open else None
 
     @property
     def ended(self) -> bool:

@@ -11,12 +11,13 @@ from dataclasses import dataclass, field
 from tailrace.protocol.machine import Link
 from tailrace.protocol.messages import Report
 from tailrace.protocol.placement import Member, Placement
-from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.scheduler.blame import Blame, Dispute
 from tailrace.scheduler.blocklist import Blocklist
 from tailrace.scheduler.patience import Patience
 
 NAMED = 3
+DISPUTE_TICKS = 300
+"""For this long, a dispute between two workers counts towards the blame for later ones."""
 
 
 def name_workers(members: Sequence[Member]) -> str:
@@ -110,7 +111,7 @@ class Roster:
     def select(self, ticks: int, lanes: Set[int]) -> tuple[list[Worker], list[Worker]]:
         """Splits the workers that reported into those that serve these lanes and those on the bench."""
         here = {worker.member.id: worker for worker in self.workers.values() if worker.report}
-        self._history = {pair: at for pair, at in self._history.items() if ticks - at < TIMEOUTS.abandon}
+        self._history = {pair: at for pair, at in self._history.items() if ticks - at < DISPUTE_TICKS}
         disputes = sorted(pair for pair in self._charges if pair[0] in here and pair[1] in here)
         self._history |= dict.fromkeys(disputes, ticks)
         if disputes and len(here) > 1:

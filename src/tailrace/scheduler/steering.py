@@ -5,7 +5,6 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays import MOST_NAME_BYTES
-from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.ledger import Ledger
 from tailrace.protocol.messages import Steer
 from tailrace.protocol.steering import Numbers
@@ -15,7 +14,7 @@ NO_RUN = "no simulation is running, and a value belongs to one run"
 
 
 def why_refused(request: Steer, ledger: Ledger) -> str:
-    if ledger.end != FOREVER or ledger.notice.aborted:
+    if not ledger.is_open:
         return NO_RUN
     if not (request.numbers.is_valid and 0 < len(request.name) <= MOST_NAME_BYTES):
         return "the request has no name, or no number or small array"

@@ -269,7 +269,7 @@ class Errands:
 
         It needs no second copy, because any worker can cut it from the snapshot again.
         """
-        self._replicas.add(m.Copy(m.Key(m.Kind.STATE, RESUMED, home, lane)), state, shared=False)
+        self._replicas.add(m.StateCopy(m.Key(m.Kind.STATE, RESUMED, home, lane)), state, shared=False)
 
 
 def _key(borrow: e.AskState) -> m.Key:

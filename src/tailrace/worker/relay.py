@@ -66,7 +66,7 @@ class Relay:
         ledger, awaited = self._view.ledger, set()
         for lane, _, _, _, priority in self._view.analyses.values():
             if (track := ledger.tracks.get(lane.id)) and (head := tally.heads.get(lane.id)):
-                alone = track.suspended or lane.at_once < 3
+                alone = track.suspended or lane.waits_for_commits
                 group = ("lane", lane.id) if alone else ("level", priority)
                 awaited |= {(*group, step) for step in track.uncommitted(head)}
                 if head.step < (end := ledger.end_of(lane)):
