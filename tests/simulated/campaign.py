@@ -171,6 +171,7 @@ class SimulatedDirectory:
     async def _ask(self, address, request, kind):
         world = self.cluster.world
         world.start(f"saver{next(self._names)}", asker := Asker(world, address, request))
+        await asyncio.sleep(0)  # A save asks all workers at once, so the other questions set out first.
         assert world.run(60, lambda: asker.done), f"{request} was never answered"
         return asker.answer
 
@@ -364,5 +365,5 @@ if __name__ == "__main__":
     for each_seed in seeds:
         try:
             Campaign(each_seed, print if len(seeds) == 1 else None).play()
-        except AssertionError as error:
+        except (AssertionError, tailrace.ClusterError) as error:
             print(f"seed {each_seed}: {error!r}")
