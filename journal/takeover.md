@@ -77,6 +77,9 @@ The same draws then found more holes, some of them old ones that the longer wait
 | Offers inherited without the root were withdrawn as soon as one rank was closing. Steps before them then had no status, though every rank was there to vote (1500046, 1000878). | They wait for every rank's vote. A loss is in doubt only where state was forfeited. |
 | The question to a rank was overtaken by the new placement, and turned the rank away from its new primary for 7.5 s. A scripted test found this one. | A rank heeds it only for an epoch that is new to it. |
 
+One case stays imprecise (1003402). If a rank dies together with the scheduler's machine, the verdict of its last step may be known to nobody. That step, and skipped ones
+that an analysis has yet to reach, then raise `ResultsMissed`. The simulator allows this only for steps that were neither published nor accepted on every rank.
+
 We hoped to drop the 3 s that a scheduler waits when it replaces a contact file. It stays: with no simulation running, nobody but the old workers knows that they exist.
 
 ## `accepted` and the time label
