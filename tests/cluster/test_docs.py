@@ -169,3 +169,9 @@ def test_a_simulation_in_each_language(cluster, client, language, tmp_path):
         assert rank.wait(PATIENCE_S) == 0
     assert first.time == 0.5
     np.testing.assert_array_equal(first.value, np.ones((3, 4)), strict=True)
+
+
+def test_the_page_on_evaluate():
+    names = {"np": np, "tailrace": tailrace}
+    exec(blocks("docs/evaluate.md", "python")[0], names)
+    assert [result.status for result in names["results"]["growth"]] == ["warmup", "ok", "ok", "ok"]

@@ -139,7 +139,7 @@ def run_analyst(code, names):
     putting.result()
     made = [value for name, value in names.items() if value is not before.get(name) and name[0] != "_"]
     for analysis in nested.split(made, (tailrace.VirtualArray, Reaction))[1]:
-        assert Simulation(ARRAYS, (1,), static={"volume"}).values(analysis)
+        assert Simulation(ARRAYS, (2, 2), static={"volume"}).values(analysis)
 
 
 def run_recipe(file, address):
