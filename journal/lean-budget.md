@@ -1,0 +1,57 @@
+# Reserving one copy of a step
+
+## Problem
+
+0.4.0 reserved two copies of every step on the workers, which made 12.7 GB a worker at Halden. The main job never used over 29%
+of that, because [the ranks keep the second copy](second-copy.md). And a job that was admitted "with cover for a lost worker"
+stopped for good after that loss, since the next plan asked for cover again.
+
+One copy of a step is 0.82 GB there. The target was four credits and a lag in 6.5 GB.
+
+## What makes it hard
+
+The workers do take the second copy over: when somebody waits for a verdict, at `close`, when a rank dies, for a lower priority,
+and for a suspended analysis. The last sets the size. A hung analysis pins three of a rank's four buffers and a lag the fourth, so
+the others go on only if one step can be forwarded and one more received. That is six steps, and 65% of 6.5 GB holds five.
+
+| Option | Outcome |
+|---|---|
+| Two copies of everything (`cf99cc8`) | One credit in 6.5 GB. See the figures below. |
+| One copy, and forward as before | Not built. `close` with a full backlog would need eight steps' room. |
+| One copy, and a window so small that a hung analysis can always be copied whole | Not built. It comes to one credit again. |
+| The standby refuses a copy when it is full | Not built. It cannot know which steps are promised, so a copy could take the room of an admitted piece. |
+| Grant copies to whichever step has room, one by one | Not built. A grant cannot be taken back, so early grants would starve the lower priorities. |
+| **Two modes, and the scheduler admits each copy** (`15a2357`) | With room for four doubled steps nothing changes. Below that the top priority is charged once, and the notice lists the steps that may not be forwarded. That list is empty where memory is ample, so it costs nothing there. |
+
+The sixth step came from the executors' share. They had a fixed 30%, and the main job plans for a few MB. Data may now take 80%, less
+whatever the executors' plan needs beyond 15%. The price is that an analysis with large unplanned values has less room beside a full backlog.
+
+## Cover
+
+A running job keeps its cover as long as it has one credit with it, and otherwise goes on without, as `degraded`. We did not
+drop the cover whenever it costs credits: without knowing the past, that rule would also drop it on a tight cluster that has lost nothing.
+
+## Figures
+
+`python -m benchmarks.memory`, with 128 ranks of 3 MB on nine workers, and 522 MB each, which is 6.5 GB to scale. The machine was
+busy with other work. [Sizing](../docs/sizing.md) has the other troubles.
+
+| A worker is paused | 0.4.0 | Lean |
+|---|---|---|
+| Skipped, with steps of 2 s | 0 of 24 | 0 of 24 |
+| Skipped, with steps of 1 s, in each of two runs | 1 of 18 | 0 of 18 |
+
+So at this limit the gain shows only once a failover takes longer than a step. At Halden, where ranks must send 768 MB again, it should show sooner. That has not been run.
+
+## What we got wrong
+
+| Guess | What happened | Now |
+|---|---|---|
+| The room for forwarding is always kept back | After a suspension had used it, it was kept back again, and the others got no step. | It is kept back only out of what suspended lanes leave. |
+| The latest lag never has a second copy | One that was offered before the budget turned lean had. Only a new step frees a lag, and there was no room for one (seed 2000067). | The lag is charged once only if a step would fit beside both copies. |
+| A lower priority has paid for its copies | Not if it was the top until a moment ago. Its debt blocked the new top job, and its copies were let in unchecked. A story found it, and no seed. | Copies are admitted against the memory in use, and the top always gets one step if that fits. |
+
+## What it costs
+
+Under a lean budget `receipt.wait()` returns only when the step has been analysed. Beside a suspended analysis the others have a
+window of one step, and `close` leaves the steps that could not be copied `pending`.
