@@ -2,6 +2,7 @@
 
 One rank puts the interior of a float32 array with two ghost cells on every side, to two local workers
 that take the maximum of all of it. Every maximum is checked. The languages take turns in each round.
+"C blocks" declares the same cells as eight blocks.
 
   stall      the time in put as the host measures it, over all rounds' accepted steps, without each
              round's first 5. The default put waits in a small run, and "no wait" never does
@@ -33,13 +34,14 @@ WARM_UP = 5
 
 def commands(folder: str) -> dict[str, list]:
     flags = shlex.split(f"-O2 {native.cflags()} {native.libs()}")
-    for build in (["cc", RANKS / "rank.c"], ["gfortran", native.fortran_module(), RANKS / "rank.f90"]):
-        subprocess.run([*build, *flags, "-o", build[0]], cwd=folder, check=True)
-    return {
-        "Python": [sys.executable, RANKS / "rank.py"],
-        "C": [f"{folder}/cc"],
-        "Fortran": [f"{folder}/gfortran"],
+    builds = {
+        "C": ["cc", RANKS / "rank.c"],
+        "C blocks": ["cc", "-DBLOCKS=8", RANKS / "rank.c"],
+        "Fortran": ["gfortran", native.fortran_module(), RANKS / "rank.f90"],
     }
+    for name, build in builds.items():
+        subprocess.run([*build, *flags, "-o", name], cwd=folder, check=True)
+    return {"Python": [sys.executable, RANKS / "rank.py"]} | {name: [f"{folder}/{name}"] for name in builds}
 
 
 def measure(

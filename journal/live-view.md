@@ -75,6 +75,10 @@ These are CPU times of one run each, on a busy 32-core virtual machine. The two 
 time until the first page goes into opening the stores. We took the slower start, and moved it into the background, because two
 paths had already disagreed, and because no sampling of the rows can promise to show a burst.
 
+A profile then showed that replay built a summary and a curve for each row, only to drop them. It now draws only what is plotted
+over time. In one pair of runs, reading all fell from 5.8 s to 4.0 s, of which 1.7 s come before the first page. A full waterfall
+took 11.5 ms to draw, much of it in sorting groups of five and in copying its table. It takes 6 ms with neither.
+
 ## Alerts are listed as stretches
 
 The demo's alert fires on 43 steps in a row, so a row for each step would push every other alert off the list. The first

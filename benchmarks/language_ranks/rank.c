@@ -5,6 +5,10 @@
 #include <time.h>
 #include <unistd.h>
 
+#ifndef BLOCKS
+#define BLOCKS 1 /* The rank's cells are declared as this many slabs. It must divide NX. */
+#endif
+
 static double now(void) {
     struct timespec clock;
     clock_gettime(CLOCK_MONOTONIC, &clock);
@@ -30,9 +34,14 @@ int main(int argc, char **argv) {
 
     double before[3], after[3];
     usage(before);
-    tailrace_block block = {.name = "x", .dtype = TAILRACE_FLOAT32, .ndim = 3, .global_shape = {nx, ny, nz},
-                            .shape = {nx, ny, nz}, .ghosts = {2, 2, 2}};
-    tailrace_bridge *bridge = tailrace_open(argv[1], 0, 1, &block, 1, NULL);
+    tailrace_block blocks[BLOCKS];
+    tailrace_array arrays[BLOCKS];
+    for (int i = 0, slab = nx / BLOCKS; i < BLOCKS; i++) {
+        blocks[i] = (tailrace_block){.name = "x", .dtype = TAILRACE_FLOAT32, .ndim = 3, .global_shape = {nx, ny, nz},
+                                     .start = {i * slab}, .shape = {slab, ny, nz}, .ghosts = {2, 2, 2}};
+        arrays[i] = (tailrace_array){.name = "x", .data = x[i * slab]};
+    }
+    tailrace_bridge *bridge = tailrace_open(argv[1], 0, 1, blocks, BLOCKS, NULL);
     usage(after);
     printf("%g %g %g\n", after[0] - before[0], after[1] - before[1], after[2] - before[2]);
 
@@ -42,7 +51,7 @@ int main(int argc, char **argv) {
         x[3][4][5] = step + 1;
         int wait = step % 2 ? TAILRACE_DEFAULT_WAIT : TAILRACE_NO_WAIT;
         double began = now();
-        tailrace_put(bridge, step, &(tailrace_array){.name = "x", .data = x}, 1, wait, &receipt);
+        tailrace_put(bridge, step, arrays, BLOCKS, wait, &receipt);
         double stall_s = now() - began;
         usleep(atoi(argv[6]));
         printf("%d %d %g\n", step % 2, tailrace_wait_for_receipt(bridge, &receipt, 60), stall_s);

@@ -150,6 +150,34 @@ def test_a_recording_of_format_1_is_drawn():
     )
 
 
+def test_indices_of_format_1_say_that_they_count_within_the_result():
+    sheet = Recording(SAMPLES / "recording-1-names").sheet("recorded x", Viewpoint())
+    (picture,) = (plot for plot in sheet.plots if plot.title == "picture")
+    assert picture.x.name == "axis 1 within the result"
+
+
+def test_the_sample_of_format_2_is_drawn_at_its_place_and_with_its_members_in_order():
+    recording = Recording(SAMPLES / "recording-2")
+    (picture,) = recording.sheet("recorded edge::picture", Viewpoint()).plots
+    assert (picture.x.name, picture.x.values.tolist()) == ("z", list(range(48, 88)))
+    assert recording.sheet("recorded members", Viewpoint()).summary == "top 3; ends.0 1; ends.1 2"
+
+
+def test_a_recorded_value_may_be_empty_or_lack_members_and_an_alert_may_be_none(tmp_path):
+    analyses = {
+        "hot": [None, Alert(True, 1, 2.0, (1, 2))],
+        "found": [np.arange(2), np.zeros(1, int), np.zeros(0)],
+        "members": [{"count": 0}, {"name": "edge"}],
+    }
+    with Recorder(tmp_path) as recorder:
+        recorder.record(Job("first", {name: ok(values) for name, values in analyses.items()}))
+    recording = Recording(tmp_path)
+    assert [stretch.first_step for stretch in recording.snapshot().alerts] == [1]
+    for name in "found", "members":
+        for step, value in enumerate(analyses[name]):
+            assert recording.sheet(f"recorded {name}", Viewpoint(step)).summary == plots.summary(value)
+
+
 def test_a_long_recording_is_read_in_batches_and_a_value_may_change_its_shape(tmp_path):
     values = [np.full(2 + (step >= 1500), float(step)) for step in range(2500)]
     with Recorder(tmp_path) as recorder:

@@ -35,6 +35,18 @@ def test_a_rank_declares_and_puts_them_and_is_steered_by_them(cluster, client):
     assert job.labels("whole")[""].coords == {"z": (1, 2, 4)}
 
 
+def test_memory_that_numpy_cannot_read_is_refused_with_a_way_out(cluster):
+    class OnDevice:
+        def __dlpack__(self, **_):
+            raise BufferError("it is on a GPU")
+
+    arrays = {"x": tailrace.Block((3,), (0,), (3,), float)}
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays) as bridge:
+        with pytest.raises(TypeError, match=r"OnDevice.*on a GPU.*host memory"):
+            bridge.put({"x": OnDevice()})
+        assert bridge.put({"x": WEIGHTS}).step == 0
+
+
 @pytest.mark.parametrize(
     "analysis",
     [

@@ -1,11 +1,13 @@
 """What the dashboard draws of a value, and what it keeps of a long campaign."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 
 from tailrace import Result
 from tailrace.analyses.values import Alert
-from tailrace.dashboard import history, plots
+from tailrace.dashboard import history, plots, thinning
 from tailrace.dashboard.axes import Legend
 from tailrace.dashboard.history import Frame, Reel, Series, Span
 from tailrace.dashboard.panel import Panel
@@ -158,3 +160,8 @@ def test_an_alert_is_marked_only_where_its_place_is_certain(origin, grids, index
 def test_a_curve_lies_along_its_coordinates_if_they_can_be_put_in_order(coords, x, values):
     (curve,) = plots.draw(np.array([5, 6, 7]), Legend({"": Labels(("k",), {"k": coords})})).plots
     assert (curve.x.name, curve.x.values.tolist(), curve.lines[0].values.tolist()) == ("k", x, values)
+
+
+def test_the_median_of_five_is_that_of_a_sort():
+    groups = np.array(list(product([0, 1, 2, np.inf, np.nan], repeat=5)))
+    np.testing.assert_array_equal(thinning._median_of_five(*groups.T), np.sort(groups)[:, 2])

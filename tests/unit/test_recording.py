@@ -42,15 +42,15 @@ class Stream:
 
 
 class Job:
-    def __init__(self, run, analyses, labels=None, batch=100, definition=""):
+    def __init__(self, run, analyses, labels=None, batch=100, definition="", origin=()):
         self.run, self.analyses, self.batch, self._labels = run, analyses, batch, labels or {}
-        self.definition = lambda analysis: definition
+        self.definition, self._origin = lambda analysis: definition, origin
 
     def labels(self, analysis):
         return self._labels
 
     def schema(self, analysis):
-        return ResultSchema(self._labels)
+        return ResultSchema(self._labels, self._origin)
 
     def results(self, analysis, start):
         items = [
@@ -84,7 +84,9 @@ def write_sample_2(directory):
     first = [replace(each, since=0) for each in ok([np.full((40, 40), 1.0), np.full((40, 40), 2.0)])]
     labels = {"": Labels(("r/a", "z"), {"r/a": tuple(range(40))})}
     results = [first[0], Result(1, None, "skipped", reason="overload"), replace(first[1], step=2)]
-    record(directory, Job("first", {"edge::picture": results}, labels, definition="0123"))
+    members = ok([{"top": 3.0, "ends": (1.0, 2.0)}])
+    analyses, origin = {"edge::picture": results, "members": members}, ((0, 0, 40, 1), (1, 48, 88, 1))
+    record(directory, Job("first", analyses, labels, definition="0123", origin=origin))
 
 
 def test_the_sample_of_format_2_opens_as_a_new_recording_does(tmp_path):

@@ -26,6 +26,9 @@ class PlotAxis(Struct, frozen=True):
 class Legend(ResultSchema, frozen=True):
     """Gives the plots of an analysis their titles and their axes."""
 
+    knows_origin: bool = True
+    """A recording of format 1 does not say whether a value is a slice, or where it came from."""
+
     @classmethod
     def of(cls, schema: ResultSchema) -> Self:
         return cls(*structs.astuple(schema))
@@ -46,17 +49,22 @@ class Legend(ResultSchema, frozen=True):
             if length == 1:
                 continue
             values = np.asarray(labels.coords.get(dim or "", ()))
-            is_physical = values.dtype.kind in "iuf" and len(np.unique(values[np.isfinite(values)])) == length
+            is_physical = values.shape == (length,) and _are_distinct_numbers(values)
             if not is_physical:
                 values = np.arange(*source[1:]) if source else np.arange(length)
-            if (np.diff(values) < 0).any():
+            if (values[1:] < values[:-1]).any():
                 order = np.argsort(values)
                 values, array = values[order], array.take(order, axis=number)
             name = dim or f"axis {source[0] if source else number}"
             if is_physical:
                 axes.append(PlotAxis(name, values, labels.coord_units.get(name, ""), is_index=False))
             else:
+                name += "" if self.knows_origin else " within the result"
                 axes.append(PlotAxis(name, values, global_axis=source[0] if source else None))
         # Single precision is kept where it is exact, which halves what is stored and sent.
         exact = np.float32 if np.can_cast(array.dtype, np.float32) else np.float64
         return array.squeeze().astype(exact, copy=False), axes
+
+
+def _are_distinct_numbers(values: NDArray[Any]) -> bool:
+    return values.dtype.kind in "iuf" and len(np.unique(values[np.isfinite(values)])) == len(values)

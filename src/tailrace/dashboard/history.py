@@ -142,7 +142,8 @@ class Waterfall(_Table):
         if (filled := np.flatnonzero(rows["count"])).size:
             columns = pooled["count"] > 0
             firsts = np.searchsorted(filled, starts[columns])
-            pooled["values"][columns] = thinning.bursts(rows["values"][filled], firsts)
+            curves = rows["values"] if len(filled) == len(rows) else rows["values"][filled]  # That copies.
+            pooled["values"][columns] = thinning.bursts(curves, firsts)
         return pooled
 
 

@@ -117,16 +117,17 @@ class Drawing(NamedTuple):
 
 
 @np.errstate(all="ignore")
-def draw(value: object, legend: Legend = NO_LEGEND) -> Drawing:
+def draw(value: object, legend: Legend = NO_LEGEND, whole: bool = True) -> Drawing:
+    """Unless `whole` is set, it may have only what is drawn over time: its numbers and its bands."""
     if legend.captures:
         began = value is not None
         return Drawing(
             "a capture was triggered" if began else "no new capture", {TRIGGERED: float(began)}, []
         )
     if isinstance(value, Alert):
-        return Drawing(summary(value), {"peak": float(value.peak)}, [])
+        return Drawing(summary(value) if whole else "", {"peak": float(value.peak)}, [])
     if isinstance(value, PCA):
-        return _pca(value, legend)
+        return _pca(value, legend) if whole else Drawing("", {}, [])
     numbers: dict[str, float] = {}
     others: list[tuple[str, object]] = []
     for name, part in members(value):
@@ -143,12 +144,14 @@ def draw(value: object, legend: Legend = NO_LEGEND) -> Drawing:
             continue
         title, array = real(legend.title(name), part)
         array, axes = legend.arrange(name, array)
-        plots += _array(title, array, axes)
+        if whole:
+            plots += _array(title, array, axes)
         if array.ndim == 1:
             bands[title] = _band(array, axes[0])
     hidden = [*list(numbers)[MOST_NUMBERS:], *(name for name, _ in others[MOST_ARRAYS:])]
     left_out = f"Not shown: {counted(len(hidden), 'more member')}, from {hidden[0]!r} on." if hidden else ""
-    return Drawing(summary(value), dict(islice(numbers.items(), MOST_NUMBERS)), plots, left_out, bands)
+    numbers = dict(islice(numbers.items(), MOST_NUMBERS))
+    return Drawing(summary(value) if whole else "", numbers, plots, left_out, bands)
 
 
 def real(name: str, array: NDArray[Any]) -> tuple[str, NDArray[Any]]:
@@ -164,6 +167,8 @@ def _band(values: NDArray[Any], x: PlotAxis) -> Band:
 
 
 def _thinned(axis: PlotAxis, length: int) -> PlotAxis:
+    if length == 1:
+        return structs.replace(axis, values=axis.values.astype(np.float64))
     return structs.replace(axis, values=thinning.block_middles(axis.values, length))
 
 

@@ -79,7 +79,8 @@ class _RecordedPanel(Panel):
                 self.miss(run, range(steps[0], steps[-1] + 1))
                 continue
             for result, self.legend in group:
-                self.record(result, plots.draw(result.value, self.legend) if result.status == "ok" else None)
+                is_ok = result.status == "ok"
+                self.record(result, plots.draw(result.value, self.legend, whole=False) if is_ok else None)
                 strip.record(result.step, result.status, result.reason)
         self.reel.read_rows, self.version = rows.stop, time.time_ns() // 1000
 

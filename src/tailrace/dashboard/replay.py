@@ -4,7 +4,7 @@ import dataclasses
 import math
 import re
 from bisect import bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -22,6 +22,13 @@ if TYPE_CHECKING:
 
 BATCH_ROWS = 1024
 BATCH_BYTES = 16 << 20
+_PCA_ARRAYS = ("components", "mean")
+_REQUIRED_FIELDS = {
+    kind: {field.name for field in dataclasses.fields(kind) if field.default is dataclasses.MISSING}
+    - {*_PCA_ARRAYS, "coords"}
+    for kind in (Alert, PCA)
+}
+"""The variables that every value of the type has. A PCA may lack its arrays."""
 _OTHER_FORM = re.compile(r"(.+)#\d+", re.DOTALL)
 """The name of a variable for a field's second or later shape."""
 
@@ -44,14 +51,14 @@ class RecordedResults:
             name: match[1] if (match := _OTHER_FORM.fullmatch(name)) and match[1] in names else name
             for name in names
         }
-        self._varying = {field for name, field in self._fields.items() if name != field}
         self._over_time = [
             name for name, variable in self._variables.items() if _is_number_or_curve(variable)
         ]
         self._change_rows = [change.first_row for change in changes]
         self._legends = [_inferred_legend(data), *(Legend.of(change.schema) for change in changes)]
         if _holds(PCA, names):  # Nothing of a PCA is drawn over time, and its mean may be large.
-            self._over_time = [name for name in names if self._fields[name] not in ("components", "mean")]
+            self._over_time = [name for name in names if self._fields[name] not in _PCA_ARRAYS]
+        self._members = {field: self._member(field) for field in self._fields.values()}
         row_bytes = sum(8 * math.prod(self._variables[name].shape[1:]) for name in self._over_time)
         self.batch_rows = min(BATCH_ROWS, 1 + BATCH_BYTES // max(1, row_bytes))
 
@@ -62,7 +69,7 @@ class RecordedResults:
         """Unless `whole` is set, the values have only the members that are drawn over time."""
         stored = self._stored_rows[rows.start : rows.stop]
         names = self._variables if whole else self._over_time
-        columns = {name: self._variables[name].isel({ROW: stored}).values for name in names}
+        columns = {name: _cells(self._variables[name].isel({ROW: stored})) for name in names}
         labels = (column[rows.start : rows.stop].tolist() for column in self._labels.values())
         for place, (step, time, status, reason, run, since) in enumerate(zip(*labels, strict=True)):
             legend = self._legends[bisect_right(self._change_rows, stored[place])]
@@ -73,17 +80,15 @@ class RecordedResults:
             yield Result(step, time, status, value, reason, run, since), legend
 
     def _value(self, row: dict[str, Any], legend: Legend) -> Any:
-        cells, items = {}, {}
+        cells: dict[str, Any] = {}
+        items = {}
         for name, cell in row.items():
-            field, variable = self._fields[name], self._variables[name]
-            if field in self._varying and field in cells and _is_missing(cell):
-                continue  # The row has its value in only one of the field's variables.
-            if "_FillValue" in variable.encoding and variable.encoding["dtype"].kind in "iu":
-                # xarray gives integers as floats, so that a missing one can be NaN.
-                cell = cell if np.isnan(cell).any() else cell.astype(variable.encoding["dtype"])
-            cells[field], items[field] = cell, variable.attrs.get(ITEMS, ())
+            field = self._fields[name]
+            # A row has its value in only one of a field's variables.
+            if cell is not None and (field not in cells or _evidence(cell) > _evidence(cells[field])):
+                cells[field], items[field] = cell, self._variables[name].attrs.get(ITEMS, ())
         if legend.captures:
-            return cells.get("value") or None
+            return cells.get("value")
         if _holds(Alert, cells):
             return _alert(cells)
         if _holds(PCA, cells):
@@ -91,9 +96,8 @@ class RecordedResults:
             fields["feature_shape"] = tuple(cells["feature_shape"].tolist())
             return PCA(**fields)
         return {
-            self._member(field): dict(zip(items[field], cell, strict=True)) if items[field] else cell
+            self._members[field]: dict(zip(items[field], cell, strict=True)) if items[field] else cell
             for field, cell in cells.items()
-            if not (field in self._varying and np.ndim(cell) and _is_missing(cell))
         }
 
     def _member(self, field: str) -> str:
@@ -103,19 +107,37 @@ class RecordedResults:
         return bare if (bare := field.removeprefix("value.")) in self._labels else field
 
 
+def _cells(variable: "xr.Variable") -> list[Any]:
+    """A cell for each row, or None where the row certainly has no value in this variable."""
+    column = variable.values
+    within_cell = tuple(range(1, column.ndim))
+    if column.dtype.kind in "TO" and not within_cell:
+        return [text or None for text in column]
+    if "_FillValue" not in variable.encoding or variable.encoding["dtype"].kind not in "iu":
+        return list(column)
+    # xarray gives integers as floats, so that a missing one can be NaN.
+    integers = np.nan_to_num(column).astype(variable.encoding["dtype"])
+    return [
+        None if gap else cell for cell, gap in zip(integers, np.isnan(column).any(within_cell), strict=True)
+    ]
+
+
 def _is_number_or_curve(variable: "xr.Variable") -> bool:
     return sum(length > 1 for length in variable.shape[1:]) <= 1
 
 
-def _is_missing(cell: Any) -> bool:
+def _evidence(cell: Any) -> tuple[bool, bool]:
+    """Ranks a field's cells in one row: a value first, then an empty array, and NaN or False last."""
     array = np.asarray(cell)
-    return bool(np.isnan(array).all() if array.dtype.kind in "fc" else not array.astype(bool).any())
+    if array.dtype.kind in "iu":
+        return array.size > 0, array.size == 0
+    given = ~np.isnan(array) if array.dtype.kind in "fc" else array.astype(bool)
+    return bool(given.any()), array.size == 0
 
 
-def _holds(kind: type[Alert] | type[PCA], names: Any) -> bool:
-    """Whether variables of these names came from a value of that type. A PCA may lack its arrays."""
-    required = {field.name for field in dataclasses.fields(kind) if field.default is dataclasses.MISSING}
-    return required - {"components", "mean", "coords"} <= set(names)
+def _holds(kind: type[Alert] | type[PCA], names: Iterable[str]) -> bool:
+    """Whether variables of these names came from a value of that type."""
+    return _REQUIRED_FIELDS[kind].issubset(names)
 
 
 def _alert(cells: dict[str, Any]) -> Alert:
@@ -146,4 +168,4 @@ def _inferred_legend(data: "xr.Dataset") -> Legend:
         )
     is_text = list(data.data_vars) == ["value"] and data["value"].dtype.kind in "TO"
     captures = is_text and any(str(cell).startswith("Capture(step=") for cell in data["value"].values.flat)
-    return Legend(labels, captures=captures)
+    return Legend(labels, captures=captures, knows_origin=False)

@@ -23,8 +23,17 @@ def bursts(table: NDArray[Any], starts: NDArray[np.intp]) -> NDArray[Any]:
         np.array([pick.reduce(each) for each in stretches]) for pick in (np.minimum, np.maximum)
     )
     middles = np.pad(lowest / 2 + highest / 2, ((2, 2), (0, 0)), "reflect")
-    usual = np.sort(np.lib.stride_tricks.sliding_window_view(middles, 5, axis=0))[..., 2]
+    usual = _median_of_five(*(middles[shift : shift + len(starts)] for shift in range(5)))
     return np.where(usual - lowest > highest - usual, lowest, highest)
+
+
+def _median_of_five(*arrays: NDArray[Any]) -> NDArray[Any]:
+    """The middle one at each place, with NaN as the highest. A sort of so few is many times slower."""
+    a, b, c, d, e = arrays
+    # The lowest and the highest of the first four cannot be the median. These are the two between them.
+    one = np.maximum(np.fmin(a, b), np.fmin(c, d))
+    other = np.fmin(np.maximum(a, b), np.maximum(c, d))
+    return np.asarray(np.maximum(np.fmin(one, other), np.fmin(np.maximum(one, other), e)))
 
 
 def extremes(x: NDArray[Any], columns: list[NDArray[Any]], stretches: int) -> NDArray[np.intp]:

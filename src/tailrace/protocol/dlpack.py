@@ -10,6 +10,12 @@ def readable(given: Any) -> Any:
 
     A library's own `__array__` comes first, because it also covers what DLPack cannot express.
     """
-    return (
-        np.from_dlpack(given) if hasattr(given, "__dlpack__") and not hasattr(given, "__array__") else given
-    )
+    if not hasattr(given, "__dlpack__") or hasattr(given, "__array__"):
+        return given
+    try:
+        return np.from_dlpack(given)
+    except (BufferError, RuntimeError) as error:
+        raise TypeError(
+            f"NumPy cannot read this {type(given).__name__} through DLPack ({error}): "
+            "give a copy in host memory, with a dtype that NumPy has"
+        ) from error
