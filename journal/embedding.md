@@ -64,3 +64,9 @@ rank that forked a checkpoint writer and then crashed was still `running` 15 s l
 The handler knows each socket by its number and its inode. So nothing has to be unregistered, and a number that the host has
 since used for a file of its own is left alone. The event loop shows us a socket only once it is connected, so a lifeline that
 was connecting during a fork is dropped before its handshake and dialled again. A raw `clone` runs no handler, and is not covered.
+
+We also tried making and marking each socket under the lock that a fork waits for, which needs no second dial. It gained nothing:
+a C rank that forked without a pause had 40 of 40 steps accepted either way. But three tests failed, two of them because the forked child
+crashed, since uvloop's `sock_connect` starts libuv's pool of threads, and the child's exit waits for threads that it does not have.
+That showed an older fault. uvloop's `getaddrinfo` starts the same pool for any host name, and the tests had only dialled numbers.
+So we dropped that attempt, and look names up in a thread that ends with the look-up.

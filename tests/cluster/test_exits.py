@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -63,6 +64,16 @@ def test_a_forked_child_is_refused_the_bridge_and_leaves_it_open(client):
     with client.start(FORKS, 5) as rank:
         assert sums(client) == [("ok", 5)]
         assert rank.stdout.read().count("forked child") == 2
+    assert rank.returncode == 0
+
+
+def test_a_forked_child_exits_cleanly_if_the_scheduler_was_reached_by_its_name(tmp_path):
+    with tailrace.LocalCluster(1) as cluster, tailrace.Client(cluster.address) as client:
+        named = tmp_path / "named.json"
+        named.write_text(Path(cluster.address).read_text().replace("127.0.0.1", "localhost"))
+        assert "localhost" in named.read_text()
+        with subprocess.Popen([sys.executable, "-c", START + FORKS, named, "5"]) as rank:
+            assert sums(client) == [("ok", 5)]
     assert rank.returncode == 0
 
 

@@ -14,7 +14,7 @@ from itertools import accumulate
 from typing import Protocol, cast
 
 from tailrace.errors import ClusterError
-from tailrace.net import _sender, contact, frames, handshake, pages, sockets
+from tailrace.net import _sender, contact, frames, handshake, hosts, pages, sockets
 from tailrace.net.filling import Filled, Fillers
 from tailrace.protocol.machine import TICK_S, Ending, Message, Payload, Use
 
@@ -234,9 +234,9 @@ class Connection(asyncio.BufferedProtocol):
         loop, errors = asyncio.get_running_loop(), list[OSError]()
         host, port = contact.split(address)
         try:
-            for *_, target in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
+            for target in await hosts.resolve(host):
                 try:
-                    await loop.create_connection(lambda: self, str(target[0]), port)
+                    await loop.create_connection(lambda: self, target, port)
                     return
                 except OSError as error:
                     errors.append(error)
