@@ -45,6 +45,17 @@ CPU seconds to fold 768 MB from shared memory, on a busy machine. Reading it onc
 One piece alone took 5.5 ms, so I expected 0.09 s a step, and a profile of the executor showed 0.44. A tile holds only a stretch of each
 line, so fetching a fixed distance ahead brought in other tiles' data. With no fetching ahead the pencils took 0.62 s.
 
+On a cluster of three workers, with receiving, a step took these CPU seconds. The second row's host was busy, except in its first run, so it cannot show the tight loop's gain.
+Short runs miss the target of 1.0.
+
+| | Squares | Slabs | Slabs across the fastest axis | Pencils in Fortran order | Blocks |
+|---|---|---|---|---|---|
+| b6cb484 | 0.65 | 0.83 | 1.02 | 1.02 | 0.89 |
+| 05f09a1 | 0.67 | 1.0 | 1.2 | 1.21 | 0.9 |
+
+Over 15 such runs and their like, with new seeds, the worst variance was 0.16 to 0.4% off, and the worst angle under 1°, except for one of 3.5°.
+I did not keep that run's amplitudes. Two variances within 2% of each other would explain it.
+
 ## Getting the sums together
 
 The program does not know the workers, only that consecutive ranks mostly share one. Sums therefore merge in pairs by rank, and each tile
