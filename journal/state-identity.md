@@ -58,6 +58,9 @@ any run with a state at that step is not sound either. Once states are thinned o
 while an abandoned run has not, and the restart would take up another simulation's average. So each run records its last two
 checkpoints, and is passed over only if it is known to have none at the step.
 
+The simulator's seed 321 then found one more case. After a mistaken run had been undone, a deep rollback to a step that both it and
+the real run had marked followed the mistaken one. A rollback now stays within the history that later runs have confirmed.
+
 ## Thinning
 
 Beyond the room, the state goes whose neighbours are closest together. With 400 checkpoints and room for 10 or 100, the longest gap

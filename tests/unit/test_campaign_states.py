@@ -141,6 +141,9 @@ def checkpoint(run, step):
 
 ROLLED_BACK = History([Leg("a", 0, 25), Leg("b", 11, 15, "a")], [checkpoint("a", 11), checkpoint("a", 21)])
 FORGOTTEN = History([Leg("a", 0, 25), Leg("b", 0, 12)], [checkpoint("a", 21), checkpoint("b", 11)])
+PASSED = History([Leg("a", 0, 25), Leg("b", 0, 40, "", (31,))], [checkpoint("a", 21), checkpoint("b", 31)])
+THINNED = History([Leg("a", 0, 25), Leg("b", 0, 50, "", (31, 41))], PASSED.snapshots)
+UNDONE = History([*FORGOTTEN.legs, Leg("d", 21, 30, "a")], [checkpoint("a", 11), *FORGOTTEN.snapshots])
 
 
 @pytest.mark.parametrize(
@@ -153,6 +156,9 @@ FORGOTTEN = History([Leg("a", 0, 25), Leg("b", 0, 12)], [checkpoint("a", 21), ch
         (FORGOTTEN, 23, {"a": 23}, 21),
         (FORGOTTEN, 11, {"b": 11}, 11),
         (FORGOTTEN, 0, {}, None),
+        (PASSED, 21, {"a": 21}, 21),
+        (THINNED, 21, {"b": 21}, None),
+        (UNDONE, 11, {"a": 11}, 11),
     ],
 )
 def test_a_run_takes_the_furthest_state_of_its_own_history(history, first_step, stops, origin):

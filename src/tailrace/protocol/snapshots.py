@@ -110,25 +110,38 @@ def surviving(legs: Sequence[Leg]) -> dict[str, int]:
 
 
 def with_run(history: History, run: str, first_step: int) -> History:
-    """Adds a run, after the one whose checkpoint it has most likely restarted from.
-
-    That is the latest run to have begun before its first step, unless that run never came so far, or has no
-    checkpoint there, and another does. So a run that was started with a wrong `first_step` drops out again.
-    """
+    """Adds a run, after the one whose checkpoint it has most likely restarted from."""
     if any(leg.run == run for leg in history.legs):
         return history
+    before = _rolled_back_into(history.legs, first_step) or _likeliest_before(history, first_step)
+    leg = Leg(run, first_step, first_step, before.run if before else "")
+    return History([*history.legs, leg][-MOST_LEGS:], history.snapshots)
+
+
+def _rolled_back_into(legs: Sequence[Leg], first_step: int) -> Leg | None:
+    """The earlier run in the latest one's history that put the step before, if a run has gone on from it.
+
+    Such a rollback passes over any run that was abandoned in between, whatever checkpoints that marked.
+    """
+    stops = surviving(legs)
+    return next(
+        (leg for leg in legs if leg.first_step < first_step <= stops.get(leg.run, 0) <= leg.end), None
+    )
+
+
+def _likeliest_before(history: History, first_step: int) -> Leg | None:
+    """The latest run to have begun before the step.
+
+    It gives way if it never came so far, or has no checkpoint there, and another does. So a run that was
+    started with a wrong `first_step` drops out of the history again.
+    """
     earlier = [leg for leg in history.legs if leg.first_step < first_step]
     exact = {each.run for each in history.snapshots if each.is_exact_for(first_step)}
     if any(leg.run in exact for leg in earlier):
         earlier = [leg for leg in earlier if leg.run in exact or leg.may_have_checkpoint(first_step)]
     superseded = {leg.follows for leg in earlier} - exact
-    before = max(
-        (leg for leg in reversed(earlier) if leg.run not in superseded),
-        key=lambda leg: min(leg.end, first_step),
-        default=None,
-    )
-    leg = Leg(run, first_step, first_step, before.run if before else "")
-    return History([*history.legs, leg][-MOST_LEGS:], history.snapshots)
+    candidates = (leg for leg in reversed(earlier) if leg.run not in superseded)
+    return max(candidates, key=lambda leg: min(leg.end, first_step), default=None)
 
 
 def merged_legs(older: Sequence[Leg], newer: Sequence[Leg]) -> list[Leg]:
