@@ -40,7 +40,16 @@ any folder, so folders without one are an error, and the sweep acts only on a ma
 Cray DVS and some Lustre mounts refuse `flock`, and Lustre's `localflock` grants it to one process on every node. Going on without a lock
 where it fails would let two savers sweep away each other's folders. `filelock.SoftFileLease` needs only an exclusive create, and breaks a dead
 holder's lease at once on its own machine. The price is that a second recorder learns of the first only after 12 s, and that a paused
-writer can lose its lease. So a writer asks before each commit. A pause between that question and the write is not fenced.
+writer can lose its lease. The library times a lease on the contender's own monotonic clock, so the machines' clocks need not agree.
+
+At first a writer only asked for its lease before each batch. We stopped a recorder at one file-system call after another, let a second
+take over, and woke the first. It damaged the recording at 25 of 29 points, by cutting off a shard, restoring an old chunk or committing an old length. Ctrl-Z
+and `fg` are enough for that. Asking more often would only narrow the gap, so the file system now does the fencing. Every change is a rename out of
+or into the writer's own folder of drafts, and a successor first takes that folder away. A shard is changed through an open file, which no rename can stop. So the
+writer leaves a note while one is open, and a successor that finds the note puts a copy in the shard's place.
+
+A link from the directory to itself, one for each writer, would have fenced Zarr's own writes with no wrapper. We did not build it, because `scp -r` and `shutil.copytree`
+follow such a link for ever.
 
 ## A full disk is a restart
 

@@ -4,10 +4,14 @@ import errno
 import hashlib
 import logging
 import math
+import os
+import secrets
+import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import BinaryIO, Self, TypeVar
 
 logger = logging.getLogger("tailrace")
 T = TypeVar("T")
@@ -20,6 +24,7 @@ RETRY_S = 1.0
 LEASE_S = 10.0
 """How long a writer on another machine must have been silent before its directory is taken over."""
 RENEWAL_S = 1.0
+_EDITING = "editing"
 
 
 class LockedError(OSError):
@@ -52,13 +57,6 @@ def file_name(name: str) -> str:
     return f"{escaped[:64].decode(errors='ignore')}%-{hashlib.sha256(escaped).hexdigest()[:16]}"
 
 
-def replace_file(path: Path, contents: bytes) -> None:
-    """Readers see the old contents or the new, whenever the writer dies."""
-    draft = path.with_name(f"{path.name}.partial")
-    draft.write_bytes(contents)
-    draft.replace(path)
-
-
 def despite_disk_faults(action: Callable[[], T], meanwhile: str, patience_s: float = math.inf) -> T:
     """Calls `action` again for as long as the disk is full or fails. It logs `meanwhile` once."""
     give_up_at = None
@@ -75,31 +73,87 @@ def despite_disk_faults(action: Callable[[], T], meanwhile: str, patience_s: flo
 
 
 class WriterLock:
-    """Makes this process the only writer of a directory.
+    """Makes this process the only writer of a directory, which it changes through the methods here.
 
     It is a lease on a file, because many parallel file systems have no `flock`, or one that holds within a
     machine only. A dead holder on this machine gives way at once, and any other after `LEASE_S`.
+
+    A holder that was only paused may wake at any point, so it is fenced. Each change is a rename out of or
+    into the holder's own folder of drafts. Its successor first takes that folder away, so the rename fails.
     """
 
     def __init__(self, path: Path, wait: bool) -> None:
         """Without `wait`, it raises LockedError if the holder shows that it is alive."""
         import filelock
 
+        self.directory, self._prefix = path.parent, f"{path.name}.drafts-"
+        self._drafts = self.directory / f"{self._prefix}{secrets.token_hex(8)}"
         self._lease = filelock.SoftFileLease(
             path, lease_duration=LEASE_S, heartbeat_interval=RENEWAL_S, thread_local=False
         )
         try:
             self._lease.acquire(timeout=-1 if wait else LEASE_S + 2 * RENEWAL_S)
         except filelock.Timeout:
-            raise LockedError(f"another process is writing to {path.parent}") from None
+            raise LockedError(f"another process is writing to {self.directory}") from None
+        try:
+            self._drafts.mkdir()
+            self._fence_predecessors()
+        except BaseException:
+            self.release()
+            raise
 
     def is_held(self) -> bool:
-        """A writer that was paused may have been taken for dead, so it asks this before it changes a file."""
         owner = self._lease.owner
-        return owner is not None and owner.token == self._lease.token and not self._lease.compromise
+        has_lease = owner is not None and owner.token == self._lease.token and not self._lease.compromise
+        return has_lease and exists(self._drafts)
+
+    def new_draft(self) -> Path:
+        """An unused path, at which a file or a folder can be made and then be renamed into the directory."""
+        return self._drafts / secrets.token_hex(8)
+
+    def replace_file(self, path: Path, contents: bytes) -> None:
+        """Readers see the old contents or the new, whenever the writer dies."""
+        draft = self.new_draft()
+        try:
+            draft.write_bytes(contents)
+            draft.replace(path)
+        except OSError:
+            draft.unlink(missing_ok=True)  # Part of a file would keep a full disk full.
+            raise
+
+    def remove(self, path: Path) -> None:
+        """Removes a file or a folder, if there is one."""
+        if exists(path):
+            removed = path.rename(self.new_draft())
+            (shutil.rmtree if removed.is_dir() else os.unlink)(removed)
+
+    @contextmanager
+    def editing(self, path: Path) -> Iterator[BinaryIO]:
+        """Opens a file to change it in place. A note tells a successor that this file may still be open."""
+        note = self._drafts / _EDITING
+        self.replace_file(note, os.fsencode(path.relative_to(self.directory)))
+        with path.open("r+b") as file:
+            note.stat()  # If the note is still there, then the file is not yet a successor's.
+            yield file
+        note.unlink()
 
     def release(self) -> None:
+        shutil.rmtree(self._drafts, ignore_errors=True)
         self._lease.release()
+
+    def _fence_predecessors(self) -> None:
+        names = [name for name in os.listdir(self.directory) if name.startswith(self._prefix)]
+        if not self.is_held():  # One of those folders may then be a successor's.
+            raise LockedError(f"another process is writing to {self.directory}")
+        for drafts in {self.directory / name for name in names} - {self._drafts}:
+            # The folder keeps its prefix, so that the next writer finishes this if need be.
+            taken = self.directory / f"{self._prefix}{secrets.token_hex(8)}"
+            with suppress(FileNotFoundError):
+                drafts.rename(taken)
+                # A copy takes the place of an open file, so that further writes go to one without a name.
+                edited = self.directory / os.fsdecode((taken / _EDITING).read_bytes())
+                shutil.copyfile(edited, self.new_draft()).replace(edited)
+            shutil.rmtree(taken, ignore_errors=True)
 
     def __enter__(self) -> Self:
         return self

@@ -18,7 +18,7 @@ MAY_IMPORT = {
     "net": {"errors", "protocol"},
     "bridge": BASE | {"simd"},
     "worker": BASE,
-    "scheduler": BASE,
+    "scheduler": BASE | {"storage"},
     "campaign": {"storage", "protocol", "executor", "graph", "analyses"},
     "client": BASE | {"storage", "graph", "campaign", "executor"},
     "executor": {"protocol", "net", "simd"},

@@ -9,7 +9,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray as xr
-import zarr.storage
 from numpy.testing import assert_array_equal
 
 import tailrace
@@ -20,7 +19,7 @@ from tailrace.protocol.jobs import Steps
 from tailrace.protocol.labels import Labels
 from tailrace.protocol.schemas import ResultSchema
 from tailrace.recording import archive, shards
-from tailrace.recording.recorder import Recorder
+from tailrace.recording.recorder import LOCK, Recorder
 
 SAMPLES = Path(__file__).parent / "samples"
 RADIUS = Labels(("r",), {"r": (0.5, 1.0)}, "V", {"r": "m"})
@@ -166,18 +165,18 @@ class Killed(Exception):
     pass
 
 
-@pytest.mark.parametrize("writes", range(1, 42, 4))
+@pytest.mark.parametrize("writes", range(1, 34, 3))
 def test_a_recorder_that_dies_at_any_write_leaves_a_readable_store_and_no_gap(tmp_path, monkeypatch, writes):
     results = [Result(0, 0.0, "warmup"), Result(1, 0.5, "warmup"), *ok([[2.0, 2.0], [3.0, 3.0]], 2)]
-    job, put, written = Job("a", {"x": results}, {"": RADIUS}, batch=2), zarr.storage._local._put, count()
+    job, put, written = Job("a", {"x": results}, {"": RADIUS}, batch=2), archive._FencedStore.set, count()
 
-    def die(*arguments, **options):
+    async def die(*arguments):
         if next(written) >= writes:
             raise Killed
-        return put(*arguments, **options)
+        await put(*arguments)
 
     with monkeypatch.context() as patch, pytest.raises(Killed):
-        patch.setattr(zarr.storage._local, "_put", die)
+        patch.setattr(archive._FencedStore, "set", die)
         record(tmp_path, job)
     assert [list(each.step) for each in tailrace.open_results(tmp_path).values()] in ([], [[]], [[0, 1]])
     record(tmp_path, job)
@@ -255,16 +254,16 @@ def test_large_rows_share_files_that_plain_xarray_reads(tmp_path, monkeypatch, d
     assert len(list((tmp_path / "x.zarr" / "value").rglob("*"))) == 1 + 3
 
 
-@pytest.mark.parametrize("failing", range(8))
+@pytest.mark.parametrize("failing", range(0, 56, 5))
 def test_a_disk_that_is_full_for_a_while_costs_no_row(tmp_path, monkeypatch, failing):
-    replace_file, written = storage.replace_file, count()
+    replace_file, written = storage.WriterLock.replace_file, count()
 
-    def fail_twice(path, contents):
+    def fail_twice(lock, path, contents):
         if next(written) in (failing, failing + 1):
             raise OSError(errno.ENOSPC, "No space left on device")
-        replace_file(path, contents)
+        replace_file(lock, path, contents)
 
-    monkeypatch.setattr(storage, "replace_file", fail_twice)
+    monkeypatch.setattr(storage.WriterLock, "replace_file", fail_twice)
     monkeypatch.setattr(storage, "RETRY_S", 0.01)
     record(tmp_path, Job("a", {"x": ok([np.full(2000, step, float) for step in range(6)])}, batch=2))
     assert next(written) > failing + 1
@@ -272,6 +271,28 @@ def test_a_disk_that_is_full_for_a_while_costs_no_row(tmp_path, monkeypatch, fai
     record(tmp_path / "unbroken", Job("a", {"x": ok([np.full(2000, step, float) for step in range(6)])}))
     shard = "x.zarr/value/c.0.0"
     assert (tmp_path / shard).read_bytes() == (tmp_path / "unbroken" / shard).read_bytes()
+
+
+@pytest.mark.parametrize(
+    "paused_in", [(shards, "Zstd"), (archive.Archive, "_extend"), (archive.Archive, "_commit")]
+)
+def test_a_recorder_that_wakes_after_it_was_replaced_changes_no_row(tmp_path, monkeypatch, paused_in):
+    def rows(first, stop, offset=0):
+        return {"x": ok([np.full(2000, offset + step, float) for step in range(first, stop)], first)}
+
+    def pause(*arguments):
+        monkeypatch.undo()
+        (tmp_path / LOCK).unlink()  # This is what the lease's expiry leads to.
+        record(tmp_path, Job("b", rows(2, 6, offset=10)), first_step=2)
+        monkeypatch.setattr(storage, "RETRY_S", 0.01)
+        return getattr(*paused_in)(*arguments)
+
+    record(tmp_path, Job("a", rows(0, 2)))
+    monkeypatch.setattr(*paused_in, pause)
+    record(tmp_path, Job("a", rows(0, 4)))
+    data = tailrace.open_results(tmp_path)["x"]
+    assert_array_equal(data.value.mean(axis=1), [0, 1, 12, 13, 14, 15])
+    assert list(data.run.values) == list("aabbbb")
 
 
 def test_a_dataset_with_a_text_can_be_masked(tmp_path):

@@ -14,6 +14,7 @@ import pytest
 
 from tailrace import storage
 from tailrace.campaign import files
+from tailrace.protocol.snapshots import History
 
 STATES = Path(__file__).parent / "samples" / "states-1"
 HOLDER = """import sys, pathlib
@@ -23,6 +24,11 @@ lock = storage.WriterLock(pathlib.Path(sys.argv[1]), wait=True)
 for _ in sys.stdin:
     print(lock.is_held(), flush=True)
 """
+
+
+def sweep(directory):
+    with storage.WriterLock(directory / "lease", wait=False) as lock:
+        files.remove_unnamed_folders(lock)
 
 
 @pytest.mark.parametrize("number", [errno.EIO, errno.ESTALE, errno.ELOOP, errno.ENOENT])
@@ -40,9 +46,9 @@ def test_no_state_is_removed_while_the_manifest_cannot_be_seen(tmp_path, monkeyp
         patch.setattr(os, "stat", failing)
         with pytest.raises(OSError):
             files.read_history(directory)
-        files.remove_unnamed_folders(directory)
+        sweep(directory)
     assert set(directory.iterdir()) == before
-    files.remove_unnamed_folders(directory)
+    sweep(directory)
     assert set(directory.iterdir()) == before - {failed_save}
 
 
@@ -72,3 +78,22 @@ def test_a_directory_has_one_writer_without_flock_and_a_paused_one_learns_that_i
             holder.stdin.close()
             holder.wait()
             assert lock.is_held()
+
+
+def test_a_writer_that_was_taken_for_dead_can_change_nothing(tmp_path):
+    (folder := tmp_path / "folder").mkdir()
+    with storage.WriterLock(tmp_path / "lease", wait=False) as paused:
+        paused.replace_file(file := tmp_path / "file", b"committed")
+        with pytest.raises(OSError), paused.editing(file) as still_open:
+            (tmp_path / "lease").unlink()  # This is what its expiry leads to.
+            storage.WriterLock(tmp_path / "lease", wait=False).release()
+            still_open.truncate(0)
+        for change in (
+            lambda: paused.replace_file(file, b"stale"),
+            lambda: paused.remove(file),
+            lambda: paused.remove(folder),
+            lambda: files.write_history(paused, History()),
+        ):
+            with pytest.raises(OSError):
+                change()
+    assert (file.read_bytes(), set(tmp_path.iterdir())) == (b"committed", {file, folder})

@@ -7,7 +7,6 @@ That file is made before any folder and replaced last, so a save that fails leav
 import os
 import pickle
 import re
-import shutil
 import zipfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -46,22 +45,22 @@ def read_history(directory: Path) -> History:
     return file_formats.decode_history(path.read_bytes(), path, read_parts)
 
 
-def write_history(directory: Path, history: History) -> None:
+def write_history(lock: storage.WriterLock, history: History) -> None:
     """Replaces the directory's manifest in one step."""
-    draft = directory / f"{MANIFEST}.partial"
+    draft = lock.new_draft()
     with _durable(draft) as file:
         file.write(file_formats.encode_history(history))
-    draft.replace(directory / MANIFEST)
-    _sync(directory)
+    draft.replace(lock.directory / MANIFEST)
+    _sync(lock.directory)
 
 
-def remove_unnamed_folders(directory: Path) -> None:
+def remove_unnamed_folders(lock: storage.WriterLock) -> None:
     """Removes replaced states and failed saves. Unless the manifest can be read, it removes nothing."""
     with suppress(OSError):
-        folders = _folders(directory)
-        named = {Path(each.folder).name for each in read_history(directory).snapshots}
+        folders = _folders(lock.directory)
+        named = {Path(each.folder).name for each in read_history(lock.directory).snapshots}
         for name in folders - named:
-            shutil.rmtree(directory / name)
+            lock.remove(lock.directory / name)
 
 
 def _folders(directory: Path) -> set[str]:

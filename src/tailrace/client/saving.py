@@ -44,7 +44,7 @@ async def save(directory: Directory, campaign: int, name: str, path: Path, keep_
         ) from None
     with await asyncio.to_thread(WriterLock, path / LOCK, wait=True) as lock:
         if not files.has_history(path):
-            files.write_history(path, History())
+            files.write_history(lock, History())
         deadline, misses = None, Counter[tuple[int, int]]()
         while True:
             try:
@@ -57,8 +57,7 @@ async def save(directory: Directory, campaign: int, name: str, path: Path, keep_
             except ClusterError as error:
                 raise ClusterError(f"job {name!r} cannot be saved: {error}") from None
             finally:
-                if lock.is_held():
-                    await asyncio.to_thread(files.remove_unnamed_folders, path)
+                await asyncio.to_thread(files.remove_unnamed_folders, lock)
             await asyncio.sleep(2 * TICK_S)
 
 
@@ -107,7 +106,7 @@ async def _try_to_save(
     kept = retention.to_keep(everything, {each.line for each in present}, keep_bytes)
     if not lock.is_held():
         raise ClusterError(f"it was held up for so long that it is no longer the writer of {path}")
-    await asyncio.to_thread(files.write_history, path, History(everything.legs, kept))
+    await asyncio.to_thread(files.write_history, lock, History(everything.legs, kept))
     if source != str(path):
         await directory.ask(Pin(campaign, str(path)), Pinned, patience_s=directory.timeout_s)
 

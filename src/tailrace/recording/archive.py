@@ -15,7 +15,8 @@ import msgspec
 import numpy as np
 import zarr
 from numpy.typing import NDArray
-from zarr.storage import LocalStore
+from zarr.abc.buffer import Buffer
+from zarr.storage import LocalStore, WrapperStore
 
 from tailrace import storage
 from tailrace.client import Result
@@ -48,9 +49,32 @@ _RESERVED = {ROW, *_LABEL_TYPES}
 _Array: TypeAlias = "zarr.Array[Any]"
 
 
+class _FencedStore(WrapperStore[LocalStore]):
+    """Makes Zarr's changes through the directory's lock."""
+
+    def __init__(self, lock: storage.WriterLock, path: Path) -> None:
+        super().__init__(LocalStore(path))
+        self._lock, self._path = lock, path
+
+    async def set(self, key: str, value: Buffer) -> None:
+        for folder in reversed(Path(key).parents[:-1]):  # A store that is gone is not made again.
+            (self._path / folder).mkdir(exist_ok=True)
+        self._lock.replace_file(self._path / key, value.to_bytes())
+
+    async def set_if_not_exists(self, key: str, value: Buffer) -> None:
+        if not storage.exists(self._path / key):
+            await self.set(key, value)
+
+    async def delete(self, key: str) -> None:
+        self._lock.remove(self._path / key)
+
+    async def delete_dir(self, prefix: str) -> None:
+        await self.delete(prefix)
+
+
 class Archive:
-    def __init__(self, path: Path) -> None:
-        self._path, self._store = path, LocalStore(path)
+    def __init__(self, lock: storage.WriterLock, path: Path) -> None:
+        self._lock, self._path, self._store = lock, path, _FencedStore(lock, path)
         self._attributes, self._members = commit = stores.read_commit(path)
         keys = commit.keys_by_name()
         self._arrays = {name: zarr.open_array(self._store, path=key, mode="r+") for name, key in keys.items()}
@@ -72,16 +96,16 @@ class Archive:
                 self._axes.known[dim] = ColumnAxis(size) if coords is None else _axis(coords)
 
     @classmethod
-    def create(cls, path: Path, analysis: str) -> "Archive":
+    def create(cls, lock: storage.WriterLock, path: Path, analysis: str) -> "Archive":
         """The store gets its name only once it can be opened."""
-        draft = path.with_name(f"{path.name}.partial")
-        draft.mkdir(exist_ok=True)
-        stores.write_commit(draft, Commit({storage.TRUE_NAME: analysis}, {}))
-        cls(draft)
-        return cls(draft.rename(path))
+        draft = lock.new_draft()
+        draft.mkdir()
+        stores.write_commit(lock, draft, Commit({storage.TRUE_NAME: analysis}, {}))
+        cls(lock, draft)
+        return cls(lock, draft.rename(path))
 
     def note_schema(self, schema: ResultSchema) -> None:
-        schemas.note(self._path, self.rows, schema)
+        schemas.note(self._lock, self._path, self.rows, schema)
 
     def next_step(self, run: str) -> int:
         """The step after the last that is recorded of this run, which must be the latest run."""
@@ -135,7 +159,7 @@ class Archive:
             self._members[array.path] = json.loads((self._path / array.path / stores.METADATA).read_bytes())
         labels = " ".join(self._arrays[name].path for name in _LABEL_TYPES)
         attributes = self._attributes | {"tailrace_format": manifest.FORMAT, "coordinates": labels}
-        stores.write_commit(self._path, Commit(attributes, self._members))
+        stores.write_commit(self._lock, self._path, Commit(attributes, self._members))
 
     def _along_rows(self) -> dict[str, _Array]:
         return {name: array for name, array in self._arrays.items() if _dims(array)[0] == ROW}
@@ -218,9 +242,8 @@ class Archive:
             if array.shards:
                 key = array.metadata.encode_chunk_key((first // file_rows, *[0] * (array.ndim - 1)))
                 values = {row - first: np.asarray(cell, array.dtype) for row, cell in given.items()}
-                shards.append(
-                    self._path / array.path / key, range(own.start - first, own.stop - first), values
-                )
+                places = range(own.start - first, own.stop - first)
+                shards.append(self._lock, self._path / array.path / key, places, values)
             elif given or file_rows > 1:  # A row that has a file to itself is missing if the file is.
                 block = np.full((len(own), *array.shape[1:]), array.fill_value, array.dtype)
                 for row, cell in given.items():

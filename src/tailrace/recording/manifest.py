@@ -67,5 +67,5 @@ def read(directory: Path) -> Contents:
     return formats.decode(path.read_bytes(), Contents, FORMAT, path)
 
 
-def write(directory: Path, manifest: Contents) -> None:
-    storage.replace_file(directory / FILE_NAME, formats.encode(manifest))
+def write(lock: storage.WriterLock, manifest: Contents) -> None:
+    lock.replace_file(lock.directory / FILE_NAME, formats.encode(manifest))

@@ -3,7 +3,6 @@
 import errno
 import os
 from collections.abc import Callable, Iterator, Mapping
-from functools import partial
 from itertools import chain
 from pathlib import Path
 from typing import Any, Self
@@ -48,7 +47,7 @@ class Recorder:
 
     def note(self, **changes: Any) -> None:
         """Changes fields of the manifest."""
-        self._persist(lambda: self._write_manifest(replace(self.manifest, **changes)))
+        self._persist(lambda lock: self._write_manifest(lock, replace(self.manifest, **changes)))
 
     def record(
         self, job: Job, first_step: int = 0, follows: str = "", asked: Mapping[str, Steps] = {}
@@ -59,7 +58,7 @@ class Recorder:
         `follows` is the run that it restarted from, by default the latest that is recorded.
         `asked` has the steps of each analysis that does not ask for all.
         """
-        self._persist(partial(self._record, job, RecordedRun(job.run, first_step, follows), asked))
+        self._persist(lambda lock: self._record(lock, job, RecordedRun(job.run, first_step, follows), asked))
 
     def close(self) -> None:
         if self._lock:
@@ -72,15 +71,19 @@ class Recorder:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _persist(self, write: Callable[[], None]) -> None:
+    def _persist(self, write: Callable[[storage.WriterLock], None]) -> None:
         def attempt() -> None:
-            if not (self._lock and self._lock.is_held()):
-                self._take_directory()
-            write()
+            lock = self._lock if self._lock and self._lock.is_held() else self._take_directory()
+            try:
+                write(lock)
+            except OSError:
+                if lock.is_held():
+                    raise
+                raise OSError(errno.ESTALE, "its lock has lapsed") from None
 
         storage.despite_disk_faults(attempt, f"The recording in {self._directory} is held up")
 
-    def _take_directory(self) -> None:
+    def _take_directory(self) -> storage.WriterLock:
         directory = self._directory
         self.close()
         directory.mkdir(parents=True, exist_ok=True)
@@ -98,20 +101,23 @@ class Recorder:
         except OSError:
             self.close()  # The next try must not write a manifest in place of one that it has not read.
             raise
+        return self._lock
 
-    def _write_manifest(self, contents: Contents) -> None:
-        manifest.write(self._directory, contents)
+    def _write_manifest(self, lock: storage.WriterLock, contents: Contents) -> None:
+        manifest.write(lock, contents)
         self.manifest = contents
 
-    def _record(self, job: Job, run: RecordedRun, asked: Mapping[str, Steps]) -> None:
+    def _record(
+        self, lock: storage.WriterLock, job: Job, run: RecordedRun, asked: Mapping[str, Steps]
+    ) -> None:
         if all(each.id != run.id for each in self.manifest.runs):
-            self._write_manifest(replace(self.manifest, runs=[*self.manifest.runs, run]))
+            self._write_manifest(lock, replace(self.manifest, runs=[*self.manifest.runs, run]))
         if self.manifest.runs[-1].id != run.id:
             return
-        archives = {name: Archive(path) for name, path in stores.by_analysis(self._directory).items()}
+        archives = {name: Archive(lock, path) for name, path in stores.by_analysis(self._directory).items()}
         for name in job.analyses:
             archives[name] = archives.get(name) or Archive.create(
-                stores.new_path(self._directory, name), name
+                lock, stores.new_path(self._directory, name), name
             )
         for archive in archives.values():
             archive.supersede(self.manifest.runs)
@@ -124,8 +130,6 @@ class Recorder:
             start = archives[name].next_step(run.id)
             streams[name] = _batches(job.results(name, start=start), run.id, steps, start)
         for name, batch in merged(streams):
-            if not (self._lock and self._lock.is_held()):
-                raise OSError(errno.ESTALE, "its lock has lapsed")
             archives[name].append(batch, job.labels(name), job.definition(name))
 
     def _gap_before_run(self, archive: Archive, asked: Steps) -> list[Result]:

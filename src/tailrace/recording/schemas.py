@@ -28,9 +28,9 @@ def read(store: Path) -> list[SchemaChange]:
     return formats.decode(path.read_bytes(), _Contents, FORMAT, path).changes if storage.exists(path) else []
 
 
-def note(store: Path, next_row: int, schema: ResultSchema) -> None:
+def note(lock: storage.WriterLock, store: Path, next_row: int, schema: ResultSchema) -> None:
     """Says that the rows which are about to be appended have this schema."""
     changes = read(store)
     if not changes or changes[-1].schema != schema:
         contents = _Contents(FORMAT, [*changes, SchemaChange(next_row, schema)])
-        storage.replace_file(store.with_suffix(ENDING), formats.encode(contents))
+        lock.replace_file(store.with_suffix(ENDING), formats.encode(contents))

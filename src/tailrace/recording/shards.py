@@ -33,11 +33,11 @@ def layout(row_shape: list[int]) -> dict[str, Any]:
     return {"chunks": (SHARD_ROWS, *row_shape), "serializer": codec, "compressors": None}
 
 
-def append(path: Path, places: range, rows: Mapping[int, NDArray[Any]]) -> None:
+def append(lock: storage.WriterLock, path: Path, places: range, rows: Mapping[int, NDArray[Any]]) -> None:
     """Sets the places after a shard's committed rows to the given rows, or to missing."""
     if not storage.exists(path):
-        storage.replace_file(path, _NO_ROW * SHARD_ROWS)
-    with path.open("r+b") as file:
+        lock.replace_file(path, _NO_ROW * SHARD_ROWS)
+    with lock.editing(path) as file:
         earlier = file.read(places.start * _ENTRY.size)
         ends = (offset + size for offset, size in _ENTRY.iter_unpack(earlier) if offset != _NOWHERE)
         file.truncate(max(ends, default=SHARD_ROWS * _ENTRY.size))  # A failed append may have left bytes.

@@ -35,12 +35,12 @@ def read_commit(store: Path) -> Commit:
     return Commit(group["attributes"], group["consolidated_metadata"]["metadata"])
 
 
-def write_commit(store: Path, commit: Commit) -> None:
+def write_commit(lock: storage.WriterLock, store: Path, commit: Commit) -> None:
     """Zarr's own function would list the directory, and so commit whatever it happens to see there."""
     by_key = {key: commit.members[key] for key in sorted(commit.members, key=str.casefold)}
     members = {"kind": "inline", "must_understand": False, "metadata": by_key}
     group = {"zarr_format": 3, "node_type": "group", "attributes": commit.attributes}
-    storage.replace_file(store / METADATA, json.dumps(group | {"consolidated_metadata": members}).encode())
+    lock.replace_file(store / METADATA, json.dumps(group | {"consolidated_metadata": members}).encode())
 
 
 def paths(directory: Path) -> list[Path]:

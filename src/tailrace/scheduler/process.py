@@ -11,6 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact, hosts, loops
 from tailrace.net.calls import Caller
@@ -56,7 +57,7 @@ def serve(
             None if lost_timeout_s is None else round(lost_timeout_s / TICK_S),
             round(rank_timeout_s / TICK_S),
         )
-        machine.has_predecessor = contact_file is not None and contact_file.exists()
+        machine.has_predecessor = contact_file is not None and storage.exists(contact_file)
         shell = _SchedulerShell(machine, token, file_limit)
         shell.start()
         server = await asyncio.get_running_loop().create_server(
