@@ -1,5 +1,6 @@
 """Captures without a cluster: their arguments, their quota and their saved format."""
 
+import shutil
 from pathlib import Path
 
 import numpy as np
@@ -7,6 +8,7 @@ import pytest
 import xarray as xr
 
 import tailrace
+from tailrace.client import capture_files
 from tailrace.client.capture_files import FORMAT
 from tailrace.protocol.captures import Portions, Shelf
 from tailrace.protocol.labels import Labels
@@ -40,6 +42,18 @@ def test_a_saved_capture_opens_in_plain_xarray_as_the_sample_does(tmp_path):
     assert (saved["value"].dims, saved["value"].units, saved["r"].units) == (("step", "r", "theta"), "V", "m")
     assert (saved["step"].values.tolist(), saved["time"].values.tolist()) == ([2, 3, 4, 5], [1, 1.5, 2, 2.5])
     assert [path.name for path in (tmp_path / "new").iterdir()] == ["event"]
+
+
+def test_a_save_whose_draft_was_swept_away_leaves_no_store(tmp_path, monkeypatch):
+    def sweep_and_place(*arguments, place=capture_files.place):
+        for draft in tmp_path.iterdir():
+            shutil.rmtree(draft)
+        place(*arguments)
+
+    monkeypatch.setattr(capture_files, "place", sweep_and_place)
+    with pytest.raises(OSError):
+        sample().save(tmp_path / "event")
+    assert not list(tmp_path.iterdir())
 
 
 def test_saving_replaces_nothing(tmp_path):

@@ -40,7 +40,8 @@ def writing(path: Path, portions: Portions, event_step: int, steps: Sequence[int
     path.parent.mkdir(parents=True, exist_ok=True)
     folder = Path(tempfile.mkdtemp(".partial", f"{path.name}.", path.parent))
     try:
-        draft = folder / "store"
+        draft, marker = folder / "store", folder / "begun"
+        marker.touch()
         _lay_out(draft, portions, event_step, steps)
         values, times = (zarr.open_array(LocalStore(draft / name), mode="r+") for name in ("value", "time"))
         values = values.with_config({"write_empty_chunks": True})  # Looking for empty ones is slow.
@@ -54,6 +55,7 @@ def writing(path: Path, portions: Portions, event_step: int, steps: Sequence[int
 
         yield sink
         times[:] = np.array([by_step[step] for step in steps])
+        marker.unlink()  # This fails if a later recorder swept the draft, and Zarr made part of it again.
         draft.rename(path)
     finally:
         shutil.rmtree(folder)

@@ -30,8 +30,8 @@ class CaptureSaver:
         self._used_bytes = 0
         for path in _entries(self._folder):
             for entry in _entries(path):
-                if entry.name.endswith(".partial"):  # A recorder was killed while it wrote this.
-                    shutil.rmtree(entry)
+                if entry.name.endswith(".partial"):  # A recorder was killed or paused while it wrote this.
+                    shutil.rmtree(entry.rename(entry.with_suffix(".swept.partial")))
             self._used_bytes += _size_bytes(path)
 
     def start(self, job: Job) -> list[threading.Thread]:
