@@ -17,6 +17,17 @@ def test_after_a_late_step_it_takes_several_prompt_ones_to_wait_again():
     assert seen == [False, False, True, False]
 
 
+def test_starved_ranks_give_up_waiting_for_late_verdicts_and_all_try_again_in_the_same_step():
+    promptness, tried = Promptness(4), []
+    for step in range(3, 36):
+        tries = promptness.is_worth_trying(step)
+        tried += [step] * tries
+        is_seen_in_time = tries and step >= 20  # Only a rank that waits sees that verdicts are prompt again.
+        promptness.time(Receipt(step, "accepted"), 1e12 if is_seen_in_time else -1)
+        promptness.review()
+    assert tried == [3, 4, 5, 16, 32, 33, 34, 35]
+
+
 def test_a_worker_judges_by_the_sizes_until_it_has_timed_a_piece():
     clock = mock.Mock(return_value=5.0)
     intake = Intake({1: mock.Mock()}, clock)

@@ -289,8 +289,8 @@ class Bridge:
         promptness.time(receipt, deadline)
         # If the primary cannot take all of its ranks' pieces in time, the lucky ones only hold the step up.
         feasible = machine.connected and now + machine.intake_s < deadline
-        # A starved thread reads a verdict only while `put` waits, so it could never show itself prompt again.
-        return deadline if feasible and (promptness.is_prompt or starved) else None
+        is_likely = promptness.is_worth_trying(receipt.step) if starved else promptness.is_prompt
+        return deadline if feasible and is_likely else None
 
     def _turn_s(self, began: float) -> float:
         """Returns how long `put` may wait for the background thread to catch up.

@@ -5,16 +5,27 @@ from time import perf_counter
 
 from tailrace.bridge.receipt import Receipt
 
+TRIES, RETRY_STEPS = 3, 16
+"""A starved rank waits until this many steps in a row were late, and then once in this many steps."""
+
 
 class Promptness:
     def __init__(self, needed: int) -> None:
         """After a late step it takes `needed` prompt ones in a row to wait again."""
         self._needed = self._streak = needed
+        self._late_streak = 0
         self._timed: deque[tuple[Receipt, float]] = deque()
 
     @property
     def is_prompt(self) -> bool:
         return self._streak >= self._needed
+
+    def is_worth_trying(self, step: int) -> bool:
+        """Replaces `is_prompt` for a thread that the solver starves, which sees a verdict only by waiting.
+
+        All ranks try again in the same step, so that the others are not held up by one of them in each.
+        """
+        return self._late_streak < TRIES or step % RETRY_STEPS == 0
 
     def time(self, receipt: Receipt, deadline: float) -> None:
         self._timed.append((receipt, deadline))
@@ -23,9 +34,9 @@ class Promptness:
         while self._timed:
             receipt, deadline = self._timed[0]
             if perf_counter() > deadline:
-                self._streak = 0
+                self._streak, self._late_streak = 0, self._late_streak + 1
             elif receipt.status != "pending":
-                self._streak += 1
+                self._streak, self._late_streak = self._streak + 1, 0
             else:
                 return
             self._timed.popleft()
