@@ -58,6 +58,8 @@ class Shell(Generic[M]):
         self._unproven: set[Link] = set()
         """The links to the scheduler that have not passed the handshake."""
         self._lock = lock or nullcontext()
+        self._uplink: Link | None = None
+        """A worker's latest link to the scheduler."""
         self._accepted = count(1)
         self._tasks: set[asyncio.Task[None]] = set()
         self._flush_due = False
@@ -118,6 +120,8 @@ class Shell(Generic[M]):
     def dial(self, link: Link, address: str, use: Use) -> None:
         made = connection.dial(_Listener(self, link), self.token, use, partial(self.allocate, link))
         self.connections[link] = made
+        if use is Use.UPLINK:
+            self._uplink = link
         if address == SCHEDULER:
             self._scheduler_link = link
             self._unproven.add(link)
@@ -133,6 +137,10 @@ class Shell(Generic[M]):
 
     def hangup(self, link: Link) -> None:
         self._reread_contact(link)
+        if (
+            link == self._uplink
+        ):  # Its scheduler may have been replaced while it was cut off, and still answer.
+            self._locator.failed()
         if link in self.connections:
             self.connections.pop(link).close()
 
