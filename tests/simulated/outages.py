@@ -14,7 +14,6 @@ class Outages:
     def __init__(self, cluster, simulation):
         self.cluster, self.world, self.rng = cluster, cluster.world, cluster.world.rng
         self.ranks = simulation.nodes
-        self.has_lost_machine = False
 
     def draw(self):
         return self.rng.choice([self.restart_scheduler, self.cut_scheduler_then_crash, self.lose_its_machine])
@@ -46,7 +45,6 @@ class Outages:
         """The scheduler's machine crashes, loses power or is cut off, and another scheduler is started."""
         world, cluster, rng = self.world, self.cluster, self.rng
         workers, lost = machine_with_scheduler(cluster, rng)
-        self.has_lost_machine = True
         rest = set(world.nodes.values()).difference(lost)
         way, cuts = rng.choice(["crash", "power", "cut", "cut from the cluster"]), set()
         if way in ("crash", "power"):

@@ -21,7 +21,7 @@ from tailrace.protocol.placement import Member
 from tailrace.scheduler.machine import Running, Scheduler
 from tailrace.worker import programs, relay
 from tailrace.worker.machine import Store
-from tests.checker.judge import USED, Steps, Violation, judge
+from tests.checker.judge import USED, Violation, judge
 from tests.checker.records import Excuses, Record
 from tests.simulated import users
 from tests.simulated.invariants import Invariants
@@ -294,7 +294,7 @@ class _Scenario:
     def _judge(self, readers, late):
         simulation = self.simulation
         record = Record(simulation.logs(), [reader.reading for reader in readers + late])
-        if not self.storm and self._has_forgotten(record):
+        if not self.storm and any(reading.missed for reading in record.readings):
             return [Violation("whole", None, "a published result was forgotten")]
         accepted = {put.step for log in record.ranks for put in log.puts if put.final == "accepted"}
         accepted |= {got.step for reader in readers for got in reader.reading.results if got.status in USED}
@@ -312,19 +312,6 @@ class _Scenario:
         return [
             each for each in found if not ("never reported" in each.what and self._left_no_trace(each.step))
         ]
-
-    def _has_forgotten(self, record):
-        """Whether a reader has missed a result.
-
-        If a rank dies and the scheduler's machine is lost, nobody may know some verdicts. That is no excuse
-        for a step that the analysis has published, or that every rank was told is accepted.
-        """
-        missed = {(reading.analysis, step) for reading in record.readings for step in reading.missed}
-        if not self.outages.has_lost_machine or all(self.simulation.closed):
-            return bool(missed)
-        published = {(reading.analysis, got.step) for reading in record.readings for got in reading.results}
-        steps = Steps(record.ranks)
-        return bool(missed & published) or any(steps.finished(step) for _, step in missed)
 
     def _left_no_trace(self, step):
         """Whether a rank died, and only ranks that had nothing to send were told `accepted`."""

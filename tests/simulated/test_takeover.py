@@ -1,10 +1,14 @@
 """A scheduler that is new, or has been out of touch, does not act on the first few reports."""
 
 import random
+from unittest import mock
 
 import pytest
 
 from tailrace.protocol import messages as m
+from tests.checker.judge import judge
+from tests.checker.records import Record
+from tests.simulated import users
 from tests.simulated.scenario import LONG_S, Cluster
 from tests.simulated.story import SIZE, Story
 from tests.simulated.users import Operator, Simulation
@@ -172,3 +176,45 @@ def test_ranks_that_close_while_the_schedulers_machine_is_away_get_every_verdict
     cluster.restart_scheduler()
     assert story.finish() == []
     assert story.reader.reading.missed == []
+
+
+@pytest.mark.parametrize("is_analysed", [False, True])
+@pytest.mark.parametrize(("size", "dying"), [(1, [0]), (4, [0]), (4, [3]), (4, [0, 1, 2, 3])])
+def test_a_verdict_that_no_surviving_worker_has_heard_outlives_a_rank_that_voted(size, dying, is_analysed):
+    world = World(random.Random(0))
+    cluster, simulation = Cluster(world, 2), Simulation(world, size, 0.1, waits=True)
+    submitter = cluster.submit(100, size, ("change", "total"))
+    assert world.run(20, lambda: submitter.done)
+    readers = cluster.read(100, ("change", "total"))
+    simulation.start()
+    world.run(2)
+    placement = cluster.scheduler.machine.placement
+    root = world.nodes[placement.members[placement.root].address]
+    (survivor,) = (node.machine for node in cluster.workers if node is not root)
+    follow, offers = survivor._follow, []
+
+    def miss_ledgers_after_an_offer(ledger):
+        if not offers:
+            offers.extend(ledger.notice.offers)
+            follow(ledger)
+
+    with mock.patch.object(survivor, "_follow", miss_ledgers_after_an_offer):
+        assert world.run(5, lambda: offers)
+        step = offers[-1]
+        assert world.run(5, lambda: simulation.position == step)
+        world.hung = set() if is_analysed else {100, 101}
+        world.run(0.25)
+        assert any(receipts[step][0].status == "accepted" for receipts in simulation.receipts)
+        for node in [cluster.scheduler, root, *(simulation.nodes[rank] for rank in dying)]:
+            world.kill(node)
+        world.run(0.1)
+    world.hung = set()
+    cluster.restart_scheduler()
+    assert world.run(LONG_S, lambda: all(reader.done for reader in readers))
+    record = Record(simulation.logs(), [reader.reading for reader in readers])
+    assert [reading.missed for reading in record.readings] == [[], []]
+    results = record.readings[0].results
+    lost = {got.step for got in results if got.status == "lost"}
+    admitted = [got.step for got in results if got.status != "skipped"]
+    assert step in admitted
+    assert judge(record, users.models(size, admitted, lost=lost)) == []

@@ -47,6 +47,8 @@ class Enrolment:
         self._machine, self._rank, self._outbox, self._statics = machine, join.rank, outbox, statics
         self._votes: dict[int, Collection[int]] = {}
         """The steps that it has voted for, each with the lanes that the offer withheld it from."""
+        self._admitted_before = frozenset[int]()
+        """The steps that an earlier epoch admitted, for as long as this one may take them for mere offers."""
         self._adopted = (NO_REVISION, 0)
         """The latest revision whose contract it has taken up in this epoch, and from which step."""
         self._static_pieces: dict[int, tuple[m.Copy, Payload]] = {}
@@ -70,6 +72,7 @@ class Enrolment:
         if notice.version <= self.notice.version:
             return
         self.notice = notice
+        self._admitted_before = self._admitted_before.intersection(notice.offers)
         self._outbox.judge(notice)
         for step in self._votes.keys() - notice.offers - set(notice.admitted):
             if not position <= step < notice.unknown_before:
@@ -83,6 +86,7 @@ class Enrolment:
                 self._outbox.abandon([step])
                 del self._static_pieces[step]
         if assignment.epoch != self.assignment.epoch:
+            self._admitted_before = self._admitted_before.union(self.notice.admitted)
             self._adopted = (NO_REVISION, 0)
             for step in self._static_pieces.keys() - self._outbox.parcels.keys():
                 self._add(*self._static_pieces[step]).sent = True  # So it is only offered.
@@ -203,6 +207,7 @@ class Enrolment:
             now.phase,
             now.failure,
             now.stall_s,
+            self._admitted_before,
         )
         is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
         self.owes_report = is_early and told is not None and standing.only_skips_after(told)

@@ -263,13 +263,14 @@ class Standing(Message):
     phase: RankPhase
     failure: str = ""
     stall_s: float = 0.0
+    admitted: frozenset[int] = frozenset()
 
     def is_news_after(self, told: "Standing") -> bool:
         """Whether this standing is worth sending after `told`.
 
         A vote that drops out of the sets after its verdict does not count as a change.
         """
-        if self.yes - told.yes or self.no - told.no:
+        if self.yes - told.yes or self.no - told.no or self.admitted - told.admitted:
             return True
         return any(
             getattr(self, name) != getattr(told, name) for name in ("position", "low", "adopted", "phase")

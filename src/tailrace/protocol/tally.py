@@ -53,6 +53,8 @@ class Tally(Message):
     yes: frozenset[int] | None = None
     """The offers that every rank voted for. None where there is no rank."""
     no: frozenset[int] = frozenset()
+    admitted: frozenset[int] = frozenset()
+    """The offers that an earlier scheduler is known to have admitted."""
     revision: int = FOREVER
     """The latest revision of the placement that every worker has."""
     answered: int = FOREVER
@@ -94,6 +96,7 @@ class Tally(Message):
             low=min(self.low, other.low),
             yes=yes,
             no=self.no | other.no,
+            admitted=self.admitted | other.admitted,
             revision=min(self.revision, other.revision),
             answered=min(self.answered, other.answered),
             adopted=min(self.adopted, other.adopted),
@@ -119,6 +122,7 @@ class Tally(Message):
         ranks = (self.reached, self.answered, self.adopted, self.ranks)
         return (
             *ranks,
+            self.admitted,
             self.revision,
             self.heads.keys(),
             self.loading,

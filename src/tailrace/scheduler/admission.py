@@ -88,7 +88,9 @@ class Admission:
     def inherit_offers(self) -> None:
         """Notes the offers that were open at a takeover.
 
-        The earlier scheduler may have admitted them, and told only workers that are now gone.
+        The earlier scheduler may have admitted them, and told only workers that are now gone. A rank that has
+        died or left cannot vote again. So such a step is also admitted if some rank has heard that verdict,
+        or if a worker holds one of its copies, as one does of every chunk that was accepted.
         """
         self._inherited_offers = set(self.ledger.notice.offers)
 
@@ -141,18 +143,17 @@ class Admission:
         """Applies a tally: admits the offers that all ranks voted for, and moves the leases on."""
         before, old, ranks = self.ledger, self.ledger.notice, tally.ranks
         reached = max(old.reached, tally.reached) if before.end == FOREVER else old.reached
-        won = [step for step in old.offers if step in (tally.yes or ())]
+        agreed = (tally.yes or frozenset()) | (tally.admitted & self._inherited_offers)
+        won = [step for step in old.offers if step in agreed]
         late = [step for step in old.offers if step in tally.no and step not in won]
         undecided = [step for step in old.offers if step not in won and step not in late]
         # A rank that is leaving has the offers withdrawn. Those that an earlier scheduler may have admitted
-        # first wait for every rank's vote, and are unknown if some rank has put them all the same.
+        # first wait until every rank that is still there has said what it knows of them.
         inherited = [step for step in undecided if step in self._inherited_offers]
         offers = undecided if not ranks.left else [] if tally.present else inherited
         unknown_before = old.unknown_before
         if self.verdicts_unknown:
             unknown_before = reached if tally.present else FOREVER
-        elif not offers:
-            unknown_before = max([unknown_before, *(step + 1 for step in inherited if step < reached)])
         notice = replace(
             old,
             reached=reached,

@@ -37,6 +37,8 @@ class Ranks:
         """By worker, the lifelines that it has reported in this epoch."""
         self._heard: set[int] = set()
         """The ranks that were heard since the last heartbeat."""
+        self._delivered = frozenset[int]()
+        """The steps of which it held a rank's copy when the epoch began. Ranks send only admitted steps."""
 
     def owns(self, link: Link) -> bool:
         return link in self._bulk or link in self._lifelines.attached
@@ -48,6 +50,11 @@ class Ranks:
         self._seats = {rank: Seat(silent_ticks=before.get(rank, Seat()).silent_ticks) for rank in view.ranks}
         for item in self._replicas.items.values():
             self.note(item.copy)
+        self._delivered = frozenset(
+            key.step
+            for key in self._replicas.items
+            if key.kind in (m.Kind.PIECE, m.Kind.STAMP) and not view.is_leftover(key)
+        )
         for link in list(self._lifelines.attached):
             self._route(link)
         self._find_severed()
@@ -182,7 +189,7 @@ class Ranks:
 
     def tally(self) -> Tally:
         self.has_news = False
-        return count_votes(self._seats, frozenset(self._view.ledger.notice.offers))
+        return count_votes(self._seats, frozenset(self._view.ledger.notice.offers), self._delivered)
 
     def _beat(self, adrift: bool) -> None:
         """Sends a heartbeat to each rank that was heard, or whose machine was.

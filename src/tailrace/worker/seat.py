@@ -59,8 +59,11 @@ def is_news(seats: Mapping[int, Seat], before: m.Standing | None, standing: m.St
     return any(all(step in each.yes for each in others) for step in standing.yes - before.yes)
 
 
-def count_votes(seats: Mapping[int, Seat], offers: frozenset[int]) -> Tally:
-    """A worker without ranks votes too, so that every worker knows of each step that may be admitted."""
+def count_votes(seats: Mapping[int, Seat], offers: frozenset[int], admitted: frozenset[int]) -> Tally:
+    """A worker without ranks votes too, so that every worker knows of each step that may be admitted.
+
+    `admitted` has the steps that the worker itself knows an earlier scheduler to have admitted.
+    """
     yes, no = offers, frozenset[int]()
     reached, low, since, stall_s, answered, adopted = 0, FOREVER, 0, 0.0, FOREVER, FOREVER
     putting = active = left = False
@@ -69,7 +72,7 @@ def count_votes(seats: Mapping[int, Seat], offers: frozenset[int]) -> Tally:
         standing, reached = seat.standing, max(reached, seat.reached)
         if standing:
             reached, stall_s = max(reached, standing.position), max(stall_s, standing.stall_s)
-            failure = failure or standing.failure
+            failure, admitted = failure or standing.failure, admitted | standing.admitted
         if seat.farewell:
             reached, failure = max(reached, seat.farewell.key.step), failure or seat.farewell.failure
         if seat.has_left:
@@ -95,6 +98,7 @@ def count_votes(seats: Mapping[int, Seat], offers: frozenset[int]) -> Tally:
         low=low,
         yes=yes,
         no=no & offers,
+        admitted=admitted & offers,
         answered=answered,
         adopted=adopted,
         since=since,
