@@ -352,7 +352,8 @@ class Campaign:
 
     def _held_before(self, name, got, states, note):
         """The weights in the state that a step starts from. Only an edit may drop some, and must say so."""
-        if not got.reason:
+        is_first_value = name == "lagged" and len(states) == LAG  # It remarks on how its warm-up began.
+        if not got.reason or is_first_value:
             return states[max(states)] if states else {}
         was_edited = name in ("sliced", "changed") and len(set(self.editions.values())) > 1
         assert was_edited or not states, (name, got, note)

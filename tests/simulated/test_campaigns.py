@@ -12,8 +12,8 @@ from tailrace.scheduler import lineages
 from tailrace.worker.keeper import Keeper
 from tests.simulated.campaign import Campaign, Run
 
-SEEDS = [0, 1, 266, 269]
-"""The last two replace a recipe twice in a row, and between a checkpoint and the next step of an analysis."""
+SEEDS = [0, 1, 266, 269, 518]
+"""In the last, a replacement whose only step is skipped ends before the job that it replaces."""
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -150,6 +150,8 @@ class Campaigns:
             for lane in job.lanes:
                 self._settle_origin(job.id, lane)
         for job in [job for job in catalogue.jobs.values() if job.holds_states and job.is_over]:
+            if any(lane.past and lane.past.awaits for lane in job.lanes):
+                continue  # It took no step, and so has ended before the job that it replaces.
             campaign = self._table.standing(job.name) if self._is_inherited(job) else None
             self._table.put(replace(job, holds_states=False))
             if campaign:
