@@ -48,6 +48,9 @@ and `fg` are enough for that. Asking more often would only narrow the gap, so th
 or into the writer's own folder of drafts, and a successor first takes that folder away. A shard is changed through an open file, which no rename can stop. So the
 writer leaves a note while one is open, and a successor that finds the note puts a copy in the shard's place.
 
+Killing a recorder at each call found one more fault. The library never breaks an empty lease, which is what a death between making the file and
+writing it leaves. We remove one ourselves after a lease's time.
+
 A link from the directory to itself, one for each writer, would have fenced Zarr's own writes with no wrapper. We did not build it, because `scp -r` and `shutil.copytree`
 follow such a link for ever.
 

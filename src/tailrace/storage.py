@@ -91,10 +91,15 @@ class WriterLock:
         self._lease = filelock.SoftFileLease(
             path, lease_duration=LEASE_S, heartbeat_interval=RENEWAL_S, thread_local=False
         )
-        try:
-            self._lease.acquire(timeout=-1 if wait else LEASE_S + 2 * RENEWAL_S)
-        except filelock.Timeout:
-            raise LockedError(f"another process is writing to {self.directory}") from None
+        while not self._lease.is_locked:
+            try:
+                self._lease.acquire(timeout=LEASE_S + 2 * RENEWAL_S)
+            except filelock.Timeout:
+                # A holder that died as it made the file has left it empty, and the library waits for ever.
+                if exists(path) and path.stat().st_size == 0:
+                    path.unlink(missing_ok=True)
+                elif not wait:
+                    raise LockedError(f"another process is writing to {self.directory}") from None
         try:
             self._drafts.mkdir()
             self._fence_predecessors()

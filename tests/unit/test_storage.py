@@ -80,6 +80,15 @@ def test_a_directory_has_one_writer_without_flock_and_a_paused_one_learns_that_i
             assert lock.is_held()
 
 
+@pytest.mark.parametrize("wait", [False, True])
+def test_a_holder_that_died_as_it_made_its_lease_gives_way(tmp_path, monkeypatch, wait):
+    monkeypatch.setattr(storage, "LEASE_S", 0.2)
+    monkeypatch.setattr(storage, "RENEWAL_S", 0.05)
+    (tmp_path / "lease").touch()
+    with storage.WriterLock(tmp_path / "lease", wait):
+        assert (tmp_path / "lease").read_bytes()
+
+
 def test_a_writer_that_was_taken_for_dead_can_change_nothing(tmp_path):
     (folder := tmp_path / "folder").mkdir()
     with storage.WriterLock(tmp_path / "lease", wait=False) as paused:
