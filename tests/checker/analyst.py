@@ -92,7 +92,7 @@ def plain(analysis: str, result) -> Got:
         value = {key: np.asarray(getattr(value, key)).tolist() for key in FIELDS[analysis]}
     elif value is not None:
         value = np.asarray(value).tolist()
-    return Got(result.step, result.time, result.status, value, result.reason, time.time())
+    return Got(result.step, result.time, result.status, value, result.reason, time.time(), result.since)
 
 
 def follow(

@@ -12,6 +12,7 @@ PROMISES = {
     "bounded": "put returns within its timeout, and all ranks, and all jobs of one priority, skip alike.",
     "contracted": "No element outside the contract leaves a rank.",
     "quiet": "The scheduler's messages and bytes per step do not grow with ranks or workers.",
+    "continuous": "A result says which steps it covers.",
 }
 USED = ("ok", "warmup")
 STATUSES = (*USED, "skipped", "failed", "lost")
@@ -110,13 +111,17 @@ def judge(record: Record, models: Mapping[str, Model], excuses: Excuses | None =
     passing = {visit.name for visit in record.visits}
     lasting = [reading for reading in record.readings if reading.analysis not in passing]
     used = {got.step for reading in lasting for got in reading.results if got.status in USED}
-    found = list(_one_verdict(steps))
+    found = [*_one_verdict(steps), *_given(steps, record.readings)]
     for log in record.ranks:
         found += _receipts(log, record.put_timeout_s + excuses.lateness_s)
         found += _summary(log, excuses)
         found += _sizes(log, used)
     for reading in record.readings:
-        about = [*_sequence(reading, steps), *_values(reading, models.get(reading.analysis))]
+        about = [
+            *_sequence(reading, steps),
+            *_since(reading),
+            *_values(reading, models.get(reading.analysis)),
+        ]
         for got in reading.results:
             about += _form(got, steps)
             about += _status(got, steps, excuses.lost, reading.analysis in excuses.failed)
@@ -140,6 +145,29 @@ def _one_verdict(steps: Steps) -> Iterator[Violation]:
     for step, told in steps.told.items():
         if told["accepted"] and told["skipped"]:
             yield Violation("bounded", step, f"the ranks got different verdicts: {dict(told)}")
+
+
+def _given(steps: Steps, readings: Sequence[Reading]) -> Iterator[Violation]:
+    """A step that some analysis asks for is accepted only if one was given it, even if they all hang."""
+    skips = [{got.step for got in each.results if got.status == "skipped"} for each in readings]
+    for step in sorted(set().union(*skips)):
+        asking = (skipped for each, skipped in zip(readings, skips, strict=True) if each.may_include(step))
+        if steps.told[step]["accepted"] and all(step in skipped for skipped in asking):
+            yield Violation("bounded", step, "accepted, but every analysis that asks for it skipped it")
+
+
+def _since(reading: Reading) -> Iterator[Violation]:
+    """Until something is lost, a state covers the steps from the first that its analysis used."""
+    first = None
+    for got in reading.results:
+        if got.status == "lost" or got.step > min(reading.missed, default=reading.stop):
+            return
+        if first is None and got.status in USED:
+            first = got.step
+        if got.since not in (None, first):
+            yield Violation(
+                "continuous", got.step, f"since is {got.since}, but the first step used is {first}"
+            )
 
 
 def _receipts(log: RankLog, bound_s: float) -> Iterator[Violation]:
@@ -278,4 +306,4 @@ def _readers_agree(readings: Sequence[Reading]) -> Iterator[Violation]:
 
 
 def _content(got: Got) -> tuple[Any, ...]:
-    return got.status, got.time, got.value
+    return got.status, got.time, got.value, got.since

@@ -52,6 +52,7 @@ class Got(Struct, array_like=True):
     value: Any = None
     reason: str | None = ""
     at: float = 0.0
+    since: int | None = None
 
 
 class Reading(Struct):

@@ -1,4 +1,4 @@
-"""A recipe over a chain of runs, amid faults: python -m tests.promises.campaign DIRECTORY.
+"""Two recipes over a chain of runs, amid faults: python -m tests.promises.campaign DIRECTORY.
 
 One fault strikes in each run, and another as it is killed or closed. The next run restarts from one of the
 last two checkpoints with another decomposition, now and then on a new cluster that resumes the saved states.
@@ -64,13 +64,27 @@ class Campaign(ExitStack):
         self.directory.mkdir()
         self.site = self.enter_context(Site(self.directory, MACHINES, network))
         self.client = self.enter_context(tailrace.Client(self.site.address))
-        resume = {"resume": self.saved} if self.legs else {}
-        self.job = self.client.submit(chain.make_recipe(), name="chain", **resume)
+        self.guard_priority = self.chance.choice([-1, 0, 1])
+        print(f"the guard has priority {self.guard_priority}")
+        self.jobs = {
+            name: self.client.submit(
+                recipe, name=name, priority=priority, **{"resume": self.saved / name} if self.legs else {}
+            )
+            for name, recipe, priority in (
+                ("guard", chain.make_guard(), self.guard_priority),
+                ("chain", chain.make_recipe(), 0),
+            )
+        }
+
+    def save(self) -> None:
+        for name, job in self.jobs.items():
+            job.save(self.saved / name)
 
     def launch(self, number: int, first_step: int, name: str) -> Leg:
         holds_gil, blocks = self.chance.random() < 0.4, self.chance.choice([1, 1, 3])
         plan = Plan(number, first_step, self.chance.choice(SPLITS), holds_gil, blocks)
         leg = Leg(plan, self.directory / name)
+        leg.guard_priority = self.guard_priority
         leg.directory.mkdir()
         print(f"{time.time():.3f} {name}: {plan}")
         start, packed = ("-m", "tests.promises.restarting", self.site.address), json.encode(plan).decode()
@@ -106,7 +120,7 @@ class Campaign(ExitStack):
             lambda: any(each.step > first and each.status == "accepted" for each in leg.told().values()),
             f"an accepted step after {first}",
         )
-        leg.run = self.job.run
+        leg.run = self.jobs["chain"].run
 
     def fault(self, delay_s: float) -> None:
         kind, victim = self.chance.choice(self.options.faults), self.chance.randrange(len(MACHINES))
@@ -117,7 +131,7 @@ class Campaign(ExitStack):
         """Saves and peeks, again and again."""
         phi = self.client.array("phi")
         while not until.done():
-            timed("a save", self.job.save, self.saved)
+            timed("a save", self.save)
             mean = timed("a peek at the mean", self.client.peek, tailrace.time_average(phi), PATIENCE_S)
             self.peeks.append((leg, timed("a peek", self.client.peek, phi, PATIENCE_S), mean))
 
@@ -128,8 +142,9 @@ class Campaign(ExitStack):
         assert is_killed or not any(codes), "a rank raised"
 
     def judge(self, leg: Leg) -> None:
-        (job,) = (job for job in self.job.runs() if job.run == leg.run)
-        leg.results |= {name: list(job.results(name, timeout=PATIENCE_S)) for name in job.analyses}
+        for recipe in self.jobs.values():
+            (job,) = (job for job in recipe.runs() if job.run == leg.run)
+            leg.results |= {name: list(job.results(name, timeout=PATIENCE_S)) for name in job.analyses}
         legs, number = self.legs[: leg.plan.number + 1], leg.plan.number
         found, peeks = list(chain.violations(legs)), [peek[1:] for peek in self.peeks if peek[0] is leg]
         used = leg.used("mean")
@@ -156,7 +171,8 @@ class Campaign(ExitStack):
     def check_tables(self, first_leg: Leg) -> None:
         """A table shows only the history that survived."""
         for name in chain.STATEFUL:
-            table = self.job.results(name, timeout=PATIENCE_S).to_pandas()
+            job = self.jobs["guard" if name in chain.GUARD else "chain"]
+            table = job.results(name, timeout=PATIENCE_S).to_pandas()
             shown = list(table.index[table.status.isin(["ok", "warmup"])])
             survived = [
                 s for n, s in chain.history(self.legs, name, sys.maxsize) if n >= first_leg.plan.number
@@ -186,7 +202,7 @@ class Campaign(ExitStack):
                 striking.result()
             self.judge(leg)
         self.check_tables(first_leg)
-        self.job.save(self.saved)
+        self.save()
 
 
 def main() -> None:
@@ -213,7 +229,8 @@ def main() -> None:
                 campaign.open(network)
                 campaign.play(options.runs)
                 broken += len(campaign.broken)
-    print(f"{len(legs)} runs, {broken} violations")
+    checked = sum(len(results) for leg in legs for results in leg.results.values())
+    print(f"{len(legs)} runs, {checked} results, {broken} violations")
     sys.exit(bool(broken))
 
 

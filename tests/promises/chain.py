@@ -11,6 +11,7 @@ from msgspec import json
 
 import tailrace
 from tests.checker.field import time_of
+from tests.checker.models import SKETCH_TOLERANCE
 from tests.checker.ranks import PUT_TIMEOUT_S
 from tests.promises.restarting import (
     CHECKPOINT_EVERY,
@@ -18,6 +19,7 @@ from tests.promises.restarting import (
     PERIOD_S,
     Plan,
     Told,
+    arrays_of,
     field,
     patterns,
     weights,
@@ -27,7 +29,12 @@ from tests.promises.run import TOLERANT
 THIN = 12
 BEFORE, AFTER = 2, 1
 """The steps that a capture keeps around a burst."""
-STATEFUL = ("sum", "slow", "mean", "pod")
+STATEFUL = ("sum", "slow", "mean", "pod", "sketch", "narrow")
+WINDOW = 5
+LIMIT = -9000.5
+SUMMARY_BYTES = 40
+GUARD = ("alarm", "narrow")
+"""The analyses of the second recipe."""
 
 
 def make_recipe():
@@ -49,9 +56,24 @@ def make_recipe():
             "slow": tailrace.scan(lambda state, now: (state + now,) * 2, 0.0, corner),
             "mean": tailrace.time_average(phi)[:, ::THIN, ::THIN],
             "pod": tailrace.incremental_pca(phi, PATTERNS, thin=THIN),
+            "sketch": tailrace.incremental_pca(phi, PATTERNS, thin=THIN, method="sketch"),
+            "rise": phi[:, 0, 0] - phi[:, 0, 0].lag(2),
+            "window": phi[:, 0, 0].window(WINDOW),
+            "leased": phi.window(WINDOW).sum(axis=(2, 3)),
             "mark": tailrace.steer("mark", phi[:, 0, 0]),
             "burst": tailrace.capture(phi, when=phi[:, 0, 1] < 0, before=BEFORE, after=AFTER),
         }
+
+    return analyses
+
+
+def make_guard():
+    """A second recipe, all of whose input the ranks can reduce."""
+
+    def analyses(arrays):
+        narrow = arrays["psi"].astype("float32")
+        summed = tailrace.scan(lambda state, now: (state + now,) * 2, da.zeros_like, narrow)
+        return {"alarm": tailrace.alert(arrays["chi"], above=LIMIT), "narrow": summed[:, ::THIN, ::THIN]}
 
     return analyses
 
@@ -63,6 +85,8 @@ class Leg:
         self.plan, self.directory = plan, directory
         self.results: dict[str, list] = defaultdict(list)
         self.run = ""
+        self.guard_priority = 0
+        """That of the other recipe is 0."""
 
     def told(self) -> dict[tuple[int, int], Told]:
         """By rank and step."""
@@ -85,6 +109,9 @@ class Leg:
         return [
             step for step in (last - CHECKPOINT_EVERY, last) if self.plan.first_step < step <= min(positions)
         ]
+
+    def priority(self, analysis: str) -> int:
+        return self.guard_priority if analysis in GUARD else 0
 
     def used(self, analysis: str) -> list[int]:
         return [result.step for result in self.results[analysis] if result.status in ("ok", "warmup")]
@@ -117,25 +144,48 @@ def is_right(analysis: str, value, steps: list[tuple[int, int]]) -> bool:
             return np.allclose(value, mean_of(steps)[::THIN, ::THIN], rtol=1e-9)
         case "mark":
             return value == samples[-1, 0]
-        case "pod" if len(steps) > PATTERNS:
+        case "rise":
+            return len(steps) > 2 and value == samples[-1, 0] - samples[-3, 0]
+        case "window":
+            return _is_unbroken(steps) and np.array_equal(value, samples[-WINDOW:, 0])
+        case "leased":
+            return _is_unbroken(steps) and np.allclose(value, samples[-WINDOW:] @ patterns().sum(axis=(1, 2)))
+        case "narrow":
+            psi = (np.tensordot(samples, thinned, 1) / 3).astype("float32")
+            return np.array_equal(value, np.cumsum(psi, axis=0)[-1])
+        case "alarm":
+            chi = arrays_of(field(*steps[-1]))["chi"]
+            return (value.count, value.peak, chi[value.index]) == ((chi > LIMIT).sum(), chi.max(), chi.max())
+        case "pod" | "sketch" if len(steps) > PATTERNS:
             root = np.linalg.qr(patterns().reshape(PATTERNS, -1).T, mode="r")
             variances = np.linalg.eigvalsh(root @ np.cov(samples.T) @ root.T)[::-1]
+            tolerance = SKETCH_TOLERANCE if analysis == "sketch" else 1e-5
             return (
                 value.n_samples == len(steps)
                 and np.allclose(np.ravel(value.mean), np.tensordot(samples.mean(axis=0), thinned, 1).ravel())
-                and np.allclose(value.explained_variance, variances, atol=1e-7 * variances[0])
+                and np.allclose(value.explained_variance, variances, tolerance, 1e-7 * variances[0])
             )
     return True
+
+
+def _is_unbroken(steps: list[tuple[int, int]]) -> bool:
+    """Whether the last steps fill a window."""
+    return len(steps) >= WINDOW and steps[-1][1] - steps[-WINDOW][1] == WINDOW - 1
 
 
 def _verdicts(leg: Leg) -> Iterator[str]:
     told = defaultdict(Counter)
     for each in leg.told().values():
         told[each.step][each.status] += 1
+        boxes = leg.plan.boxes(each.rank)
+        elements = sum(patterns()[0][box].size for box in boxes)
+        if each.nbytes > elements * (8 + 4) + len(boxes) * SUMMARY_BYTES:
+            yield f"rank {each.rank} gave {each.nbytes} bytes for {elements} cells at step {each.step}"
         if each.stall_s > PUT_TIMEOUT_S + TOLERANT.lateness_s:
             yield f"rank {each.rank} spent {each.stall_s:.2f} s in the put of step {each.step}"
     for analysis, results in leg.results.items():
         statuses = {result.step: result.status for result in results}
+        is_top = leg.priority(analysis) == max(0, leg.guard_priority)
         if [result.step for result in results] != list(range(leg.plan.first_step, max(statuses) + 1)):
             yield f"{analysis} published the steps {[result.step for result in results]}"
         for step, counts in sorted(told.items()):
@@ -143,10 +193,14 @@ def _verdicts(leg: Leg) -> Iterator[str]:
             if (
                 status == "failed"
                 or (counts["skipped"] and (counts["accepted"] or status not in ("skipped", None)))
-                or (counts["accepted"] and status in ("skipped", None))
+                or (counts["accepted"] and (status is None or (is_top and status == "skipped")))
                 or (counts["accepted"] == leg.plan.size and status == "lost")
             ):
                 yield f"step {step} is {status} for {analysis}, but the ranks were told {dict(counts)}"
+        skips = {step for step, status in statuses.items() if status == "skipped"}
+        for other in leg.results:
+            if leg.priority(other) <= leg.priority(analysis) and (steps := skips & {*leg.used(other)}):
+                yield f"{analysis} skipped the steps {sorted(steps)}, which {other} got"
 
 
 def _steering(leg: Leg) -> Iterator[str]:
@@ -185,4 +239,10 @@ def violations(legs: list[Leg]) -> Iterator[str]:
             if result.status == "ok" and not is_right(analysis, result.value, steps):
                 shown = getattr(result.value, "n_samples", None) or str(result.value)[:60]
                 yield f"{analysis} at step {result.step} ({shown}) is not that of its {len(steps)} steps"
+                break
+            if result.status == "ok" and analysis in STATEFUL and result.since != steps[0][1]:
+                yield f"{analysis} at step {result.step} covers step {steps[0][1]} on, not {result.since}"
+                break
+            if result.status == "warmup" and analysis == "window" and _is_unbroken(steps):
+                yield f"the window at step {result.step} is warming up, though it is full: {result.reason}"
                 break

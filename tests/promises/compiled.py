@@ -1,22 +1,35 @@
 """The C, C++ and Fortran examples under mpiexec, amid faults: python -m tests.promises.compiled.
 
-A running sum of the whole field must equal NumPy's over the accepted steps. A broken promise exits with 1.
+A running sum of the whole field must equal NumPy's over the accepted steps. So must that of ranks with
+several blocks, which are killed and restarted in other shapes. A broken promise exits with 1.
 """
 
+import itertools
 import tempfile
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import dask.array as da
 import numpy as np
 
 import tailrace
-from tests.cluster.native import BARE, EXAMPLES, config, drifted, run, running
+from tests.cluster.native import BARE, EXAMPLES, HERE, build, config, drifted, run, running
+from tests.promises.faults import FAULTS
 from tests.promises.neighbours import FAULTS_IN_TURN, strikes
+from tests.promises.run import is_whole
 from tests.promises.site import Site
-from tests.system import PATIENCE_S
+from tests.system import PATIENCE_S, eventually
 
 STEPS = 900
 """They last longer than the faults."""
+LAYOUTS = [
+    (2, [(4, 0, 1), (5, 2), (3,), ()]),
+    (1, [(11, 0, 2, 3, 4, 6, 7, 8, 9, 10), (5, 1)]),
+    (3, [(3, 1), (0, 2)]),
+]
+"""For each run, the rows of a block, and the blocks that each rank holds."""
 
 
 def check(program: Path, directory: Path) -> str:
@@ -44,7 +57,55 @@ def check(program: Path, directory: Path) -> str:
     return said.strip()
 
 
+def check_blocks(program: Path, directory: Path) -> str:
+    """Each run is killed right after an accepted step, together with a worker, and the next goes on there."""
+
+    def recipe(arrays):
+        return {"sum": tailrace.scan(lambda state, step: (state + step,) * 2, da.zeros_like, arrays["phi"])}
+
+    def play(hosts, until: Future) -> int:
+        count = 0
+        while not until.done():
+            for host in hosts:
+                print(file=host.stdin, flush=True)
+            assert [host.stdout.readline() for host in hosts] == ["0\n"] * len(hosts), (
+                "a step was not accepted"
+            )
+            time.sleep(0.1)
+            count += 1
+        return count
+
+    steps = 0
+    with (
+        Site(directory, "abc") as site,
+        tailrace.Client(site.address) as client,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        job = client.submit(recipe)
+        for number, (rows, held) in enumerate(LAYOUTS):
+            with ExitStack() as stack:
+                lines = [(rank, len(held), steps, rows, *own) for rank, own in enumerate(held)]
+                hosts = [
+                    stack.enter_context(running(program, site.address, *map(str, line), env=BARE))
+                    for line in lines
+                ]
+                eventually(lambda: is_whole(client.status(), 3), "a whole cluster")
+                steps += play(hosts, striking := pool.submit(list, strikes(site, client, FAULTS_IN_TURN[2:])))
+                striking.result()
+                with FAULTS["kill"](site, number):
+                    for host in hosts:
+                        host.kill()
+        results = list(itertools.islice(job.results("sum", timeout=PATIENCE_S), steps))
+    fields = np.fromfunction(lambda step, row, column: step**2 * 1000 + row * 10 + column, (steps, 12, 5))
+    assert [(result.step, result.since) for result in results] == [(step, 0) for step in range(steps)]
+    np.testing.assert_array_equal([result.value for result in results], fields.cumsum(axis=0))
+    return f"{steps} steps accepted in {len(LAYOUTS)} runs"
+
+
 if __name__ == "__main__":
+    for source in ("patches.c", "patches.f90"):
+        with tempfile.TemporaryDirectory() as scratch:
+            print(f"{source}: {check_blocks(build(HERE / source, Path(scratch)), Path(scratch))}", flush=True)
     with tempfile.TemporaryDirectory() as built:
         run("cmake", "-S", EXAMPLES, "-B", built, f"-DTailrace_DIR={config('--cmake-dir')[0]}", env=BARE)
         run("cmake", "--build", built, env=BARE)

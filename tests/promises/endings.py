@@ -33,7 +33,7 @@ KINDS = [kind for kind in FAULTS if not kind.startswith("executors-")]
 """Executors end with their run."""
 HARMLESS = {"scheduler-paused", "scheduler-restarted", "slow-link", "cut-analyst"}
 """These put no copy out of reach, so they leave one fault if a worker dies with the ranks."""
-STOP_VERDICTS = {*SPLITS, "scheduler-paused", "scheduler-restarted"}
+STOP_VERDICTS = {*SPLITS, *(kind for kind in FAULTS if kind.startswith("scheduler-"))}
 CLOSE_OUTLASTS_S = 25
 """If no verdict can come for longer, `close` may return, and name the steps that are still pending."""
 

@@ -1,6 +1,7 @@
 """Faults of one node, and cuts. Each lasts for a `with` block, after which all workers are there again."""
 
 import signal
+import time
 from contextlib import contextmanager
 from functools import partial
 from itertools import product
@@ -9,6 +10,10 @@ from tests.promises.processes import paused, send
 from tests.promises.site import Site
 
 SLOW_MBIT_S = 100
+ALONE_S = (0, 1, 4)
+"""How long a scheduler may run behind a cut before another is started."""
+RIVALS_S = 5
+"""How long two schedulers run side by side once the cut between them has healed."""
 
 
 def pause(cluster, victim: int):
@@ -35,7 +40,7 @@ def kill(site: Site, *victims: int):
 
 
 def kill_machine(site: Site, victim: int):
-    return kill(site, *(n for n, machine in enumerate(site.machines) if machine == site.machines[victim]))
+    return kill(site, *site.neighbours(victim))
 
 
 @contextmanager
@@ -58,7 +63,7 @@ def cut(kind: str, site: Site, victim: int):
     others = {
         "ranks": ["ranks"],
         "peer": [site.machines[victim - 1]],
-        "scheduler": ["scheduler"],
+        "scheduler": [site.scheduler_host],
         "analyst": ["analyst"],
     }.get(kind, site.network.ips.keys() - {host})
     outward = [(host, other) for other in others if kind != "deaf"]
@@ -72,8 +77,50 @@ def split(site: Site, side: set[str]):
     return site.network.cut(outward + [pair[::-1] for pair in outward])
 
 
-def split_with(company: str, site: Site, victim: int):
-    return split(site, {site.machines[victim], company})
+def split_with_scheduler(site: Site, victim: int):
+    return split(site, {site.machines[victim], site.scheduler_host})
+
+
+def _with_scheduler(site: Site, victim: int) -> list[int]:
+    """The processes of the victim's machine, if the scheduler ran there too."""
+    everybody = [site.scheduler, *(site.workers[number] for number in site.neighbours(victim))]
+    return [pid for process in everybody for pid in process.pids]
+
+
+@contextmanager
+def kill_schedulers_machine(site: Site, victim: int):
+    send(signal.SIGKILL, _with_scheduler(site, victim))
+    with kill_machine(site, victim):
+        site.scheduler.kill()
+        site.move_scheduler()
+        yield
+
+
+@contextmanager
+def silence_schedulers_machine(site: Site, victim: int):
+    """It is cut off, and loses power a while later. Nothing says so until it has booted again."""
+    site.on("standby")
+    with split_with_scheduler(site, victim):
+        time.sleep(site.chance.choice(ALONE_S))
+        send(signal.SIGKILL, _with_scheduler(site, victim))
+        site.scheduler.kill()
+        site.move_scheduler()
+        yield
+    for number in site.neighbours(victim):
+        site.replace_worker(number)
+
+
+@contextmanager
+def supplant_scheduler(site: Site, victim: int):
+    """Its machine is only cut off, but an operator takes it for lost, and starts another scheduler."""
+    site.on("standby")
+    first = site.scheduler
+    with split_with_scheduler(site, victim):
+        time.sleep(site.chance.choice(ALONE_S))
+        site.move_scheduler()
+        yield
+    time.sleep(RIVALS_S)
+    first.kill()
 
 
 def split_anywhere(site: Site, _: int):
@@ -90,8 +137,11 @@ CUTS = {f"cut-{kind}": partial(cut, kind) for kind in ("full", "mute", "deaf", "
 WORKER_FAULTS = {"kill": kill} | SIGNALS | CUTS
 """Results go on during each of these."""
 SPLITS = {
-    "cut-with-scheduler": partial(split_with, "scheduler"),
-    "cut-with-ranks": partial(split_with, "ranks"),
+    "cut-with-scheduler": split_with_scheduler,
+    "cut-with-ranks": lambda site, victim: split(site, {site.machines[victim], "ranks"}),
+    "scheduler-cut": lambda site, _: split(site, {site.scheduler_host}),
+    "scheduler-machine-silent": silence_schedulers_machine,
+    "scheduler-supplanted": supplant_scheduler,
     "cut-anywhere": split_anywhere,
 }
 """These leave the cluster on two sides, so results may stop until they heal. Nothing may be lost."""
@@ -105,6 +155,8 @@ FAULTS = (
         "slow-link": lambda site, victim: site.network.capped(site.machines[victim], SLOW_MBIT_S),
         "scheduler-paused": lambda site, _: paused(site.scheduler.pids),
         "scheduler-restarted": restart_scheduler,
+        "scheduler-machine-killed": kill_schedulers_machine,
+        "scheduler-machine-paused": lambda site, victim: paused(_with_scheduler(site, victim)),
     }
 )
 NETWORKED = {*CUTS, *SPLITS, "cut-analyst", "slow-link"}

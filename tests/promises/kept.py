@@ -1,6 +1,7 @@
 """A chain of batch jobs under `tailrace submit --keep`: python -m tests.promises.kept DIRECTORY.
 
 Each has a new cluster, one fault, and another decomposition, and is killed whole at a random moment.
+Some go back many checkpoints.
 The recording must have a row for every step, and its states must count each step once.
 """
 
@@ -30,6 +31,9 @@ def analyses(arrays):
 """
 KINDS = ["kill", "pause", "scheduler-restarted", "recorder-killed"]
 FAULT_S = 2
+STATES = "kept/states/step-*"
+ROLLBACKS = 0.4
+"""The share of the runs that go back to any checkpoint whose states are saved, as after a blow-up."""
 
 
 def batch_job(leg: Leg, kind: str, chance: random.Random) -> None:
@@ -56,6 +60,8 @@ def batch_job(leg: Leg, kind: str, chance: random.Random) -> None:
         else:
             with FAULTS[kind](site, chance.randrange(len(site.workers))):
                 time.sleep(FAULT_S)
+        before = set(top.glob(STATES))
+        eventually(lambda: set(top.glob(STATES)) - before, "a save")
         pass_steps(4 * CHECKPOINT_EVERY + chance.randrange(CHECKPOINT_EVERY))
         assert recorder.pids, "the recorder has ended"
         everybody = (*simulation, recorder, site.scheduler, *site.workers)
@@ -66,6 +72,7 @@ def check(kept: Path, legs: list[Leg]) -> str:
     """A step that the recorder missed may be in the state. A step that it recorded is there exactly once."""
     rows = tailrace.open_results(kept)["slow"].load()
     assert list(rows.step.values) == list(range(rows.sizes["step"])), f"rows are missing: {rows.step.values}"
+    assert len({*rows.since.values[rows.status.values == "ok"]}) == 1, "the state began afresh"
     totals = {0.0}
     for step, status, value in zip(
         rows.step.values.tolist(), rows.status.values, rows.value.values, strict=True
@@ -88,11 +95,18 @@ def main() -> None:
     top, chance, legs = options.directory.absolute(), random.Random(options.seed), []
     top.mkdir(parents=True)
     (top / "edge.py").write_text(RECIPE)
+    first_step, restarts = 0, set()
     for number in range(options.runs):
-        plan = Plan(number, legs[-1].restarts()[0] if legs else 0, chance.choice(SPLITS))
+        plan = Plan(number, first_step, chance.choice(SPLITS), chance.random() < 0.4, chance.choice([1, 3]))
         legs.append(leg := Leg(plan, top / f"run{number}"))
         leg.directory.mkdir()
+        before = set(top.glob(STATES))
         batch_job(leg, kind := chance.choice(KINDS), chance)
+        saved = {int(folder.name.split("-")[1]) + 1 for folder in set(top.glob(STATES)) - before}
+        saved &= set(range(0, leg.restarts()[0] + 1, CHECKPOINT_EVERY))
+        assert saved, "no checkpoint of this run was saved in time"
+        restarts = {step for step in restarts if step <= first_step} | saved
+        first_step = chance.choice(sorted(restarts)) if chance.random() < ROLLBACKS else max(restarts)
         print(f"{plan}, {kind}: {check(top / 'kept', legs)}", flush=True)
 
 

@@ -5,6 +5,7 @@ figures, and is held to the promises. A broken promise exits with 1.
 """
 
 import argparse
+import itertools
 import os
 import statistics
 import tempfile
@@ -17,8 +18,11 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
+import numpy as np
+
 import tailrace
 from tests.checker import logs, report
+from tests.checker.analyst import total
 from tests.checker.field import THRESHOLD, Field
 from tests.promises.company import SMALL, Company, dawdling, gated
 from tests.promises.faults import FAULTS
@@ -35,6 +39,8 @@ MAIN_PERIOD_S = 5
 MEMORY_LIMIT_BYTES = 2_000_000_000
 FAULTS_IN_TURN = ["kill", "kill", "kill", "pause", "scheduler-restarted", "retire"]
 FAULT_S = 3
+PROMPT_S = 10
+"""Waiting for an analysis that hangs would take longer than this."""
 READER = """
 import sys, tailrace
 results = tailrace.Client(sys.argv[1]).job("whole").results("whole", start=-1)
@@ -69,6 +75,10 @@ class Scene(Company):
         return (
             f"{label} got {len(results) - skips.total()} of {len(results)} steps {dict(skips) or ''}".strip()
         )
+
+    def assert_apart(self, since: int = 0) -> None:
+        """The alert is cheap, so without a fault only another job can cost it a step."""
+        assert "skipped" not in self.statuses("alert")[since:], self.seen(since=since)
 
     def delay(self, steps: range, label: str = "alert") -> str:
         puts = logs.load([self.out])[1].ranks[-1].puts
@@ -111,6 +121,8 @@ def hangs(scene: Scene) -> str:
     close_s = time.monotonic() - began
     scene.gate.unlink()
     scene.judge(suspended=frozenset({"hung"}))
+    scene.assert_apart(since=0 if scene.readings["alert"].priority else 250)
+    assert close_s < PROMPT_S, f"close took {close_s:.1f} s"
     late = f"from 25 s on, {scene.seen(since=250)}"
     return f"{scene.seen()}; {late}; suspended: {hung.suspended}; {Counter(states)}; close {close_s:.1f} s"
 
@@ -121,6 +133,8 @@ def too_slow(times: float, priority: int, scene: Scene, period_s: float = PERIOD
     scene.submit("slow", slow, priority=priority)
     scene.play(steps := round(45 / period_s), period_s)
     scene.finish()
+    if priority < 0:
+        scene.assert_apart()
     return f"{scene.seen(since=steps // 3)}; {scene.seen('slow', steps // 3)}"
 
 
@@ -139,6 +153,30 @@ def outlasts_its_run(scene: Scene) -> str:
         following.finish()
     scene.judge()
     return f"{scene.seen('slow')}; the next run's first result came after {waited_s:.1f} s"
+
+
+def hangs_in_a_recipe(scene: Scene) -> str:
+    """The recipe's other analysis serves the next run at once, and its state goes on."""
+    gate, block = scene.gate, tailrace.Block(scene.field.shape, (0, 0), scene.field.shape, "float32")
+    gate.touch()
+    job = scene.client.submit(
+        lambda arrays: {"hung": total(gated(arrays["phi"], gate)), "total": total(arrays["phi"])},
+        name="recipe",
+    )
+    scene.play(300, PERIOD_S)
+    began = time.monotonic()
+    scene.ranks.close(None)
+    close_s, first_step = time.monotonic() - began, scene.position
+    address, zeros = scene.site.address, np.zeros(scene.field.shape, "float32")
+    with tailrace.Bridge(address, rank=0, size=1, arrays={"phi": block}, first_step=first_step) as bridge:
+        assert bridge.wait_for_analysis(PROMPT_S), "the next run is held up"
+        bridge.put({"phi": zeros})
+        results = job.results("total", timeout=PROMPT_S)
+        *_, before, after = itertools.islice(results, first_step - next(results).step)
+        gate.unlink()
+    assert close_s < PROMPT_S, f"close took {close_s:.1f} s"
+    assert (after.step, after.status, after.value) == (first_step, "ok", before.value), (before, after)
+    return f"close {close_s:.1f} s; the next run's first result after {time.monotonic() - began:.1f} s"
 
 
 def strikes(site: Site, client: tailrace.Client, faults: list[str]) -> Iterator[None]:
@@ -276,6 +314,7 @@ CASES = {  # Each has its field, and the alert's priority.
     "slow-beside": (partial(too_slow, 5, 0), SMALL, 0),
     "at-70-percent": (partial(too_slow, 1 / 0.7, 0), SMALL, 0),
     "ten-times-over": (partial(too_slow, 10, 0, period_s=0.02), Field(4, 1 << 20, heavy=1), 0),
+    "hangs-in-a-recipe": (hangs_in_a_recipe, SMALL, 0),
     "outlasts-its-run": (outlasts_its_run, SMALL, 0),
     "outlasts-faults": (outlasts_faults, SMALL, 0),
     "hangs-below-amid-faults": (partial(below_amid_faults, True), SMALL, 0),

@@ -59,6 +59,7 @@ class Told(Struct):
     status: str
     stall_s: float
     steering: dict[str, float] = {}
+    nbytes: int = 0
 
 
 @cache
@@ -80,6 +81,11 @@ def field(number: int, step: int) -> np.ndarray:
     return np.tensordot(weights(number, step), patterns(), 1)
 
 
+def arrays_of(whole: np.ndarray) -> dict[str, np.ndarray]:
+    """`psi` is read only in a narrower type, and `chi` only by an alert, so the ranks can reduce both."""
+    return {"phi": whole, "psi": whole / 3, "chi": -whole}
+
+
 def play(address: str, log: Path, plan: Plan, process: int) -> None:
     ending = []
     signal.signal(signal.SIGTERM, lambda *_: ending.append(True))
@@ -89,8 +95,9 @@ def play(address: str, log: Path, plan: Plan, process: int) -> None:
             tailrace.Block(SHAPE, [s.start for s in box], [s.stop - s.start for s in box], "float64")
             for box in plan.boxes(rank)
         ]
+        arrays = dict.fromkeys(("phi", "psi", "chi"), blocks)
         bridges[rank] = tailrace.Bridge(
-            address, rank=rank, size=plan.size, arrays={"phi": blocks}, first_step=plan.first_step
+            address, rank=rank, size=plan.size, arrays=arrays, first_step=plan.first_step
         )
 
     def write(entries: list[Told]) -> None:
@@ -99,7 +106,7 @@ def play(address: str, log: Path, plan: Plan, process: int) -> None:
 
     def log_verdicts() -> None:
         for told, receipt in pending:
-            told.status = receipt.status
+            told.status, told.nbytes = receipt.status, receipt.nbytes
         write([told for told, _ in pending if told.status != "pending"])
         pending[:] = [entry for entry in pending if entry[0].status == "pending"]
 
@@ -107,14 +114,13 @@ def play(address: str, log: Path, plan: Plan, process: int) -> None:
         bridge.wait_for_analysis(PATIENCE_S)
     began_at = time.time()
     for step in itertools.takewhile(lambda _: not ending, itertools.count(plan.first_step)):
-        whole = field(plan.number, step)
+        wholes = arrays_of(field(plan.number, step))
         for rank, bridge in bridges.items():
-            pieces, began = [whole[box].copy() for box in plan.boxes(rank)], time.perf_counter()
-            receipt = bridge.put(
-                {"phi": pieces}, time_of(step), checkpoint=(step + 1) % CHECKPOINT_EVERY == 0
-            )
+            pieces = {name: [whole[box].copy() for box in plan.boxes(rank)] for name, whole in wholes.items()}
+            began = time.perf_counter()
+            receipt = bridge.put(pieces, time_of(step), checkpoint=(step + 1) % CHECKPOINT_EVERY == 0)
             told = Told(rank, receipt.step, "pending", time.perf_counter() - began, bridge.steering())
-            for piece in pieces:
+            for piece in itertools.chain(*pieces.values()):
                 piece.fill(SCRIBBLE)
             pending.append((told, receipt))
             write([told])

@@ -21,8 +21,12 @@ WORKER = "from tailrace.worker import serve; serve(sys.argv[1], **json.loads(sys
 
 
 class Site(ExitStack):
-    def __init__(self, directory: Path, machines: Sequence[str], network: Network | None = None) -> None:
+    def __init__(
+        self, directory: Path, machines: Sequence[str], network: Network | None = None, **options
+    ) -> None:
+        """The `options` are those of every worker's `serve`."""
         super().__init__()
+        self.scheduler_host, self._options = "scheduler", options
         self.address = str(directory / "contact")
         self.network = network
         self.machines: list[str] = []
@@ -45,11 +49,20 @@ class Site(ExitStack):
         return self.network.on(host) if self.network else []
 
     def start_scheduler(self) -> None:
-        prefix = self.on("scheduler")
-        host = self.network.ips["scheduler"] if self.network else "127.0.0.1"
+        prefix = self.on(self.scheduler_host)
+        host = self.network.ips[self.scheduler_host] if self.network else "127.0.0.1"
         self.scheduler = self.enter_context(
             Python("-c", PRELUDE + SCHEDULER, self.address, host, prefix=prefix)
         )
+
+    def move_scheduler(self) -> None:
+        """Starts a scheduler on the other of two hosts."""
+        self.scheduler_host = "standby" if self.scheduler_host == "scheduler" else "scheduler"
+        self.start_scheduler()
+
+    def neighbours(self, number: int) -> list[int]:
+        """The workers on this one's machine, with itself."""
+        return [other for other, machine in enumerate(self.machines) if machine == self.machines[number]]
 
     def add_worker(self, machine: str, **options) -> None:
         self.workers.append(self._worker(machine, **options))
@@ -60,7 +73,7 @@ class Site(ExitStack):
 
     def _worker(self, machine: str, cwd: Path = ROOT, **options) -> Python:
         """The worker can import the modules in `cwd`. The `options` are those of its `serve`."""
-        settings = json.dumps(options | {"machine": machine})
+        settings = json.dumps(self._options | options | {"machine": machine})
         return self.enter_context(
             Python("-c", PRELUDE + WORKER, self.address, settings, prefix=self.on(machine), cwd=cwd)
         )

@@ -19,7 +19,7 @@ from tests.promises.network import Network
 from tests.promises.run import Run
 from tests.promises.site import Site
 
-MACHINES = ["a", "a", "b", "c", "d"]
+MACHINES = "aabcd"
 FAULT_S = (0.2, 5.0)
 """From too short to be noticed to well past an eviction."""
 CALM_S = (0.0, 2.0)
@@ -33,7 +33,7 @@ def strike(site: Site, run: Run, options: argparse.Namespace) -> None:
     until, deck, struck = time.time() + options.seconds, [], []
     while deck or time.time() < until:
         deck = deck or chance.sample(kinds, len(kinds))
-        kind, victim = deck.pop(), chance.randrange(len(MACHINES))
+        kind, victim = deck.pop(), chance.randrange(len(site.workers))
         time.sleep(chance.uniform(*CALM_S))
         began_at = time.time()
         print(f"{began_at:.3f} fault {len(struck) + 1}: {kind}, worker {victim}", flush=True)
@@ -41,7 +41,7 @@ def strike(site: Site, run: Run, options: argparse.Namespace) -> None:
             time.sleep(chance.uniform(*options.lasting))
         struck.append((kind, began_at, time.time()))
         (run.out / "faults.json").write_text(json.dumps(struck))
-        run.repaired(len(MACHINES))
+        run.repaired(len(site.workers))
 
 
 def main() -> None:
@@ -64,6 +64,9 @@ def main() -> None:
     parser.add_argument("--wait", choices=WAITS, default="default", help="whether put waits for its verdict")
     parser.add_argument("--hold-gil", action="store_true", help="the ranks keep the GIL between puts")
     parser.add_argument("--lend", action="store_true", help="the ranks use `buffer` and `wants`")
+    parser.add_argument("--only", nargs="+", default=[], help="the lasting job's analyses")
+    parser.add_argument("--memory-limit", type=int, help="each worker's, in bytes")
+    parser.add_argument("--machines", default=MACHINES, help="a letter for each worker's machine")
     options, for_the_judge = parser.parse_known_args()
     judging = checker_parser().parse_args(["judge", str(options.directory), "--gap", "3", *for_the_judge])
     directory = options.directory.absolute()
@@ -71,12 +74,15 @@ def main() -> None:
     field = Field(options.ranks, options.chunk_bytes, options.heavy, options.seed, extras=True)
     with ExitStack() as stack:
         network = stack.enter_context(Network()) if NETWORKED & {*options.faults} else None
-        site = stack.enter_context(Site(directory, MACHINES, network))
+        site = stack.enter_context(
+            Site(directory, options.machines, network, memory_limit_bytes=options.memory_limit)
+        )
         run = stack.enter_context(Run(site.address, directory, site.on))
-        run.start_analyst("--visitors", options.visitors, "--priorities", *options.priorities)
+        only = ["--only", *options.only] if options.only else []
+        run.start_analyst("--visitors", options.visitors, "--priorities", *options.priorities, *only)
         habits = ["--wait", options.wait, *["--hold-gil"] * options.hold_gil, *["--lend"] * options.lend]
         run.start_ranks("--small-pages", *habits, field=field, period_s=options.period, processes=field.size)
-        run.repaired(len(MACHINES))
+        run.repaired(len(site.workers))
         strike(site, run, options)
         run.stop()
     judging.run(judging)

@@ -6,18 +6,21 @@ import pytest
 import tailrace
 from tests.checker.field import time_of
 from tests.promises import chain
-from tests.promises.restarting import field
+from tests.promises.restarting import arrays_of, field
 
 STEPS = [(0, step) for step in range(6)]
 
 
 @pytest.fixture(scope="module")
 def results():
-    history = np.stack([field(*each) for each in STEPS])
-    return tailrace.evaluate(chain.make_recipe(), {"phi": history}, time=[time_of(step) for _, step in STEPS])
+    arrays, times = arrays_of(np.stack([field(*each) for each in STEPS])), [time_of(s) for _, s in STEPS]
+    main, guard = (
+        tailrace.evaluate(make(), arrays, time=times) for make in (chain.make_recipe, chain.make_guard)
+    )
+    return {**main, **guard}
 
 
-@pytest.mark.parametrize("analysis", chain.STATEFUL)
+@pytest.mark.parametrize("analysis", [*chain.STATEFUL, "window", "leased"])
 def test_a_state_fits_its_own_history_alone(results, analysis):
     value = results[analysis][-1].value
     assert chain.is_right(analysis, value, STEPS)

@@ -1,0 +1,84 @@
+"""Runs all the long checks side by side, with fresh seeds: python -m tests.promises DIRECTORY.
+
+It takes about ten minutes on 32 idle cores, and needs root. A check that fails, or that does not end, exits
+with 1. Each has a log in the directory, and a failure is printed with the command that repeats it.
+"""
+
+import argparse
+import os
+import random
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import suppress
+from pathlib import Path
+
+from tests.promises import neighbours
+from tests.promises.run import TOLERANT
+from tests.system import ROOT
+
+LIMIT_S = 900
+SOAK = f"soak {{out}} --seed {{seed}} --lateness {TOLERANT.lateness_s}"
+LIGHT = f"{SOAK} --ranks 6 --chunk-bytes 50000 --period 0.5"
+MINUTES = f"{LIGHT} --seconds 1 --lasting 100 130 --faults"
+TAKEOVERS = "scheduler-machine-killed scheduler-machine-silent scheduler-supplanted"
+CHECKS = {
+    "soak": f"{SOAK} --seconds 240",
+    "soak-gil": f"{SOAK} --seconds 240 --chunk-bytes 200000 --hold-gil --lend",
+    "summaries": f"{SOAK} --seconds 240 --chunk-bytes 200000 --only alert --priorities -1 -2",
+    "tight-memory": f"{SOAK} --seconds 240 --only total rate alert --memory-limit 300000000",
+    "two-machines": f"{LIGHT} --seconds 300 --machines ab --lasting 2 30 --faults {TAKEOVERS} kill",
+    "minutes-scheduler": f"{MINUTES} scheduler-cut scheduler-restarted cut-with-scheduler scheduler-paused",
+    "minutes-takeover": f"{MINUTES} {TAKEOVERS} scheduler-machine-paused",
+    "minutes-workers": f"{MINUTES} pause cut-full cut-with-ranks rank-paused --hold-gil",
+    "endings": "endings {out} --seed {seed} --seconds 480",
+    "campaign": "campaign {out} --seed {seed} --seconds 400",
+    "campaign-long-faults": "campaign {out} --seed {seed} --seconds 300 --runs 2 --lasting 15 40",
+    "kept": "kept {out} --seed {seed} --runs 16",
+    "compiled": "compiled",
+    "neighbours-1": "neighbours --cases " + " ".join([*neighbours.CASES][::2]),
+    "neighbours-2": "neighbours --cases " + " ".join([*neighbours.CASES][1::2]),
+    "traffic": "traffic --workers 4 16",
+}
+
+
+def has_passed(name: str, directory: Path, seed: int) -> bool:
+    line = "tests.promises." + CHECKS[name].format(out=name, seed=seed)
+    began, command = time.monotonic(), [sys.executable, "-m", *line.split()]
+    environment = os.environ | {"PYTHONPATH": str(ROOT), "OPENBLAS_NUM_THREADS": "1"}
+    with (directory / f"{name}.log").open("w") as log:
+        check = subprocess.Popen(
+            command, cwd=directory, env=environment, stdout=log, stderr=log, start_new_session=True
+        )
+    try:
+        check.wait(LIMIT_S)
+    except subprocess.TimeoutExpired:
+        check.send_signal(signal.SIGINT)  # It then removes its namespaces.
+        with suppress(subprocess.TimeoutExpired):
+            check.wait(30)
+    with suppress(ProcessLookupError):
+        os.killpg(check.pid, signal.SIGKILL)
+    verdict = "kept" if check.returncode == 0 else f"FAILED: python -m {line}"
+    print(f"{name}, {time.monotonic() - began:.0f} s: {verdict}", flush=True)
+    return check.returncode == 0
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="a new one, for the logs and the records")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="that of the first check")
+    parser.add_argument("--only", nargs="+", choices=CHECKS, default=CHECKS)
+    options = parser.parse_args()
+    options.directory.mkdir(parents=True)
+    seeds = {name: options.seed + number for number, name in enumerate(CHECKS)}
+    with ThreadPoolExecutor(len(options.only)) as pool:
+        checks = [pool.submit(has_passed, name, options.directory, seeds[name]) for name in options.only]
+        failures = sum(not check.result() for check in as_completed(checks))
+    print(f"{failures} of {len(checks)} checks failed")
+    sys.exit(bool(failures))
+
+
+if __name__ == "__main__":
+    main()
