@@ -63,12 +63,31 @@ def test_the_fold_follows_its_definition_in_any_order_of_memory(size, dtype, lan
         _native.limit_lanes(1 << 20)
 
 
+@pytest.mark.parametrize("components", [2, 3, 4, 8, 13])
+@pytest.mark.parametrize("size", [(40_000,), (3, 2, 600)], ids=str)
+def test_the_fold_of_a_short_last_axis_follows_its_definition(size, components):
+    rng, shape = np.random.default_rng(0), (*(length + 300 for length in size), 600)
+    piece = rng.integers(-999, 999, (*size, components)).astype("f4")
+    weights = rng.integers(0, 3, (*size, 1)) ** 2.0
+    for column in 0, 254, 300:
+        start = (*[250] * len(size), column)
+        right = fold_by_definition(shape, start, piece * np.sqrt(weights))
+        np.testing.assert_array_equal(folded(shape, start, np.where(weights, piece, np.nan), weights), right)
+        for axes in np.s_[:], np.s_[::-1]:
+            place, own = (shape[axes], start[axes]), piece.transpose(range(piece.ndim)[axes])
+            np.testing.assert_array_equal(folded(*place, own), fold_by_definition(*place, own))
+
+
 def test_the_fold_and_the_tiles_that_saved_states_rest_on_are_unchanged():
     sums = folded((600, 9, 700), (200, 2, 100), np.arange(300 * 4 * 500.0).reshape(300, 4, 500))
     assert hashlib.sha256((sums + 0.0).astype("<f8").tobytes()).hexdigest()[:16] == "a222c582b1c20385"
     tiles = [
         folding.tile_edges(shape, np.dtype("f4")) for shape in [(1, 99), (400,) * 3, (13856,) * 2, HALDEN]
     ]
+    orders = [
+        folding.axis_order(shape) for shape in [(9,), (99, 8), (17, 1, 17, 16), (3, 99, 99, 99), (2, 99, 2)]
+    ]
+    assert orders == [[None, 0], [0, 1], [0, 3, 2], [1, 0, 2, 3], [0, 1, 2]]
     assert tiles[0] == ((0, 1), (0, 49, 99))
     assert [[len(axis) - 1 for axis in each] for each in tiles[1:]] == [[2, 2, 2], [4, 4], [4, 4, 4]]
 
@@ -137,6 +156,13 @@ def test_a_warming_input_one_axis_and_reordered_axes():
     assert_near_batch(value, np.diff(phi, axis=0)[:, :, 0].transpose(0, 2, 1))
     value = sim.values(incremental_pca(sim["phi"][:, :, 0, 0], 2, method="sketch", components=7))[-1]
     assert_near_batch(value, phi[:, :, 0, 0], (7,))
+
+
+def test_a_field_with_components_on_its_outer_axes_and_weights_for_them():
+    phi, weights = field(8, (2, 60, 50, 3), modes=4, decay=0.4).astype("f4"), np.array([1, 0, 4])
+    sim = Simulation({"phi": phi}, (1, 3, 2))
+    value = sim.values(incremental_pca(sim["phi"], 2, method="sketch", weights=weights))[-1]
+    assert_near_batch(value, phi, weights=weights)
 
 
 def test_a_constant_field_has_no_directions():

@@ -24,8 +24,17 @@ LEAST_TILES, MOST_TILES = 2, 64
 """With the most tiles the sketch is more accurate than the truncated basis that follows it."""
 GROWTH_BYTES = 8e6
 """The number of tiles doubles when the field reaches this times the square of that number."""
-SHORT_RUN = 8
-"""Runs of fewer elements are slower than runs across the order of memory."""
+SHORT_AXIS = 16
+"""An axis up to this length, such as a vector's components, gives runs that are slow to fold."""
+
+
+def axis_order(shape: tuple[int, ...]) -> list[int | None]:
+    """The axes as the fold takes them, with None for a new one. It runs along the first and the last."""
+    axes: list[int | None] = [axis for axis, length in enumerate(shape) if length > 1]
+    long = [axis for axis, length in enumerate(shape) if length > SHORT_AXIS]
+    if len(long) >= 2:
+        return [long[0], *(axis for axis in axes if axis not in (long[0], long[-1])), long[-1]]
+    return [None] * (2 - len(axes)) + axes
 
 
 def tile_edges(shape: tuple[int, ...], dtype: np.dtype[Any]) -> tuple[tuple[int, ...], ...]:
@@ -79,8 +88,8 @@ def fold(
         buckets += own.T.ravel()
 
 
-def _cost_of_runs(piece: NDArray[Any], axis: int) -> tuple[int, int]:
-    return -min(piece.shape[axis], SHORT_RUN), abs(piece.strides[axis])
+def _cost_of_runs(piece: NDArray[Any], axis: int) -> tuple[bool, int]:
+    return piece.shape[axis] == 1, abs(piece.strides[axis])
 
 
 def _fold_along_last_axis(

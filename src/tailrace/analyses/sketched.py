@@ -66,9 +66,7 @@ def _on_feature_axes(x: VirtualArray, request: Request) -> VirtualArray:
 
 
 def _folded(x: VirtualArray, weights: Any) -> VirtualArray:
-    """The fold works in the planes of the first and the last axis, so both should be longer than 1."""
-    axes: list[int | None] = [axis for axis, length in enumerate(x.shape[1:]) if length > 1]
-    axes = [None] * (2 - len(axes)) + axes
+    axes = folding.axis_order(x.shape[1:])
     x, others = x.derive(x.expression.arrange(axes)), []
     if isinstance(weights, VirtualArray):
         others = [weights.derive(weights.expression.arrange(axes))]
