@@ -369,3 +369,15 @@ def test_a_step_that_was_voted_for_is_reported_at_once():
     driven = Driven()
     driven.put()
     assert [standing.position for standing in driven.sent(m.Standing)] == [1]
+
+
+@pytest.mark.parametrize(("ending", "waits"), [(Ending.UNKNOWN, False), (Ending.CLOSED, True)])
+def test_a_turn_waits_for_a_handshake_that_was_given_up_but_not_again_for_a_silent_standby(ending, waits):
+    driven = Driven()
+    rank = driven.rank
+    rank.lose(driven.links["spare"], Ending.CLOSED)
+    assert rank.is_reaching_holders
+    (dial,) = (action for action in rank.flush(0.0) if isinstance(action, Dial))
+    rank.lose(dial.link, ending)
+    rank.redial()
+    assert rank.is_reaching_holders == waits

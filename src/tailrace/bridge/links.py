@@ -40,6 +40,8 @@ class Links:
         self._severed = False
         """The lifeline to the primary has broken, and no other has taken its place."""
         self._refusing: set[str] = set()
+        self._unanswering: set[str] = set()
+        """The holders whose latest dial timed out. Waiting for the next would only hold `put` up."""
         self._unheard_ticks = self._unvouched_ticks = 0
         """The ticks since any holder's heartbeat, and since one from a holder in touch with the cluster."""
 
@@ -53,9 +55,11 @@ class Links:
 
         That is a lifeline to each holder, and a primary that has asked for the copies which it lacks.
         """
-        if self._machine.ticks - self._asked_at >= TIMEOUTS.retry or self.holders[0] in self._refusing:
+        if self._machine.ticks - self._asked_at >= TIMEOUTS.retry:
             return False
-        opening = {each.address for each in self._lifelines.values() if not each.is_open} - self._refusing
+        if self.holders[0] in (away := self._refusing | self._unanswering):
+            return False
+        opening = {each.address for each in self._lifelines.values() if not each.is_open} - away
         return not self.connected or self._awaits_answer or not opening.isdisjoint(self.holders)
 
     @property
@@ -81,6 +85,7 @@ class Links:
             self.silent_ticks = self._unheard_ticks = self._unvouched_ticks = 0
         self.epoch, self.holders = epoch, holders
         self._refusing &= set(holders)
+        self._unanswering &= set(holders)
         self.dial_missing()
 
     def check_epoch(self, link: Link, check: m.CheckEpoch, assigned_epoch: int) -> None:
@@ -121,6 +126,7 @@ class Links:
         elif lifeline := self._lifelines.get(link):
             lifeline.is_open = True
             self._refusing.discard(lifeline.address)
+            self._unanswering.discard(lifeline.address)
 
     def closed(self, link: Link, ending: Ending) -> None:
         lifeline = self._lifelines.pop(link, None)
@@ -131,6 +137,10 @@ class Links:
             self.primary, self._severed = None, True
         if lifeline and ending is Ending.REFUSED:
             self._refusing.add(lifeline.address)
+        if lifeline and ending is Ending.UNKNOWN and not was_open:
+            self._unanswering.add(lifeline.address)
+        elif lifeline:
+            self._unanswering.discard(lifeline.address)
         if was_open:  # The next heartbeat may be minutes away, for a solver that holds the GIL.
             self.dial_missing()
 
