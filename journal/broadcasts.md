@@ -28,7 +28,9 @@ placements only from the workers that it seals before the first of them has answ
 | 256, 16 | 564 kB | 564 kB | 126 kB | 75 kB |
 | 1,024, 64 | 7,291 kB | 1,958 kB | 1,632 kB | 263 kB |
 
-Clusters in the simulator are too small to have a tree, so a test runs the seeded faults with the workers in a chain. 800 seeds passed that way.
+With 4,096 ranks on 256 workers, a failover takes 0.91 MB, a new worker as much, and a restart of the scheduler 1.11 MB.
+
+Most clusters in the simulator are too small to have a tree, so a test runs the seeded faults with the workers in a chain. 800 seeds passed that way.
 
 ## Hundreds of analyses
 

@@ -77,10 +77,34 @@ The same draws then found more holes, some of them old ones that the longer wait
 | Offers inherited without the root were withdrawn as soon as one rank was closing. Steps before them then had no status, though every rank was there to vote (1500046, 1000878). | They wait for every rank's vote. A loss is in doubt only where state was forfeited. |
 | The question to a rank was overtaken by the new placement, and turned the rank away from its new primary for 7.5 s. A scripted test found this one. | A rank heeds it only for an epoch that is new to it. |
 
-One case stays imprecise (1003402). If a rank dies together with the scheduler's machine, the verdict of its last step may be known to nobody. That step, and skipped ones
-that an analysis has yet to reach, then raise `ResultsMissed`. The simulator allows this only for steps that were neither published nor accepted on every rank.
+## A verdict that dies with a rank
 
-We hoped to drop the 3 s that a scheduler waits when it replaces a contact file. It stays: with no simulation running, nobody but the old workers knows that they exist.
+Seed 1003402 lost a rank together with the scheduler's machine, and readers got `ResultsMissed`. We first took that for an imprecision, and let the simulator allow it for steps
+that were not accepted everywhere. A scripted test then held back one ledger from the surviving worker, and a step that its only rank had been told was accepted went missing too.
+The new scheduler had it as an open offer, and a dead rank cannot vote again.
+
+| Option for an inherited offer that a dead rank had voted on | Outcome |
+|---|---|
+| Call it unknown, with every step before it (6eadc2d) | It breaks the first promise. In that seed it also blanked 33 steps of one analysis. |
+| Admit it in any case | Not built. The dead rank may have been told `skipped`, while the others are told `accepted`. |
+| **Admit it on evidence, and else skip it** | Ranks send only admitted steps, so a copy on any worker is proof, and every accepted chunk has one on a survivor. A rank that heard the verdict says so too. |
+
+What is left is a dead rank that had nothing to send. It was told `accepted` for no data, and nobody else knows. To be exact there, such a `put` would have to wait for a second worker.
+
+## Between two runs
+
+With no simulation running, nobody but the old workers knows that they exist, so a scheduler that replaces a contact file waits for the first of them. We thought that 3 s were enough.
+With real processes in network namespaces they were enough after a crash, even 19 s later. But a machine that loses power closes no link, and an idle worker may need TCP's 30 s to notice.
+A new worker and the next simulation formed a run after 3 s, and the job with its results was gone.
+
+| Option | Outcome |
+|---|---|
+| List some workers in the contact file, and call them | Not built. It would need no timer, but the file would change with the cluster, and a replaced scheduler could overwrite its successor's. |
+| Always wait 40 s | Not built. A leftover contact file is the usual way to start a new cluster. |
+| **Wait 40 s only if the earlier scheduler's machine is silent** | The wait ends with the first old worker. The same case kept its results. |
+
+The same runs showed that the workers beside a scheduler that was merely cut off stayed with it for good, since it still answered at the address that they remembered. A worker that
+hangs up on its scheduler now reads the contact file again. With two and with three machines, results were back 20 to 26 s after the silent loss, and none of 640 accepted steps was missing.
 
 ## `accepted` and the time label
 

@@ -19,6 +19,7 @@ from tailrace.protocol import fragments, memory
 from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.placement import Member
 from tailrace.scheduler.machine import Running, Scheduler
+from tailrace.scheduler.takeover import Predecessor
 from tailrace.worker import programs, relay
 from tailrace.worker.machine import Store
 from tests.checker.judge import USED, Violation, judge
@@ -49,9 +50,12 @@ class Cluster:
             self.add_worker()
 
     def restart_scheduler(self):
+        earlier = self.world.nodes.get("scheduler")
         incarnation = 1000 + int(self.world.now * 1000)
         self.scheduler = self.world.start("scheduler", Scheduler(incarnation, None, RANK_TIMEOUT_TICKS))
-        self.scheduler.machine.has_predecessor = bool(self.workers)
+        if earlier:
+            is_silent = earlier.alive or not earlier.powered
+            self.scheduler.machine.predecessor = Predecessor.SILENT if is_silent else Predecessor.ENDED
 
     def add_worker(self, limit_bytes=MACHINE_BYTES):
         number = next(self._numbers)

@@ -218,3 +218,32 @@ def test_a_verdict_that_no_surviving_worker_has_heard_outlives_a_rank_that_voted
     admitted = [got.step for got in results if got.status != "skipped"]
     assert step in admitted
     assert judge(record, users.models(size, admitted, lost=lost)) == []
+
+
+@pytest.mark.parametrize("lost_workers", [0, 1])
+def test_results_outlive_the_schedulers_machine_between_two_runs(lost_workers):
+    """A new worker and the next simulation reach the new scheduler long before the idle old workers."""
+    story = Story(workers=3)
+    world, cluster = story.world, story.cluster
+    assert story.finish() == []
+    for node in [cluster.scheduler, *cluster.workers[:lost_workers]]:
+        world.lose_power(node)
+    cluster.restart_scheduler()
+    cluster.add_worker()
+    following = Simulation(world, SIZE, 0.2, name="next")
+    assert world.run(2 * LONG_S, lambda: following.nodes[0].machine.connected and cluster.is_repaired())
+    (late,) = cluster.read(100, ("total",), "late")
+    assert world.run(10, lambda: late.done)
+    assert [got.value for got in late.reading.results] == [got.value for got in story.results]
+
+
+def test_a_new_cluster_starts_in_the_end_if_the_earlier_one_stays_silent():
+    story = Story()
+    world, cluster = story.world, story.cluster
+    for node in [cluster.scheduler, *cluster.workers]:
+        world.lose_power(node)
+    cluster.restart_scheduler()
+    cluster.add_worker()
+    world.run(5)
+    assert "whose machine is silent" in cluster.scheduler.machine.waiting_for
+    assert world.run(LONG_S, lambda: cluster.scheduler.machine.placement.run)

@@ -8,6 +8,7 @@ from tailrace.protocol.machine import Ending
 from tailrace.protocol.placement import Head
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.scheduler.machine import Running, Scheduler, Sealing
+from tailrace.scheduler.takeover import Predecessor
 from tests.unit.machines import RANK_TIMEOUT_TICKS, DrivenScheduler, Driver, job_document, member
 
 
@@ -43,7 +44,7 @@ def test_a_new_scheduler_does_not_deny_a_document_before_the_workers_have_come_b
 
 def test_a_restarted_scheduler_with_only_new_workers_does_not_at_once_take_a_job_for_cancelled():
     cluster = DrivenScheduler()
-    cluster.machine.has_predecessor = True
+    cluster.machine.predecessor = Predecessor.ENDED
     cluster.hear("analyst", m.Cancel(77))
     assert (cluster.take("analyst", m.Answer), cluster.hung_up("analyst")) == ([], True)
     cluster.tick(TIMEOUTS.rejoin)

@@ -40,6 +40,8 @@ class Timeouts:
     """An analysis whose task has run or slept for this long may be suspended."""
     abandon: int = 300
     """A closing rank that hears no worker gives up its pending steps."""
+    dead_link: int = 400
+    """By now TCP has given up a link to a silent scheduler, and an idle worker has found the next one."""
     longest_term: int = 450
     """The longest that a worker is benched, or that ranks are kept away from it, before another try."""
     calm: int = 600

@@ -33,7 +33,7 @@ from tailrace.scheduler.custody import Custody
 from tailrace.scheduler.desk import Desk
 from tailrace.scheduler.lobby import Lobby
 from tailrace.scheduler.roster import Roster, Worker, name_workers
-from tailrace.scheduler.takeover import Takeover
+from tailrace.scheduler.takeover import Predecessor, Takeover
 
 
 @dataclass
@@ -70,8 +70,8 @@ class Scheduler(Machine):
         self.epochs = 0
         self.unix_time = 0.0
         """Set by the shell, to label runs with."""
-        self.has_predecessor = False
-        """Set by the shell, if the workers of an earlier scheduler have to find this one through a file."""
+        self.predecessor = Predecessor.NONE
+        """Set by the shell, from the contact file that this scheduler replaces."""
         self._epoch, self._rank_timeout_ticks = incarnation, rank_timeout_ticks
         self._ledger = Ledger()
         """The latest ledger that was sent under the present placement."""
@@ -92,6 +92,8 @@ class Scheduler(Machine):
             return f"{name_workers(awaited)}, which may hold the only copies of some data"
         if self._takeover.awaits_ranks(self.placement):
             return "a rank, to show whether the lost workers went on alone"
+        if self._awaits_old_workers and self.predecessor is Predecessor.SILENT:
+            return "the workers of the earlier scheduler, whose machine is silent, to find this one"
         if isinstance(self.phase, Sealing):
             return "the workers to take up their work"
         if self._has_heard_of_a_run:
@@ -392,7 +394,8 @@ class Scheduler(Machine):
 
     def _may_yet_learn_of(self, document: str) -> bool:
         """Whether this scheduler lacks a document that the workers of an earlier one may still bring."""
-        is_early = self.has_predecessor and self.catalogue.run is None and self.ticks < TIMEOUTS.rejoin
+        has_predecessor = self.predecessor is not Predecessor.NONE
+        is_early = has_predecessor and self.catalogue.run is None and self.ticks < TIMEOUTS.rejoin
         awaits_workers = not self.epochs or is_early or self._has_heard_of_a_run
         return awaits_workers and document not in self.catalogue.documents
 
@@ -411,9 +414,12 @@ class Scheduler(Machine):
         )
         if expected and quiet_ticks < TIMEOUTS.report * patience:
             return False
-        # Only the workers of an earlier scheduler know of each other, so they get a moment to come back.
-        comeback_ticks = TIMEOUTS.failover if self.has_predecessor else TIMEOUTS.report
-        return self.ticks >= comeback_ticks or bool(self.placement.run)
+        return not self._awaits_old_workers
+
+    @property
+    def _awaits_old_workers(self) -> bool:
+        """Whether an earlier scheduler's workers may yet come. Nobody else knows of their jobs."""
+        return self.ticks < self.predecessor.value and not self.placement.documents()
 
     def _awaited(self) -> list[Member]:
         """The silent workers without which the cluster cannot safely go on."""

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact, hosts, loops
-from tailrace.net.calls import Caller
+from tailrace.net.calls import PATIENCE_S, Caller
 from tailrace.net.connection import Connection, Traffic
 from tailrace.net.contact import TOKEN_VARIABLE, Contact
 from tailrace.net.shell import Shell
@@ -22,6 +22,7 @@ from tailrace.protocol.machine import SCHEDULER, TICK_S, Ending, Link, Message, 
 from tailrace.protocol.messages import Count, Counted, Join, Wait
 from tailrace.scheduler.audit import AuditLog
 from tailrace.scheduler.machine import Scheduler
+from tailrace.scheduler.takeover import Predecessor
 
 logger = logging.getLogger("tailrace")
 
@@ -45,10 +46,7 @@ def serve(
     file_limit = loops.raise_file_limit()
 
     async def main(stop: asyncio.Event) -> None:
-        if contact_file and await _answers(contact_file):
-            raise ClusterError(
-                f"the scheduler of {contact_file} is still running: stop it, or choose another contact file"
-            )
+        predecessor = await _find_predecessor(contact_file) if contact_file else Predecessor.NONE
         listener = loops.listen(host, port)
         reachable = hosts.advertised(host, socket.gethostname())
         own = Contact(reachable, listener.getsockname()[1], token)
@@ -57,7 +55,7 @@ def serve(
             None if lost_timeout_s is None else round(lost_timeout_s / TICK_S),
             round(rank_timeout_s / TICK_S),
         )
-        machine.has_predecessor = contact_file is not None and storage.exists(contact_file)
+        machine.predecessor = predecessor
         shell = _SchedulerShell(machine, token, file_limit)
         shell.start()
         server = await asyncio.get_running_loop().create_server(
@@ -73,10 +71,29 @@ def serve(
     loops.serve(main)
 
 
-async def _answers(contact_file: Path) -> bool:
-    """Taking the file of a live scheduler would split its users between two clusters."""
-    with suppress(ClusterError, ValueError), closing(Caller(str(contact_file.absolute()))) as caller:
-        await caller.ask(SCHEDULER, Count(), Counted)
+async def _find_predecessor(contact_file: Path) -> Predecessor:
+    """Raises ClusterError if it is alive: taking its file would split its users between two clusters."""
+    if not storage.exists(contact_file):
+        return Predecessor.NONE
+    address = str(contact_file.absolute())
+    try:
+        with closing(Caller(address)) as caller:
+            await caller.ask(SCHEDULER, Count(), Counted)
+    except (ClusterError, ValueError):
+        return Predecessor.SILENT if _is_silent(address) else Predecessor.ENDED
+    raise ClusterError(
+        f"the scheduler of {contact_file} is still running: stop it, or choose another contact file"
+    )
+
+
+def _is_silent(contact_file: str) -> bool:
+    """Whether the machine that the file names neither takes a connection nor refuses it."""
+    try:
+        earlier = contact.read(contact_file)
+        socket.create_connection((earlier.host, earlier.port), PATIENCE_S).close()
+    except (ClusterError, ValueError, ConnectionRefusedError, socket.gaierror):
+        return False
+    except OSError:
         return True
     return False
 

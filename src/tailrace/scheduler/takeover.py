@@ -7,6 +7,7 @@ It then keeps the analyses' states, unless the ranks show that they had moved on
 """
 
 from collections.abc import Mapping, Set
+from enum import Enum
 
 from tailrace.protocol.ledger import Ledger
 from tailrace.protocol.machine import Link, Machine
@@ -16,6 +17,16 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.scheduler import recovery
 from tailrace.scheduler.catalogue import Catalogue
 from tailrace.scheduler.roster import Roster
+
+
+class Predecessor(Enum):
+    """What became of the earlier scheduler. A value is the ticks that its workers need to find this one."""
+
+    NONE = TIMEOUTS.report
+    """No contact file is replaced, so any workers are already dialling this scheduler's address."""
+    ENDED = TIMEOUTS.failover
+    SILENT = TIMEOUTS.dead_link
+    """Its machine has closed no link, so its idle workers notice nothing until their links time out."""
 
 
 class Takeover:
