@@ -21,7 +21,7 @@ from tailrace.bridge.handover import Handover
 from tailrace.bridge.machine import Rank
 from tailrace.bridge.promptness import Promptness
 from tailrace.bridge.receipt import Receipt
-from tailrace.bridge.shell import MAX_QUIET_S, MIN_QUIET_S, SUMMARY_QUIET_S, RankShell
+from tailrace.bridge.shell import MAX_QUIET_S, MIN_QUIET_S, SUMMARY_QUIET_S, SUMMARY_QUIET_SHARE, RankShell
 from tailrace.bridge.steering import latest_values
 from tailrace.net import contact, loops
 from tailrace.protocol.arrays import Block
@@ -114,7 +114,7 @@ class Bridge:
         self._prompt_by_default, self._prompt_on_request = Promptness(4), Promptness(2)
         self._shell.after_flush = self._review
         self._summary: Summary | None = None
-        self._worst_stall_s = 0.0
+        self._worst_stall_s = self._last_put_at = 0.0
         self._loop = loops.background()
         self._loop.call_soon_threadsafe(self._shell.start)
         self._pid = os.getpid()
@@ -201,7 +201,9 @@ class Bridge:
                 shell.hand_on(0)
                 raise
         copied = reservation is not None
-        least_s = SUMMARY_QUIET_S if reservation and reservation.cut.has_summaries else MIN_QUIET_S
+        step_s, self._last_put_at, least_s = began - self._last_put_at, began, MIN_QUIET_S
+        if reservation and reservation.cut.has_summaries:
+            least_s = _clamp(SUMMARY_QUIET_SHARE * step_s, MIN_QUIET_S, SUMMARY_QUIET_S)
         del reservation, lent  # Their buffers may be wanted for another step while this thread waits.
         now = perf_counter()
         quiet_s = 0 if machine.outbox.awaited == receipt.step else _clamp(now - began, least_s, MAX_QUIET_S)

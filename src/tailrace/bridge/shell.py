@@ -32,8 +32,12 @@ MAX_QUIET_S = 0.05
 
 The pause lasts as long as the copy took, because sending would compete with the ranks that are still copying.
 """
-SUMMARY_QUIET_S = 0.008
-"""Replaces `MIN_QUIET_S` for a step with summaries, so that workers see to those before the elements come."""
+SUMMARY_QUIET_S = 0.014
+SUMMARY_QUIET_SHARE = 1 / 16
+"""A step with summaries pauses for this long at least, so that workers see to those before the elements come.
+
+In a fast simulation it is only this share of a step, or the pause would lower the highest rate.
+"""
 NO_LINKS: frozenset[Link] = frozenset()
 
 
