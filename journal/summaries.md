@@ -1,0 +1,104 @@
+# Ranks that reduce: summaries and narrower floats
+
+## Problem
+
+An alert waited for 48 MB to learn three numbers: about 190 ms on shape L over loopback, and 2.7 s on links with twice the
+capacity that the field needs. On links that could not keep up, even an alert of the highest priority skipped steps. But `put`
+reads every element anyway, and a C probe on 13 threads said that finding the extremes during the copy cost nothing.
+
+## A reduction is a request, and the worker can always make it
+
+The compiler sees one job. Whether a reduction pays depends on all jobs, and on whether the simulation uses `buffer`. We reasoned
+about three places for the choice, and built the last.
+
+| Option | Consequence |
+|---|---|
+| The compiler decides for good. | Twenty jobs with an alert each make twenty passes, or the twenty-first is refused. |
+| The scheduler marks some lanes when they start. | An urgent alert that comes late gets no summary, and a second reader cannot undo a narrowing. |
+| The program takes either form, and the rank chooses for each set of lanes. | The scheduler has to predict the choice for its plan of memory, so both call `protocol/pushdown.py`. |
+
+The worker makes a missing summary with the rank's own pass, so the two agree to the bit by construction. For narrowing, the
+expression keeps its `astype`, which then meets elements that already have its type. So a state's identity does not change.
+
+## The pass
+
+Copies and surveys are separate walks over their own views. They take turns by stretches, and whichever is furthest behind in
+memory goes next. That fuses an alert on any slice with the copy of any other, with no case for "the same box".
+
+Times are ms for one thread and 48 MB on a busy Zen machine. The plain copy takes 2.5 to 3.2.
+
+| Version | Copy and survey | Each further survey | To float16 |
+|---|---|---|---|
+| Stretches of 4 KiB, 11 operations a vector, both places always found, float16 in software | 7.6 | 3.0 | 14 |
+| 1 KiB, 8 operations, only the place that is sought, float16 by the processor | 3.6 | 1.7 | 2.9 |
+| The same with 512 bytes | 3.8 to 4.0 | 2.2 | |
+| The same with 2 KiB, which stays | 3.3 to 3.5 | 1.6 | |
+
+**We had guessed that a survey in the cache is free.** For one thread it is not: it adds a third to the copy, and a half among ghost
+cells. It is free only while a node's ranks queue for memory, which is when the stall is long. Hence the limit of three passes.
+
+Finding the first of equal peaks in C order is the hard part for a Fortran array. One with a first axis of 3 whose minimum
+was tied everywhere took 55 ms. An alert with only an upper level does not need that place, and now takes 3.9 ms. With a lower level such an array is still slow.
+
+The pass sets the default floating-point environment and restores the solver's, since solvers flush subnormal numbers and trap on
+overflow. Levels travel as bytes, because under flush-to-zero Python itself would take two tiny levels for equal.
+
+## Passing the bulk data
+
+**The link.** A third connection for each rank would need its own dialling, `Have` exchange and failure cases. The lifeline is idle, and
+its loss already replaces the bulk link and offers everything again. So summaries use it, and rank 0's time label, which every result needs.
+They cannot pass the network's own queue: with 256 kB queued on a link of 15 Mbit/s the alert took 0.6 s.
+
+**The buffer.** A rank with no free slot cannot vote, and then the step is skipped for everybody. A vote "for summaries only" would
+solve that in general, but changes tallies, verdicts and takeovers. Instead a step of summaries takes no slot, and the first priority
+that is sent elements gets the slots as its window, as the top one always did. The price: a second priority with elements, or a time window, can
+still fill the slots on a slow link.
+
+**The cores.** On shape S the alert first went only from 18 to 17 ms, since pieces of 1 MiB left together with their summaries. So the
+elements now wait for longer, though never for more than a sixteenth of a step. Each cell is the range of three runs' medians, in ms.
+
+| The elements leave after | Alert | Last of the three results |
+|---|---|---|
+| Before summaries | 17 to 20 | 27 to 31 |
+| 2 ms, with the summaries (5f3b25c) | 16 to 18 | 26 to 31 |
+| 8 ms (3137c03) | 15 | 28 to 30 |
+| 14 ms, which stays | 8.4 to 9.0 | 34 to 36 |
+| A job of the alert alone | 8.3 to 9.4 | |
+
+## With `buffer`
+
+`put` makes no pass there, so a summary is a pass of its own in the background thread. On 12 ranks of 48 MB that thread took 13.7 to 14.1 ms a step
+with the summary, and 7.7 to 10.3 without, as it did before (7.9 to 9.1). So a summary whose elements are sent anyway stays on the workers. Both ways are
+in the code, since an alert of a higher priority still gets its summary: it must not share the fate of the elements.
+
+## Wrong guesses
+
+- **That sending less is always harmless.** A job of summaries had room for 64 steps, so the scheduler promised eight ahead, and a second job for the
+  elements began four steps late. It would also have counted as a small run, where a default `put` waits for its verdict. Both now go by the bytes that are read.
+- **That the plan could choose for every rank.** That took the scheduler 0.2 to 0.4 s at 4,096 ranks. It now works out one rank of each kind,
+  in 0.07 s for a new job and 0.002 s after that, where it used to take 0.05 and 0.02.
+
+## Results
+
+Ranges of three runs' medians, on a quiet 32-core EPYC, in ms. SST's driver reduces nothing on the writer's side, so its 900 ms on L and 18 ms on S
+are those of a transfer, and not a limit of SST.
+
+| Measure | Before | After |
+|---|---|---|
+| Alert on L | 177 to 194 | 12 to 16 |
+| Last of the three results on L | 323 to 361 | 341 to 398 |
+| Stall on L | 32 to 41 | 33 to 36 |
+| Stall on S | 0.51 to 0.85, and 0.66 in the median of six runs | 0.59 to 0.94, and 0.73 in the median of nine |
+| Stall and background threads, 12 ranks of 48 MB | 24 to 25 | 19 to 24 |
+| The same in float64, with `astype("float32")` | | 16 to 17 |
+
+`python -m benchmarks.slow_links` puts 4 ranks of 48 MB and 2 workers in network namespaces, with an alert beside a PCA. One run each, on a busy machine:
+
+| Each link, over its need | Alert, median and worst | PCA, median | Steps that the alert got |
+|---|---|---|---|
+| 2 and 2, with `--on-workers` | 2,676 and 3,766 | 2,722 | All |
+| 2 and 2 | 17 and 103 | 2,684 | All |
+| 2 and 0.5, with `--alert-priority 1` | 147 and 206 | 8,896 | All |
+| 0.1 and 0.1, with `--alert-priority 1` | 597 and 1,142 | 160,000 | All 24, while the PCA got 5 |
+
+An alert alone sends a frame of 142 bytes for each rank and step. With heartbeats and TCP's headers that is 1.8 kB in a step of 5 s.
