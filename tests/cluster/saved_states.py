@@ -1,9 +1,12 @@
 """The campaign behind the samples of saved states: every built-in analysis with state, on a small field.
 
 `python tests/cluster/saved_states.py DIRECTORY` writes a sample in the format of the Tailrace that runs it.
+With `sketch` as a second argument, the sample is of a sketched POD.
 """
 
 import sys
+import zipfile
+from pathlib import Path
 
 import dask.array as da
 import numpy as np
@@ -41,6 +44,21 @@ def recipe(arrays):
     }
 
 
+def sketch_recipe(arrays):
+    """The field is wider than a patch of the fold, and has an axis that the fold moves."""
+    wide = np.repeat(arrays["phi"][:, :17, :2, None], 300, axis=3).transpose(0, 1, 3, 2)
+    return {"sketch": tailrace.incremental_pca(wide, 2, method="sketch", spare=1, thin=(4, 150, 1))}
+
+
+def compress(path):
+    """Nearly all the buckets of a small field are zero."""
+    with zipfile.ZipFile(path) as archive:
+        members = {name: archive.read(name) for name in archive.namelist()}
+    with zipfile.ZipFile(path, "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
+        for name, contents in members.items():
+            archive.writestr(name, contents)
+
+
 def simulate(address, job, steps, edges):
     """Ranks that share the first axis put the steps, and the job reaches their end."""
     bridges = [
@@ -64,6 +82,8 @@ def simulate(address, job, steps, edges):
 
 if __name__ == "__main__":
     with tailrace.LocalCluster(1) as cluster, tailrace.Client(cluster.address) as client:
-        sampled = client.submit(recipe, name="sample")
+        sampled = client.submit(sketch_recipe if "sketch" in sys.argv[2:] else recipe, name="sample")
         simulate(cluster.address, sampled, range(RESTART), [0, 10, 24])
         sampled.save(sys.argv[1])
+    for saved in Path(sys.argv[1]).glob("*/*.npz"):
+        compress(saved)

@@ -144,12 +144,16 @@ def test_a_sketch_goes_on_under_other_decompositions_and_at_other_points(cluster
     play(cluster, (1, 3), range(5, 9))
     assert_sketch(value := last_value(job), np.s_[:, ::10])
     assert value.n_mode_samples == 9
+    assert not any(result.reason for result in job.latest().results("pod").so_far())
     job.save(tmp_path / "pod.state")
     job.cancel()
     job = client.submit(recipe(components=np.s_[:, 5::10]), name="strips", resume=tmp_path / "pod.state")
     play(cluster, (2, 2), range(9, STEPS))
     assert_sketch(value := last_value(job), np.s_[:, 5::10])
     assert value.n_mode_samples == STEPS - 9
+    first, *others = (result.reason for result in job.results("pod").so_far())
+    assert "components and mean at [0:80:1, 5:996:10] to the steps from here on" in first
+    assert not any(others)
     job.cancel()
 
 
@@ -172,10 +176,11 @@ def test_the_default_method_stays_full_for_a_state_that_is_full(cluster, client,
         play(cluster, split, steps)
         assert_batch(last_value(job))
         assert list(job.latest().results("scores", timeout=60))[-1].since == 0
-    job.cancel()
-    job = client.submit(recipe(1000), name="fresh")
+    # A run from step 0 has no earlier state. If it was a mistake, the next finds the full one again.
     play(cluster, (2,), range(2))
     assert last_value(job).method == "sketch"
+    play(cluster, (2,), range(16, 18))
+    assert_batch(last_value(job))
     job.cancel()
 
 

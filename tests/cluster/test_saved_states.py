@@ -11,7 +11,7 @@ import pytest
 import tailrace
 from tailrace.campaign import files
 from tests.cluster.campaigns import Simulation
-from tests.cluster.saved_states import RESTART, field, recipe, simulate
+from tests.cluster.saved_states import RESTART, field, recipe, simulate, sketch_recipe
 from tests.system import ROOT
 
 STEPS = range(RESTART, RESTART + 3)
@@ -46,6 +46,18 @@ def test_the_sample_of_each_format_resumes_and_can_be_added_to(cluster, client, 
         assert [bool(result.reason) for result in own] == [number == 1, False, False]
         assert number == 2 or "format 1" in own[0].reason
     assert before < {each.folder for each in files.read_history(path).snapshots}
+
+
+def test_the_sample_of_a_sketch_resumes_with_its_points(cluster, client, tmp_path):
+    path = shutil.copytree(ROOT / "tests/unit/samples/sketch-states-2", tmp_path / "states")
+    unbroken = tailrace.evaluate(sketch_recipe, {"phi": np.array([*map(field, range(STEPS.stop))])})["sketch"]
+    job = client.submit(sketch_recipe, name="sample", resume=path)
+    results = simulate(cluster.address, job, STEPS, [0, 5, 17, 24])["sketch"]
+    job.cancel()
+    assert [(result.since, result.reason) for result in results] == [(0, "")] * len(STEPS)
+    for result in results:
+        assert_close(result.value, expected := unbroken[result.step].value)
+        np.testing.assert_allclose(result.value.components, expected.components, atol=1e-6)
 
 
 def test_a_peek_borrows_a_recipes_lags_and_never_the_zeros_of_a_partial_state(cluster, client):

@@ -238,7 +238,7 @@ def test_the_arrays_of_a_saved_sketch_depend_on_neither_ranks_nor_points():
     rows = ["float64[8, 8, 65536]", "int32[22, 8, 65536]", "float32[8, 65536]", "float64[8, 65536]"]
     assert maps[0].arrays == maps[1].arrays
     assert [*maps[0].arrays.values()][:-1] == [*rows, "uint8[8, 65536]", *["float64[1, 8, 65536]"] * 17]
-    assert "0.22 of points [(0, 396, 45), (0, 396, 45), (0, 396, 45)]: float32[45, 45, 45]" in {
+    assert "0.22 of components and mean at [0:397:9, 0:397:9, 0:397:9]: float32[45, 45, 45]" in {
         slot.array for slot in maps[0].slots
     }
 

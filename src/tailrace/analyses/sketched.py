@@ -56,7 +56,11 @@ def sketched_pod(inputs: Inputs, request: Request, spare: int) -> VirtualArray:
         partial(_initial_points, request.n_components, form),
         (points, sketch["before"], sketch["after"]),
     )
-    scans.mark_optional(kept.step, f"points {[(axis[0], axis[-1], len(axis)) for axis in request.points]}")
+    cuts = (
+        f"{axis[0]}:{axis[-1] + 1}:{axis.step}" if len(axis) > 1 else str(axis[0]) for axis in request.points
+    )
+    # Saved states know the arrays by this text.
+    scans.mark_optional(kept.step, f"components and mean at [{', '.join(cuts)}]")
     return pca.derive(replace(pca.step, **kept.step))
 
 

@@ -68,8 +68,7 @@ def _compile(order: e.Compile) -> _Work:
     recipe = yield Fetch(str(order.campaign)), b""
     run = documents.unpack((yield Fetch(order.run), b""), Run)
     saved = files.read_history(Path(order.saved)) if order.saved else History()
-    earlier = {each.analysis: each.signature for each in saved.snapshots} | order.earlier
-    job = compile_recipe(recipe, run, replace(order, earlier=earlier))
+    job = compile_recipe(recipe, run, replace(order, earlier=saved.snapshots + order.earlier))
     job, apart = fragments.split(job)
     for analysis, own in enumerate(apart):
         for fragment in own:

@@ -45,6 +45,7 @@ class _Identity(Struct):
     coverage: str = ""
     history: str = ""
     doubt: str = ""
+    optional: str = ""
 
 
 class _State(Struct):

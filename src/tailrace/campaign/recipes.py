@@ -18,10 +18,10 @@ from tailrace.graph.tasks import Graph
 from tailrace.protocol.arrays import check_name
 from tailrace.protocol.documents import Run
 from tailrace.protocol.errands import Compile
-from tailrace.protocol.jobs import AnalysisSpec, JobSpec, Signature
+from tailrace.protocol.jobs import FOREVER, AnalysisSpec, JobSpec, Signature
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.public_calls import observed_by
-from tailrace.protocol.snapshots import KEPT_CHECKPOINTS
+from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, Snapshot
 
 Recipe: TypeAlias = Callable[[Mapping[str, VirtualArray]], Mapping[str, Analysis]]
 
@@ -52,16 +52,28 @@ def compile_recipe(packed: Payload, run: Run, order: Compile) -> JobSpec:
         analyses = pickle.loads(pickled)(arrays)
     job = _compile_signed(analyses, definitions, order)
     # An analysis that chooses its own method keeps the one that made its earlier state.
+    earlier = _likeliest_states(order.earlier, run)
     forced = [
         x
         for lane in job.analyses
-        if _needs_fallback(lane, own := _expressions(analyses[lane.name]), order.earlier.get(lane.name))
+        if _needs_fallback(lane, own := _expressions(analyses[lane.name]), earlier.get(lane.name))
         for x in own
     ]
     if not forced:
         return job
     with fallbacks.settled(forced, forced):
         return _compile_signed(analyses, definitions, order)
+
+
+def _likeliest_states(states: list[Snapshot], run: Run) -> dict[str, Signature]:
+    """By analysis: the state that it will probably go on from, which the scheduler decides only later.
+
+    That is the run's own, or else the latest for the run's first step, or else the latest from before that.
+    """
+    first_step = FOREVER if run.is_sequel else run.first_step
+    usable = [each for each in states if each.run == run.id or each.base < first_step]
+    usable.sort(key=lambda each: (each.run == run.id, each.is_exact_for(first_step)))
+    return {each.analysis: each.signature for each in usable}
 
 
 def _expressions(analysis: Analysis) -> list[Expression]:
@@ -121,4 +133,5 @@ def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> 
         coverage=states.coverage,
         history=digest(*(each.exact for each in behind_history), steps) if states.history else "",
         doubt=next((each.doubt for each in own if each.doubt), ""),
+        optional=states.optional,
     )

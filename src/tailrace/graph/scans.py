@@ -150,9 +150,13 @@ def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
     A scan whose arrays are all optional shares the number of the one before it.
     """
     slots: list[StateSlot] = []
+    optional_scans: list[str] = []
     arrays, is_complete, scan_number = {}, True, -1
     for scan in scans_behind(expressions):
-        scan_number += not scan.optional or len(scan.optional) < len(scan.states)
+        if scan.optional and len(scan.optional) == len(scan.states):
+            optional_scans.append(scan.optional[scan.states[0]])
+        else:
+            scan_number += 1
         optional: list[StateSlot | None] = []
         for number, state in enumerate(scan.states):
             name, shape = f"{scan_number}.{number}", tuple(edges[-1] for edges in state.edges)
@@ -165,7 +169,7 @@ def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
             is_complete &= None not in own
         if None not in optional:  # A part of them would not fit the initial values of the others.
             slots += filter(None, optional)
-    return StateMap(arrays, slots, is_complete)
+    return StateMap(arrays, slots, is_complete, optional=" and ".join(optional_scans))
 
 
 def _slots(graph: Graph, state: State, name: str) -> list[StateSlot | None]:

@@ -8,7 +8,6 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta
 
-from tailrace.protocol.jobs import Signature
 from tailrace.protocol.machine import Message
 from tailrace.protocol.snapshots import History, Snapshot
 
@@ -75,8 +74,8 @@ class Compile(Message):
     """What all workers together have for the job's checkpoint states."""
     cluster: int
     """As in `Campaign`."""
-    earlier: dict[str, Signature] = {}
-    """By analysis: the signature of its latest state in the workers' memory."""
+    earlier: list[Snapshot] = []
+    """The campaign's states in the workers' memory, oldest first."""
 
 
 class Fragment(Message):

@@ -123,6 +123,8 @@ class Signature(Struct, frozen=True):
     """A digest of the definitions of its lags and windows, if those go with a checkpoint."""
     doubt: str = ""
     """Why `scans` is not the same on another cluster, if it is not."""
+    optional: str = ""
+    """As `StateMap.optional`."""
 
 
 PADDED = "padded"
@@ -144,6 +146,8 @@ class StateMap(Struct, frozen=True):
     """Whether those all lie before its scans, so that the scans' definitions are theirs too."""
     signature: Signature | None = None
     """Only a recipe's analyses have one."""
+    optional: str = ""
+    """In words, what those scans hold that may start afresh while the others go on."""
 
     @property
     def coverage(self) -> str:

@@ -47,7 +47,7 @@ def lineage_of(
     past = replaced.past if replaced else None
     if replaced and past and not _change(past.signature, signature):
         note = "goes on from the job that it replaces"
-        return replace(_going_on(fresh, past.signature, past.line), note=note, awaits=replaced.id)
+        return replace(_going_on(fresh, past.signature, past.line, note), awaits=replaced.id)
     own = [each for each in history.snapshots if each.analysis == analysis.name]
     usable = _with_definitions(snapshots.usable(history, analysis.name), own)
     if fitting := [each for each in usable if not _change(each.signature, signature)]:
@@ -78,20 +78,23 @@ def _afresh(fresh: Lineage, cause: str) -> Lineage:
     return replace(fresh, note=f"starts afresh, since {cause}", is_whole=not fresh.signature.shapes)
 
 
-def _going_on(fresh: Lineage, old: Signature, line: int) -> Lineage:
+def _going_on(fresh: Lineage, old: Signature, line: int, note: str) -> Lineage:
     new = fresh.signature
+    is_whole = not old.scans or new.optional in ("", old.optional)
     is_padded = old.coverage not in ("", new.coverage)
     return replace(
         fresh,
         signature=replace(new, coverage=PADDED) if is_padded else new,
         line=line,
+        note=note if is_whole else f"fits its {new.optional} to the steps from here on, and {note}",
+        is_whole=is_whole,
         with_history=bool(new.history) and old.history == new.history,
     )
 
 
 def _resumed(fresh: Lineage, origin: Snapshot, analysis: AnalysisSpec, first_step: int) -> Lineage:
-    past = _going_on(fresh, origin.signature, origin.line)
-    note = f"goes on from its state after step {origin.base}"
+    past = _going_on(fresh, origin.signature, origin.line, f"goes on from its state after step {origin.base}")
+    note = past.note
     if analysis.steps.between(origin.step, first_step):
         if not fresh.signature.shapes:
             return _afresh(fresh, f"it has no state after step {first_step - 1}")

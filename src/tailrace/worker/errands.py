@@ -15,6 +15,7 @@ from tailrace.protocol import messages as m
 from tailrace.protocol.jobs import FOREVER
 from tailrace.protocol.machine import Link, Machine, Message, Payload
 from tailrace.protocol.placement import RESUMED, JobEntry
+from tailrace.protocol.snapshots import Snapshot
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.worker.replicas import Replicas
 from tailrace.worker.view import Analysis, View
@@ -232,9 +233,8 @@ class Errands:
             if roomy[campaign.id % len(roomy)] == self._view.me:
                 room_bytes = int(CHECKPOINT_SHARE * sum(memory.divide(limit).data_bytes for limit in limits))
                 details = (campaign.name, placement.run, campaign.deadline_s, campaign.saved, room_bytes)
-                lanes = [lane for job in placement.jobs if job.name == campaign.name for lane in job.lanes]
-                earlier = {each.analysis: each.signature for each in campaign.history.snapshots}
-                earlier |= {lane.name: lane.past.signature for lane in lanes if lane.past}
+                jobs = [job for job in placement.jobs if job.name == campaign.name and job.holds_states]
+                earlier = [*campaign.history.snapshots, *(each for job in jobs for each in _live_states(job))]
                 order = e.Compile(campaign.id, *details, campaign.cluster, earlier)
                 yield (campaign.document, placement.run), order
 
@@ -274,3 +274,10 @@ class Errands:
 
 def _key(borrow: e.AskState) -> m.Key:
     return m.Key(m.Kind.STATE, borrow.base, borrow.home, borrow.lane)
+
+
+def _live_states(job: JobEntry) -> Iterator[Snapshot]:
+    """A lane that may still take steps could end with a state for any step after the first."""
+    for lane in job.lanes:
+        if past := lane.past:
+            yield Snapshot(lane.name, past.signature, past.line, job.run, job.id, lane.id, 0, FOREVER, False)
