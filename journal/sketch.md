@@ -45,6 +45,19 @@ CPU seconds to fold 768 MB from shared memory, on a busy machine. Reading it onc
 One piece alone took 5.5 ms, so I expected 0.09 s a step, and a profile of the executor showed 0.44. A tile holds only a stretch of each
 line, so fetching a fixed distance ahead brought in other tiles' data. With no fetching ahead the pencils took 0.62 s.
 
+A short last axis, such as a vector's components, stayed slow. These are CPU seconds for 768 MB of whole float32 arrays in C order, again on a busy machine:
+
+| Shape | At first | A loop for short lines | And long axes outermost |
+|---|---|---|---|
+| (N, 8) | 0.50 | 0.15 | 0.21, by the same code |
+| (N, 3) | 0.34 | 0.21 | 0.34, by the same code |
+| (160, 160, 160, 3) | 1.1 | 0.76 | 0.19 |
+| (2000, 2000, 3) | 0.37 | 0.70 | 0.14 |
+| (3, N, 3) | 0.88 | 0.75 | 1.06, by the same code |
+
+The rows that ran the same code twice show the noise. The short loop alone cannot help three axes or more, where each line of three elements has a hash and a random
+bucket of its own. So the fold takes the first and the last axis that are longer than 16, and the short ones go between them. The short loop serves fields with one long axis.
+
 On a cluster of three workers, with receiving, a step took these CPU seconds. The second row's host was busy, except in its first run, so it cannot show the tight loop's gain.
 Short runs miss the target of 1.0.
 
@@ -54,7 +67,9 @@ Short runs miss the target of 1.0.
 | 05f09a1 | 0.67 | 1.0 | 1.2 | 1.21 | 0.9 |
 
 Over 15 such runs and their like, with new seeds, the worst variance was 0.16 to 0.4% off, and the worst angle under 1°, except for one of 3.5°.
-I did not keep that run's amplitudes. Two variances within 2% of each other would explain it.
+That run's amplitudes were not kept, but a model explains it. The benchmark's amplitudes fall only as 1/i, and 34 random samples often leave two variances close together.
+With the fold's errors as normal noise on the modes' inner products, 3,000 such runs had a median angle of 0.53°. It was over 2° in 3.3% of them, and over 3.4° in 1.2%.
+Every run over 2° had two variances within 7% of each other.
 
 ## Getting the sums together
 
@@ -66,7 +81,8 @@ At Halden's count the POD compiles in 0.6 to 1.0 s, to 1.4 to 1.7 MB. By the pro
 pencils and 10 for cubes, beside 768 MB of pieces. For pencils, one worker at first got 2,964 small values a step, since the joins of the published
 points all chose the first of their ranks. Spreading the joins made that 825.
 
-With 4,096 pieces of 64 kB on three workers, the state is about half of the 256 MB field. A step took 4.7 CPU s and 0.2 fields of traffic,
+A step's buckets are 4 MB for a field of 256 MB, however small the pieces, where the probe's would be 4 GB. The state holds 301 bytes a bucket, which is 62% of that field,
+15% of one of 8 GB, and 0.6% of Halden's. With 4,096 pieces of 64 kB on three workers, a step took 4.7 CPU s and 0.2 fields of traffic,
 which counts the ranks' own messages too. That misses the 0.1 of large pieces.
 
 I first read 0.09 fields for large pieces, and looked for the waste in the merges, which were only 15 to 21 MB. The benchmark was counting the last step,
@@ -80,6 +96,20 @@ out from every bucket took 0.1 s a step, as much as the fold, so they come from 
 
 It was within five times the truth in 72 of 72 trials with spread, block and plane modes. In all 48 with lines and blobs of 12³ cells it was over five times
 too high, since those had few collisions or none. I kept it: it is the right deviation, and it errs on the safe side.
+
+Those 48 trials had only two places. At 1,000 random places in the cube, a mode's squared length was off by this much:
+
+| Mode | No error at all | Root mean square | Over 2.5% | Worst |
+|---|---|---|---|---|
+| 4³ cells | 99.7% | 0.43% | 0.3% | 12% |
+| 12³ cells | 66% | 0.47% | 0.7% | 4.0% |
+| 30³ cells | never | 0.51% | never | 2.2% |
+| A line along the first or the last axis | 99.2% | 0.12 to 0.15% | 0.1 to 0.2% | 2.9% |
+
+A small mode is either exact or percents off, and its buckets do not show which. No one number is within five times both. That would take a second, independent fold.
+
+Constant, plane-wave, separable, comb and sheet fields on seven shapes of one to six axes, most with lengths and periods that are powers of two, showed no resonance.
+The worst of about 340 was 1.25% off, where the deviation is 0.39 to 0.55%.
 
 ## Other points after a restart
 
@@ -96,7 +126,7 @@ The distance of the worst of 8 unit components from those of an unbroken run, af
 | 1/i | 1.0 | 0.87 | 0.38 | 0.14 | 0.06 |
 | 1/i, with `forget=0.99` | 1.0 | 0.83 | 0.35 | 0.08 | 0.02 |
 
-Since early pictures are poor, a value says in `n_mode_samples` how many steps they rest on. A sketch's signs follow from step to step, and not from
+Since early pictures are poor, the first result says so in its `reason`, and each value says in `n_mode_samples` how many steps they rest on. A sketch's signs follow from step to step, and not from
 the largest published entry, or other points would change the scores. The exact method's memory of its signs is an optional array too, so its saved states still fit.
 
 ## `"auto"`
@@ -104,6 +134,9 @@ the largest published entry, or other points would change the scores. The exact 
 The method depends on what the whole job reads, which `incremental_pca` cannot see. So each field of its value stands for either method until the job is compiled,
 and the full one is traced only if it is needed. A saved full state could have been folded instead of kept. That needs the weights, which may be a static array that
 the resuming process lacks, and a pass over 31 times the field. Staying full needs one comparison of shapes, and changes no numbers.
+
+At first that comparison was with the analysis' latest state, so a campaign that had once been full stayed full even for a new simulation. Now it is with the state that the run
+is likeliest to go on from. A run from step 0 has none, and if it was a mistake, the restart after it still finds the full state.
 
 ## The demo's turbulence
 
