@@ -52,6 +52,16 @@ def test_a_restarted_scheduler_with_only_new_workers_does_not_at_once_take_a_job
     assert cluster.take("analyst again", m.Answer) == [m.Answer()]
 
 
+def test_a_restarted_scheduler_with_only_new_workers_lets_a_reader_keep_its_placement():
+    cluster = DrivenScheduler()
+    cluster.machine.predecessor = Predecessor.ENDED
+    cluster.hear("reader", m.Describe((7, 1)))
+    assert [overview.placement for overview in cluster.take("reader", m.Overview)] == [None]
+    cluster.tick(TIMEOUTS.rejoin)
+    cluster.hear("reader", m.Describe((7, 1)))
+    assert [overview.placement for overview in cluster.take("reader", m.Overview)] == [cluster.placement]
+
+
 def test_a_worker_that_the_scheduler_cannot_call_back_is_refused(cluster):
     cluster.hear("worker d", m.Enlist(member("d"), 0, False))
     cluster.lose("d", Ending.REFUSED)

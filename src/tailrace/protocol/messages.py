@@ -510,7 +510,7 @@ class Describe(Message):
 
 class Overview(Message):
     placement: Placement | None
-    """None if the asker has it, since it grows with the cluster."""
+    """None if the asker should keep its own. That saves sending it again, as it grows with the cluster."""
     open_run: str
     """The run that takes new jobs, if there is one."""
     waiting_for: str

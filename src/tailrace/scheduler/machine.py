@@ -394,10 +394,13 @@ class Scheduler(Machine):
 
     def _may_yet_learn_of(self, document: str) -> bool:
         """Whether this scheduler lacks a document that the workers of an earlier one may still bring."""
+        return self._may_yet_learn and document not in self.catalogue.documents
+
+    @property
+    def _may_yet_learn(self) -> bool:
         has_predecessor = self.predecessor is not Predecessor.NONE
         is_early = has_predecessor and self.catalogue.run is None and self.ticks < TIMEOUTS.rejoin
-        awaits_workers = not self.epochs or is_early or self._has_heard_of_a_run
-        return awaits_workers and document not in self.catalogue.documents
+        return not self.epochs or is_early or self._has_heard_of_a_run
 
     @property
     def _are_ranks_given_up(self) -> bool:
@@ -477,6 +480,8 @@ class Scheduler(Machine):
         dying = tally and (tally.ranks.severed or (restarted and not tally.present))
         is_open = catalogue.open_run and catalogue.open_run.id == self.placement.run and not dying
         rejected = self._lobby.state.reason if self._lobby.state.fatal else ""
-        placement = None if self.placement.version == known else self.placement
+        # A reader would take an empty placement to mean that its job is gone.
+        is_premature = known is not None and self._may_yet_learn and not self.placement.documents()
+        placement = None if self.placement.version == known or is_premature else self.placement
         open_run = self.placement.run if is_open else ""
         return m.Overview(placement, open_run, self.waiting_for, rejected, self.custody.silences())
