@@ -104,6 +104,8 @@ def silence_schedulers_machine(site: Site, victim: int):
         time.sleep(site.chance.choice(ALONE_S))
         send(signal.SIGKILL, _with_scheduler(site, victim))
         site.scheduler.kill()
+        for host in (site.scheduler_host, site.machines[victim]):
+            site.network.reboot(host)
         site.move_scheduler()
         yield
     for number in site.neighbours(victim):

@@ -31,13 +31,28 @@ def analyses(arrays):
 """
 KINDS = ["kill", "pause", "scheduler-restarted", "recorder-killed"]
 FAULT_S = 2
-STATES = "kept/states/step-*"
 ROLLBACKS = 0.4
 """The share of the runs that go back to any checkpoint whose states are saved, as after a blow-up."""
 
 
+def saved_states(top: Path) -> list[dict]:
+    path = top / "kept" / "states" / "states.json"
+    return json.decode(path.read_bytes())["history"]["snapshots"] if path.exists() else []
+
+
+def saved_runs(top: Path) -> set[str]:
+    return {state["run"] for state in saved_states(top)}
+
+
+def saved_restarts(top: Path, other_runs: set[str]) -> set[int]:
+    """The steps at which the analysis that is judged can go on from a checkpoint of the latest run."""
+    states = (state for state in saved_states(top) if state["run"] not in other_runs)
+    return {state["step"] for state in states if state["analysis"] == "slow" and state["is_checkpoint"]}
+
+
 def batch_job(leg: Leg, kind: str, chance: random.Random) -> None:
     top = leg.directory.parent
+    known = saved_runs(top)
     with Site(leg.directory, "abcd"[: chance.choice([3, 4])]) as site:
 
         def start(*arguments) -> Python:
@@ -60,8 +75,7 @@ def batch_job(leg: Leg, kind: str, chance: random.Random) -> None:
         else:
             with FAULTS[kind](site, chance.randrange(len(site.workers))):
                 time.sleep(FAULT_S)
-        before = set(top.glob(STATES))
-        eventually(lambda: set(top.glob(STATES)) - before, "a save")
+        eventually(lambda: any(step > leg.plan.first_step for step in saved_restarts(top, known)), "a save")
         pass_steps(4 * CHECKPOINT_EVERY + chance.randrange(CHECKPOINT_EVERY))
         assert recorder.pids, "the recorder has ended"
         everybody = (*simulation, recorder, site.scheduler, *site.workers)
@@ -100,11 +114,9 @@ def main() -> None:
         plan = Plan(number, first_step, chance.choice(SPLITS), chance.random() < 0.4, chance.choice([1, 3]))
         legs.append(leg := Leg(plan, top / f"run{number}"))
         leg.directory.mkdir()
-        before = set(top.glob(STATES))
+        known = saved_runs(top)
         batch_job(leg, kind := chance.choice(KINDS), chance)
-        saved = {int(folder.name.split("-")[1]) + 1 for folder in set(top.glob(STATES)) - before}
-        saved &= set(range(0, leg.restarts()[0] + 1, CHECKPOINT_EVERY))
-        assert saved, "no checkpoint of this run was saved in time"
+        saved = {step for step in saved_restarts(top, known) if step <= leg.restarts()[0]}
         restarts = {step for step in restarts if step <= first_step} | saved
         first_step = chance.choice(sorted(restarts)) if chance.random() < ROLLBACKS else max(restarts)
         print(f"{plan}, {kind}: {check(top / 'kept', legs)}", flush=True)

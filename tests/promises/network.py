@@ -37,15 +37,28 @@ class Network(ExitStack):
         """The words that run a command on `host`, which comes into being at its first mention."""
         name = f"{self._name}-{host}"
         if host not in self.ips:
-            number = len(self.ips) + 1
-            self.ips[host] = f"192.0.2.{number}"
+            self.ips[host] = f"192.0.2.{len(self.ips) + 1}"
             self._add_namespace(name)
-            _run(f"ip -n {self._name} link add name port{number} type veth peer name eth0 netns {name}")
-            _run(f"ip -n {self._name} link set port{number} master switch up")
-            _run(f"ip -n {name} address add {self.ips[host]}/24 dev eth0")
-            _run(f"ip -n {name} link set eth0 up")
-            _run(f"ip -n {name} link set lo up")
+            self._plug_in(host)
         return ["ip", "netns", "exec", name]
+
+    def _number(self, host: str) -> int:
+        return list(self.ips).index(host) + 1
+
+    def _plug_in(self, host: str) -> None:
+        name, number = f"{self._name}-{host}", self._number(host)
+        _run(f"ip -n {self._name} link add name port{number} type veth peer name eth0 netns {name}")
+        _run(f"ip -n {self._name} link set port{number} master switch up")
+        _run(f"ip -n {name} address add {self.ips[host]}/24 dev eth0")
+        _run(f"ip -n {name} link set eth0 address 02:00:00:00:00:{number:02x} up")
+        _run(f"ip -n {name} link set lo up")
+
+    def reboot(self, host: str) -> None:
+        """Gives `host` a new network stack. The old one would still send what its dead processes wrote."""
+        _run(f"ip -n {self._name} link delete port{self._number(host)}")
+        _run(f"ip netns delete {self._name}-{host}")
+        _run(f"ip netns add {self._name}-{host}")
+        self._plug_in(host)
 
     def move_to(self, host: str) -> None:
         """Puts this thread, and those that it starts from now on, on `host` for good."""
@@ -57,7 +70,7 @@ class Network(ExitStack):
         """Limits what `host` sends to this rate, and by default what it receives too."""
         ends = {f"{self._name}-{host}": "eth0"}
         if inward:
-            ends[self._name] = f"port{list(self.ips).index(host) + 1}"
+            ends[self._name] = f"port{self._number(host)}"
         for name, device in ends.items():
             _run(f"tc -n {name} qdisc add dev {device} root tbf rate {mbit_s}mbit burst 256kb latency 50ms")
         try:

@@ -58,7 +58,9 @@ class Site(ExitStack):
     def move_scheduler(self) -> None:
         """Starts a scheduler on the other of two hosts."""
         self.scheduler_host = "standby" if self.scheduler_host == "scheduler" else "scheduler"
+        before = Path(self.address).read_bytes()
         self.start_scheduler()
+        eventually(lambda: Path(self.address).read_bytes() != before, "the new contact file")
 
     def neighbours(self, number: int) -> list[int]:
         """The workers on this one's machine, with itself."""

@@ -1,6 +1,7 @@
 """The scheduler's traffic by the cluster's size, calm and overloaded: python -m tests.promises.traffic.
 
 Overload lengthens the ledger at any size, so sizes are compared under the same load.
+A submit and a failover are compared between few ranks and many.
 A broken promise exits with 1.
 """
 
@@ -8,12 +9,13 @@ import argparse
 import sys
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import tailrace
 from tests.checker.field import Field
-from tests.checker.judge import Load, judge_loads
+from tests.checker.judge import Load, Violation, judge_loads
+from tests.promises.company import Company
 from tests.promises.run import Run
 
 PERIOD_S = 0.25
@@ -37,20 +39,55 @@ def load_with(
         run.stop_ranks()
         run.analyst.process.wait()  # A backlog may take longer than a test's patience.
         run.finish()
+    return Load(field.size, workers, *(count / steps for count in _traffic(before, after)))
 
-    def per_step(unit):
-        return (
-            sum(getattr(after, name) - getattr(before, name) for name in (f"{unit}_in", f"{unit}_out"))
-            / steps
-        )
 
-    return Load(field.size, workers, per_step("messages"), per_step("bytes"))
+def costs_of_events(ranks: int, out: Path) -> dict[str, Load]:
+    """The traffic of a whole submit and of a whole failover, with one step after each."""
+    with tailrace.LocalCluster(workers=4) as cluster, Company(cluster.address, out, Field(ranks, 256)) as run:
+
+        def cost(event: Callable[[], object]) -> Load:
+            before = run.client.scheduler_statistics()
+            event()
+            run.step(*run.jobs)
+            return Load(ranks, 4, *_traffic(before, run.client.scheduler_statistics()))
+
+        run.submit_total("first")
+        run.step("first")
+        costs = {
+            "submit": cost(lambda: run.submit_total("second")),
+            "failover": cost(cluster.workers[1].kill),
+        }
+        run.finish()
+    return costs
+
+
+def _traffic(before, after) -> tuple[int, int]:
+    """The messages and the bytes, in and out, between two of the scheduler's statistics."""
+    return tuple(
+        sum(getattr(after, name) - getattr(before, name) for name in (f"{unit}_in", f"{unit}_out"))
+        for unit in ("messages", "bytes")
+    )
+
+
+def judge_events(directory: Path) -> Iterator[Violation]:
+    """Heartbeats add to the messages of a slow event, but far less than one for each further rank would."""
+    few, many = (costs_of_events(ranks, directory / str(ranks)) for ranks in (32, 512))
+    for event, (small, large) in ((event, (few[event], many[event])) for event in few):
+        print(f"a {event}: {small}, {large}", flush=True)
+        if (
+            large.messages - small.messages > (large.ranks - small.ranks) / 2
+            or large.bytes / large.ranks > small.bytes / small.ranks
+        ):
+            yield Violation("quiet", None, f"a {event} grew from {small} to {large}")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, nargs="+", default=[4, 36], help="each has 16 ranks")
-    options, violations = parser.parse_args(), []
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as scratch:
+        violations = list(judge_events(Path(scratch)))
     print("| Load | Ranks | Workers | Messages a step | Bytes a step |\n|---|---|---|---|---|")
     for name, analyses in LOADS.items():
         loads = []
