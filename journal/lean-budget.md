@@ -50,6 +50,14 @@ So at this limit the gain shows only once a failover takes longer than a step. A
 | The room for forwarding is always kept back | After a suspension had used it, it was kept back again, and the others got no step. | It is kept back only out of what suspended lanes leave. |
 | The latest lag never has a second copy | One that was offered before the budget turned lean had. Only a new step frees a lag, and there was no room for one (seed 2000067). | The lag is charged once only if a step would fit beside both copies. |
 | A lower priority has paid for its copies | Not if it was the top until a moment ago. Its debt blocked the new top job, and its copies were let in unchecked. A story found it, and no seed. | Copies are admitted against the memory in use, and the top always gets one step if that fits. |
+| A copy that fits should be made | A suspended analysis' copies stay for good. They took the room of any later job, and at `close` that of the next run, whose job was refused. | A copy must leave room for a step in each buffer that it frees, and at the end for one step. The next run is charged only for copies that exist. |
+| `close` should wait 3 s for room | It delayed `close` for a suspended analysis, and gave up on a merely slow one. | The notice lists the steps that only suspended lanes need, and `close` leaves exactly those, at once. |
+| A rank may ask for its oldest steps to be taken over | Those were the ones without room, so it never asked for its lag, and had no buffer to vote with. Offers that no rank could vote for also held the memory that the copy needed. | It asks only for admitted copies, and the window is the buffers that are really free. |
+| Two copies always fit once the budget is not lean | The last two workers are never lean, since each holds everything. They copied a whole lean backlog. | Those copies wait for room too. |
+| Data may always take 80% | A long backlog then left 15% to an analysis that had had 30%. | Data takes more than 65% only for its first four doubled steps. |
+
+The last five came from random stories with four buffers, in which analyses hang for good, and every other one must still get steps.
+In 19 of 120 such stories some analysis of the top priority still starves, mostly after two troubles at once on a few workers. Room for those would cost the fourth credit.
 
 ## What it costs
 

@@ -85,7 +85,9 @@ class Invariants:
             if keeper.committed and lane in view.analyses:
                 head = max(keeper.committed.step, self._committed.get(lane, (0,))[0])
                 self._committed[lane] = (head, view.analyses[lane].spec.reads)
-        if store.running and view.serving and view.ledger.complete and not self._storm:
+        # The plan of memory covers the loss of one worker, and a partition may cut off several.
+        is_planned = not self._storm and len(view.placement.benched) < 2
+        if store.running and view.serving and view.ledger.complete and is_planned:
             room_bytes = memory.divide(view.workers[view.me].memory_limit_bytes).data_bytes
             self._require(
                 size_bytes <= room_bytes, "bounded", None, f"a store holds {size_bytes} bytes of pieces"

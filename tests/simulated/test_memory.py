@@ -9,6 +9,7 @@ from tests.simulated.invariants import Invariants
 from tests.simulated.story import SIZE, Story
 from tests.simulated.test_jobs import STUCK_S, statuses, sums_are_right, used
 from tests.simulated.test_neighbours import data_room
+from tests.simulated.users import Simulation
 
 PIECE_BYTES = 8000
 STEP_BYTES = SIZE * PIECE_BYTES // 4 + PIECE_BYTES
@@ -19,7 +20,7 @@ STEP_BYTES = SIZE * PIECE_BYTES // 4 + PIECE_BYTES
 def tight_story(steps, workers=5, **options):
     """The workers have room for one copy of this many steps, and the ranks have four buffers."""
     with users.rows_by_rank(PIECE_BYTES // 8), data_room(steps * STEP_BYTES):
-        story = Story(workers, period_s=1.0, buffer_bytes=4 * PIECE_BYTES, **options)
+        story = Story(workers, period_s=1.0, buffer_bytes=4 * PIECE_BYTES + 100, **options)
         invariants = Invariants(story.cluster, story.simulation, storm=False)
         assert story.scheduler.catalogue.admission.budget.is_lean
         yield story
@@ -73,6 +74,7 @@ def test_the_others_go_on_beside_a_suspended_equal_and_close_does_not_wait_for_i
         assert statuses(story.reader, since) == {"ok"}
         story.simulation.last_step = story.simulation.position + 1
         assert story.world.run(8, lambda: all(story.simulation.closed))
+        assert max(closed.took_s for closed in story.simulation.closed) < 1
         story.world.hung.clear()
         assert story.world.run(20, lambda: hung.done)
         assert used(hung) == kept
@@ -99,3 +101,65 @@ def test_a_higher_job_gets_its_steps_beside_the_backlog_of_the_job_that_it_displ
         higher = story.submit(300, "total", priority=1)
         story.world.run(30)
         assert statuses(higher) == {"ok"}
+
+
+def test_a_later_job_has_room_beside_one_that_was_suspended_for_the_sake_of_a_small_one():
+    with tight_story(5.2) as story:
+        story.submit(200, "corner")
+        story.world.hung.add(100)
+        assert story.world.run(2 * STUCK_S, lambda: story.tracks[100].suspended)
+        story.world.run(5)
+        higher = story.submit(300, "total", priority=1)
+        story.world.run(15)
+        assert statuses(higher) == {"ok"}
+
+
+@pytest.mark.parametrize("hung_for_s", [4, 2 * STUCK_S])
+@pytest.mark.parametrize("size", [SIZE, 2])
+def test_the_next_run_has_room_beside_the_steps_of_a_hung_analysis(hung_for_s, size):
+    with tight_story(5.2) as story:
+        world = story.world
+        world.hung.add(200)
+        hung = story.submit(200, "total")
+        world.run(hung_for_s)
+        story.simulation.last_step = story.simulation.position + 1
+        assert world.run(STUCK_S + 5, lambda: all(story.simulation.closed))
+        kept = story.tracks[200].leased
+        accepted = {put.step for put in story.simulation.logs()[0].puts if put.final == "accepted"}
+        simulation = Simulation(world, size, 1.0, 4 * PIECE_BYTES, name="next")
+        assert world.run(STUCK_S, lambda: all(node.machine.enrolment for node in simulation.nodes))
+        submitter = story.cluster.submit(300, size, ("total",))
+        assert world.run(3, lambda: submitter.done)
+        assert not submitter.refusal
+        (reader,) = story.cluster.read(300, ("total",))
+        simulation.start()
+        world.run(10)
+        assert len(used(reader)) >= 8
+        world.hung.clear()
+        assert world.run(20, lambda: hung.done)
+        # A step that stayed pending has one copy, which does not follow its rank to another worker.
+        assert set(used(hung)) >= (set(kept) if size == SIZE else accepted.intersection(kept))
+
+
+def test_the_last_two_workers_copy_no_more_of_a_hung_analysis_steps_than_they_have_room_for():
+    with tight_story(6, workers=3) as story:
+        story.world.hung.add(100)
+        other = story.submit(200, "total")
+        story.world.run(2 * STUCK_S)
+        kept = story.tracks[100].leased
+        story.world.kill(story.primary(1))
+        story.world.run(10)
+        story.world.hung.clear()
+        story.world.run(20)
+        assert set(used(story.reader)) > set(kept)
+        assert sums_are_right(story.reader) and sums_are_right(other)
+
+
+def test_a_long_lag_goes_on_beside_the_steps_that_ranks_keep_for_a_suspended_analysis():
+    with tight_story(8.6, analysis="change") as story:
+        story.world.hung.add(200)
+        story.submit(200, "total")
+        assert story.world.run(2 * STUCK_S, lambda: story.tracks[200].suspended)
+        since = story.simulation.position + 4
+        story.world.run(20)
+        assert statuses(story.reader, since) == {"ok"}

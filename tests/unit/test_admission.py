@@ -39,6 +39,14 @@ def test_the_top_levels_window_is_the_ranks_buffers_less_the_lags_that_they_keep
     assert grants(credit([job(1, depth=1)], {1: 1}), 4) == [[1], [1], [], []]
 
 
+@pytest.mark.parametrize(("depth", "lanes"), [(0, [1]), (1, [1]), (5, [])])
+def test_a_suspended_lane_is_charged_for_its_lag_while_an_equal_uses_the_room_for_lags(depth, lanes):
+    jobs = [job(1, depth=depth), job(2, depth=5)]
+    tracks = {1: Track(0, Head(100)), 2: Track(0, Head(50), list(range(45, 51)), suspended=True)}
+    window = Credit(Ledger(Notice(reached=100), tracks=tracks), jobs, budget(jobs, room=6), 8)
+    assert window.grant(100, 100).lanes == lanes
+
+
 def test_memory_limits_a_window_too():
     granted = grants(credit([job(1)], {1: 0}, slots=8, room=3), 8)
     assert 1 <= granted.count([1]) <= 3

@@ -22,6 +22,12 @@ def reading(piece_bytes=2 * MB, **changes):
     return replace(AnalysisSpec("light", Steps(), 0, reads, [KEEPER], {}, {}, Program({}, {}, {})), **changes)
 
 
+def backlog_bytes(limit):
+    """What is left for data while the executors have their whole share."""
+    shares = memory.divide(limit)
+    return shares.common_bytes - shares.task_bytes
+
+
 def rows(ranks, length):
     blocks = {rank: ((rank, rank + 1, 1), (0, length, 1)) for rank in range(ranks)}
     return {"x": Layout("x", (ranks, length), "uint8", blocks)}
@@ -43,7 +49,7 @@ def test_admitted_steps_fit_with_their_second_copies_after_a_worker_is_lost(work
     credits = plan(limits=[1000 * MB] * workers).credits
     survivors, _ = placed(limits=[1000 * MB] * (workers - 1))
     most = max(sum(worker in survivors.holders(rank) for rank in range(RANKS)) for worker in range(workers))
-    room_bytes = memory.divide(1000 * MB).data_bytes
+    room_bytes = backlog_bytes(1000 * MB)
     assert 0.7 * room_bytes < credits * most * 2 * MB <= room_bytes
 
 
@@ -131,7 +137,11 @@ def test_a_large_state_runs_one_step_at_a_time_and_is_reserved_twice():
     small, large = (reading(state_bytes=dict.fromkeys(range(RANKS), size)) for size in (100, 25 * MB))
     assert [budget.steps_at_once(*placed([each], limits))[0] for each in (small, large)] == [64, 1]
     # After a loss a worker has 4 homes and may have a fifth, and as many second copies.
-    # The executors have seven more versions, which is enough to take some of the data's share.
-    executors_bytes = memory.EXECUTOR_BASE_BYTES + 7 * 25 * MB
-    room_bytes = memory.divide(1000 * MB).common_bytes - executors_bytes - 2 * 10 * 25 * MB
+    room_bytes = backlog_bytes(1000 * MB) - 2 * 10 * 25 * MB
     assert plan([large], limits).credits == room_bytes // (10 * 2 * MB)
+
+
+@pytest.mark.parametrize("limit", range(2000 * MB, 5000 * MB, 500 * MB))
+def test_a_backlog_takes_none_of_the_executors_share_beyond_four_steps(limit):
+    found = plan([reading(20 * MB)], [limit] * 4)
+    assert (found.credits, found.is_lean) == (max(4, backlog_bytes(limit) // (18 * 20 * MB)), False)

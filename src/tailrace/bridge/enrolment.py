@@ -107,8 +107,7 @@ class Enrolment:
         if self._add_static():  # No step may be accepted without them.
             outbox.accept_secured()
         # A suspended analysis must not delay `close`, so steps that the workers cannot secure stay pending.
-        gives_up = now.phase is m.RankPhase.OVERDUE and outbox.is_stranded(self.notice)
-        if leaving and not self.said_farewell and (gives_up or not outbox.pending()):
+        if leaving and not self.said_farewell and (not outbox.pending() or outbox.is_stranded(self.notice)):
             self._say_farewell(now)
         if self.links.primary is None:
             return
@@ -149,19 +148,20 @@ class Enrolment:
         parcels = self._outbox.parcels.values() if self.said_farewell else ()
         return [copy for parcel in parcels for copy, _ in (parcel.copies or {}).values()]
 
-    def _is_long_lease(self, step: int) -> bool:
-        """Whether a lane leases the step for too long for the rank to keep its second copy.
+    def _may_hand_over(self, step: int) -> bool:
+        """Whether a lane leases the step for too long for the rank to keep it, and the workers have room.
 
         It is false for a step that the notice does not yet list as leased.
         """
-        return step in self.notice.leased and step not in self.notice.kept
+        notice = self.notice
+        return step in notice.leased and step not in notice.kept and step not in notice.unreplicated
 
     def _make_room(self, held: list[int], spare: int) -> None:
         """Has the workers take over some long leases, unless the open offers leave room to `spare`."""
         if spare <= 0:
             # The next offer will need room too, but the latest steps are likely to be spent by then.
             candidates = held if spare else held[:-2]
-            self._outbox.secure([step for step in candidates if self._is_long_lease(step)][: max(1, -spare)])
+            self._outbox.secure([step for step in candidates if self._may_hand_over(step)][: max(1, -spare)])
 
     def _free_steps(self) -> int:
         return MOST_STEPS - len(self._outbox.held()) - len(self.buffers.reserved)

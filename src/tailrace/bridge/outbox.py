@@ -62,10 +62,12 @@ class Outbox:
         return [step for step, parcel in self.parcels.items() if parcel.is_pending]
 
     def is_stranded(self, notice: Notice) -> bool:
-        """Whether the primary has every pending step, and only room for their second copies is lacking."""
-        waiting = [(step, p) for step, p in self.parcels.items() if p.is_pending and p.copies != {}]
-        return bool(waiting) and all(
-            notice.is_stranded(step) and parcel.sent and not parcel.unconfirmed for step, parcel in waiting
+        """Whether the pending steps wait only for a suspended lane, or for room for their second copies."""
+        held = {step: self.parcels[step] for step in self.held()}
+        return (
+            bool(held)
+            and all(step in notice.stalled for step in self.pending())
+            and all(step in notice.unreplicated and p.sent and not p.unconfirmed for step, p in held.items())
         )
 
     def undelivered(self) -> list[int]:

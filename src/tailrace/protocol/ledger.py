@@ -70,6 +70,8 @@ class Notice(Message):
     """The admitted steps whose pieces some lane needs."""
     uncommitted: list[int] = []
     """The admitted steps that some lane has yet to commit."""
+    stalled: list[int] = []
+    """Those of them that only suspended lanes have yet to commit."""
     kept: list[int] = []
     """The leased steps that will soon be spent. A rank keeps their second copy, to save the traffic."""
     unreplicated: list[int] = []
@@ -104,10 +106,6 @@ class Notice(Message):
     def is_past(self, step: int) -> bool:
         """Whether the step has been reached and has its verdict, so that no lane can still be given it."""
         return step < self.reached and step not in self.offers
-
-    def is_stranded(self, step: int) -> bool:
-        """Whether a lane will need the step for long, and the workers have no room to take it over."""
-        return step in self.unreplicated and step in self.leased and step not in self.kept
 
     def is_spent(self, step: int) -> bool:
         """Whether nobody will ever read the step's pieces."""

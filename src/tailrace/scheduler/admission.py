@@ -226,8 +226,8 @@ class Admission:
         is_first_skip = self.ledger.bottleneck and not self._sent.bottleneck  # The status should say so.
         if self._is_flooded and now - self._sent_at < FLOODED_BATCH_S and not is_first_skip:
             return None
+        self._admit_copies()  # They free the ranks' buffers for the offers.
         self._offer(now)
-        self._admit_copies()
         self._note_preparing(now)
         if not self.has_news:
             return None

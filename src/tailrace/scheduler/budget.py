@@ -81,7 +81,7 @@ class _Loads:
     """Turns bytes by home into bytes by worker."""
 
     def __init__(self, placement: Placement, demand: Demand, *, with_cover: bool = True) -> None:
-        self._with_cover, self._count = with_cover, len(placement.members)
+        self.with_cover, self._count = with_cover, len(placement.members)
         self._demand, count = demand, self._count
         self._primaries = np.array(placement.primaries)
         self._standbys = np.array(placement.standbys)[self._primaries]
@@ -101,7 +101,7 @@ class _Loads:
         if copies > 1:
             now = now + np.bincount(self._standbys, sizes, count)
         survivors = max(weights.sum() - weights.max(), weights.max())
-        after_loss = (sizes.sum() * weights / survivors + sizes.max()) * (weights > 0) * self._with_cover
+        after_loss = (sizes.sum() * weights / survivors + sizes.max()) * (weights > 0) * self.with_cover
         after_loss *= np.where(self._stands_by, copies, 1)
         loads: Bytes = np.minimum(sizes.sum(), np.maximum(now, after_loss))
         return loads
@@ -186,9 +186,14 @@ def _plan(loads: _Loads, demand: Demand) -> Budget:
         on_ranks = _lagging_on_ranks(demand, slots)
         lighter = lagged - loads.second_copy(demand.pinned_by(on_ranks))
         # Only the next step frees a lagged one, so that must fit even if the lag has been copied after all.
-        if loads.steps_in(data - state - lighter, step).min() >= 1 + copy_cost:
+        # A job that would otherwise stop, such as a recipe's beside an earlier run's steps, takes that risk.
+        if loads.steps_in(data - state - lighter, step).min() >= 1 + copy_cost * loads.with_cover:
             lagging, lagged = on_ranks, lighter
     rooms = loads.steps_in(data - state - lagged, step)
+    if not copy_cost:
+        # No plan knows an analysis' temporary values, so a long backlog stays out of the executors' share.
+        beside_tasks = np.minimum(data, loads.common - loads.tasks)
+        rooms = np.minimum(rooms, loads.steps_in(beside_tasks - state - lagged, step).clip(LEAST_SLOTS))
     room, tight = max(0.0, float(rooms.min())), int(rooms.argmin())
     cramped = int(np.where(loads.working, loads.tasks - tasks, np.inf).argmin())
     depth = max((spec.depth for spec in specs), default=0)

@@ -136,12 +136,12 @@ class Credit:
         room, active = budget.room, active_lanes(ledger, jobs)
         self._top = {lane.id for lane in top_lanes(active, budget)}
         self._active = {lane.id for lanes in active.values() for lane in lanes}
+        for lane in self._lanes:
+            self._held[lane.id].update(self._unreserved_lags(lane, active))
         for priority, lanes in active.items():
             limit = min(MAX_CREDITS, most_steps)
             if lanes[0].id in self._top:
-                limit = min(
-                    limit, budget.slots - kept_lags(lanes, budget), LEAST_SLOTS if budget.is_lean else limit
-                )
+                limit = min(limit, self._free_slots())
             if (stretch := max(lane.stretch for lane in lanes)) > 1:
                 limit = max(limit, stretch + budget.ahead)
             window = set().union(*(self._held[lane.id] for lane in lanes))
@@ -184,19 +184,44 @@ class Credit:
         """Takes the room for the second copies that are needed and fit. Returns the steps still without.
 
         A copy is needed once the ranks should no longer keep the step. The oldest go first, because a later
-        step is not safe without them. Until the run ends, they leave the top level the room for one step.
+        step is not safe without them.
         """
         notice, budget = self._ledger.notice, self._budget
-        others = {lane: steps for lane, steps in self._held.items() if lane not in self._top}
-        spared = 0.0 if is_ending else budget.cost(self._top)
+        if not budget.is_lean:  # Each step is charged for both copies, but a loss may have shrunk the room.
+            fits = self._in_use(self._held) <= budget.room + ROUNDING
+            return sorted(self._unreplicated.difference(notice.leased if fits else ()))
         for step in sorted(self._unreplicated.intersection(notice.leased)):
-            if is_ending or step not in notice.kept or not budget.is_lean:
+            if is_ending or step not in notice.kept:
                 before = self._in_use(self._held)
                 self._unreplicated.remove(step)
-                after = self._in_use(self._held)
-                if after > before + ROUNDING and max(after, self._in_use(others) + spared) > budget.room:
+                is_free = self._in_use(self._held) <= before + ROUNDING
+                if not is_free and self._needed_with_copy(step, is_ending) > budget.room:
                     self._unreplicated.add(step)
         return sorted(self._unreplicated)
+
+    def _needed_with_copy(self, step: int, is_ending: bool) -> float:
+        """The memory that a second copy calls for: what is in use with it, and what it must leave free.
+
+        A copy cannot be taken back, and that of a hung analysis stays for good. So it must leave room for the
+        steps that follow, including those of a later job or of the next run.
+        """
+        in_use, free_slots = self._in_use(self._held), self._free_slots()
+        below_top = self._in_use({lane: steps for lane, steps in self._held.items() if lane not in self._top})
+        is_lower = any(step in self._held[lane] for lane in self._active - self._top)
+        if is_ending and not is_lower:
+            return in_use + 1
+        if is_lower or (self._top and free_slots <= 1):  # The top level cannot go on without this buffer.
+            return max(in_use, below_top + self._budget.cost(self._top))
+        # A further buffer is of use only while the workers have room for a step in each.
+        return max(in_use, below_top + max(1, free_slots))
+
+    def _free_slots(self) -> int:
+        """How many of the top level's steps the ranks can keep, beside lags and steps that lack a copy."""
+        notice, budget = self._ledger.notice, self._budget
+        top = [lane for lane in self._lanes if lane.id in self._top]
+        stranded = self._unreplicated.intersection(notice.leased).difference(notice.kept)
+        free = budget.slots - kept_lags(top, budget) - len(stranded)
+        return min(free, LEAST_SLOTS) if budget.is_lean else free
 
     def _reserve(self, room: float, priority: int, lanes: list[Lane]) -> float:
         """The memory that a level leaves unused, so that others can go on if one of its lanes hangs."""
@@ -226,6 +251,13 @@ class Credit:
         return [
             step for step in coming if step in lane.steps and lane.id not in notice.withheld.get(step, ())
         ]
+
+    def _unreserved_lags(self, lane: Lane, active: Mapping[int, list[Lane]]) -> list[int]:
+        """Lanes of one priority share the room for their lags, but a suspended one lags to other steps."""
+        if (track := self._ledger.tracks.get(lane.id)) is None or not track.suspended:
+            return []
+        depth = max((equal.depth for equal in active.get(self._jobs[lane.id].priority, ())), default=0)
+        return [step for step in reversed(track.leased) if step < track.head.step][:depth]
 
     def _has_room(self, level: Level, asking: list[Lane], step: int) -> bool:
         # Lanes of fewer steps each have a credit kept for them, or skips could hit all of theirs.
@@ -292,11 +324,11 @@ class Credit:
                 holders[step].append(lane)
         if not self._budget.is_lean:
             return sum(self._first_copy(step, lanes) for step, lanes in holders.items())
-        copied = defaultdict(list, {step: list(lanes) for step, lanes in holders.items()})
+        copied = defaultdict(set, {step: set(lanes) for step, lanes in holders.items()})
         for lane in self._budget.lagging & held.keys() & self._ledger.tracks.keys():
             track = self._ledger.tracks[lane]
             for step in [step for step in track.leased if step < track.head.step][-1:]:
-                copied[step].append(lane)
+                copied[step].add(lane)
         total, copy_cost = 0.0, self._budget.copy_cost
         for step, lanes in copied.items():
             first = self._first_copy(step, holders[step])

@@ -68,6 +68,7 @@ def summarise(ledger: Ledger, running: Sequence[JobEntry], budget: Budget, heard
     notice, tracks = ledger.notice, [track for track in ledger.tracks.values() if not track.is_leftover]
     leased = {step for track in tracks for step in track.leased}
     uncommitted = {step for track in tracks for step in track.uncommitted()}
+    in_progress = {step for track in tracks if not track.suspended for step in track.uncommitted()}
     # A rank that was given up may yet wake, and must not take an admitted step for a skipped one.
     admitted = [step for step in notice.admitted if step in leased or step >= heard or notice.aborted]
     withheld = {s: lanes for s, lanes in notice.withheld.items() if s in admitted or s in notice.offers}
@@ -79,6 +80,7 @@ def summarise(ledger: Ledger, running: Sequence[JobEntry], budget: Budget, heard
         withheld=withheld,
         leased=sorted(leased),
         uncommitted=sorted(uncommitted),
+        stalled=sorted(uncommitted - in_progress),
         unreplicated=[step for step in notice.unreplicated if step in leased or step in notice.offers],
         kept=_kept(ledger, running, budget),
     )

@@ -29,7 +29,8 @@ def leave_over(job: JobEntry, ledger: Ledger, demand: Demand) -> tuple[JobEntry,
     lanes, tracks = [], {}
     for lane in job.lanes:
         track = ledger.tracks[lane.id]
-        size_bytes = int(len(track.leased) * demand.pinned[lane.id].sum() + 2 * states[lane.id])
+        copies = sum(1 if step in ledger.notice.unreplicated else 2 for step in track.leased)
+        size_bytes = int(copies / 2 * demand.pinned[lane.id].sum() + 2 * states[lane.id])
         leftover = Leftover(ledger.end_of(lane), ledger.notice.unknown_before, size_bytes)
         lanes.append(replace(lane, leftover=leftover))
         tracks[lane.id] = replace(track, skips=[*track.skips, *ledger.skips], is_leftover=True)
@@ -49,5 +50,5 @@ def with_stamps(job: JobEntry, reports: Mapping[str, Report]) -> JobEntry:
 
 
 def held_bytes(jobs: Iterable[JobEntry]) -> int:
-    """Returns the size of one copy of the steps and states that leftover jobs hold."""
+    """Returns the size that each of two holders has of the steps and states that leftover jobs hold."""
     return sum(lane.leftover.size_bytes for job in jobs for lane in job.lanes if lane.leftover)
