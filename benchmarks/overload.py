@@ -7,9 +7,9 @@ throttle   The PCA sleeps on each piece, so that it runs at 30%, 70% or 95% of t
            longest run of skips. Memory is the peak PSS in each quarter of the run.
 pace       One run changes between steps of 2 ms, steps of 5 s and bursts, with no rest between.
            "recovers_after" counts a stretch's steps before the first accepted one.
-flood      32 ranks put 1 MiB each to two workers of one core. The rate grows by a quarter until the workers
-           fall behind, and the capacity is the most steps a second that were analysed on the way. Then three
-           and ten times that is offered. The first third of each stretch is not counted.
+flood      32 ranks put 1 MiB each to two workers of one core. After a warm-up, the rate grows by a quarter
+           until the workers fall behind, and the capacity is the most steps a second that were analysed on
+           the way. Then three and ten times that is offered. The first third of each stretch is not counted.
 endure     100,000 tiny steps, with a subscriber that reads one result and then no more. Memory,
            descriptors and the alert's median delay are given for each tenth of the run.
 """
@@ -31,6 +31,8 @@ from benchmarks.simulation import PATIENCE_S, Pace, Simulation
 from benchmarks.workload import Field, main_job
 
 WINDOW = 50
+WARM_UP_FACTOR = 3
+"""A flood begins with an overload, so that no rate is measured while the workers fault in fresh memory."""
 TINY = (4, 4, 16)
 STRETCHES = {
     "2 ms": [0.002] * 1000,
@@ -121,6 +123,7 @@ def flood(rate: float, seconds: float, seed: int) -> dict[str, Any]:
                 "skipped": len(phase.reasons),
             }
 
+        offer(WARM_UP_FACTOR * rate)
         rungs = [offer(rate)]
         while rungs[-1]["analysed"] > 0.9 * rate:
             rungs.append(offer(rate := 1.25 * rate))
