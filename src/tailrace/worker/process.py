@@ -32,7 +32,6 @@ from tailrace.protocol.messages import (
     Install,
     Padding,
     PortionCopy,
-    Standing,
     StateCopy,
     Stuck,
     TileCopy,
@@ -56,10 +55,6 @@ HANDOVER_TIMEOUT_S = 30.0
 FILES_NEEDED = 256
 MEMORY_CHECK_TICKS = 10
 REUSED_STATE_BYTES = 1 << 20
-LINGER_S = float(os.environ.get("TAILRACE_LINGER_S", 0))
-"""After a small piece the store sleeps for this long, so that its next turn finds several."""
-LATE_FLUSH_S = float(os.environ.get("TAILRACE_LATE_FLUSH_S", 0))
-"""The store reads at once, but acts on the ranks' pieces and standings only after this long."""
 
 
 def serve(
@@ -136,7 +131,6 @@ class _StoreShell(Shell[Store]):
         self._gauge = Gauge(self._intake, self._test_link, machine.view)
         self._fillers = Fillers()
         self._batches = Batches()
-        self._lingers = self._is_routine = self._late_flush_due = False
         self._cpu_s: dict[Link, float] = {}
         self._executors: dict[Link, Executor] = {}
         self._executor_bytes = 0
@@ -188,10 +182,7 @@ class _StoreShell(Shell[Store]):
             self.connections[link].send(message, PADDING)
             self.connections[link].drain()
         serving = self.machine.view.serving
-        self._is_routine = isinstance(message, TileCopy | Standing) and len(payload) < LARGE_BYTES
-        self._lingers = self._lingers or self._is_routine
         super().received(link, message, payload)
-        self._is_routine = False
         if isinstance(message, Install | Amend):
             view = self.machine.view
             if serving != view.serving:
@@ -199,23 +190,6 @@ class _StoreShell(Shell[Store]):
             self._intake.expect(sizes := view.piece_sizes())
             self._gauge.install(view, sum(sizes))
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._arena_room_bytes))
-
-    def flush_soon(self) -> None:
-        if not (LATE_FLUSH_S and self._is_routine):
-            super().flush_soon()
-        elif not self._late_flush_due:
-            self._late_flush_due = True
-            self._loop.call_later(LATE_FLUSH_S, self._flush_late)
-
-    def _flush_late(self) -> None:
-        self._late_flush_due = False
-        self.flush()
-
-    def flush(self) -> None:
-        super().flush()
-        if LINGER_S and self._lingers:
-            self._lingers = False
-            time.sleep(LINGER_S)
 
     def dial(self, link: Link, address: str, use: Use) -> None:
         if address == ERRAND:
