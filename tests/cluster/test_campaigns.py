@@ -156,16 +156,57 @@ def test_a_recipe_that_cannot_serve_the_open_run_is_refused_by_submit_and_to_its
     assert status.reason in str(refusal.value)
 
 
-def test_a_damaged_file_refuses_the_job(cluster, client, saved, tmp_path):
-    damaged = shutil.copytree(saved, tmp_path / "moved")
-    for path in damaged.glob("step-9-*/*.npz"):
-        path.write_bytes(path.read_bytes()[:100])
-    job = client.submit(recipe(), "edge", resume=damaged)
-    with (
-        Simulation(cluster.address, (2, 1), 10),
-        pytest.raises(tailrace.JobRefused, match="cannot be read from"),
-    ):
-        next(job.results("exact", timeout=20))
+def test_a_damaged_file_starts_its_analysis_afresh_alone_and_deletes_nothing(
+    cluster, client, saved, tmp_path
+):
+    path, damaged = shutil.copytree(saved, tmp_path / "moved"), ("exact", "pod")
+    for state in files.read_history(path).snapshots:
+        for file in sorted(Path(state.folder).glob("*.npz"))[:1] if state.analysis in damaged else ():
+            file.write_bytes(file.read_bytes()[:100])
+    job = client.submit(recipe(), "edge", resume=path)
+    with Simulation(cluster.address, (2, 1), 10) as simulation:
+        simulation.put_until(12)
+    for name in STATEFUL:
+        first, second = job.latest().results(name, timeout=20)
+        assert first.since == second.since == (10 if name in damaged else 0)
+        assert ("cannot be read from" in first.reason, second.reason) == (name in damaged, "")
+    assert [each.status for each in job.latest().results("high")] == ["ok"] * 2
+    job.save(path)
+    assert {folder.name for folder in saved.iterdir()} <= {folder.name for folder in path.iterdir()}
+
+
+@pytest.mark.parametrize(
+    ("second_clock", "second_end", "from_files", "total", "is_ambiguous"),
+    [
+        (10, 12, False, 11, False),
+        (10, 27, False, 11, False),
+        (10, 27, True, 11, False),
+        (0, 12, False, 10_001, True),
+    ],
+)
+def test_the_clock_tells_a_forgotten_first_step_from_a_new_start(
+    cluster, client, tmp_path, second_clock, second_end, from_files, total, is_ambiguous
+):
+    """The first two runs count from 0 and both have a checkpoint for step 10, where the third begins."""
+
+    def analyses(arrays):
+        return {"sum": tailrace.scan(lambda total, now: (total + now,) * 2, 0, arrays["u"][:, 0])}
+
+    job, arrays = client.submit(analyses, "edge"), {"u": tailrace.Block((1,), (0,), (1,), "int64")}
+    for steps, clock, value in (range(13), 0, 1), (range(second_end), second_clock, 1000), ([10], 0, 1):
+        with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays, first_step=steps[0]) as bridge:
+            for step in steps:
+                assert bridge.wait_for_analysis(60)
+                receipt = bridge.put(
+                    {"u": np.full(1, value)}, time=0.1 * (clock + step), checkpoint=step % 5 == 4
+                )
+                assert receipt.wait(60) == "accepted"
+        *_, last = job.latest().results("sum", timeout=20)
+        if from_files:
+            job.save(tmp_path)
+            job.cancel()
+            job = client.submit(analyses, "edge", resume=tmp_path)
+    assert (last.value, last.since, "was forgotten" in last.reason) == (total, 0, is_ambiguous)
 
 
 def test_a_forgotten_first_step_erases_nothing(cluster, client, saved, tmp_path):

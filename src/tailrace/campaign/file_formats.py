@@ -15,9 +15,11 @@ from msgspec.structs import astuple, replace
 
 from tailrace.protocol import boxes, formats, snapshots
 from tailrace.protocol.jobs import Signature, StateMap, StateSlot
-from tailrace.protocol.snapshots import History, Leg, Snapshot
+from tailrace.protocol.snapshots import History, Leg, Snapshot, Times
 
 FORMAT = 2
+_MOST_LANES = 1 << 20
+"""The ids of a job's lanes count up from its own, which is a random number of 60 bits."""
 
 
 class Parts(NamedTuple):
@@ -62,6 +64,7 @@ class _State(Struct):
     since: int | None = None
     remark: str = ""
     size_bytes: int = 0
+    times: tuple[float | None, float | None] = (None, None)
 
 
 class _History(Struct):
@@ -116,6 +119,7 @@ def encode_history(history: History) -> bytes:
             since=each.since,
             remark=each.remark,
             size_bytes=each.size_bytes,
+            times=(each.times.first, each.times.last),
         )
         for each in history.snapshots
     ]
@@ -128,7 +132,7 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
     states = [
         Snapshot(
             *(each.analysis, Signature(*astuple(each.signature)), each.line, each.run, each.job, each.lane),
-            *(each.base, each.step, each.is_checkpoint, each.since, each.remark),
+            *(each.base, each.step, each.is_checkpoint, each.since, each.remark, Times(*each.times)),
             held=False,
             folder=str(path.parent / Path(each.folder).name),
             size_bytes=each.size_bytes,
@@ -144,7 +148,10 @@ def _from_format_1(history: History, read_parts: Callable[[Path], Parts]) -> His
 
     def upgraded(state: Snapshot) -> Snapshot:
         grid = ", ".join(sorted(set(re.findall(r" of (\w+\[[\d, ]*\])", state.signature.grid))))
-        coverage = read_parts(Path(state.folder)).map.coverage
+        try:
+            coverage = read_parts(Path(state.folder)).map.coverage
+        except (OSError, msgspec.DecodeError):  # Only its own analysis is to suffer, when it tries to resume.
+            coverage = ""
         signature = Signature("", grid, state.signature.shapes, coverage=coverage)
         return replace(state, signature=signature, since=_first_step(state, history))
 
@@ -154,10 +161,20 @@ def _from_format_1(history: History, read_parts: Callable[[Path], Parts]) -> His
 
 
 def _first_step(state: Snapshot, history: History) -> int:
-    """Where the run began in which the state started afresh, or else where its chain of runs did."""
-    started = {each.run for each in history.snapshots if each.lane == state.line}
+    """Where the run began in which the state started afresh, as far as the directory tells.
+
+    If the directory has no state from that run, and all such analyses were started by one job, that job is
+    taken for the first of their chain of runs. If by several, the answer is the first step that is certain.
+    """
+
+    def started_in(line: int) -> set[str]:
+        return {each.run for each in history.snapshots if 0 <= line - each.job < _MOST_LANES}
+
+    unknown = [each.line for each in history.snapshots if not started_in(each.line)]
+    if state.line in unknown and max(unknown) - min(unknown) >= _MOST_LANES:
+        return min(each.base for each in history.snapshots if each.line == state.line)
     place = next((n for n, leg in enumerate(history.legs) if leg.run == state.run), -1)
-    runs = started or snapshots.surviving(history.legs[: place + 1]).keys()
+    runs = started_in(state.line) or snapshots.surviving(history.legs[: place + 1]).keys()
     return min((leg.first_step for leg in history.legs if leg.run in runs), default=0)
 
 

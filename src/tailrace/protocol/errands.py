@@ -102,6 +102,13 @@ class Resume(Message):
     with_history: bool = False
 
 
+class Unreadable(Message):
+    """To the scheduler: a lane cannot start, since its saved state cannot be read."""
+
+    lane: int
+    error: str
+
+
 class Dump(Message):
     """The order behind a `Write`."""
 
@@ -150,6 +157,7 @@ Wire: TypeAlias = (
     | Order
     | Fragment
     | Compiled
+    | Unreadable
     | AskState
     | GiveState
     | Seed

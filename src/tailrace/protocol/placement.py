@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tailrace.protocol import pythons
 from tailrace.protocol.captures import Room, Shelf
 from tailrace.protocol.jobs import KEEPER, Steps
-from tailrace.protocol.snapshots import History, Lineage, Snapshot
+from tailrace.protocol.snapshots import History, Lineage, Snapshot, Times
 from tailrace.protocol.tasks import Stamped
 
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
@@ -58,6 +58,7 @@ class Checkpoint(NamedTuple):
     base: int
     since: int | None
     remark: str
+    times: Times
 
 
 class Head(Struct, frozen=True, array_like=True):
@@ -78,6 +79,8 @@ class Head(Struct, frozen=True, array_like=True):
 
     A failed step cannot change the state, so this is remembered here.
     """
+    times: Times = Times()
+    """Those of its scans' state. They have a meaning only while `since` has one."""
 
     def after_value(self, reason: str) -> tuple["Head", str]:
         """The head once a value has been published, and that value's reason with the remark."""
@@ -205,6 +208,14 @@ class Attempt(Struct, frozen=True):
     """The worker that compiled it, and so has its large programs until their keepers do."""
 
 
+class DamagedState(Struct, frozen=True):
+    """An analysis whose saved state could not be read for a run."""
+
+    run: str
+    analysis: str
+    error: str
+
+
 class Campaign(Struct, frozen=True):
     """A submitted recipe, which gives a job for each run."""
 
@@ -223,6 +234,8 @@ class Campaign(Struct, frozen=True):
     attempts: list[Attempt] = []
     history: History = History()
     """Its earlier runs and their states. The states of running jobs are not included."""
+    damaged: list[DamagedState] = []
+    """Those of the last run that had any. For each, the recipe is compiled again without that state."""
 
     @property
     def document(self) -> str:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from operator import attrgetter
+from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -10,6 +11,15 @@ from tailrace.protocol.jobs import FOREVER, Signature
 
 KEPT_CHECKPOINTS = 2
 MOST_LEGS = 256
+TIME_STEP_SLACK = 4
+"""How many times longer than its average a run's time step may be, where its clock goes on from another's."""
+
+
+class Times(NamedTuple):
+    """The simulation's time at the first and the last step that a state has taken in, where that is known."""
+
+    first: float | None = None
+    last: float | None = None
 
 
 class Leg(Struct, frozen=True):
@@ -50,6 +60,7 @@ class Snapshot(Struct, frozen=True):
     """The first step that its scans have taken in."""
     remark: str = ""
     """What the next value has to say of it, as in `Head`."""
+    times: Times = Times()
     held: bool = True
     """Whether it is in the workers' memory."""
     folder: str = ""
@@ -132,16 +143,47 @@ def _rolled_back_into(legs: Sequence[Leg], first_step: int) -> Leg | None:
 def _likeliest_before(history: History, first_step: int) -> Leg | None:
     """The latest run to have begun before the step.
 
-    It gives way if it never came so far, or has no checkpoint there, and another does. So a run that was
-    started with a wrong `first_step` drops out of the history again.
+    It gives way if it never came so far, or has no checkpoint there, and another does. It also does if its
+    clock shows that it should have begun at that step. So a run that was started with a wrong `first_step`
+    drops out of the history again.
     """
-    earlier = [leg for leg in history.legs if leg.first_step < first_step]
+    earlier = [
+        leg
+        for leg in history.legs
+        if leg.first_step < first_step and not _should_have_begun_at(history, leg, first_step)
+    ]
     exact = {each.run for each in history.snapshots if each.is_exact_for(first_step)}
     if any(leg.run in exact for leg in earlier):
         earlier = [leg for leg in earlier if leg.run in exact or leg.may_have_checkpoint(first_step)]
     superseded = {leg.follows for leg in earlier} - exact
     candidates = (leg for leg in reversed(earlier) if leg.run not in superseded)
     return max(candidates, key=lambda leg: min(leg.end, first_step), default=None)
+
+
+def _should_have_begun_at(history: History, leg: Leg, step: int) -> bool:
+    """Whether a run counted from 0, while its clock went on from another run's checkpoint for the step."""
+    if leg.first_step:
+        return False
+    others = [each for each in history.snapshots if each.run != leg.run and each.is_exact_for(step)]
+    return any(_goes_on_in_time(own, s) for own in history.snapshots if own.run == leg.run for s in others)
+
+
+def _goes_on_in_time(state: Snapshot, other: Snapshot) -> bool:
+    """Whether a state's first step comes just after the other's last in time, though not by its number."""
+    (first, last), end, since = state.times, other.times.last, state.since
+    if first is None or last is None or end is None or since is None or since >= min(state.base, other.base):
+        return False
+    time_step, steps_between = (last - first) / (state.base - since), other.step - other.base + since
+    return 0 < first - end <= TIME_STEP_SLACK * steps_between * time_step
+
+
+def is_ambiguous(legs: Sequence[Leg], run: str, step: int) -> bool:
+    """Whether the run counted from 0, although an earlier run has a checkpoint at the step.
+
+    It may have been meant to start over, or to restart there. A later restart at that step could mean either.
+    """
+    place = next((n for n, leg in enumerate(legs) if leg.run == run and not leg.first_step), 0)
+    return any(step in leg.checkpoints for leg in legs[:place])
 
 
 def merged_legs(older: Sequence[Leg], newer: Sequence[Leg]) -> list[Leg]:
@@ -161,7 +203,8 @@ def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Sna
     """The states that stay in memory: those at the analysis' last checkpoints, and its latest.
 
     With room for all checkpoints, as many superseded states stay, since the run that superseded them may have
-    been a mistake. Each goes once that run may have written a checkpoint of its own in the same place.
+    been a mistake. Each goes once that run may have written a checkpoint of its own in the same place, unless
+    that run's clock shows the mistake.
     """
     alive = usable(history, analysis)
     kept = furthest(alive, checkpoints)
@@ -169,7 +212,12 @@ def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Sna
         return kept
     marks = Leg("", 0, 0).with_checkpoints(each.step for each in alive if each.is_checkpoint)
     own = (s for s in history.snapshots if s.analysis == analysis and s not in alive)
-    others = (each for each in own if not marks.may_have_checkpoint(each.step))
+    others = (
+        each
+        for each in own
+        if not marks.may_have_checkpoint(each.step)
+        or _should_have_begun_at(history, history.legs[-1], each.step)
+    )
     return furthest(sorted(others, key=attrgetter("base", "step")), checkpoints) + kept
 
 

@@ -6,22 +6,28 @@ from msgspec.structs import replace
 
 from tailrace.protocol import snapshots
 from tailrace.protocol.jobs import PADDED, AnalysisSpec, Signature
-from tailrace.protocol.placement import RESUMED, Head, JobEntry, Lane
+from tailrace.protocol.placement import RESUMED, Checkpoint, Head, JobEntry, Lane
 from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, History, Lineage, Snapshot
+
+AMBIGUOUS = (
+    "in the latest run that counted from 0, although an earlier run has a checkpoint there too: "
+    "if first_step was forgotten in that latest run, this state has the wrong steps in it"
+)
 
 
 def states_of(job: JobEntry, lane: Lane, head: Head) -> Iterator[Snapshot]:
     """A lane's states at its checkpoints, and its latest."""
     if (past := lane.past) is None:
         return
-    latest = (head.step, head.base, head.since, head.remark, False)
-    for step, base, since, remark, is_checkpoint in [*((*each, True) for each in head.checkpoints), latest]:
+    moments: list[Checkpoint | Head] = [*head.checkpoints, head]
+    for each in moments:
+        step, base, is_checkpoint = each.step, each.base, each is not head
         if base == RESUMED and past.origin and (step > past.origin.base or not is_checkpoint):
             step = max(step, past.origin.base + 1)
             yield replace(past.origin, step=step, is_checkpoint=is_checkpoint, remark=past.remark)
         elif base is not None and base >= 0:
             owner = lane.name, past.signature, past.line, job.run, job.id, lane.id
-            yield Snapshot(*owner, base, step, is_checkpoint, since, remark)
+            yield Snapshot(*owner, base, step, is_checkpoint, each.since, each.remark, each.times)
 
 
 def with_saved(history: History, saved: History) -> History:
@@ -37,9 +43,17 @@ def with_saved(history: History, saved: History) -> History:
 
 
 def lineage_of(
-    lane: int, analysis: AnalysisSpec, history: History, replaced: Lane | None, first_step: int
+    lane: int,
+    analysis: AnalysisSpec,
+    history: History,
+    replaced: Lane | None,
+    first_step: int,
+    damage: str = "",
 ) -> Lineage | None:
-    """`replaced` is the running lane that it takes over from, and `first_step` is where it will begin."""
+    """`replaced` is the running lane that it takes over from, and `first_step` is where it will begin.
+
+    `damage` says why its saved state could not be read, if that has been tried.
+    """
     if (signature := analysis.states.signature) is None:
         return None
     checkpoints = KEPT_CHECKPOINTS if analysis.snapshots > 1 else 1
@@ -48,10 +62,16 @@ def lineage_of(
     if replaced and past and not _change(past.signature, signature):
         note = "goes on from the job that it replaces"
         return replace(_going_on(fresh, past.signature, past.line, note), awaits=replaced.id)
+    if damage:
+        return _afresh(fresh, damage)
     own = [each for each in history.snapshots if each.analysis == analysis.name]
     usable = _with_definitions(snapshots.usable(history, analysis.name), own)
     if fitting := [each for each in usable if not _change(each.signature, signature)]:
-        return _resumed(fresh, fitting[-1], analysis, first_step)
+        resumed = _resumed(fresh, origin := fitting[-1], analysis, first_step)
+        is_restart = origin.run != history.legs[-1].run
+        if is_restart and resumed.is_whole and snapshots.is_ambiguous(history.legs, origin.run, first_step):
+            return replace(resumed, note=f"{resumed.note} {AMBIGUOUS}", is_whole=not signature.shapes)
+        return resumed
     if before := past or next(reversed(usable), None):
         return _afresh(fresh, _change(before.signature, signature))
     if own:
@@ -102,6 +122,7 @@ def _resumed(fresh: Lineage, origin: Snapshot, analysis: AnalysisSpec, first_ste
         past = replace(past, is_whole=False, with_history=False)
     if not origin.signature.scans:
         note += ". That was saved in format 1, and is taken up by its name, shape and type alone"
+        note += ", with an estimate of its first step"
         origin = replace(
             origin, signature=replace(fresh.signature, coverage=origin.signature.coverage, history="")
         )

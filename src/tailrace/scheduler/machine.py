@@ -195,6 +195,8 @@ class Scheduler(Machine):
                 running.broadcast.answer(worker.link, pull)
             case errands.Compiled() as compiled, _:
                 self._campaigns.note_compiled(compiled, payload, name, self.placement.epoch)
+            case errands.Unreadable(lane, error), Running():
+                self._campaigns.note_unreadable(lane, error)
             case m.Accuse(self._epoch, suspects), Running():
                 self.roster.accuse(name, suspects)
                 self.seal()

@@ -94,7 +94,7 @@ class Errands:
                 if isinstance(errand.order, e.Compile):
                     self._machine.send(scheduler, *errand.outcome)
                 elif isinstance(errand.order, e.Resume) and not self._has_lost_state(errand):
-                    self._machine.send(scheduler, m.Unfit(errand.order.lane, errand.outcome[0].error))
+                    self._machine.send(scheduler, e.Unreadable(errand.order.lane, errand.outcome[0].error))
         for key, order in orders.items():
             if key not in self._errands:
                 self._errands[key] = _Errand(order, self._launch(order))
@@ -218,7 +218,7 @@ class Errands:
                     self._tell(lane.keepers[0], m.Upload(lane.id, number), fragment)
 
     def _has_lost_state(self, errand: _Errand) -> bool:
-        """A file that cannot be read refuses a job that has yet to start. Any other failure is a loss."""
+        """The scheduler is told of a damaged file before the job starts. Any other failure is a loss."""
         order = errand.order
         assert isinstance(order, e.Resume)
         return errand.outcome is not None and (order.origin.held or order.lane in self._view.ledger.tracks)
@@ -236,7 +236,7 @@ class Errands:
                 jobs = [job for job in placement.jobs if job.name == campaign.name and job.holds_states]
                 earlier = [*campaign.history.snapshots, *(each for job in jobs for each in _live_states(job))]
                 order = e.Compile(campaign.id, *details, campaign.cluster, earlier)
-                yield (campaign.document, placement.run), order
+                yield (campaign.document, placement.run, *campaign.damaged), order
 
     def _resumptions(self) -> Iterator[tuple[Hashable, e.Order]]:
         """Yields an order for each lane that has to resume from an earlier state.

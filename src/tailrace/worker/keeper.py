@@ -4,6 +4,8 @@ A step's record is written once its carried state is on two workers. It is commi
 the record is on two workers as well.
 """
 
+from math import isfinite
+
 from msgspec.structs import replace
 
 from tailrace.protocol import messages as m
@@ -12,7 +14,7 @@ from tailrace.protocol.jobs import KEEPER, ResultStatus
 from tailrace.protocol.ledger import Ledger, Track
 from tailrace.protocol.machine import Payload
 from tailrace.protocol.placement import FORFEIT, RESUMED, Checkpoint, Head
-from tailrace.protocol.snapshots import Lineage
+from tailrace.protocol.snapshots import Lineage, Times
 from tailrace.protocol.steering import Numbers, Setting
 from tailrace.worker.feeder import Surroundings
 from tailrace.worker.results import ResultStore
@@ -138,7 +140,7 @@ class Keeper:
             waiting.pop(step, None)
         shelf, reason = self._shelve(ended)
         head = self._noting_checkpoints(replace(self._written, step=step), step)
-        head = head.after_time_went_back() if ended.clock_is_behind else self._with_base(head, base)
+        head = head.after_time_went_back() if ended.clock_is_behind else self._with_base(head, base, time)
         if ended.status == "ok":
             head, reason = head.after_value(reason)
         head = self._noting_checkpoints(replace(head, step=step + 1, shelf=shelf), step)
@@ -148,18 +150,20 @@ class Keeper:
             self._around.tell(worker, m.Turn(self._lane.id, self._written), b"")
         return True
 
-    def _with_base(self, head: Head, base: int | None) -> Head:
+    def _with_base(self, head: Head, base: int | None, time: float | None) -> Head:
         """Gives the head another state, and notes which steps that covers."""
         if not self._has_scans or base == head.base:
             return replace(head, base=base)
         if base is None:
             return replace(head, base=None, since=None, remark=AFTER_LOSS, clock_is_behind=False)
+        time = time if time is not None and isfinite(time) else None
         if head.since is not None:
-            return replace(head, base=base)
+            return replace(head, base=base, times=Times(head.times.first, time))
         past = self._past
         origin = past.origin if past and head.base == RESUMED else None
         remark = head.remark or (past.remark if past else "")
-        return replace(head, base=base, since=origin.since if origin else base, remark=remark)
+        since, first_time = (origin.since, origin.times.first) if origin else (base, time)
+        return replace(head, base=base, since=since, remark=remark, times=Times(first_time, time))
 
     def _is_secure(self, ended: m.Ended) -> bool:
         """Whether all that the step has made is on two workers. A step in warm-up has no portions."""
@@ -191,7 +195,9 @@ class Keeper:
         first = max(base, noted[-1].step if noted else 0)
         named = self._stamps[step].checkpoints if step in self._stamps else ()
         marked = [
-            Checkpoint(each + 1, base, head.since, head.remark) for each in named if first <= each < head.step
+            Checkpoint(each + 1, base, head.since, head.remark, head.times)
+            for each in named
+            if first <= each < head.step
         ]
         return replace(head, checkpoints=(*noted, *marked)[-past.checkpoints :]) if marked else head
 
