@@ -213,6 +213,10 @@ def test_a_run_that_forgot_its_first_step_thins_only_its_own_states():
     new = [saved("b", step, line=2) for step in (10, 20, 30, 40, 50)]
     kept = retention.to_keep(History([Leg("a", 0, 30), Leg("b", 0, 50)], old + new), {2}, 3000)
     assert kept == [*old, new[0], *new[-2:]]
+    again = History([Leg("a", 0, 30), Leg("b", 0, 50), Leg("c", 0, 5)], kept)
+    assert retention.to_keep(again, {3}, 3000) == kept
+    undone = History([Leg("a", 0, 30), Leg("b", 0, 50), Leg("c", 30, 35, "a")], kept)
+    assert retention.to_keep(undone, {1}, 3000) == old
 
 
 def test_what_a_rollback_superseded_makes_way_first_and_a_runs_end_stays_for_one_more_run():

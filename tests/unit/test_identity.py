@@ -2,6 +2,7 @@
 
 import inspect
 import linecache
+import os
 import runpy
 import sys
 from unittest import mock
@@ -81,6 +82,20 @@ EDITS = {
     "a named tuple": ("class C(typing.NamedTuple):\n    g: int\nc = C(#)\ndef f(x): return c.g * x[0]", ""),
     "a vectorised function": ("g = np.vectorize(lambda v: # * v)\ndef f(x): return g(x).sum()", ""),
     "a marked function": ("f = tailrace.without_copies(lambda x: # * x.sum())", ""),
+    "a dataclass with slots": (
+        "@dataclasses.dataclass(slots=True)\nclass C:\n    g: int = #\ndef f(x): return C().g * x[0]",
+        "",
+    ),
+    "an attribute between underscores": ("class C:\n    _g_ = #\ndef f(x): return C._g_ * x[0]", ""),
+    "a DataArray's number": (
+        "import xarray\nW = xarray.DataArray(0, attrs={'g': #})\ndef f(x): return W.g",
+        "",
+    ),
+    "a fill value": ("W = np.ma.array([0], mask=True, fill_value=#)\ndef f(x): return W.filled()[0]", ""),
+    "a module that is handed on": (
+        "import beside\nbeside.G = #\ndef g(m): return m.G\ndef f(x): return g(beside)",
+        "G = 0",
+    ),
     "a helper's function": ("import beside\ndef f(x): return beside.g(x)", "def g(x): return # * x.sum()"),
     "a helper's setting": ("import beside\ndef f(x): return getattr(beside, 'G') * x.sum()", "G = #"),
 }
@@ -129,6 +144,48 @@ def test_a_constant_counts_as_it_was_at_the_call():
         return compiled(analysis).analyses[0]
 
     assert not restart(with_first_gain(1), with_first_gain(2)).origin
+
+
+@pytest.mark.parametrize("is_class", [False, True])
+def test_what_a_call_does_not_copy_counts_as_it_is_in_the_end(is_class):
+    def with_gain(value):
+        def analysis(x):
+            class Settings:
+                gain = 0
+
+            f = (lambda x: Settings.gain * x.sum()) if is_class else (lambda x: gain * x.sum())
+            average = tailrace.time_average(x.apply(f, shape=(), dtype=float))
+            Settings.gain = gain = value
+            return average
+
+        return compiled(analysis).analyses[0]
+
+    assert restart(with_gain(1), with_gain(1)).origin
+    assert not restart(with_gain(1), with_gain(2)).origin
+
+
+def test_an_environment_variable_that_a_function_names_counts(monkeypatch):
+    def with_gain(gain, other):
+        monkeypatch.setenv("GAIN", gain)
+        monkeypatch.setenv("OTHER", other)
+        return compiled(
+            lambda x: tailrace.time_average(x.map(lambda x: x * int(os.environ["GAIN"])))
+        ).analyses[0]
+
+    assert restart(with_gain("1", "a"), with_gain("1", "b")).origin
+    assert not restart(with_gain("1", "a"), with_gain("2", "a")).origin
+
+
+def test_a_distribution_counts_by_its_parameters_and_not_by_numpys_global_generator():
+    stats = pytest.importorskip("scipy.stats")
+
+    def with_width(width):
+        np.random.mtrand._rand.seed()
+        normal = stats.norm(0, width)
+        return compiled(lambda x: tailrace.time_average(x.map(normal.pdf, elementwise=True))).analyses[0]
+
+    assert restart(with_width(1), with_width(1)).origin
+    assert not restart(with_width(1), with_width(2)).origin
 
 
 def typed_in(text, cluster, version=None):

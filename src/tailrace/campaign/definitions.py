@@ -6,7 +6,7 @@ on to change a variable that an argument uses.
 """
 
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from inspect import BoundArguments, Parameter
 from typing import Any
 
@@ -30,6 +30,8 @@ class Definition:
     states: Mapping[int, "Definition"] = field(default_factory=dict)
     """The definitions of the states behind the value, by numbers that rise in the order of their calls."""
     is_versioned: bool = False
+    shared: Mapping[int, tuple[Any, str]] = field(default_factory=dict)
+    """By `id`: the objects behind it that its calls did not copy, each with its digest at the first call."""
 
 
 class _Arguments(Digests):
@@ -61,7 +63,26 @@ class Definitions:
         self._unknown = Definition(unknown, unknown, doubt, {-1: Definition(unknown, unknown, doubt)})
 
     def of(self, x: VirtualArray | Reaction) -> Definition:
+        """Its definition once the recipe has returned."""
+        made = self._at_call(x)
+        states = {number: self._with_later_changes(each) for number, each in made.states.items()}
+        return replace(self._with_later_changes(made), states=states)
+
+    def _at_call(self, x: VirtualArray | Reaction) -> Definition:
         return self._made[id(x)][1] if id(x) in self._made else self._unknown
+
+    def _with_later_changes(self, made: Definition) -> Definition:
+        """A function may use a variable that was set only after the call, and a class may be changed."""
+        digests = Digests(self._texts)
+        changes = [now for item, before in made.shared.values() if (now := digests.of(item)) != before]
+        if not changes:
+            return made
+        if made.is_versioned:
+            return replace(made, exact=digest(made.exact, changes))
+        declared = digest(made.declared, changes, self._cluster if digests.doubt else None)
+        return replace(
+            made, exact=digest(made.exact, changes), declared=declared, doubt=made.doubt or digests.doubt
+        )
 
     def add_source(self, x: VirtualArray, layout: Layout) -> None:
         facts = layout.name, layout.shape, x.dtype, layout.static, layout.every, layout.labels
@@ -80,21 +101,27 @@ class Definitions:
         for number, x in enumerate(result if isinstance(result, tuple | list) else [result]):
             if isinstance(x, VirtualArray | Reaction):
                 definition = Definition(
-                    digest(made.exact, number), digest(made.declared, number), made.doubt, states
+                    digest(made.exact, number),
+                    digest(made.declared, number),
+                    made.doubt,
+                    states,
+                    shared=made.shared,
                 )
                 self._made.setdefault(id(x), (x, definition))
         return result
 
     def _define(self, name: str, given: Mapping[Any, Any], version: object) -> Definition:
-        exact = declared = _Arguments(self._texts, self.of, is_exact=True)
+        exact = declared = _Arguments(self._texts, self._at_call, is_exact=True)
         exact_digest = declared_digest = self._digest(exact, name, given)
+        shared = {id(item): (item, Digests(self._texts).of(item)) for item in exact.shared}
+        shared |= {key: item for each in exact.inputs for key, item in each.shared.items()}
         if version is not None:
-            return Definition(exact_digest, digest("version", version), is_versioned=True)
+            return Definition(exact_digest, digest("version", version), is_versioned=True, shared=shared)
         if any(each.exact != each.declared for each in exact.inputs):
-            declared = _Arguments(self._texts, self.of, is_exact=False)
+            declared = _Arguments(self._texts, self._at_call, is_exact=False)
             declared_digest = self._digest(declared, name, given)
         states = {number: state for each in exact.inputs for number, state in each.states.items()}
-        return Definition(exact_digest, declared_digest, declared.doubt, states)
+        return Definition(exact_digest, declared_digest, declared.doubt, states, shared=shared)
 
     def _digest(self, digests: _Arguments, name: str, given: Mapping[Any, Any]) -> str:
         arguments = digests.of(dict(given))

@@ -8,7 +8,7 @@ one is made starts the analyses of running campaigns afresh.
 import copyreg
 import dis
 import hashlib
-import re
+import os
 import sys
 from collections.abc import Iterable
 from contextlib import suppress
@@ -17,6 +17,8 @@ from enum import Enum
 from functools import cache, cached_property, partial
 from importlib import import_module
 from importlib.util import find_spec
+from itertools import pairwise
+from numbers import Number
 from operator import attrgetter
 from types import CodeType, FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import Any, NamedTuple, TypeAlias
@@ -26,12 +28,13 @@ import numpy as np
 from dask.delayed import Delayed
 
 from tailrace.campaign.sources import SourceFile, is_library, nested_code
+from tailrace.graph import foreign
 from tailrace.protocol.labels import Labels
 
 COMPUTED_BYTES = 256 << 20
 """A larger Dask array counts by Dask's own name for it, which is a digest of how it was made."""
-_ADDED = re.compile(r"_abc_impl|_make|_replace|_asdict|_\w+_")
-"""What Python adds to abstract classes, named tuples and enums, which differs between its versions."""
+_ADDED = {"_abc_impl", "_make", "_replace", "_asdict"}
+"""What Python adds to abstract classes and named tuples, which differs between its versions."""
 _HEAP_TYPE = 1 << 9
 """The flag of a class that was made while Python ran."""
 _LITERALS = (type(None), bool, int, float, complex, str, bytes, range, type(...))
@@ -67,6 +70,8 @@ class Digests:
         self.texts = texts
         self.doubt = ""
         """Why the digests so far may have missed a change."""
+        self.shared: list[Any] = []
+        """The classes and functions that it has met and that a call does not copy, so they may change."""
         self._known: dict[object, tuple[Any, str]] = {}
         """Each object beside its digest, so that it stays alive and no other takes its id."""
         self._file = cache(SourceFile)
@@ -92,7 +97,7 @@ class Digests:
                 return "dask", self._computed(value)
             case _ if _package(type(value)) == "xarray" and hasattr(value, "variable"):  # A DataArray.
                 coords = sorted((str(name), each.dims, each.values) for name, each in value.coords.items())
-                return "labelled", value.values, value.dims, coords, value.attrs.get("units")
+                return "labelled", value.values, value.dims, coords, _meaningful(value.attrs)
             case Labels():
                 return "labels", value.dims, sorted(value.coords.items()), value.units, value.coord_units
             case _ if type(value) in (tuple, list):
@@ -129,6 +134,7 @@ class Digests:
             case FunctionType():
                 return self._parts_of_function(value)
             case type():
+                self.shared.append(value)
                 return _parts_of_class(value)
             case ModuleType():
                 return self._parts_of_module(value, [name for name in vars(value) if name[0] != "_"])
@@ -141,13 +147,30 @@ class Digests:
         if is_library(code.co_filename):
             # A library's decorator takes the name of what it wraps, which may be an analyst's function.
             return "wrapper", _public_name(function), variables, getattr(function, "__wrapped__", None)
+        if foreign.is_unfinished(function):
+            self.shared.append(function)
         codes = list(nested_code(code))
         instructions = [each for inner in codes for each in dis.get_instructions(inner)]
         read = sorted({each.argval for each in instructions if each.opname in ("LOAD_GLOBAL", "LOAD_NAME")})
         variables |= {name: function.__globals__[name] for name in read if name in function.__globals__}
         variables |= _imported(function, instructions)
         names = frozenset(name for inner in codes for name in inner.co_names)
-        used = {name: _within(value, names) for name, value in variables.items()}
+        # What a function does with a module that it hands on, rather than looks a name up in, cannot be told.
+        handed_on = {
+            each.argval
+            for each, following in pairwise(i for i in instructions if i.opname != "EXTENDED_ARG")
+            if each.opname in ("LOAD_GLOBAL", "LOAD_DEREF")
+            and following.opname not in ("LOAD_ATTR", "LOAD_METHOD")
+        }
+        used = {
+            name: value if name in handed_on else _within(value, names) for name, value in variables.items()
+        }
+        if names & {"environ", "getenv"}:
+            strings = [*variables.values(), *(each for inner in codes for each in inner.co_consts)]
+            used |= {
+                f"${name}": os.environ[name]
+                for name in sorted(os.environ.keys() & {s for s in strings if type(s) is str})
+            }
         text = self._text_of(code)
         for inner in codes[1:]:  # The function may make and return these, when its file is out of reach.
             self._look_up(inner)
@@ -195,21 +218,36 @@ class Digests:
             return "object", type(value)
         if isinstance(reduced, str):  # It is known by its name, but may wrap a function, as a cache does.
             return "named", _public_name(value, reduced), getattr(value, "__wrapped__", None)
+        if str(type(value).__module__).startswith("scipy.stats") and isinstance(
+            state := value.__getstate__(), dict
+        ):
+            # A distribution holds NumPy's global generator, which each process seeds anew.
+            own = {key: item for key, item in state.items() if not isinstance(item, np.random.RandomState)}
+            return "distribution", type(value), own
         return "object", *reduced[:3], *(list(items or ()) for items in reduced[3:5])
 
 
 def _parts_of_array(value: Any) -> Iterable[Any]:
     data = np.ascontiguousarray(value)
     content = data.tolist() if data.dtype.hasobject else hashlib.sha256(data.view(np.uint8).data).hexdigest()
-    mask = np.ma.getmaskarray(value) if np.ma.is_masked(value) else None
+    mask = (np.ma.getmaskarray(value), value.fill_value) if np.ma.is_masked(value) else None
     return "array", value.shape, value.dtype, content, mask, getattr(value, "dims", None)
+
+
+def _meaningful(attributes: dict[Any, Any]) -> dict[Any, Any]:
+    """A DataArray's units and numbers. Its other text is a description, and often has a date in it."""
+    return {
+        key: item
+        for key, item in attributes.items()
+        if key == "units" or isinstance(item, Number | np.ndarray)
+    }
 
 
 def _parts_of_class(kind: type) -> Iterable[Any]:
     if not kind.__flags__ & _HEAP_TYPE:
         return "library", _public_name(kind)
-    written = sorted((name, item) for name, item in vars(kind).items() if _is_written(name, item))
-    defaults = [(each.name, each.default_factory) for each in fields(kind)] if is_dataclass(kind) else []
+    written = sorted((name, item) for name, item in vars(kind).items() if _is_written(kind, name, item))
+    defaults = [(f.name, f.default, f.default_factory) for f in fields(kind)] if is_dataclass(kind) else []
     return "class", kind.__name__, kind.__bases__, written, defaults
 
 
@@ -221,10 +259,10 @@ def _is_named_in_library(item: Any) -> bool:
     return False
 
 
-def _is_written(name: str, item: Any) -> bool:
+def _is_written(kind: type, name: str, item: Any) -> bool:
     """Whether a class attribute is its author's own, and not one that Python or a decorator has added."""
     if not name.startswith("__"):
-        return not _ADDED.fullmatch(name)
+        return name not in _ADDED and not (issubclass(kind, Enum) and name[0] == name[-1] == "_")
     item = getattr(item, "__func__", item)
     return isinstance(item, FunctionType) and not (
         _is_generated(item) or is_library(item.__code__.co_filename)

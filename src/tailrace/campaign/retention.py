@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Set
+from itertools import dropwhile
 from typing import TypeAlias
 
 from tailrace.protocol import snapshots
@@ -18,16 +19,18 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     """Thins the states out until they fit the room. `lines` are those of the states that are being saved.
 
     The states of another line that a run has superseded neither count nor go, since that run may have
-    forgotten its first step.
+    forgotten its first step. The states of such a run itself do, once a restart has passed it over.
     """
     states, stops = _without_passed_ends(history.snapshots), snapshots.surviving(history.legs)
+    later = dropwhile(lambda leg: leg.run not in stops, history.legs)
+    undone = {leg.run for leg in later if not leg.first_step and leg.run not in stops}
 
     def survives(state: Snapshot) -> bool:
         return state.base < stops.get(state.run, 0)
 
     places: dict[_Place, list[Snapshot]] = defaultdict(list)
     for state in sorted(states, key=lambda each: each.step):
-        if survives(state) or state.line in lines:
+        if survives(state) or state.line in lines or state.run in undone:
             places[state.step, state.run].append(state)
     fixed = _latest(filter(survives, states))
     gone: set[Snapshot] = set()

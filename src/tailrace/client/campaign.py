@@ -153,6 +153,7 @@ class RecipeJob(Job):
             if not (is_compiling or is_loading):
                 return
             time.sleep(TICK_S)
+        logger.warning("Job %r has yet to start, and may still be refused: see `tailrace status`.", self.name)
 
     async def _is_loading(self, job_id: int) -> bool:
         placement = self._directory.placement

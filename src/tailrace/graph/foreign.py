@@ -95,7 +95,7 @@ def frozen(value: Any) -> Any:
         def persistent_id(self, item: Any) -> int | None:
             if isinstance(item, AxisArray):  # The workers, and the states that they keep, get plain arrays.
                 shared.append(np.array(item))
-            elif isinstance(item, type) or (isinstance(item, FunctionType) and _is_unfinished(item)):
+            elif isinstance(item, type) or (isinstance(item, FunctionType) and is_unfinished(item)):
                 shared.append(item)
             else:
                 return None
@@ -110,7 +110,7 @@ def frozen(value: Any) -> Any:
     return Reader(file).load()
 
 
-def _is_unfinished(function: FunctionType) -> bool:
+def is_unfinished(function: FunctionType) -> bool:
     return CellType() in (function.__closure__ or ()) or any(
         name not in function.__globals__ and not hasattr(builtins, name)
         for name in _globals_of(function.__code__)
