@@ -9,7 +9,7 @@ results stopped for two steps or more there too.
 | Cause | Cost | Now |
 |---|---|---|
 | The thread's turn ended once the links were open. The primary's `Want` for the lost piece came a moment later. | One step | The turn lasts until the offer is answered, and both lifelines are open. |
-| After one late verdict, `put` waits again only once several steps in a row were prompt. This rank reads a verdict only while it waits, so none ever was. | A small run's last step was never on two workers when `put` returned. | Such a rank waits until three steps in a row were late, and then in every sixteenth. |
+| After one late verdict, `put` waits again only once several steps in a row were prompt. This rank reads a verdict only while it waits, so none ever was. | A small run's last step was never on two workers when `put` returned. | If its steps take 4 s or more, such a rank waits until three steps in a row were late, and then in every sixteenth. |
 | A turn waits only for a dial of the last two ticks, and a shell that ends its rest runs five ticks at once. The handshake is then left half done, the worker gives it up after 20 s, and the next dial waits for every fourth tick. | Up to four steps, by reading the code | The rest ends before the dial, and each turn dials what is missing. |
 
 The simulator had missed the first because it never judged how soon results came back. A scripted test now does, and fails on 0.4.0 for three ranks of four.
@@ -38,4 +38,6 @@ We had measured only the failover. The slowest of two ranks with 64 kB each then
 | The ranks cannot reach a standby: the worst step after the first three | 4 | 150, at each new dial | 11 |
 
 A turn now waits for a holder only until one dial has timed out. All ranks try waiting again in the same step, since the slowest of them sets the stall.
-Where verdicts do come in time, such a rank goes on waiting for them like any other, while in 0.4.0 one late step ended that for good.
+
+That still left four ranks with 0.3 s steps at 4.9 and 7.3 ms, against 3.8 and 2.3 in 0.4.0, where one late step ends the waiting for good. The wait only spares
+a lost piece the delay of one step, so short steps now keep the old rule. With steps of 4 s or more, a small run may still pay up to 9 ms where 0.4.0 did not.

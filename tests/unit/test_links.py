@@ -10,6 +10,7 @@ import threading
 import time
 import weakref
 from contextlib import suppress
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -19,8 +20,11 @@ from tailrace.errors import ClusterError
 from tailrace.net import connection, contact, frames, handshake, loops, pages
 from tailrace.net.locator import Locator
 from tailrace.net.pool import Pool
-from tailrace.protocol.machine import Ending, Use
+from tailrace.net.shell import Shell
+from tailrace.protocol.machine import SCHEDULER, Ending, Use
 from tailrace.protocol.messages import Beat, Wait
+from tailrace.scheduler.process import _find_predecessor
+from tailrace.scheduler.takeover import Predecessor
 from tests.system import eventually
 
 WAIT_S = 20
@@ -293,6 +297,33 @@ def test_reads_of_a_missing_contact_file_grow_rare(tmp_path, monkeypatch):
 
     asyncio.run(dial())
     assert 5 <= sum(at >= 60 for at in reads) <= 12
+
+
+def test_a_worker_that_hangs_up_on_a_living_scheduler_finds_its_successor(tmp_path):
+    path, machine = tmp_path / "contact.json", mock.Mock(**{"flush.return_value": []})
+    shell = Shell(machine, scheduler=str(path))
+    with socket.create_server(("127.0.0.1", 0)) as old, socket.create_server(("127.0.0.1", 0)) as new:
+        old.settimeout(WAIT_S)
+        contact.write(path, contact.Contact(*old.getsockname(), "token"))
+        on_loop(shell.start)
+        on_loop(shell.dial, -1, SCHEDULER, Use.UPLINK)
+        with old.accept()[0]:
+            on_loop(shell.opened, -1)
+            contact.write(path, successor := contact.Contact(*new.getsockname(), "token"))
+            on_loop(shell.hangup, -1)
+        eventually(lambda: loops.call(shell._locator.find()) == successor)
+        on_loop(shell.stop)
+
+
+def test_a_scheduler_tells_a_predecessor_that_has_ended_from_one_whose_machine_is_silent(tmp_path):
+    path = tmp_path / "contact.json"
+    assert asyncio.run(_find_predecessor(path)) is Predecessor.NONE
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        contact.write(path, contact.Contact(*unused.getsockname(), "token"))
+        assert asyncio.run(_find_predecessor(path)) is Predecessor.ENDED
+        with mock.patch.object(socket, "create_connection", side_effect=TimeoutError):
+            assert asyncio.run(_find_predecessor(path)) is Predecessor.SILENT
 
 
 def test_a_rank_names_a_stale_contact_file(tmp_path):

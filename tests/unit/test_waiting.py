@@ -2,6 +2,8 @@
 
 from unittest import mock
 
+import pytest
+
 from tailrace.bridge.promptness import Promptness
 from tailrace.bridge.receipt import Receipt
 from tailrace.protocol.messages import Key, Kind
@@ -17,15 +19,19 @@ def test_after_a_late_step_it_takes_several_prompt_ones_to_wait_again():
     assert seen == [False, False, True, False]
 
 
-def test_starved_ranks_give_up_waiting_for_late_verdicts_and_all_try_again_in_the_same_step():
+@pytest.mark.parametrize(("step_s", "expected"), [(25, [4, 5, 16, 32, 33, 34, 35]), (1, [])])
+def test_after_late_verdicts_starved_ranks_wait_only_for_long_steps_and_all_in_the_same(step_s, expected):
     promptness, tried = Promptness(4), []
     for step in range(3, 36):
+        promptness.time(Receipt(step, "accepted"), deadline := step * step_s)
         tries = promptness.is_worth_trying(step)
         tried += [step] * tries
         is_seen_in_time = tries and step >= 20  # Only a rank that waits sees that verdicts are prompt again.
-        promptness.time(Receipt(step, "accepted"), 1e12 if is_seen_in_time else -1)
-        promptness.review()
-    assert tried == [3, 4, 5, 16, 32, 33, 34, 35]
+        with mock.patch(
+            "tailrace.bridge.promptness.perf_counter", return_value=deadline + (not is_seen_in_time)
+        ):
+            promptness.review()
+    assert tried == expected
 
 
 def test_a_worker_judges_by_the_sizes_until_it_has_timed_a_piece():

@@ -291,7 +291,7 @@ class Bridge:
         promptness.time(receipt, deadline)
         # If the primary cannot take all of its ranks' pieces in time, the lucky ones only hold the step up.
         feasible = machine.connected and now + machine.intake_s < deadline
-        is_likely = promptness.is_worth_trying(receipt.step) if starved else promptness.is_prompt
+        is_likely = promptness.is_prompt or (starved and promptness.is_worth_trying(receipt.step))
         return deadline if feasible and is_likely else None
 
     def _turn_s(self, began: float) -> float:

@@ -1,12 +1,15 @@
 """Whether recent steps were accepted soon enough that `put` should wait for the next."""
 
 from collections import deque
+from math import inf
 from time import perf_counter
 
 from tailrace.bridge.receipt import Receipt
 
+LONG_STEP_S = 4.0
+"""A starved rank resends a piece only in its next put. With steps this long, a wait is worth sparing that."""
 TRIES, RETRY_STEPS = 3, 16
-"""A starved rank waits until this many steps in a row were late, and then once in this many steps."""
+"""Such a rank waits until this many steps in a row were late, and then once in this many steps."""
 
 
 class Promptness:
@@ -14,6 +17,7 @@ class Promptness:
         """After a late step it takes `needed` prompt ones in a row to wait again."""
         self._needed = self._streak = needed
         self._late_streak = 0
+        self._step_s, self._last_deadline = 0.0, inf
         self._timed: deque[tuple[Receipt, float]] = deque()
 
     @property
@@ -21,13 +25,14 @@ class Promptness:
         return self._streak >= self._needed
 
     def is_worth_trying(self, step: int) -> bool:
-        """Replaces `is_prompt` for a thread that the solver starves, which sees a verdict only by waiting.
+        """Whether a starved thread should wait after a late step, since it sees a verdict only by waiting.
 
         All ranks try again in the same step, so that the others are not held up by one of them in each.
         """
-        return self._late_streak < TRIES or step % RETRY_STEPS == 0
+        return self._step_s >= LONG_STEP_S and (self._late_streak < TRIES or step % RETRY_STEPS == 0)
 
     def time(self, receipt: Receipt, deadline: float) -> None:
+        self._step_s, self._last_deadline = deadline - self._last_deadline, deadline
         self._timed.append((receipt, deadline))
 
     def review(self) -> None:
