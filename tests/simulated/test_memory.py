@@ -163,3 +163,21 @@ def test_a_long_lag_goes_on_beside_the_steps_that_ranks_keep_for_a_suspended_ana
         since = story.simulation.position + 4
         story.world.run(20)
         assert statuses(story.reader, since) == {"ok"}
+
+
+def test_the_others_give_up_cover_to_go_on_beside_a_suspended_analysis_after_a_loss():
+    with tight_story(5.2) as story:
+        admission = story.scheduler.catalogue.admission
+        story.world.hung.add(200)
+        story.submit(200, "total")
+        story.world.run(2 * STUCK_S)
+        assert admission.ledger.is_covered
+        for rank in (1, 2):
+            story.world.kill(story.primary(rank))
+            story.world.run(STUCK_S + 10)
+            since = story.simulation.position
+            story.world.run(10)
+            assert statuses(story.reader, since) == {"ok"}
+        assert not admission.ledger.is_covered
+        story.world.hung.clear()
+        assert story.world.run(10, lambda: admission.ledger.is_covered)

@@ -62,7 +62,8 @@ class Admission:
         """The running jobs that receive this run's steps."""
         self._budgets: dict[int, Budget] = {}
         """By leased step: the budget under which ranks cut it into tiles, where that is an earlier one."""
-        self.budget = Budget()
+        self.budget = self._planned = Budget()
+        """The budget in force. It is the planned one, unless that is without room beside a suspended lane."""
         self._pace = Pace()
         self._refusal: Refusal | None = None
         self._refused_before = 0
@@ -115,8 +116,13 @@ class Admission:
         """Adopts a placement's jobs and budget, without changing the epoch."""
         cut = [step for step in self.ledger.notice.leased if step < self.ledger.notice.reached]
         self._budgets = {step: self._budgets.get(step, self.budget) for step in cut if self._running}
-        self._jobs, self._running, self.budget = placement.jobs, placement.fed(), budget
-        self._ledger = replace(self.ledger, is_covered=budget.is_covered)
+        self._jobs, self._running, self._planned = placement.jobs, placement.fed(), budget
+        self._use(budget)
+
+    def _use(self, budget: Budget) -> None:
+        self.budget = budget
+        if budget.is_covered != self.ledger.is_covered:
+            self._ledger = replace(self.ledger, is_covered=budget.is_covered)
 
     def install(self, placement: Placement, budget: Budget) -> Ledger:
         """Starts a new epoch, and returns its first ledger."""
@@ -281,6 +287,10 @@ class Admission:
         for step in candidates:
             if room > 0:
                 room -= self._record(step, credit.grant(step, tally.low if tally.present else None))
+        if not any(track.suspended for track in self.ledger.tracks.values()):
+            self._use(self._planned)
+        elif credit.is_top_starved():  # Their steps were admitted when there was more room, as before a loss.
+            self._use(self._planned.without_cover or self._planned)
         self._suspend(self._in_the_way(credit.full, tally))
 
     def _admit_copies(self) -> None:

@@ -61,6 +61,8 @@ class Budget:
     """Whether the analyses can run on the present workers, with cover or without."""
     summarised: frozenset[int] = frozenset()
     """The lanes that ranks send no elements for. A step that only they get takes no slot."""
+    without_cover: "Budget | None" = None
+    """What to fall back on if suspended lanes leave no room for a step. It is None where memory is ample."""
 
     @property
     def is_lean(self) -> bool:
@@ -164,13 +166,17 @@ def plan(placement: Placement, demand: Demand) -> Budget:
     then go on without cover for a lost worker, if they can.
     """
     covered = _plan(_Loads(placement, demand), demand)
-    if not covered.shortfall:
+    if not covered.shortfall and covered.credits == MAX_CREDITS:
         return covered
-    uncovered = _plan(_Loads(placement, demand, with_cover=False), demand)
-    return replace(uncovered, shortfall=covered.shortfall, is_covered=False, fits=not uncovered.shortfall)
+    loads = _Loads(placement, demand, with_cover=False)
+    if not covered.shortfall:
+        return replace(covered, without_cover=_plan(loads, demand, is_tight=covered.is_lean))
+    uncovered = _plan(loads, demand)
+    return replace(uncovered, shortfall=covered.shortfall, fits=not uncovered.shortfall)
 
 
-def _plan(loads: _Loads, demand: Demand) -> Budget:
+def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
+    """`is_tight` asks for a lean budget even if there is room for the second copies of four steps."""
     run, specs, pieces = demand.run, [claim.spec for claim in demand.claims], [int(n) for n in demand.whole]
     slots, rank = min((buffer_slots(size, run.buffer_bytes[rank]), rank) for rank, size in enumerate(pieces))
     state, tasks = loads.fixed()
@@ -178,7 +184,7 @@ def _plan(loads: _Loads, demand: Demand) -> Budget:
     step, lagged = loads.of_ranks(demand.whole, copies=2), loads.of_ranks(demand.lagged(), copies=2)
 
     second, copy_cost, lagging = loads.second_copy(demand.whole), 0.0, []
-    is_tight = loads.steps_in(data - state - lagged, step).min() < LEAST_SLOTS
+    is_tight = is_tight or loads.steps_in(data - state - lagged, step).min() < LEAST_SLOTS
     # The backlog that fills a time window would not fit in the ranks' buffers.
     if is_tight and second.any() and all(claim.spec.stretch == 1 for claim in demand.top()):
         step = np.maximum(step - second, second)  # One worker may stand by for several.
@@ -237,6 +243,7 @@ def _plan(loads: _Loads, demand: Demand) -> Budget:
         shortfall=shortfall,
         step_bytes=max(1.0, sum(pieces)),
         copy_cost=copy_cost,
+        is_covered=loads.with_cover,
         lagging=frozenset(claim.lane for claim in lagging),
         summarised=frozenset(lane for lane, pinned in demand.pinned.items() if not pinned.any()),
     )

@@ -180,6 +180,12 @@ class Credit:
         ]
         return Grant(granted, withheld, replaced, refused)
 
+    def is_top_starved(self) -> bool:
+        """Whether the top level has been refused a step although it holds none."""
+        return any(
+            n.priority in self.full and not n.window for n in self._levels if n.lanes[0].id in self._top
+        )
+
     def admit_copies(self, *, is_ending: bool) -> list[int]:
         """Takes the room for the second copies that are needed and fit. Returns the steps still without.
 
