@@ -54,10 +54,11 @@ So at this limit the gain shows only once a failover takes longer than a step. A
 | `close` should wait 3 s for room | It delayed `close` for a suspended analysis, and gave up on a merely slow one. | The notice lists the steps that only suspended lanes need, and `close` leaves exactly those, at once. |
 | A rank may ask for its oldest steps to be taken over | Those were the ones without room, so it never asked for its lag, and had no buffer to vote with. Offers that no rank could vote for also held the memory that the copy needed. | It asks only for admitted copies, and the window is the buffers that are really free. |
 | Two copies always fit once the budget is not lean | The last two workers are never lean, since each holds everything. They copied a whole lean backlog. | Those copies wait for room too. |
+| A job that fits keeps its cover | After a loss, the steps of a suspended analysis could fill all the room that cover left. | The budget falls back to one without cover while the top priority would starve. |
 | Data may always take 80% | A long backlog then left 15% to an analysis that had had 30%. | Data takes more than 65% only for its first four doubled steps. |
 
-The last five came from random stories with four buffers, in which analyses hang for good, and every other one must still get steps.
-In 19 of 120 such stories some analysis of the top priority still starves, mostly after two troubles at once on a few workers. Room for those would cost the fourth credit.
+Most of the last six came from random stories with four buffers, in which analyses hang for good, and every other one must still get steps.
+In 8 of 120 such stories some analysis of the top priority still starves, mostly where it and the hung one both lag, or after several losses. Room for those would cost the fourth credit.
 
 ## What it costs
 

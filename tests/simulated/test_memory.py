@@ -142,17 +142,16 @@ def test_the_next_run_has_room_beside_the_steps_of_a_hung_analysis(hung_for_s, s
 
 
 def test_the_last_two_workers_copy_no_more_of_a_hung_analysis_steps_than_they_have_room_for():
-    with tight_story(6, workers=3) as story:
+    with tight_story(3.1, workers=3, waits=True) as story:
         story.world.hung.add(100)
-        other = story.submit(200, "total")
-        story.world.run(2 * STUCK_S)
+        story.world.run(5)
         kept = story.tracks[100].leased
         story.world.kill(story.primary(1))
         story.world.run(10)
         story.world.hung.clear()
         story.world.run(20)
         assert set(used(story.reader)) > set(kept)
-        assert sums_are_right(story.reader) and sums_are_right(other)
+        assert story.finish() == []
 
 
 def test_a_long_lag_goes_on_beside_the_steps_that_ranks_keep_for_a_suspended_analysis():
