@@ -7,7 +7,6 @@
  * A worker makes the same pass over elements that came without their summary. */
 
 #define STREAM_BYTES (256 << 10) /* Less may well fit in the cache, and stay there until it is sent. */
-#define STRETCH_BYTES 2048
 #define SHORT_COPY_BYTES 64 /* Shorter runs are collected in the cache before they are copied. */
 #define SHORT_RUN_BYTES 512 /* The same, before they are narrowed or surveyed. */
 #define AHEAD_BYTES 2048
@@ -92,13 +91,7 @@ static void begin_move(Move *move, char *piece) {
     int is_in_place = move->to == move->from && !depth && !move->real_bytes; /* The simulation computed it there. */
     move->left_bytes = is_in_place ? 0 : source->len;
     move->is_streamed = part_bytes(move) >= STREAM_BYTES;
-    if (move->is_surveyed) {
-        Survey *survey = &move->survey;
-        survey->fortran = move->is_fortran ? source : NULL, survey->size = source->len / source->itemsize;
-        survey->row = move->is_fortran ? found[0].count : survey->size;
-        survey->column_weight = survey->size / survey->row;
-        survey->seen = survey->summary.outside = 0;
-    }
+    if (move->is_surveyed) begin_survey(&move->survey, source, move->is_fortran);
     memset(piece + move->gap, 0, move->offset - move->gap); /* The buffer may have held anything before. */
 }
 

@@ -6,16 +6,23 @@ typedef struct {
     double extremes[2];
 } Summary;
 
-/* A survey that is under way. It sees its array as rows: those of a Fortran array's first axis, or else just one. */
+#define STRETCH_BYTES 2048
+#define STRETCH_FLOATS (STRETCH_BYTES / 4)
+
+/* A survey that is under way, one stretch at a time.
+ *
+ * To find the first of equal values in C order, it sees a Fortran array as sheets of rows. A row is as many of the
+ * first axes as fit in a stretch, and a sheet is those and one more. Within a sheet, the C order goes by the position
+ * in the row, and then from row to row. A C array is one sheet, with rows of one element. */
 typedef struct {
     double levels[2];
     int of_magnitudes, seeks[2];
     uint64_t floor, quiet_keys; /* The first key within the levels, and how many there are. */
     const Py_buffer *fortran; /* The array, if it is walked in Fortran order. */
-    Py_ssize_t size, row, seen;
-    Py_ssize_t column_weight; /* How far apart a row's neighbours are in C order. */
+    Py_ssize_t size, row, sheet, seen;
     int64_t keys[2], bars[2]; /* The extremes so far, and what a key must reach to tie with them. */
     Summary summary;
+    int32_t ranks[2 * STRETCH_FLOATS]; /* Each position's C order in its row, times STRETCH_FLOATS, row after row. */
 } Survey;
 
 typedef void Narrow(char *to, const char *stretch, Py_ssize_t size);
@@ -29,6 +36,18 @@ static int64_t place_in_c_order(const Survey *survey, Py_ssize_t position) {
         place = place * length + position % length, position /= length;
     }
     return place;
+}
+
+static void begin_survey(Survey *survey, const Py_buffer *source, int is_fortran) {
+    Py_ssize_t size = source->len / source->itemsize, row = 1, sheet = is_fortran ? 1 : size;
+    for (int axis = 0; is_fortran && axis < source->ndim && sheet <= STRETCH_FLOATS; axis++)
+        row = sheet, sheet *= source->shape[axis];
+    survey->fortran = is_fortran ? source : NULL, survey->size = size, survey->row = row, survey->sheet = sheet;
+    survey->seen = survey->summary.outside = 0;
+    for (Py_ssize_t i = 0; i < row; i++)
+        survey->ranks[i] = place_in_c_order(survey, i) / (size / row) * STRETCH_FLOATS;
+    for (Py_ssize_t i = row; i < Py_MIN(size, row + STRETCH_FLOATS); i++)
+        survey->ranks[i] = survey->ranks[i - row];
 }
 
 /* Slots number a chain's operands and then its steps' results. A step is an operation and two slots. */

@@ -22,16 +22,19 @@ TARGET INLINE void TYPED(ties)(KEY key, KEY *low, KEY *high) {
 /* Returns the place of the stretch's first key from `low` to `high`, if that comes before `place` in C order. */
 TARGET INLINE int64_t TYPED(find)(const Survey *survey, const BITS *bits, Py_ssize_t size, KEY flip, KEY low,
                                   KEY high, int64_t place) {
-    /* Places rise along a row, so only the start of each row can hold an earlier one. */
-    Py_ssize_t columns = Py_MIN(survey->row, place / survey->column_weight + 1), column = survey->seen % survey->row;
-    for (Py_ssize_t start = 0; start < size && place; start += survey->row - column, column = 0) {
-        KEY count = Py_MAX(0, Py_MIN(size - start, columns - column)), first = count;
-        for (KEY i = 0; i < count; i++) {
-            KEY key = FLIPPED(bits[start + i], flip), match = (key >= low) & (key <= high) ? i : count;
-            first = match < first ? match : first;
+    if (!survey->fortran && place < survey->size) return place; /* A walk in C order comes to it first. */
+    for (Py_ssize_t start = 0, count; start < size && place; start += count) {
+        Py_ssize_t position = survey->seen + start;
+        const int32_t *ranks = survey->ranks + position % survey->row;
+        int32_t first = INT32_MAX;
+        count = Py_MIN(size - start, survey->sheet - position % survey->sheet);
+        for (int32_t i = 0; i < (int32_t)count; i++) {
+            KEY key = FLIPPED(bits[start + i], flip);
+            int32_t rank = (ranks[i] + i) | ((key < low) | (key > high) ? INT32_MAX : 0);
+            first = rank < first ? rank : first;
         }
-        if (first < count) {
-            int64_t found = place_in_c_order(survey, survey->seen + start + first);
+        if (first < INT32_MAX) {
+            int64_t found = place_in_c_order(survey, position + first % STRETCH_FLOATS);
             place = Py_MIN(place, found);
         }
     }
