@@ -13,9 +13,10 @@ import pytest
 import tailrace
 from tailrace.bridge.blocks import all_blocks
 from tailrace.bridge.cutting import RankContract
+from tailrace.executor.summaries import summarise
 from tailrace.graph import Contract, compile_job, source
-from tailrace.protocol import arrays, documents, pushdown, tasks
-from tailrace.protocol.summaries import SUMMARY
+from tailrace.protocol import arrays, boxes, documents, pushdown, tasks
+from tailrace.protocol.summaries import LEVELS, SUMMARISED, SUMMARY, SummarySpec
 from tailrace.protocol.tiles import Term
 from tailrace.scheduler.demand import Claim, Demand
 from tailrace.simd import _native
@@ -273,6 +274,29 @@ def test_the_contract_shows_what_is_sent(ranks):
     assert shown(alert=tailrace.alert(x)) == ("summaries", 8 * SUMMARY.size)
     assert shown(alert=tailrace.alert(x), mean=x.mean(axis=1)) == ("elements and summaries", whole_bytes)
     assert shown(mean=x.astype("float32").mean(axis=1)) == ("float32", whole_bytes // 2)
+    many = {str(n): tailrace.alert(x, above=n) for n in range(pushdown.MOST_PASSES + 1)}
+    assert shown(**many) == ("elements and summaries", whole_bytes)
+    assert shown(narrow=x.astype("float32"), wide=x[..., 1:]) == ("elements", whole_bytes)
+
+
+def test_a_lag_that_is_carried_keeps_all_digits_for_whoever_takes_it_up(ranks):
+    """A peek may be lent the state of a lag, and a changed analysis may resume from it."""
+    narrow = ranks.x.astype("float32")
+    analysis = narrow.sum(axis=ALL) + narrow[:, 0, 0, 0].lag(3)
+    (spec,) = compile_job("", {"x": analysis}, None).analyses
+    reads = {read.narrowed: boxes.size(read.box) for read in spec.reads[0]}
+    assert reads.keys() == {"", "float32"} and reads[""] == 1
+
+
+@pytest.mark.parametrize("shape", [(3, 700), (2, 3, 5, 40), (1, 600, 3), (512, 1, 3), (7, 90, 4), (2, 2)])
+@pytest.mark.parametrize("dtype", SUMMARISED)
+def test_the_first_of_equal_extremes_is_found_in_a_fortran_array_of_any_shape(shape, dtype, lanes):
+    rng, spec = np.random.default_rng(0), SummarySpec(LEVELS.pack(-1, 1), False, True, True)
+    for level in np.linspace(0.5, 3, 12):
+        values = rng.standard_normal(shape).clip(-level, level).astype(dtype)
+        for layout in LAYOUTS[:2]:
+            summary = summarise(layout(values), spec)
+            assert (summary.lowest_at, summary.highest_at) == (values.argmin(), values.argmax())
 
 
 def test_a_job_of_summaries_needs_no_memory_but_its_pass_must_fit_in_the_put_timeout(ranks):

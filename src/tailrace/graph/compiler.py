@@ -12,12 +12,13 @@ from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE
 from tailrace.graph import fallbacks, foreign, history, narrowing, resumable, scans, sharing, turnover
 from tailrace.graph.array import VirtualArray
 from tailrace.graph.expressions import Expression, Selection
-from tailrace.graph.fields import JOIN_BYTES, MOST_STAGES
+from tailrace.graph.fields import JOIN_BYTES, MOST_STAGES, Source
 from tailrace.graph.lowering import gather
 from tailrace.graph.portioning import Portioning
 from tailrace.graph.reactions import Analysis, Reaction
 from tailrace.graph.tasks import ANYWHERE, Graph, Task, without_collecting
 from tailrace.graph.timeline import one_run
+from tailrace.graph.twins import fields_behind
 from tailrace.graph.warmup import together
 from tailrace.protocol import boxes, documents, pushdown
 from tailrace.protocol.boxes import Box
@@ -51,15 +52,17 @@ def compile_job(
             )
     reactions = {label: x if isinstance(x, Reaction) else Reaction(x) for label, x in analyses.items()}
     run = one_run([reaction.array.timeline for reaction in reactions.values()])
-    dtypes: dict[str, str] = {}
-    with fallbacks.settled([x for reaction in reactions.values() for x in reaction.expressions]):
+    expressions = [x for reaction in reactions.values() for x in reaction.expressions]
+    with fallbacks.settled(expressions):
+        layouts = {x.layout.name: x.layout for x in fields_behind(expressions) if isinstance(x, Source)}
         resumed = {n for n, x in reactions.items() if is_recipe and resumable.has_small_past(x.expressions)}
         lanes = sharing.lanes(reactions, alone=resumed) if share else [[label] for label in reactions]
-        specs = [_compile({n: reactions[n] for n in names}, dtypes, names[0] in resumed) for names in lanes]
+        specs = [_compile({n: reactions[n] for n in names}, names[0] in resumed) for names in lanes]
+    sent = pushdown.on_their_own(specs, layouts)
     read_bytes = sum(
-        documents.sent_bytes(read, dtypes[read.array])
-        for rank in {rank for spec in specs for rank in spec.reads}
-        for read in pushdown.distinct(read for spec in specs for read in spec.reads.get(rank, ()))
+        documents.sent_bytes(read, layouts[read.array].dtype)
+        for rank in {rank for spec in sent for rank in spec.reads}
+        for read in pushdown.distinct(read for spec in sent for read in spec.reads.get(rank, ()))
     )
     return JobSpec(
         name, run, deadline_s, specs, read_bytes, list(analyses) if len(specs) < len(analyses) else []
@@ -67,8 +70,8 @@ def compile_job(
 
 
 @without_collecting()
-def _compile(analyses: Mapping[str, Reaction], dtypes: dict[str, str], is_resumable: bool) -> AnalysisSpec:
-    """Compiles one lane. Notes in `dtypes` those of the arrays that it reads."""
+def _compile(analyses: Mapping[str, Reaction], is_resumable: bool) -> AnalysisSpec:
+    """Compiles one lane."""
     (name, reaction), is_shared = next(iter(analyses.items())), len(analyses) > 1
     array, arrays = reaction.array, {label: each.array for label, each in analyses.items()}
     expressions = [x for each in analyses.values() for x in each.expressions]
@@ -89,7 +92,6 @@ def _compile(analyses: Mapping[str, Reaction], dtypes: dict[str, str], is_resuma
     tasks = graph.needed_by(
         graph.add(PUBLISH, (reaction.acts,), [result, *gates, *saved, *portioned], 0, KEEPER)
     )
-    dtypes.update(task.details[:2] for task in tasks if task.kind == PIECE)
     records = _records(tasks, is_shared)
     pickled = foreign.sent(program.dump, records, f"analysis {name!r}")
     depth = max((task.details[-1] or 0 for task in tasks if task.kind in (PIECE, STAMP, STEPS)), default=0)

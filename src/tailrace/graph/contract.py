@@ -33,7 +33,7 @@ class Contract:
     def __init__(self, spec: JobSpec, layouts: Mapping[str, Layout]) -> None:
         read: dict[str, dict[int, list[Read]]] = defaultdict(lambda: defaultdict(list))
         steps: dict[str, dict[Steps, None]] = defaultdict(dict)
-        for analysis in spec.analyses:
+        for analysis in pushdown.on_their_own(spec.analyses, layouts):
             for rank, reads in analysis.reads.items():
                 for one in reads:
                     read[one.array][rank].append(one)

@@ -133,11 +133,15 @@ class Field(ABC):
             graph.known[key] = graph.add(CALL, details, [past, graph.step_numbers(1)], nbytes)
         return graph.known[key]
 
+    def to_carry(self, graph: Graph, region: Region) -> Task:
+        """The task for the value that a lag keeps as state."""
+        return self.chunk(graph, region, 0)
+
     def _history(self, graph: Graph, region: Region, length: int) -> tuple[Task, Task]:
         """The tasks for a slot's value before and after the step. `length` counts only on the first call."""
         key, nbytes = (self, region, "history"), self.nbytes(region)
         if key not in graph.known:
-            value, nbytes = self.chunk(graph, region, 0), nbytes and nbytes * length
+            value, nbytes = self.to_carry(graph, region), nbytes and nbytes * length
             past = graph.carry(
                 (LITERAL, None),
                 (),

@@ -68,6 +68,12 @@ class Source(Field):
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         return self.piece(graph, region, lag, graph.narrowed.get(self.layout.name, ""))
 
+    def to_carry(self, graph: Graph, region: Region) -> Task:
+        """State is never narrowed, since a peek or a later run may take it up and read all of its digits."""
+        if self.layout.name in graph.narrowed:
+            return self.piece(graph, region, 0, "")
+        return super().to_carry(graph, region)
+
     def piece(
         self, graph: Graph, region: Region, lag: int, narrowed: str, summary: tuple[Any, ...] | None = None
     ) -> Task:

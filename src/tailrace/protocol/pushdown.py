@@ -82,11 +82,15 @@ def distinct(reads: Iterable[Read]) -> list[Read]:
 
 
 def planned(
-    lanes: Sequence[tuple[int, int, AnalysisSpec]], layouts: Mapping[str, Layout], ranks: Iterable[int]
+    lanes: Sequence[tuple[int, int, AnalysisSpec]],
+    layouts: Mapping[str, Layout],
+    ranks: Iterable[int],
+    *,
+    all_lent: bool = True,
 ) -> list[AnalysisSpec]:
-    """For each lane, priority and spec: the spec with the most that these ranks may send for it.
+    """For each lane, priority and spec: the spec with what these ranks send for it.
 
-    That is what they send if all arrays are lent.
+    They send the most if all arrays are lent.
     """
     changed: dict[int, dict[int, list[Read]]] = {lane: {} for lane, _, _ in lanes}
     for rank in ranks:
@@ -96,11 +100,17 @@ def planned(
         reduced = {read.array for each in requests for read in each.reads if read.summary or read.narrowed}
         if reduced:
             held = {name: Holding(layouts[name].dtype, layouts[name].boxes_of(rank)) for name in reduced}
-            chosen = choose(requests, held, reduced)
+            chosen = choose(requests, held, reduced if all_lent else ())
             for lane, _, reads in requests:
                 if chosen[lane] is not reads:
                     changed[lane][rank] = chosen[lane]
     return [replace(spec, reads=spec.reads | changed[n]) if changed[n] else spec for n, _, spec in lanes]
+
+
+def on_their_own(specs: Sequence[AnalysisSpec], layouts: Mapping[str, Layout]) -> list[AnalysisSpec]:
+    """One job's lanes, with what the ranks send for them while no other job runs."""
+    ranks = {rank for spec in specs for rank in spec.reads}
+    return planned([(n, 0, spec) for n, spec in enumerate(specs)], layouts, ranks, all_lent=False)
 
 
 def unreduced(spec: AnalysisSpec) -> AnalysisSpec:
