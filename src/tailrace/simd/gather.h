@@ -16,7 +16,8 @@ typedef struct {
 } Axis;
 
 /* One part: how it is made, and how far that has come. Its array is walked as runs of neighbouring bytes. */
-typedef struct {
+typedef struct Move {
+    struct Move *follower; /* Another part of the very same array, which is given the stretches of this walk. */
     Py_buffer source;
     Py_ssize_t gap, offset;
     int real_bytes, narrow_bytes; /* The widths of a float before and after narrowing, or 0 for a plain copy. */
@@ -90,7 +91,7 @@ static void begin_move(Move *move, char *piece) {
     move->depth = depth, move->from = source->buf, move->to = piece + move->offset, move->run_done_bytes = 0;
     int is_in_place = move->to == move->from && !depth && !move->real_bytes; /* The simulation computed it there. */
     move->left_bytes = is_in_place ? 0 : source->len;
-    move->is_streamed = part_bytes(move) >= STREAM_BYTES;
+    move->follower = NULL, move->is_streamed = part_bytes(move) >= STREAM_BYTES;
     if (move->is_surveyed) begin_survey(&move->survey, source, move->is_fortran);
     memset(piece + move->gap, 0, move->offset - move->gap); /* The buffer may have held anything before. */
 }
@@ -130,28 +131,47 @@ INLINE const char *next_stretch(Move *move, char *staged, Py_ssize_t *size_bytes
     return stretch;
 }
 
+/* Copies, narrows or surveys one stretch. */
+INLINE void take(const Loops *loops, Move *move, const char *stretch, Py_ssize_t size) {
+    _Alignas(CACHE_LINE_BYTES) char narrowed[STRETCH_BYTES / 2];
+    if (move->narrow_bytes < move->real_bytes) {
+        Narrow *to_half = move->real_bytes == sizeof(float) ? loops->to_half32 : loops->to_half64;
+        size /= move->real_bytes;
+        (move->narrow_bytes == sizeof(float) ? loops->to_single : to_half)(narrowed, stretch, size);
+        stretch = narrowed, size *= move->narrow_bytes;
+    }
+    if (move->is_surveyed) {
+        if (move->narrow_bytes == sizeof(float)) loops->survey32(&move->survey, stretch, size / sizeof(float));
+        else loops->survey64(&move->survey, stretch, size / sizeof(double));
+        if (move->survey.seen == move->survey.size) memcpy(move->to, &move->survey.summary, sizeof(Summary));
+        return;
+    }
+    if (move->is_streamed && !(((uintptr_t)move->to | size) % 4)) stream(move->to, stretch, size);
+    else memcpy(move->to, stretch, size);
+    move->to += size;
+}
+
 /* Takes one stretch of the array, and more until it has passed `limit`. */
 static void advance(const Loops *loops, Move *move, uintptr_t limit) {
-    _Alignas(CACHE_LINE_BYTES) char staged[STRETCH_BYTES], narrowed[STRETCH_BYTES / 2];
+    _Alignas(CACHE_LINE_BYTES) char staged[STRETCH_BYTES];
     do {
         Py_ssize_t size;
         const char *stretch = next_stretch(move, staged, &size);
-        if (move->narrow_bytes < move->real_bytes) {
-            Narrow *to_half = move->real_bytes == sizeof(float) ? loops->to_half32 : loops->to_half64;
-            size /= move->real_bytes;
-            (move->narrow_bytes == sizeof(float) ? loops->to_single : to_half)(narrowed, stretch, size);
-            stretch = narrowed, size *= move->narrow_bytes;
-        }
-        if (move->is_surveyed) {
-            if (move->narrow_bytes == sizeof(float)) loops->survey32(&move->survey, stretch, size / sizeof(float));
-            else loops->survey64(&move->survey, stretch, size / sizeof(double));
-            continue;
-        }
-        if (move->is_streamed && !(((uintptr_t)move->to | size) % 4)) stream(move->to, stretch, size);
-        else memcpy(move->to, stretch, size);
-        move->to += size;
+        for (Move *part = move; part; part = part->follower) take(loops, part, stretch, size);
     } while (move->left_bytes && (uintptr_t)move->from < limit);
-    if (move->is_surveyed && !move->left_bytes) memcpy(move->to, &move->survey.summary, sizeof(Summary));
+}
+
+static int is_same_array(const Py_buffer *a, const Py_buffer *b) {
+    size_t axes_bytes = a->ndim * sizeof(Py_ssize_t);
+    return a->buf == b->buf && a->len == b->len && a->ndim == b->ndim && a->ndim &&
+           !memcmp(a->shape, b->shape, axes_bytes) && !memcmp(a->strides, b->strides, axes_bytes);
+}
+
+/* Has the other parts of a survey's array follow it, so that short runs are collected only once. */
+static void lead(Move *survey, Move *moves, Py_ssize_t count) {
+    for (Move *other = moves; other < moves + count; other++)
+        if (other != survey && other->left_bytes && is_same_array(&other->source, &survey->source))
+            other->left_bytes = 0, other->follower = survey->follower, survey->follower = other;
 }
 
 static void gather_moves(const Loops *loops, char *piece, Move *moves, Py_ssize_t count) {
@@ -159,6 +179,8 @@ static void gather_moves(const Loops *loops, char *piece, Move *moves, Py_ssize_
     fenv_t solvers;
     int computes = 0;
     for (Move *move = moves; move < moves + count; move++) begin_move(move, piece), computes |= move->real_bytes;
+    for (Move *move = moves; move < moves + count; move++)
+        if (move->is_surveyed && move->left_bytes) lead(move, moves, count);
     if (computes) fegetenv(&solvers), fesetenv(FE_DFL_ENV);
     for (;;) {
         Move *last = NULL;
