@@ -88,7 +88,9 @@ are those of a transfer, and not a limit of SST.
 | Alert on L | 177 to 194 | 12 to 16 |
 | Last of the three results on L | 323 to 361 | 341 to 398 |
 | Stall on L | 32 to 41 | 33 to 36 |
-| Stall on S | 0.51 to 0.85, and 0.66 in the median of six runs | 0.59 to 0.94, and 0.73 in the median of nine |
+| Stall on S, in six longer runs | 0.47 to 0.60, median 0.56 | 0.54 to 0.66, median 0.57 |
+| Alert on S, in those runs | 18 to 21 | 9.0 to 9.3 |
+| Last of the three results on S | 28 to 32 | 35 to 36 |
 | Stall and background threads, 12 ranks of 48 MB | 24 to 25 | 19 to 24 |
 | The same in float64, with `astype("float32")` | | 16 to 17 |
 
