@@ -165,9 +165,11 @@ def test_a_damaged_file_starts_its_analysis_afresh_alone_and_deletes_nothing(
             file.write_bytes(file.read_bytes()[:100])
     job = client.submit(recipe(), "edge", resume=path)
     with Simulation(cluster.address, (2, 1), 10) as simulation:
+        client.arrays()
+        of_run = job.latest()  # A reader may find the job before the damage is found.
         simulation.put_until(12)
     for name in STATEFUL:
-        first, second = job.latest().results(name, timeout=20)
+        first, second = of_run.results(name, timeout=20)
         assert first.since == second.since == (10 if name in damaged else 0)
         assert ("cannot be read from" in first.reason, second.reason) == (name in damaged, "")
     assert [each.status for each in job.latest().results("high")] == ["ok"] * 2

@@ -179,7 +179,9 @@ class SimulatedDirectory:
 class Run:
     """Ranks that put each step together, and mark every fourth as a checkpoint."""
 
-    def __init__(self, world, name, first_step, period_s):
+    def __init__(self, world, name, first_step, period_s, clock=0):
+        """The simulation's time is `clock` more than the step's number."""
+        self.clock = clock
         self.world, self.period_s, self.position, self.stop = world, period_s, first_step, None
         self.weights, self.checkpoints, self.nodes = {}, [], []
         self._edges = [0, *sorted(world.rng.sample(range(1, LENGTH), world.rng.choice([0, 1, 2, 4]))), LENGTH]
@@ -203,7 +205,8 @@ class Run:
             _, reservation = node.machine.begin(checkpoint)
             if reservation:
                 arrays = {"x": weight * PLACES[self._edges[rank] : self._edges[rank + 1]]}
-                node.machine.finish(step, step, reservation.cut.copy(arrays, reservation.piece, step, rank))
+                piece = reservation.cut.copy(arrays, reservation.piece, step, rank)
+                node.machine.finish(step, self.clock + step, piece)
             self.world.flush_soon(node)
         self.position += 1
         self.world.after(self.period_s, self.put)
@@ -233,6 +236,8 @@ class Campaign:
         """The checkpoints of that history whose states are in files."""
         self.inline_bytes = 0 if seed % 3 == 1 else fragments.INLINE_BYTES
         """With 0, every program counts as large."""
+        self.has_long_mistakes = seed % 4 == 3
+        """Whether a run that forgets its first step goes on until it has passed that step."""
         self._ids = count(1000, 1000)
 
     @property
@@ -252,7 +257,8 @@ class Campaign:
         first_step, checkpoints = 0, []
         for number in range(4):
             if first_step > 30 and self.rng.random() < 0.3:  # A run that has forgotten its first step.
-                self._run(f"mistake{number}", 0, {name: {} for name in NAMES}, disturbed=False)
+                forgotten = first_step * self.has_long_mistakes
+                self._run(f"mistake{number}", 0, {name: {} for name in NAMES}, False, forgotten)
             run, killed = self._run(f"run{number}", first_step, self.counted, disturbed=True)
             checkpoints = sorted({*checkpoints, *run.checkpoints})[-2:]
             first_step = self.rng.choice(checkpoints + [run.position] * (not killed))
@@ -266,9 +272,9 @@ class Campaign:
         versions = {(key.lane, key.step) for key in states if key.kind is m.Kind.STATE}
         assert len(versions) <= 6 * len(NAMES), f"{len(versions)} states stay in memory"
 
-    def _run(self, name, first_step, counted, disturbed):
+    def _run(self, name, first_step, counted, disturbed, forgotten=0):
         world, rng = self.world, self.rng
-        run = Run(world, name, first_step, rng.choice([0.1, 0.4]))
+        run = Run(world, name, first_step, rng.choice([0.1, 0.4]), clock=forgotten)
         self.note(world.now, f"{name} begins at {first_step} with {len(run.nodes)} ranks")
         world.run(rng.uniform(0, 1))
         self._maybe_fault(run)
@@ -284,6 +290,9 @@ class Campaign:
             world.run(rng.uniform(0, 2))
             self.save()
         world.run(60, lambda: run.checkpoints)
+        if forgotten:
+            stop = forgotten + rng.choice([1, 3 * CHECKPOINT_EVERY])
+            assert world.run(600, lambda: run.position >= stop)
         run.end(killed := rng.random() < 0.6)
         assert world.run(300, lambda: self.cluster.is_repaired() and not self._unfinished()), (
             f"{name} never ended"

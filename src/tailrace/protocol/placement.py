@@ -208,14 +208,6 @@ class Attempt(Struct, frozen=True):
     """The worker that compiled it, and so has its large programs until their keepers do."""
 
 
-class DamagedState(Struct, frozen=True):
-    """An analysis whose saved state could not be read for a run."""
-
-    run: str
-    analysis: str
-    error: str
-
-
 class Campaign(Struct, frozen=True):
     """A submitted recipe, which gives a job for each run."""
 
@@ -234,8 +226,6 @@ class Campaign(Struct, frozen=True):
     attempts: list[Attempt] = []
     history: History = History()
     """Its earlier runs and their states. The states of running jobs are not included."""
-    damaged: list[DamagedState] = []
-    """Those of the last run that had any. For each, the recipe is compiled again without that state."""
 
     @property
     def document(self) -> str:

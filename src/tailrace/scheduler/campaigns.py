@@ -18,7 +18,6 @@ from tailrace.protocol.placement import (
     RESUMED,
     Attempt,
     Campaign,
-    DamagedState,
     Head,
     JobEntry,
     Lane,
@@ -107,18 +106,17 @@ class Campaigns:
             self._table.put_campaign(replace(campaign, attempts=attempts))
 
     def note_unreadable(self, lane_id: int, error: str) -> None:
-        """Withdraws a job that cannot start for a damaged file, so that the recipe is compiled again."""
-        for job in self._catalogue.unfinished():
-            names = [lane.name for lane in job.lanes if lane.id == lane_id]
-            campaign = self._table.campaigns.get(job.campaign)
-            if names and campaign and job.state == "running" and not self._catalogue.has_started(job):
-                damaged = [*campaign.damaged, DamagedState(job.run, names[0], error)]
-                self._withdraw(replace(campaign, damaged=[d for d in damaged if d.run == job.run]), job.id)
-
-    def _withdraw(self, campaign: Campaign, job_id: int) -> None:
-        self._catalogue.discard(job_id)
-        attempts = [each for each in campaign.attempts if each.job != job_id]
-        self._table.put_campaign(replace(campaign, attempts=attempts))
+        """Has a lane start afresh, whose job cannot start because the lane's saved state is damaged."""
+        catalogue = self._catalogue
+        for job in (each for each in catalogue.unfinished() if not catalogue.has_started(each)):
+            for place, lane in enumerate(job.lanes):
+                if lane.id == lane_id and lane.past and lane.past.origin:
+                    analysis = documents.unpack(catalogue.documents[str(job.id)], JobSpec).analyses[place]
+                    fresh = replace(
+                        lane, past=lineages.without_state(lane.id, analysis, error), resume=Head()
+                    )
+                    lanes = [fresh if each is lane else each for each in job.lanes]
+                    self._table.put(replace(job, lanes=lanes), is_new=True)
 
     def pin(self, request: Pin, ticks: int) -> Pinned:
         self._review()
@@ -197,7 +195,8 @@ class Campaigns:
                 if self._catalogue.awaits_upload(attempt.job) and all(
                     each.id != attempt.compiler for each in placement.members
                 ):
-                    self._withdraw(campaign, attempt.job)
+                    self._catalogue.discard(attempt.job)
+                    self._table.put_campaign(replace(campaign, attempts=campaign.attempts[:-1]))
 
     def _first_step(self) -> int | None:
         """Returns the step from which the present run supersedes earlier runs.
@@ -290,9 +289,7 @@ class Campaigns:
         assert first_step is not None
         known = lineages.with_saved(self._with_live_states(campaign, 0), offer.compiled.saved)
         history = snapshots.with_run(known, run.id, first_step)
-        # A job that follows a damaged one has another id, since workers may hold parts of that one's states.
-        again = "+" * sum(each.run == run.id for each in campaign.damaged)
-        digest = hashlib.sha256(f"{campaign.id} {run.id}{again}".encode()).digest()
+        digest = hashlib.sha256(f"{campaign.id} {run.id}".encode()).digest()
         job_id, kept = (int.from_bytes(digest[:8]) >> 4) + 1, campaign.history.snapshots
         error = offer.compiled.error
         pasts = [] if error else self._lineages(campaign, job_id, offer.packed, history)
@@ -334,10 +331,7 @@ class Campaigns:
             first_step = max([notice.reached, *(step + 1 for step in notice.offers + notice.admitted)])
         elif campaign.joined == leg.run:
             first_step = notice.reached
-        damage = {each.analysis: each.error for each in campaign.damaged if each.run == leg.run}
         return [
-            lineages.lineage_of(
-                lane, own, history, replaced.get(own.name), first_step, damage.get(own.name, "")
-            )
-            for lane, own in enumerate(documents.unpack(packed, JobSpec).analyses, job_id)
+            lineages.lineage_of(lane, analysis, history, replaced.get(analysis.name), first_step)
+            for lane, analysis in enumerate(documents.unpack(packed, JobSpec).analyses, job_id)
         ]

@@ -37,13 +37,16 @@ class JobTable:
     def standing(self, name: str) -> Campaign | None:
         return next((c for c in self._campaigns.values() if c.name == name and c.state == "standing"), None)
 
-    def put(self, job: JobEntry) -> None:
-        """Adds or changes a job. One that is new, or has another state, is marked with the new revision."""
+    def put(self, job: JobEntry, is_new: bool = False) -> None:
+        """Adds or changes a job. One that is new, or has another state, is marked with the new revision.
+
+        So is one that is to count as new, which then starts only once every worker has heard of the change.
+        """
         old = self._jobs.get(job.id)
         if job == old:
             return
         self._revision += 1
-        if old is None or old.state != job.state:
+        if is_new or old is None or old.state != job.state:
             job = replace(job, revision=self._revision)
             if job.is_over:
                 del self._jobs[job.id]

@@ -43,27 +43,16 @@ def with_saved(history: History, saved: History) -> History:
 
 
 def lineage_of(
-    lane: int,
-    analysis: AnalysisSpec,
-    history: History,
-    replaced: Lane | None,
-    first_step: int,
-    damage: str = "",
+    lane: int, analysis: AnalysisSpec, history: History, replaced: Lane | None, first_step: int
 ) -> Lineage | None:
-    """`replaced` is the running lane that it takes over from, and `first_step` is where it will begin.
-
-    `damage` says why its saved state could not be read, if that has been tried.
-    """
+    """`replaced` is the running lane that it takes over from, and `first_step` is where it will begin."""
     if (signature := analysis.states.signature) is None:
         return None
-    checkpoints = KEPT_CHECKPOINTS if analysis.snapshots > 1 else 1
-    fresh = Lineage(signature, lane, checkpoints, "starts afresh")
+    fresh = _fresh(lane, analysis)
     past = replaced.past if replaced else None
     if replaced and past and not _change(past.signature, signature):
         note = "goes on from the job that it replaces"
         return replace(_going_on(fresh, past.signature, past.line, note), awaits=replaced.id)
-    if damage:
-        return _afresh(fresh, damage)
     own = [each for each in history.snapshots if each.analysis == analysis.name]
     usable = _with_definitions(snapshots.usable(history, analysis.name), own)
     if fitting := [each for each in usable if not _change(each.signature, signature)]:
@@ -91,6 +80,16 @@ def taking_over(past: Lineage, job: JobEntry, old: Lane, head: Head, hangs: bool
     elif origin is None and old.past and (remark := head.remark or old.past.remark):
         past = replace(past, note=remark, is_whole=False)
     return replace(past, origin=origin, awaits=0)
+
+
+def without_state(lane: int, analysis: AnalysisSpec, cause: str) -> Lineage:
+    return _afresh(_fresh(lane, analysis), cause)
+
+
+def _fresh(lane: int, analysis: AnalysisSpec) -> Lineage:
+    assert analysis.states.signature
+    checkpoints = KEPT_CHECKPOINTS if analysis.snapshots > 1 else 1
+    return Lineage(analysis.states.signature, lane, checkpoints, "starts afresh")
 
 
 def _afresh(fresh: Lineage, cause: str) -> Lineage:

@@ -236,7 +236,7 @@ class Errands:
                 jobs = [job for job in placement.jobs if job.name == campaign.name and job.holds_states]
                 earlier = [*campaign.history.snapshots, *(each for job in jobs for each in _live_states(job))]
                 order = e.Compile(campaign.id, *details, campaign.cluster, earlier)
-                yield (campaign.document, placement.run, *campaign.damaged), order
+                yield (campaign.document, placement.run), order
 
     def _resumptions(self) -> Iterator[tuple[Hashable, e.Order]]:
         """Yields an order for each lane that has to resume from an earlier state.
