@@ -28,7 +28,8 @@ CHECKS = {
     "soak": f"{SOAK} --seconds 240",
     "soak-gil": f"{SOAK} --seconds 240 --chunk-bytes 200000 --hold-gil --lend",
     "summaries": f"{SOAK} --seconds 240 --chunk-bytes 200000 --only alert --priorities -1 -2",
-    "tight-memory": f"{SOAK} --seconds 240 --only total rate alert --memory-limit 300000000",
+    # This is within 1% of the least memory with which the job is accepted.
+    "tight-memory": f"{SOAK} --seconds 240 --only total rate alert --memory-limit 246000000",
     "two-machines": f"{LIGHT} --seconds 300 --machines ab --lasting 2 30 --faults {TAKEOVERS} kill",
     "minutes-scheduler": f"{MINUTES} scheduler-cut scheduler-restarted cut-with-scheduler scheduler-paused",
     "minutes-takeover": f"{MINUTES} {TAKEOVERS} scheduler-machine-paused",
@@ -38,8 +39,7 @@ CHECKS = {
     "campaign-long-faults": "campaign {out} --seed {seed} --seconds 300 --runs 2 --lasting 15 40",
     "kept": "kept {out} --seed {seed} --runs 16",
     "compiled": "compiled",
-    "neighbours-1": "neighbours --cases " + " ".join([*neighbours.CASES][::2]),
-    "neighbours-2": "neighbours --cases " + " ".join([*neighbours.CASES][1::2]),
+    **{f"neighbours-{n}": "neighbours --cases " + " ".join([*neighbours.CASES][n::3]) for n in range(3)},
     "traffic": "traffic --workers 4 16",
 }
 

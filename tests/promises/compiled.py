@@ -42,6 +42,7 @@ def check(program: Path, directory: Path) -> str:
         summed = tailrace.scan(lambda state, step: (state + step,) * 2, da.zeros_like, phi)
         results = client.submit({"sum": summed[:, ::4, ::4]}).results("sum", timeout=PATIENCE_S)
         first = next(results)
+        eventually(lambda: is_whole(client.status(), 3), "a whole cluster")
         for _ in strikes(site, client, FAULTS_IN_TURN):
             assert ranks.poll() is None, "the simulation ended before the faults"
         results = [first, *results]
