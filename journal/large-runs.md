@@ -3,7 +3,7 @@
 ## Problem
 
 One machine has no real network, and cannot hold Halden's 197 GB a step. Runs on hundreds of virtual machines cost too much to repeat at each
-commit. These are the ones that were not repeated. Today's are in [Sizing](../docs/sizing.md#measured-on-separate-machines).
+commit. These are the ones that were not repeated. Today's are in [the benchmarks](../benchmarks/README.md#separate-machines).
 
 ## The runs
 
@@ -91,9 +91,9 @@ No healthy worker was evicted in any run after the first of these was mended.
 
 The shared network is the limit of these machines. One cluster of 48 had 30% headroom or nearly. With four side by side, at 81fad3b, plain sockets needed
 4.6 to 9.8 s for a 5 s step. Three of those ran 100 steps with no fault, and skipped 0, 1 and 7. With three side by side, at e66f275, the one whose plain transfer took 5.3 s
-had skipped 2 of 34 steps when we ended it. The other two are in Sizing.
+had skipped 2 of 34 steps when we ended it. The other two are in the benchmarks.
 
-The runs in Sizing are of these commits: e66f275 (the first two of 1/16), acc82a0 (the third, and the one with troubles), 228bc51 and dce2874 (the quarters),
+The runs in the benchmarks are of these commits: e66f275 (the first two of 1/16), acc82a0 (the third, and the one with troubles), 228bc51 and dce2874 (the quarters),
 4b18d27 (Halden's count), and 3359e4b (recovery).
 
 ## Choice

@@ -18,7 +18,7 @@ known in theory, so that rounding in the stored basis is measured rather than as
 ## How many spare directions
 
 scikit-learn's `IncrementalPCA` keeps none. The table has the worst relative error of 8 variances, and the worst angle
-to the batch components, on one of each of the fields described in `docs/analyses.md`, before there were trials (below).
+to the batch components, on one of each of the fields described in `benchmarks/README.md`, before there were trials (below).
 
 | Spare | Amplitudes 0.7^i | 1/i | 1/√i |
 |---|---|---|---|

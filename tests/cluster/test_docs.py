@@ -171,7 +171,7 @@ def test_a_simulation_in_each_language(cluster, client, language, tmp_path):
     np.testing.assert_array_equal(first.value, np.ones((3, 4)), strict=True)
 
 
-def test_the_page_on_evaluate():
+def test_the_example_of_evaluate():
     names = {"np": np, "tailrace": tailrace}
-    exec(blocks("docs/evaluate.md", "python")[0], names)
+    exec(example("docs/language.md", "tailrace.evaluate"), names)
     assert [result.status for result in names["results"]["growth"]] == ["warmup", "ok", "ok", "ok"]

@@ -14,7 +14,7 @@ def test_lags_windows_and_averages_outlive_a_worker():
     with tailrace.LocalCluster(workers=3) as cluster, tailrace.Client(cluster.address) as client:
         with run(cluster, {"phi": phi}, {"phi": ([2, 17], 2)}) as ranks:
             names = {"np": np, "tailrace": tailrace, "phi": client.array("phi")}
-            exec(example("docs/time.md", '"fluctuation"'), names)
+            exec(example("docs/language.md", '"fluctuation"'), names)
             leased = names["phi"].window(8).mean(axis=1).max(axis=(1, 2, 3))
             job = client.submit(names["analyses"] | {"leased": leased})
             ranks.put(6, times)
