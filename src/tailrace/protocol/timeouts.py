@@ -1,4 +1,4 @@
-"""How long the roles wait for each other, in ticks. `docs/architecture.md` has them as a table.
+"""How long the roles wait for each other, in ticks. `docs/reference.md` lists those that users notice.
 
 A timeout may move work to another worker. It never gives up data, ends a run or changes a result.
 """
