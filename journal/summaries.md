@@ -19,6 +19,7 @@ about three places for the choice, and built the last.
 
 The worker makes a missing summary with the rank's own pass, so the two agree to the bit by construction. For narrowing, the
 expression keeps its `astype`, which then meets elements that already have its type. So a state's identity does not change.
+For that very reason a lag that is carried as state reads its few elements in their own type: a peek or a changed analysis may take that state up.
 
 ## The pass
 
@@ -37,8 +38,14 @@ Times are ms for one thread and 48 MB on a busy Zen machine. The plain copy take
 **We had guessed that a survey in the cache is free.** For one thread it is not: it adds a third to the copy, and a half among ghost
 cells. It is free only while a node's ranks queue for memory, which is when the stall is long. Hence the limit of three passes.
 
-Finding the first of equal peaks in C order is the hard part for a Fortran array. One with a first axis of 3 whose minimum
-was tied everywhere took 55 ms. An alert with only an upper level does not need that place, and now takes 3.9 ms. With a lower level such an array is still slow.
+Separate walks were not enough for the commonest case, an alert beside a copy of the same box. Rows of 8 floats among ghost cells were
+collected twice, in 7.5 ms where the copy alone takes 3.0. Parts of the very same view now share one walk, which takes 4.5 ms.
+
+Finding the first of equal peaks in C order is the hard part for a Fortran array. Searching row by row (5f3b25c) took 47 ms for one with a
+first axis of 3 whose minimum was tied everywhere, as in a clipped density. A table of the C order of the first few axes makes it one vector
+pass over each stretch that ties, for any shape: 4.6 ms. The price is 4.4 ms for 3.4 where the first axis is long and most stretches tie.
+
+With AVX2 in place of AVX-512, copy and survey take 2.8 to 3.3 ms. With SSE2 alone they take 5 to 7.5 ms.
 
 The pass sets the default floating-point environment and restores the solver's, since solvers flush subnormal numbers and trap on
 overflow. Levels travel as bytes, because under flush-to-zero Python itself would take two tiny levels for equal.

@@ -36,6 +36,12 @@ def test_a_large_array_among_ghost_cells_is_packed_at_any_alignment(dtype, row, 
         assert_packed(source, offset)
 
 
+def test_short_runs_of_any_length_are_packed():
+    whole = np.random.default_rng(0).integers(256, size=(70, 140), dtype="u1")
+    for run_bytes in range(1, 135):
+        assert_packed(whole[:, 3 : 3 + run_bytes], 0)
+
+
 def assert_packed(source, offset):
     piece = memoryview(bytearray(b"\xff" * (offset + source.nbytes + 64)))
     assert not gather(source, piece, 0, offset, True)

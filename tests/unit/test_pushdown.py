@@ -2,6 +2,7 @@
 
 import ctypes
 import ctypes.util
+import gc
 import pickle
 import platform
 import random
@@ -45,12 +46,14 @@ def as_a_solver_sets_it():
     altered = (ctypes.c_uint32 * 8)(*before)
     altered[7] = (before[7] | 0x8040 | 0x4000) & ~0x0480 & ~0x3F
     after = (ctypes.c_uint32 * 8)()
+    gc.disable()  # A collection runs callbacks and finalizers, whose arithmetic would raise flags here.
     libm.fesetenv(altered)
     try:
         yield
         libm.fegetenv(after)
     finally:
         libm.fesetenv(before)
+        gc.enable()
     # Python itself may have raised the flag of an inexact result.
     assert after[7] & ~0x20 == altered[7], "the solver's settings and flags are as it left them"
 

@@ -7,7 +7,7 @@
  * A worker makes the same pass over elements that came without their summary. */
 
 #define STREAM_BYTES (256 << 10) /* Less may well fit in the cache, and stay there until it is sent. */
-#define SHORT_COPY_BYTES 64 /* Shorter runs are collected in the cache before they are copied. */
+#define SHORT_COPY_BYTES 128 /* Shorter runs are collected in the cache before they are copied. */
 #define SHORT_RUN_BYTES 512 /* The same, before they are narrowed or surveyed. */
 #define AHEAD_BYTES 2048
 
@@ -57,15 +57,22 @@ INLINE void stream(char *to, const char *from, size_t size) {
 #define _mm_sfence()
 #endif
 
-#define PICK(size) \
-    for (Py_ssize_t i = 0; i < count; i++) memcpy(to + i * (size), from + i * stride, size)
+#define EACH_RUN _Pragma("GCC unroll 4") for (Py_ssize_t i = 0; i < count; i++)
+#define PICK(size) EACH_RUN memcpy(to + i * (size), from + i * stride, size)
+/* Two copies of a known size, which may overlap, cover a run of up to twice that with no call of memcpy. */
+#define PICK_ENDS(size) \
+    EACH_RUN memcpy(to + i * run, from + i * stride, size), \
+        memcpy(to + i * run + run - size, from + i * stride + run - size, size)
 
 static void pick(char *to, const char *from, Py_ssize_t count, Py_ssize_t stride, Py_ssize_t run) {
     if (run == 4 && stride == 8) PICK(4); /* With the stride known, the compiler makes vectors of it. */
     else if (run == 4) PICK(4);
     else if (run == 8) PICK(8);
-    else if (run == 16) PICK(16);
-    else PICK(run);
+    else if (run < 8 || run > 128) PICK(run);
+    else if (run <= 16) PICK_ENDS(8);
+    else if (run <= 32) PICK_ENDS(16);
+    else if (run <= 64) PICK_ENDS(32);
+    else PICK_ENDS(64);
 }
 
 static Py_ssize_t part_bytes(const Move *move) {
