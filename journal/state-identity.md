@@ -24,6 +24,12 @@ once. Keeping the arguments for later would be wrong: a recipe that fills one ar
 described by its last contents. An array that no marked call made is tied to its submission, so a forgotten mark costs a fresh start
 and never a wrong number. A test lists the unmarked functions.
 
+That alone was too early for two things which a call does not copy: a class, and a function that uses a variable which is set only
+later. Of some sixty edits tried against the first version, those two went unseen, and so did a slotted dataclass' default, a value
+of a helper module that is handed to another function, and an environment variable. Now the first two are digested again when the recipe has
+returned. Files that a function opens stay unseen. Counting each file that its strings name would reset the state of any function that
+appends to a log.
+
 The price is that `x.sum(axis=1)` and `np.sum(x, 1)` differ. That errs on the safe side.
 
 ## Source text
@@ -61,11 +67,24 @@ checkpoints, and is passed over only if it is known to have none at the step.
 The simulator's seed 321 then found one more case. After a mistaken run had been undone, a deep rollback to a step that both it and
 the real run had marked followed the mistaken one. A rollback now stays within the history that later runs have confirmed.
 
+That still left the ordinary case. With a checkpoint every 100 steps, a mistaken run marks one with the very number of the restart,
+and its state won without a word. By step numbers it cannot be told from a run that was meant to start over, and preferring the older
+run would then bring back a blown-up average. The simulation's time tells them apart: a mistaken run's clock goes on from the old
+checkpoint. So each state carries the time of its first and last step. Merely being later is not enough, since someone who resets the
+counter for a new phase has a later clock too. It must follow within a few time steps. Where the clock says nothing, as when `put` is
+given no time, the later run wins and the first result says that there is doubt.
+
+## A damaged file
+
+It used to refuse the whole job, alerts included. The first remedy withdrew the job and compiled the recipe again, as is done when
+the compiling worker is lost. A reader that had already found the first job then failed. Now the one lane loses its origin in place.
+
 ## Thinning
 
 Beyond the room, the state goes whose neighbours are closest together. With 400 checkpoints and room for 10 or 100, the longest gap
 stays under 2.5 times the mean. States of another line that the present run has superseded neither count nor go, or a forgotten
-`first_step` would erase them. So a directory can exceed its room by what a mistaken run left in it.
+`first_step` would erase them. So a directory exceeds its room by what was there before a run counted from 0. A mistaken run's own states
+make way first, once it has been undone.
 
 ## A hung analysis
 

@@ -1,5 +1,6 @@
 """Recognising a state, cutting it anew, choosing it, and reading it from files."""
 
+import json
 import shutil
 import subprocess
 import sys
@@ -184,6 +185,24 @@ def test_the_sample_of_format_1_resumes():
     slots = {number: value for _, state in seeds for number, value in parcels.unpack(state).items()}
     mean = np.vstack([slots[slot.number] for slot in states.slots if slot.array == "0.1"])
     np.testing.assert_allclose(mean, 2 + np.arange(24).reshape(6, 4))
+
+
+def test_format_1_claims_no_early_steps_for_analyses_that_began_at_unknown_different_times(tmp_path):
+    path = shutil.copytree(SAMPLE.with_name("built-in-states-1"), tmp_path / "states")
+    manifest = json.loads((path / files.MANIFEST).read_text())
+    states = manifest["history"]["snapshots"]
+
+    def since_with_lines(lines):
+        for place, state in enumerate(states):
+            state["line"] = lines(place)
+        (path / files.MANIFEST).write_text(json.dumps(manifest))
+        return [each.since for each in files.read_history(path).snapshots]
+
+    assert since_with_lines(lambda place: 1000 + place) == [0] * len(states)
+    assert since_with_lines(lambda place: place << 30) == [state["base"] for state in states]
+    for parts in path.glob(f"*/{files.PARTS}"):
+        parts.write_text("{")
+    assert len(files.read_history(path).snapshots) == len(states)
 
 
 def test_a_later_format_and_a_damaged_list_are_named(tmp_path):
