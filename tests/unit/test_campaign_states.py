@@ -9,6 +9,7 @@ from pathlib import Path
 import dask.array as da
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import files, recipes, retention
@@ -166,6 +167,17 @@ def test_a_run_takes_the_furthest_state_of_its_own_history(history, first_step, 
     history = snapshots.with_run(history, "c", first_step)
     assert {run: stop for run, stop in snapshots.surviving(history.legs).items() if run != "c"} == stops
     assert next((each.step for each in reversed(snapshots.usable(history, "x"))), None) == origin
+
+
+@pytest.mark.parametrize(("clock", "follows"), [(11, "a"), (0, "e"), (30, "e")])
+def test_only_a_clock_that_goes_on_from_the_checkpoint_shows_a_second_mistake(clock, follows):
+    """The run "b" was a mistake too, and "d" has undone it. Both "a" and "e" have a state for step 11."""
+    legs = [Leg("a", 0, 25), Leg("b", 0, 40, "", (31, 36)), Leg("d", 21, 30, "a"), Leg("e", 0, 12, "", (11,))]
+    states = [
+        replace(checkpoint(run, 11), since=0, times=snapshots.Times(first, first + 10))
+        for run, first in (("a", 0), ("e", clock))
+    ]
+    assert snapshots.with_run(History(legs, states), "c", 11).legs[-1].follows == follows
 
 
 def test_the_sample_of_format_1_resumes():

@@ -121,10 +121,19 @@ def surviving(legs: Sequence[Leg]) -> dict[str, int]:
 
 
 def with_run(history: History, run: str, first_step: int) -> History:
-    """Adds a run, after the one whose checkpoint it has most likely restarted from."""
+    """Adds a run, after the one whose checkpoint it has most likely restarted from.
+
+    A run whose clock shows that it should have begun at this step is passed over, unless another follows it.
+    """
     if any(leg.run == run for leg in history.legs):
         return history
-    before = _rolled_back_into(history.legs, first_step) or _likeliest_before(history, first_step)
+    followed = {leg.follows for leg in history.legs}
+    legs = [
+        leg
+        for leg in history.legs
+        if leg.run in followed or not _should_have_begun_at(history, leg, first_step)
+    ]
+    before = _rolled_back_into(legs, first_step) or _likeliest_before(replace(history, legs=legs), first_step)
     leg = Leg(run, first_step, first_step, before.run if before else "")
     return History([*history.legs, leg][-MOST_LEGS:], history.snapshots)
 
@@ -143,15 +152,10 @@ def _rolled_back_into(legs: Sequence[Leg], first_step: int) -> Leg | None:
 def _likeliest_before(history: History, first_step: int) -> Leg | None:
     """The latest run to have begun before the step.
 
-    It gives way if it never came so far, or has no checkpoint there, and another does. It also does if its
-    clock shows that it should have begun at that step. So a run that was started with a wrong `first_step`
-    drops out of the history again.
+    It gives way if it never came so far, or has no checkpoint there, and another does. So a run that was
+    started with a wrong `first_step` drops out of the history again.
     """
-    earlier = [
-        leg
-        for leg in history.legs
-        if leg.first_step < first_step and not _should_have_begun_at(history, leg, first_step)
-    ]
+    earlier = [leg for leg in history.legs if leg.first_step < first_step]
     exact = {each.run for each in history.snapshots if each.is_exact_for(first_step)}
     if any(leg.run in exact for leg in earlier):
         earlier = [leg for leg in earlier if leg.run in exact or leg.may_have_checkpoint(first_step)]
