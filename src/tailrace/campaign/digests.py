@@ -20,6 +20,7 @@ from importlib.util import find_spec
 from itertools import pairwise
 from numbers import Number
 from operator import attrgetter
+from pathlib import PurePath
 from types import CodeType, FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import Any, NamedTuple, TypeAlias
 
@@ -106,6 +107,8 @@ class Digests:
                 return "dict", *value.items()
             case set() | frozenset():
                 return "set", *sorted(map(self.of, value))
+            case PurePath():
+                return "path", str(value)
             case slice():
                 return "slice", value.start, value.stop, value.step
         return self._parts_of_code(value)
@@ -229,6 +232,8 @@ class Digests:
 
 def _parts_of_array(value: Any) -> Iterable[Any]:
     data = np.ascontiguousarray(value)
+    if data.dtype.char in "gG":  # Some of a long double's bytes are padding, which can hold anything.
+        data = data.astype(str)
     content = data.tolist() if data.dtype.hasobject else hashlib.sha256(data.view(np.uint8).data).hexdigest()
     mask = (np.ma.getmaskarray(value), value.fill_value) if np.ma.is_masked(value) else None
     return "array", value.shape, value.dtype, content, mask, getattr(value, "dims", None)
@@ -261,6 +266,8 @@ def _is_named_in_library(item: Any) -> bool:
 
 def _is_written(kind: type, name: str, item: Any) -> bool:
     """Whether a class attribute is its author's own, and not one that Python or a decorator has added."""
+    if type(item).__name__ == "_tuplegetter":  # A named tuple's field, which is among its `_fields` too.
+        return False
     if not name.startswith("__"):
         return name not in _ADDED and not (issubclass(kind, Enum) and name[0] == name[-1] == "_")
     item = getattr(item, "__func__", item)

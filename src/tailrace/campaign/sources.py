@@ -54,7 +54,8 @@ class SourceFile:
             return None
 
     def digest(self) -> str | None:
-        return _digest(self._tree) if self._tree else None
+        """None if it has no statement, since Pythons differ on whether an empty file has a line."""
+        return _digest(self._tree) if self._tree and self._tree.body else None
 
     def digest_of(self, code: CodeType) -> str | None:
         """The digest of a function's text. None if this file does not compile to that very function."""
