@@ -18,6 +18,8 @@ USED = ("ok", "warmup")
 STATUSES = (*USED, "skipped", "failed", "lost")
 QUIET_GROWTH = 1.5
 """Timers and wider integers move the scheduler's load a little. Growth with size moves it many times over."""
+SUMMARY_BYTES = 1000
+"""A rank sends less than this on a step that only an alert gets."""
 SLOW_PAGE_S = 0.0002
 """What a fresh page has cost on a busy virtual machine. An idle one would hide a put that needs many."""
 
@@ -206,7 +208,8 @@ def _sizes(log: RankLog, used: set[int]) -> Iterator[Violation]:
         return
     for put in log.puts:
         most = due + log.visited_bytes.get(put.step, 0)
-        if put.nbytes > most or (put.nbytes < due and put.final == "accepted" and put.step in used):
+        is_short = put.nbytes < due and not (log.may_send_summary_alone and 0 < put.nbytes < SUMMARY_BYTES)
+        if put.nbytes > most or (is_short and put.final == "accepted" and put.step in used):
             yield Violation(
                 "contracted", put.step, f"rank {log.rank} gave {put.nbytes} bytes, not {due}-{most}"
             )

@@ -107,8 +107,8 @@ def load(directories: Iterable[Path]) -> tuple[Field, Record]:
     record = Record([logs[rank] for rank in range(field.size)], readings, put_timeout_s)
     top = max((reading.priority for reading in readings), default=0)
     if {reading.analysis for reading in readings if reading.priority == top} == {"alert"}:
-        for log in record.ranks:  # A step may then have sent a summary alone.
-            log.contracted_bytes = None
+        for log in record.ranks:
+            log.may_send_summary_alone = True
     for path in paths:
         for entry in entries(path) if path.name.startswith("visitor-") else ():
             _add_visit(record, field, entry.visit, sorted(path.parent.glob(f"read?-{entry.visit.name}.*")))
