@@ -54,7 +54,9 @@ overflow. Levels travel as bytes, because under flush-to-zero Python itself woul
 
 **The link.** A third connection for each rank would need its own dialling, `Have` exchange and failure cases. The lifeline is idle, and
 its loss already replaces the bulk link and offers everything again. So summaries use it, and rank 0's time label, which every result needs.
-They cannot pass the network's own queue: with 256 kB queued on a link of 15 Mbit/s the alert took 0.6 s.
+The request for a step's second copy goes there too. Behind the bulk data it freed no buffer in time, and in the simulator an alert beside a lag of 2
+got 73 of 100 steps on links that carried a tenth. It now gets all.
+Summaries cannot pass the network's own queue: with 256 kB queued on a link of 15 Mbit/s the alert took 0.6 s.
 
 **The buffer.** A rank with no free slot cannot vote, and then the step is skipped for everybody. A vote "for summaries only" would
 solve that in general, but changes tallies, verdicts and takeovers. Instead a step of summaries takes no slot, and the first priority

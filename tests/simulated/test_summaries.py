@@ -40,6 +40,16 @@ def test_a_higher_priority_gets_every_step_on_links_that_carry_a_tenth_of_the_fi
     assert judge(Record(story.simulation.logs(), [story.reader.reading, bulk]), models(story)) == []
 
 
+def test_a_lag_of_a_lower_priority_does_not_keep_the_buffers_from_the_summaries():
+    story = Story(analysis="peak", period_s=PERIOD_S, buffer_bytes=FOUR_PIECES_BYTES)
+    story.submit(200, "change", priority=-1)
+    story.world.run(5)
+    story.world.bulk_s, slowed_at = 10 * PERIOD_S, len(story.results)
+    story.world.run(100 * PERIOD_S)
+    assert {got.status for got in story.results[slowed_at:]} == {"ok"}
+    assert story.finish() == []
+
+
 def models(story):
     return users.models(SIZE, [got.step for got in story.results if got.status in USED])
 

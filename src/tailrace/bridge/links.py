@@ -187,10 +187,11 @@ class Links:
     def ship(self, message: Message, payload: Payload = b"") -> None:
         """Sends on the bulk link, behind the pieces that are already on their way.
 
-        Summaries and time labels pass those, on the lifeline. If that breaks, the bulk link is replaced with
-        it, and so whatever either has lost is offered again.
+        Summaries and time labels pass those, on the lifeline. So does a request for second copies, which
+        frees a buffer. If the lifeline breaks, the bulk link is replaced with it, and so whatever either has
+        lost is offered again.
         """
-        if isinstance(message, m.Copy) and _is_urgent(message):
+        if _is_urgent(message):
             self.tell(message, payload)
         elif self.bulk is not None:
             self._machine.send(self.bulk, message, payload)
@@ -231,7 +232,7 @@ class Links:
         self.bulk, self._bulk_is_open = None, False
 
 
-def _is_urgent(copy: m.Copy) -> bool:
-    if isinstance(copy, m.TileCopy):
-        return bool(copy.parts) and all(part.summary for part in copy.parts)
-    return isinstance(copy, m.StampCopy)
+def _is_urgent(message: Message) -> bool:
+    if isinstance(message, m.TileCopy):
+        return bool(message.parts) and all(part.summary for part in message.parts)
+    return isinstance(message, m.StampCopy | m.Secure)
