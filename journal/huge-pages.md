@@ -59,3 +59,16 @@ to try again: it might replace `worker/batches.py`, and then it would cost no co
 - **Scatter matrix.** A piece needs 30 million vector multiplications, which at one a cycle is about 8 ms of the 11. Leaving out the upper
   half of the diagonal blocks would save a tenth of them at most, and was not built.
 
+## Result
+
+GB/s for each worker core on L, with a step every 1.5 s, in three alternate runs on another, slower Zen 3. All answers were right.
+
+| | GB/s a core | Stall, ms |
+|---|---|---|
+| 0.4.0 | 0.28, 0.96, 0.90 | 44, 37, 39 |
+| `4fbf32b` | 1.09, 1.10, 1.07 | 43, 39, 38 |
+| The same, with `--on-workers` | 0.93, 1.05, 0.99 | 37, 40, 36 |
+
+The 0.28 was again the machine's first run of L. Leaving it out, a core does 17% more than in 0.4.0, or 7% without the ranks' summaries. The target
+asked for 50% more, and is missed: the best run on either machine gave 1.58. So is that for S, where twice SST's rate would leave a worker
+17 ms of CPU time for a step, and it takes 30.

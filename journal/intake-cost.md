@@ -51,4 +51,20 @@ gave 42 on the same busy Zen 5.
 So we had all ranks but the first report skipped steps only once a tick (`a452ced`). At ten times capacity it analysed 17.2, 18.0 and 15.4
 steps a second, which was 82, 91 and 46% of that run's capacity. Without it, in turn on the same machine, there were 16.8 and 8.6 (78 and 38%),
 and a first run that fresh memory spoiled. That lies within the noise, so the rule left the tree again. Those stretches took 4 s each.
-The rate was nearly as low at three times capacity as at ten, which points away from the reports. The cause is still unknown.
+The rate was nearly as low at three times capacity as at ten, which seemed to point away from the reports.
+
+It was the reports after all. That rule had exempted the first rank, whose report of each step still woke a store and began a tally. Now a rank
+that has only skipped steps keeps quiet for 200 ms, and the first rank for 20 ms (`45f3254`). With 450 steps a second offered, that took the
+analysed ones from 16-22 to 33-35, where the capacity was 34-42.
+
+The benchmark used to measure the capacity on fresh memory, which could flatter the ratio, so it now begins with an overload. Five runs on
+a Zen 3 at `4fbf32b`, with all answers right:
+
+| Run | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Capacity, steps a second | 32.0 | 30.7 | 31.7 | 23.7 | 23.4 |
+| Share of it analysed, at three times that rate | 105% | 98% | 98% | 97% | 107% |
+| At ten times | 102% | 89% | 96% | 101% | 127% |
+
+The target was over 90% in each, and the second run misses it. The host kept the last two runs waiting, so their capacities are too low, and
+their shares say little.
