@@ -72,3 +72,6 @@ GB/s for each worker core on L, with a step every 1.5 s, in three alternate runs
 The 0.28 was again the machine's first run of L. Leaving it out, a core does 17% more than in 0.4.0, or 7% without the ranks' summaries. The target
 asked for 50% more, and is missed: the best run on either machine gave 1.58. So is that for S, where twice SST's rate would leave a worker
 17 ms of CPU time for a step, and it takes 30.
+
+One ladder of S each gave a top rate of 55 steps a second, against 37.5 for 0.4.0. That is no evidence of a gain: 0.4.0 failed its first
+rung, and has reached 60 on other machines. At 25 steps a second the workers took 131 ms a step against 124, and the stall was 0.78 ms against 0.64.
