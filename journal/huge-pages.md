@@ -19,8 +19,8 @@ For one step of S the store read 85 times, wrote 36 times, flushed 23 times and 
 ## Huge pages
 
 Pieces lie in shared memory, which most systems never give huge pages by themselves, and `MADV_HUGEPAGE` does not change that.
-`MADV_COLLAPSE`, of Linux 6.1, does. The store asks for it when it prepares a job's buffers. A process gains only if its mapping starts
-on a huge page, so the store and the executors now map the arena by hand. Buffers that are made later, for a backlog, keep small pages,
+`MADV_COLLAPSE`, of Linux 6.1, does. In `bfc6bae` the store asks for it when it prepares a job's buffers. A process gains only if its mapping starts
+on a huge page, so the store and the executors map the arena by hand. Buffers that are made later, for a backlog, keep small pages,
 since a piece is waiting for them.
 
 CPU time in ms for one piece of 48 MB on the busy Zen 4, in two alternate rounds:
@@ -34,6 +34,9 @@ CPU time in ms for one piece of 48 MB on the busy Zen 4, in two alternate rounds
 
 The whole job gains less. In three alternate runs on a quiet Zen 3, L gave 1.37, 1.58 and 1.54 GB/s a core with huge pages, and 0.32,
 1.47 and 1.37 without. The 0.32 was that machine's first use of its memory. So the gain is about 8%, and the ranges overlap. S gained nothing.
+
+We took them out again. A gain within the noise did not pay for 50 lines that map memory by hand, and whose behaviour on fragmented memory and
+older kernels we had not seen. They are worth another try on a real cluster's nodes.
 
 ## Small pieces in bulk
 
@@ -66,7 +69,7 @@ GB/s for each worker core on L, with a step every 1.5 s, in three alternate runs
 | | GB/s a core | Stall, ms |
 |---|---|---|
 | 0.4.0 | 0.28, 0.96, 0.90 | 44, 37, 39 |
-| `4fbf32b` | 1.09, 1.10, 1.07 | 43, 39, 38 |
+| `4fbf32b`, with huge pages | 1.09, 1.10, 1.07 | 43, 39, 38 |
 | The same, with `--on-workers` | 0.93, 1.05, 0.99 | 37, 40, 36 |
 
 The 0.28 was again the machine's first run of L. Leaving it out, a core does 17% more than in 0.4.0, or 7% without the ranks' summaries. The target

@@ -1,10 +1,8 @@
 import asyncio
 import os
 
-import numpy as np
 import pytest
 
-from tailrace.net import memfd
 from tailrace.net.frames import INLINE
 from tailrace.worker.arena import IDLE_TICKS, RELEASE_BYTES, RESERVE_BYTES, RESERVE_STEPS, Arena, fault_in
 
@@ -61,32 +59,6 @@ def test_much_memory_is_given_back_over_several_ticks(arena):
     for left in (1, 0):
         arena.tick(0)
         assert arena.resident_bytes == left * RELEASE_BYTES
-
-
-def test_buffers_that_share_huge_pages_keep_their_contents_and_are_given_back_one_by_one(arena):
-    size_bytes = 3 * memfd.HUGE_PAGE_BYTES // 4
-    first = arena.take(size_bytes)
-    first[:] = b"a" * size_bytes
-    asyncio.run(arena.prepare([size_bytes], 0, PLENTY_BYTES))
-    assert arena.resident_bytes == RESERVE_STEPS * size_bytes
-    second = arena.take(size_bytes)
-    second[:] = b"b" * size_bytes
-    arena.tick(0)
-    assert arena.resident_bytes == 2 * size_bytes
-
-    shared = memfd.map_aligned(arena.fd, writable=False)
-    assert shared.readonly and np.frombuffer(shared, np.uint8).ctypes.data % memfd.HUGE_PAGE_BYTES == 0
-    for piece, letter in ((first, b"a"), (second, b"b")):
-        assert bytes(shared[arena.offset(piece) :][:size_bytes]) == letter * size_bytes
-
-
-def test_a_huge_page_does_not_bring_back_a_gap_that_was_given_back(arena):
-    pieces = [arena.take(PIECE_BYTES) for _ in range(2)]
-    pieces[1][:] = bytes(PIECE_BYTES)
-    pieces[0] = None
-    arena.tick(0)
-    asyncio.run(arena.prepare([memfd.HUGE_PAGE_BYTES], 0, PLENTY_BYTES))
-    assert arena.resident_bytes == PIECE_BYTES + RESERVE_STEPS * memfd.HUGE_PAGE_BYTES
 
 
 def test_a_fresh_buffer_is_faulted_in_and_keeps_what_has_been_received(arena):

@@ -2,6 +2,7 @@
 
 import fcntl
 import gc
+import mmap
 import multiprocessing
 import os
 import resource
@@ -18,7 +19,7 @@ import numpy as np
 import psutil
 
 from tailrace.executor.runner import Runner
-from tailrace.net import frames, memfd
+from tailrace.net import frames
 from tailrace.net.progress import IDLE, LOADING, Progress
 from tailrace.protocol import tasks
 from tailrace.protocol.machine import Message, Payload
@@ -39,7 +40,7 @@ JOIN_BYTES = 64 << 10
 
 def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int) -> None:
     set_up_after_fork()
-    arena = memfd.map_aligned(arena_fd, writable=False)
+    arena = memoryview(mmap.mmap(arena_fd, 0, prot=mmap.PROT_READ))
     allowed = psutil.Process().memory_info().data + limit_bytes + UNTOUCHED_BYTES
     if (site_limit := resource.getrlimit(resource.RLIMIT_DATA)[0]) != resource.RLIM_INFINITY:
         allowed = min(allowed, site_limit)

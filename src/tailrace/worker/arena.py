@@ -10,8 +10,8 @@ from ctypes import addressof, c_char
 import numpy as np
 
 from tailrace.errors import ClusterError
-from tailrace.net import memfd
 from tailrace.net.frames import INLINE
+from tailrace.net.memfd import memfd
 from tailrace.net.pool import Buffer, Pool
 
 IDLE_TICKS = 300
@@ -32,28 +32,22 @@ async def fault_in(buffer: memoryview) -> None:
     await asyncio.to_thread(np.frombuffer(buffer, np.uint8)[:: mmap.PAGESIZE].max)
 
 
-def _touch(buffer: Buffer, huge_start: int) -> None:
-    """Faults a new buffer in, on huge pages from that address on. The analyses read those a fifth faster."""
-    buffer[:: memfd.HUGE_PAGE_BYTES] = buffer[-1] = 0
-    memfd.make_huge(huge_start, buffer.ctypes.data + len(buffer) - huge_start)
-    buffer.fill(0)
-
-
 class Arena:
     def __init__(self, span_bytes: int) -> None:
         """The span is address space only. A page costs memory from when it is written until it is given back.
 
         Buffers that no longer fit in the span come from the heap, and executors are sent a copy of those.
         """
-        self.fd = memfd.memfd("tailrace-pieces")
+        self.fd = memfd("tailrace-pieces")
         try:
             os.ftruncate(self.fd, span_bytes)
-            self._all = np.frombuffer(memfd.map_aligned(self.fd, writable=True), np.uint8)
-        except OSError:
+            self._map = mmap.mmap(self.fd, span_bytes)
+        except (OSError, ValueError):
             raise ClusterError(
                 f"a worker cannot reserve {span_bytes >> 20} MiB of address space for shared memory. "
                 "Raise `ulimit -v` and `ulimit -f`"
             ) from None
+        self._all = np.frombuffer(self._map, np.uint8)
         self._origin: int = self._all.ctypes.data
         self._unused = [(0, span_bytes)]
         """The stretches of the span that no buffer has, as sorted starts and ends."""
@@ -90,7 +84,7 @@ class Arena:
         for pool in list(self._wanted):
             while len(pool) < self._wanted[pool] and self._has_room(pool.size_bytes, budget_bytes):
                 buffer = self._make(pool.size_bytes)
-                await asyncio.to_thread(_touch, buffer, self._huge_start(buffer))
+                await asyncio.to_thread(buffer.fill, 0)
                 pool.idle.appendleft(buffer)
 
     def offset(self, piece: memoryview) -> int:
@@ -112,7 +106,7 @@ class Arena:
                 self._needless[pool] -= 1
                 released_bytes += size_bytes
                 if (offset := self.offset(pool.idle.popleft().data)) != INLINE:
-                    memfd.give_back(self._origin + offset, size_bytes)
+                    self._map.madvise(mmap.MADV_REMOVE, offset, size_bytes)
                     self._free(offset, size_bytes)
                 self._spare[size_bytes] = min(self._spare.get(size_bytes, 0), len(pool.idle))
             self._needless[pool] = min(self._needless[pool], len(pool.idle))
@@ -124,13 +118,6 @@ class Arena:
         if size_bytes not in self._pools:
             self._pools[size_bytes] = Pool(size_bytes, self._make)
         return self._pools[size_bytes]
-
-    def _huge_start(self, buffer: Buffer) -> int:
-        """A buffer shares a huge page with those before it, unless that would make unused memory resident."""
-        start = self.offset(buffer.data)
-        shared = start - start % memfd.HUGE_PAGE_BYTES
-        has_gap = any(first < start and shared < end for first, end in self._unused)
-        return self._origin + (start if has_gap else shared)
 
     def _has_room(self, size_bytes: int, budget_bytes: int) -> bool:
         return self.resident_bytes + size_bytes <= budget_bytes and self._find(size_bytes) is not None
