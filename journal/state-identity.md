@@ -74,6 +74,10 @@ checkpoint. So each state carries the time of its first and last step. Merely be
 counter for a new phase has a later clock too. It must follow within a few time steps. Where the clock says nothing, as when `put` is
 given no time, the later run wins and the first result says that there is doubt.
 
+Seed 7053, one of about 600 more, gave a wrong number. A resumed run skipped its first steps and marked checkpoints among them. Its
+state there was still the earlier run's, and was booked to that run. So the next restart followed the earlier run, and took up steps that
+had been superseded. Such a checkpoint now belongs to the run that marked it.
+
 ## A damaged file
 
 It used to refuse the whole job, alerts included. The first remedy withdrew the job and compiled the recipe again, as is done when

@@ -12,10 +12,11 @@ from tailrace.scheduler import lineages
 from tailrace.worker.keeper import Keeper
 from tests.simulated.campaign import Campaign, Run
 
-SEEDS = [0, 1, 266, 269, 518, 1011]
+SEEDS = [0, 1, 266, 269, 518, 1011, 7053]
 """In 518, a replacement whose only step is skipped ends before the job that it replaces.
 
 In 1011, a run that has forgotten its first step marks a checkpoint with that very number.
+In 7053, a restart goes on from a checkpoint that its run marked before it had taken in any step.
 """
 
 

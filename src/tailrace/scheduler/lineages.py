@@ -24,7 +24,9 @@ def states_of(job: JobEntry, lane: Lane, head: Head) -> Iterator[Snapshot]:
         step, base, is_checkpoint = each.step, each.base, each is not head
         if base == RESUMED and past.origin and (step > past.origin.base or not is_checkpoint):
             step = max(step, past.origin.base + 1)
-            yield replace(past.origin, step=step, is_checkpoint=is_checkpoint, remark=past.remark)
+            # That the state stayed the same up to here is true of this run, and maybe not of the origin's.
+            run = job.run if is_checkpoint or step > past.origin.step else past.origin.run
+            yield replace(past.origin, run=run, step=step, is_checkpoint=is_checkpoint, remark=past.remark)
         elif base is not None and base >= 0:
             owner = lane.name, past.signature, past.line, job.run, job.id, lane.id
             yield Snapshot(*owner, base, step, is_checkpoint, each.since, each.remark, each.times)
