@@ -31,9 +31,9 @@ from examples.analyses.picture import picture
 from examples.analyses.running import running_statistics
 from examples.analyses.spectrum import toroidal_spectrum
 from tailrace.graph import compile_job, source
-from tailrace.protocol.arrays import Layout
-from tailrace.protocol.boxes import dense
-from tailrace.protocol.labels import Labels
+from tailrace.protocol.arrays.boxes import dense
+from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.labels import Labels
 
 SHAPES = {"tiny": (20, 24, 18), "small": (130, 170, 90), "large": (280, 360, 200)}
 CUTS = ((0.3, 0.68), (0.45,), (0.52,))

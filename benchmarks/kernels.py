@@ -10,10 +10,10 @@ import time
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from tailrace.analyses.moments import piece_moments
+from tailrace.analyses.pca.moments import piece_moments
 from tailrace.analyses.peaks import Levels
-from tailrace.executor.chains import Chain
-from tailrace.executor.tiles import TILE_ELEMENTS, tiles
+from tailrace.executor.kernels.chains import Chain
+from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
 from tailrace.simd import _native
 
 PIECES = {"48 MB": ((500, 375, 64), 12), "1 MiB": ((64, 64, 64), 64)}

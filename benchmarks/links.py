@@ -14,8 +14,8 @@ import numpy as np
 import uvloop
 
 from tailrace.net import connection, contact, frames
-from tailrace.protocol.machine import Use
-from tailrace.protocol.messages import Beat
+from tailrace.protocol.state_machine import Use
+from tailrace.protocol.wire.messages import Beat
 
 TOTAL_BYTES = 1_000_000_000
 REPEATS = 7

@@ -26,7 +26,7 @@ from benchmarks.overload import throttled_job
 from benchmarks.rig import Cores, Run
 from benchmarks.simulation import Pace, Simulation
 from benchmarks.workload import Field, main_job
-from tailrace.protocol.memory import BASE_BYTES
+from tailrace.protocol.control.memory import BASE_BYTES
 
 HALDEN_LIMIT_BYTES = 6.5e9
 HALDEN_STEP_BYTES = (4096 / 255 + 1) * 48e6

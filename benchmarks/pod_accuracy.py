@@ -11,7 +11,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 import tailrace
-from tailrace.analyses.pca import SPARE_DIRECTIONS
+from tailrace.analyses.pca.api import SPARE_DIRECTIONS
 from tests.unit.harness import Simulation
 
 FEATURES, MODES, COMPONENTS, FIELDS = 4096, 400, 8, 8

@@ -20,10 +20,11 @@ import xarray as xr
 import tailrace
 from benchmarks.features import RANKS, SHAPES, SPACE, blocks
 from benchmarks.usage import cpu_seconds
-from tailrace.graph import compile_job, reactions, source
-from tailrace.graph.borrowing import borrow
-from tailrace.protocol.arrays import Layout
-from tailrace.protocol.boxes import dense
+from tailrace.graph import compile_job, source
+from tailrace.graph.api import reactions
+from tailrace.graph.compile.borrowing import borrow
+from tailrace.protocol.arrays.boxes import dense
+from tailrace.protocol.arrays.declaration import Layout
 
 PIECE = (28, 28, 28)
 STEPS = 12

@@ -23,7 +23,7 @@ import tailrace
 from benchmarks import usage
 from benchmarks.simulation import PATIENCE_S, Pace, Played, Simulation
 from benchmarks.workload import Checker, main_job
-from tailrace.protocol import pushdown
+from tailrace.protocol.arrays import pushdown
 
 ON_WORKERS_HELP = "the ranks send plain elements, and neither summarise nor narrow them"
 
@@ -138,7 +138,7 @@ class Run:
 @contextmanager
 def reducing_on_workers(is_wanted: bool) -> Iterator[None]:
     """Jobs that are compiled meanwhile ask the ranks for no reduction, if that is wanted."""
-    compiler = import_module("tailrace.graph.compiler")
+    compiler = import_module("tailrace.graph.compile.compiler")
     compile_lane = compiler._compile
     patch = mock.patch.object(compiler, "_compile", lambda *given: pushdown.unreduced(compile_lane(*given)))
     with patch if is_wanted else nullcontext():

@@ -20,9 +20,9 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 import tailrace
-from tailrace.analyses import folding, sketched
+from tailrace.analyses.pca import folding, sketched
 from tailrace.demo import solver
-from tailrace.graph.tiling import _Adder
+from tailrace.graph.ir.tiling import _Adder
 from tests.unit.harness import Simulation
 
 SHAPE, MODES, COMPONENTS = (577,) * 3, 32, 8

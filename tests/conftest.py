@@ -2,7 +2,7 @@
 
 import os
 
-from tailrace.protocol.placement import ONE_THREAD
+from tailrace.protocol.control.placement import ONE_THREAD
 
 os.environ.update(ONE_THREAD)
 

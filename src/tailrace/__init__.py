@@ -12,7 +12,7 @@ if TYPE_CHECKING:
     from tailrace.analyses.alerts import alert as alert
     from tailrace.analyses.averages import time_average as time_average
     from tailrace.analyses.derivatives import derivative as derivative
-    from tailrace.analyses.pca import incremental_pca as incremental_pca
+    from tailrace.analyses.pca.api import incremental_pca as incremental_pca
     from tailrace.bridge import Bridge as Bridge
     from tailrace.client import Capture as Capture
     from tailrace.client import Client as Client
@@ -34,13 +34,13 @@ if TYPE_CHECKING:
     from tailrace.graph import without_copies as without_copies
     from tailrace.local import LocalCluster as LocalCluster
     from tailrace.offline import evaluate as evaluate
-    from tailrace.protocol.arrays import Block as Block
+    from tailrace.protocol.arrays.declaration import Block as Block
     from tailrace.recording import open_results as open_results
 
 _MODULES = {
     "alert": "analyses.alerts",
     "derivative": "analyses.derivatives",
-    "incremental_pca": "analyses.pca",
+    "incremental_pca": "analyses.pca.api",
     "Bridge": "bridge",
     "Client": "client",
     "Job": "client",
@@ -63,7 +63,7 @@ _MODULES = {
     "time_average": "analyses.averages",
     "evaluate": "offline",
     "LocalCluster": "local",
-    "Block": "protocol.arrays",
+    "Block": "protocol.arrays.declaration",
     "open_results": "recording",
 }
 __all__ = list(_MODULES)

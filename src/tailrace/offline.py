@@ -9,16 +9,18 @@ from msgspec.structs import replace
 from numpy.typing import ArrayLike, NDArray
 
 from tailrace.client import Result
-from tailrace.client.captures import HeldPortions
-from tailrace.executor.parcels import PackedState
+from tailrace.client.captures.handle import HeldPortions
+from tailrace.executor.packing import PackedState
 from tailrace.executor.runner import Emitted, Runner
-from tailrace.graph import Analysis, VirtualArray, compile_job, labelling, source
-from tailrace.protocol import blobs, dlpack, pushdown, tasks
-from tailrace.protocol.arrays import Block, assemble
-from tailrace.protocol.jobs import AnalysisSpec, Part
-from tailrace.protocol.labels import Labels
-from tailrace.protocol.machine import Payload
-from tailrace.protocol.placement import Head
+from tailrace.graph import Analysis, VirtualArray, compile_job, source
+from tailrace.graph.api import labelling
+from tailrace.protocol.arrays import dlpack, pushdown
+from tailrace.protocol.arrays.declaration import Block, assemble
+from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.control.jobs import AnalysisSpec, Part
+from tailrace.protocol.control.placement import Head
+from tailrace.protocol.state_machine import Payload
+from tailrace.protocol.wire import blobs, tasks
 
 Recipe = Callable[[Mapping[str, VirtualArray]], Mapping[str, Analysis]]
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 from msgspec import Struct, json
 
-from tailrace.protocol.status import Status
+from tailrace.protocol.control.status import Status
 from tests.checker.field import ROW_BYTES, Field
 from tests.checker.records import Closed, Got, Put, RankLog, Reading, Record, Visit
 

@@ -11,7 +11,7 @@ import pytest
 import tailrace
 from tailrace import native
 from tailrace.cli.json_lines import to_json
-from tailrace.protocol.memory import parse_limit
+from tailrace.protocol.control.memory import parse_limit
 from tests.cluster.commands import Command, one_rank, run
 from tests.cluster.test_docs import blocks
 from tests.system import eventually

@@ -14,13 +14,13 @@ from playwright.sync_api import expect
 import tailrace
 from tailrace import Result
 from tailrace.analyses.values import Alert
-from tailrace.dashboard import plots
-from tailrace.dashboard.history import Span
+from tailrace.dashboard.model.history import Span
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.recorded import Recording
 from tailrace.dashboard.server import link, serving
-from tailrace.dashboard.sheets import Viewpoint
-from tailrace.protocol.labels import Labels
+from tailrace.dashboard.views import plots
+from tailrace.dashboard.views.sheets import Viewpoint
+from tailrace.protocol.arrays.labels import Labels
 from tailrace.recording.recorder import Recorder
 from tests.cluster.browser import PHONE, card, hover, open_page, point, saved_table
 from tests.cluster.commands import Command, run

@@ -8,7 +8,8 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import tailrace
-from tailrace.bridge import Receipt, cutting
+from tailrace.bridge import Receipt
+from tailrace.bridge.arrays import cutting
 from tests.cluster.playing import published, values
 from tests.system import PATIENCE_S, eventually
 

@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.bridge.cutting import Cut
+from tailrace.bridge.arrays.cutting import Cut
 from tests.cluster.playing import published, run, values
 
 HOST = """

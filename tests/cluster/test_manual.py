@@ -33,10 +33,10 @@ import pytest
 import xarray
 
 import tailrace
-from tailrace.client.campaign import RecipeJob
+from tailrace.client.recipe_job import RecipeJob
 from tailrace.client.tables import to_pandas
 from tailrace.executor import nested
-from tailrace.graph.reactions import Reaction
+from tailrace.graph.api.reactions import Reaction
 from tests.cluster.commands import Command
 from tests.cluster.test_docs import blocks
 from tests.system import PATIENCE_S, ROOT

@@ -11,7 +11,7 @@ import pytest
 import tailrace
 from tailrace import native
 from tailrace.native import build as builder
-from tailrace.protocol.labels import Labels
+from tailrace.protocol.arrays.labels import Labels
 from tests.cluster.native import (
     BARE,
     HERE,

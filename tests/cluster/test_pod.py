@@ -12,7 +12,7 @@ from numpy.testing import assert_allclose
 from sklearn.decomposition import PCA
 
 import tailrace
-from tailrace.analyses import pca
+from tailrace.analyses.pca import api
 from tests.cluster.playing import published, run, values
 from tests.cluster.saved_states import RESTART, simulate
 from tests.system import ROOT
@@ -160,7 +160,7 @@ def test_a_sketch_goes_on_under_other_decompositions_and_at_other_points(cluster
 def test_the_default_method_stays_full_for_a_state_that_is_full(cluster, client, tmp_path):
     def recipe(sketched_bytes):
         def analyses(arrays):
-            pca.SKETCHED_BYTES = sketched_bytes  # This is in a process that only compiles the recipe.
+            api.SKETCHED_BYTES = sketched_bytes  # This is in a process that only compiles the recipe.
             modes = tailrace.incremental_pca(arrays["phi"], 8, thin=(1, 10))
             return {"pod": modes, "scores": tailrace.time_average(modes["scores"])}
 
@@ -186,7 +186,7 @@ def test_the_default_method_stays_full_for_a_state_that_is_full(cluster, client,
 
 def test_a_full_pod_of_format_1_resumes_where_the_default_would_sketch(cluster, client, tmp_path):
     def recipe(arrays):
-        pca.SKETCHED_BYTES = 1000
+        api.SKETCHED_BYTES = 1000
         return {"pod": tailrace.incremental_pca(arrays["phi"], 2, spare=1)}
 
     path = shutil.copytree(ROOT / "tests/unit/samples/built-in-states-1", tmp_path / "states")

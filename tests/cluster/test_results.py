@@ -8,7 +8,7 @@ from numpy.testing import assert_array_equal
 
 import tailrace
 from tailrace.net.calls import Caller
-from tailrace.protocol.messages import Poll
+from tailrace.protocol.wire.messages import Poll
 from tests.cluster.commands import one_rank, run
 from tests.cluster.test_benchmarks import benchmark
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.protocol.steering import MAX_NAMES
+from tailrace.protocol.control.steering import MAX_NAMES
 from tests.cluster.playing import published, run
 from tests.system import eventually
 

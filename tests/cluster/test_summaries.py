@@ -4,8 +4,8 @@ import numpy as np
 from numpy.testing import assert_array_equal
 
 import tailrace
-from tailrace.bridge import cutting
-from tailrace.protocol.summaries import SUMMARY
+from tailrace.bridge.arrays import cutting
+from tailrace.protocol.arrays.summaries import SUMMARY
 from tests.cluster.playing import published, run, values
 from tests.system import PATIENCE_S
 

@@ -20,13 +20,13 @@ from unittest import mock
 import numpy as np
 
 import tailrace
-from tailrace.bridge.machine import Rank
+from tailrace.bridge.state_machine import Rank
 from tailrace.campaign import files, recipes
-from tailrace.campaign.errand import Errand
+from tailrace.campaign.helper_tasks import Errand
 from tailrace.client import saving
-from tailrace.protocol import documents, errands, fragments
-from tailrace.protocol import messages as m
-from tailrace.protocol.machine import EXECUTOR, SCHEDULER, Machine
+from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Machine
+from tailrace.protocol.wire import campaign_messages, documents, fragments
+from tailrace.protocol.wire import messages as m
 from tests.simulated.scenario import Cluster, Faults
 from tests.simulated.users import Analyst, Reader, Submitter
 from tests.simulated.world import World
@@ -107,8 +107,8 @@ class ErrandProcess(Machine):
 
 class WorldWithErrands(World):
     def _dial(self, node, link, address, use):
-        super()._dial(node, link, EXECUTOR if address == errands.ERRAND else address, use)
-        if address == errands.ERRAND:
+        super()._dial(node, link, EXECUTOR if address == campaign_messages.ERRAND else address, use)
+        if address == campaign_messages.ERRAND:
             node.executors[-1].machine = ErrandProcess(self, node.executors[-1])
 
 
@@ -116,7 +116,7 @@ class Proposer(Submitter):
     def question(self):
         return (
             SCHEDULER,
-            errands.Propose(self.job, "edge", replace=True),
+            campaign_messages.Propose(self.job, "edge", replace=True),
             recipes.pack(partial(recipe, self.spec)),
         )
 

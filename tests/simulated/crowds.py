@@ -10,7 +10,7 @@ from contextlib import nullcontext
 from itertools import count
 from unittest import mock
 
-from tailrace.protocol import memory
+from tailrace.protocol.control import memory
 from tests.checker.judge import USED, Violation, judge
 from tests.checker.records import Excuses, Record
 from tests.simulated import users

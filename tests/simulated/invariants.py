@@ -2,11 +2,11 @@
 
 from collections import defaultdict
 
-from tailrace.bridge.machine import Rank
-from tailrace.protocol import memory
-from tailrace.protocol.messages import Kind
-from tailrace.scheduler.machine import Scheduler
-from tailrace.worker.machine import Store
+from tailrace.bridge.state_machine import Rank
+from tailrace.protocol.control import memory
+from tailrace.protocol.wire.messages import Kind
+from tailrace.scheduler.state_machine import Scheduler
+from tailrace.worker.state_machine import Store
 from tests.checker.judge import Violation
 
 

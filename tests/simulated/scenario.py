@@ -15,13 +15,15 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from tailrace.protocol import fragments, memory
-from tailrace.protocol.jobs import FOREVER
-from tailrace.protocol.placement import Member
-from tailrace.scheduler.machine import Running, Scheduler
-from tailrace.scheduler.takeover import Predecessor
-from tailrace.worker import programs, relay
-from tailrace.worker.machine import Store
+from tailrace.protocol.control import memory
+from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.control.placement import Member
+from tailrace.protocol.wire import fragments
+from tailrace.scheduler.recovery.takeover import Predecessor
+from tailrace.scheduler.state_machine import Running, Scheduler
+from tailrace.worker.cluster import relay
+from tailrace.worker.state_machine import Store
+from tailrace.worker.storage import programs
 from tests.checker.judge import USED, Violation, judge
 from tests.checker.records import Excuses, Record
 from tests.simulated import users

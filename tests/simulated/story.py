@@ -2,7 +2,7 @@
 
 import random
 
-from tailrace.protocol.machine import TICK_S
+from tailrace.protocol.state_machine import TICK_S
 from tests.checker.judge import USED, judge
 from tests.checker.records import Record
 from tests.simulated import users

@@ -8,11 +8,11 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.executor import parcels
+from tailrace.executor import packing
 from tailrace.graph import compile_job, source
-from tailrace.protocol import arrays
-from tailrace.protocol.blobs import Blob
-from tailrace.worker.machine import Store
+from tailrace.protocol.arrays import declaration
+from tailrace.protocol.wire.blobs import Blob
+from tailrace.worker.state_machine import Store
 from tests.simulated import scenario, users
 
 BATCH = 4
@@ -55,7 +55,7 @@ def _nothing(step):
 @cache
 def _job_spec(size, names):
     """Every analysis is the running sum."""
-    x = source("", arrays.assemble(users.declarations(size))["x"])
+    x = source("", declaration.assemble(users.declarations(size))["x"])
     return compile_job("", {name: tailrace.scan(_accumulate, _nothing, x) for name in names}, None)
 
 
@@ -72,7 +72,7 @@ def violations(seeds, received=None):
         receive(store, link, message, payload)
 
     with (
-        mock.patch.object(parcels, "APART_BYTES", 8),
+        mock.patch.object(packing, "APART_BYTES", 8),
         mock.patch.object(users, "job_spec", _job_spec),
         mock.patch.object(scenario, "ANALYSES", NAMES),
         mock.patch.object(users, "models", _models),

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from tailrace.campaign import retention
 from tailrace.campaign.rechunk import Rechunk
-from tailrace.protocol import snapshots
-from tailrace.scheduler import lineages
-from tailrace.worker.keeper import Keeper
+from tailrace.protocol.state import snapshots
+from tailrace.scheduler.jobs import restore_sources
+from tailrace.worker.results.coordinator import Keeper
 from tests.simulated.campaign import Campaign, Run
 
 SEEDS = [0, 1, 266, 269, 518, 1011, 7053]
@@ -34,8 +34,12 @@ def _without_history(self, original, old, new, homes, with_history):
     [
         (Keeper, "_noting_checkpoints", lambda self, head, step: head),
         (snapshots, "surviving", lambda legs: {leg.run: 1 << 60 for leg in legs}),
-        (lineages, "_change", lambda old, new: ""),
-        (lineages, "_change", lambda old, new, real=lineages._change: real(replace(old, coverage=""), new)),
+        (restore_sources, "_change", lambda old, new: ""),
+        (
+            restore_sources,
+            "_change",
+            lambda old, new, real=restore_sources._change: real(replace(old, coverage=""), new),
+        ),
         (Rechunk, "__init__", partialmethod(_without_history, Rechunk.__init__)),
         (retention, "to_keep", lambda history, lines, room_bytes: [*retention._latest(history.snapshots)]),
     ],

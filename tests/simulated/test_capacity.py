@@ -6,8 +6,8 @@ from unittest import mock
 
 import pytest
 
-from tailrace.protocol.efforts import NAMED_WORKERS, Effort, Efforts
-from tailrace.scheduler import balance
+from tailrace.protocol.control.step_timings import NAMED_WORKERS, Effort, Efforts
+from tailrace.scheduler.placement import rebalance
 from tests.checker.judge import USED
 from tests.simulated import scenario, story, users
 
@@ -83,7 +83,7 @@ def test_nothing_moves_for_small_differences_or_for_ranks_that_send_slowly(run):
 
 
 def test_a_worker_that_is_slow_only_under_load_is_tried_ever_more_rarely(run, monkeypatch):
-    monkeypatch.setattr(balance, "FIRST_REST_TICKS", 50)
+    monkeypatch.setattr(rebalance, "FIRST_REST_TICKS", 50)
     for _ in range(40):
         run.links["worker1"] = ORDINARY / 4 if run.ranks_of("worker1") > 2 else ORDINARY
         run.world.run(1)
@@ -91,7 +91,7 @@ def test_a_worker_that_is_slow_only_under_load_is_tried_ever_more_rarely(run, mo
 
 
 def test_moves_that_only_bring_results_forward_soon_become_rare(run, monkeypatch):
-    monkeypatch.setattr(balance, "FIRST_REST_TICKS", 10)
+    monkeypatch.setattr(rebalance, "FIRST_REST_TICKS", 10)
     for turn in range(6):
         run.links = {f"worker{turn % WORKERS}": 0.65 * ORDINARY}
         run.world.run(5)
@@ -164,7 +164,7 @@ def violations(seeds):
     """The seeded faults again, while ranks move every few seconds."""
     with (
         mock.patch.object(scenario.Cluster, "__init__", _restless),
-        mock.patch.multiple(balance, FIRST_REST_TICKS=20, LONGEST_REST_TICKS=100),
+        mock.patch.multiple(rebalance, FIRST_REST_TICKS=20, LONGEST_REST_TICKS=100),
     ):
         return {seed: found for seed in seeds if (found := scenario.run(seed))}
 

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from tailrace.errors import ClusterError
 from tailrace.net import frames
-from tailrace.protocol import documents
-from tailrace.protocol import messages as m
-from tailrace.protocol.arrays import Block
-from tailrace.protocol.machine import SCHEDULER, Machine
+from tailrace.protocol.arrays.declaration import Block
+from tailrace.protocol.state_machine import SCHEDULER, Machine
+from tailrace.protocol.wire import documents
+from tailrace.protocol.wire import messages as m
 from tests.simulated import users
 from tests.simulated.story import SIZE, Story
 

@@ -6,11 +6,11 @@ from unittest import mock
 
 import pytest
 
-from tailrace.protocol import messages as m
-from tailrace.protocol import tasks
-from tailrace.protocol.machine import TICK_S
+from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.scheduler.credit import SUSPENDED
+from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire import tasks
+from tailrace.scheduler.flow.credit import SUSPENDED
 from tests.checker.judge import USED
 from tests.simulated import users
 from tests.simulated.scenario import Cluster

@@ -6,9 +6,9 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from tailrace.protocol.messages import Kind
-from tailrace.scheduler.patience import MAX_FACTOR, Patience
-from tailrace.worker.replicas import Replicas
+from tailrace.protocol.wire.messages import Kind
+from tailrace.scheduler.membership.timeout_factor import MAX_FACTOR, Patience
+from tailrace.worker.storage.replicas import Replicas
 from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Story
 from tests.simulated.users import Simulation
 from tests.simulated.world import World, both_ways

@@ -5,9 +5,9 @@ from unittest import mock
 
 import pytest
 
-from tailrace.protocol import memory
-from tailrace.protocol import messages as m
-from tailrace.worker.replicas import Replicas
+from tailrace.protocol.control import memory
+from tailrace.protocol.wire import messages as m
+from tailrace.worker.storage.replicas import Replicas
 from tests.simulated.scenario import MACHINE_BYTES, Cluster
 from tests.simulated.story import SIZE, Story
 from tests.simulated.test_jobs import STUCK_S, used

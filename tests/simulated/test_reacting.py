@@ -8,14 +8,15 @@ import pytest
 from msgspec.structs import replace
 
 import tailrace
-from tailrace.client.captures import place
+from tailrace.client.captures.handle import place
 from tailrace.graph import compile_job, source
-from tailrace.graph.borrowing import borrow
-from tailrace.protocol import arrays, memory, steering
-from tailrace.protocol import messages as m
-from tailrace.protocol.machine import SCHEDULER, TICK_S
-from tailrace.protocol.placement import PEEK_PRIORITY
-from tailrace.scheduler.peeks import HOLD_TICKS
+from tailrace.graph.compile.borrowing import borrow
+from tailrace.protocol.arrays import declaration
+from tailrace.protocol.control import memory, steering
+from tailrace.protocol.control.placement import PEEK_PRIORITY
+from tailrace.protocol.state_machine import SCHEDULER, TICK_S
+from tailrace.protocol.wire import messages as m
+from tailrace.scheduler.jobs.peeks import HOLD_TICKS
 from tests.simulated import users
 from tests.simulated.scenario import MACHINE_BYTES, Cluster, Faults
 from tests.simulated.users import Simulation, Submitter
@@ -23,7 +24,7 @@ from tests.simulated.world import World
 
 SIZE = 5
 JOB = 100
-X = source("", arrays.assemble(users.declarations(SIZE))["x"])
+X = source("", declaration.assemble(users.declarations(SIZE))["x"])
 
 
 class Asker(Submitter):

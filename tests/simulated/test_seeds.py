@@ -4,10 +4,10 @@ from unittest import mock
 
 import pytest
 
-from tailrace.bridge.outbox import Outbox
-from tailrace.protocol.placement import Placement
-from tailrace.scheduler import recovery
-from tailrace.scheduler.custody import Custody
+from tailrace.bridge.run.outbox import Outbox
+from tailrace.protocol.control.placement import Placement
+from tailrace.scheduler.membership.absent_workers import Custody
+from tailrace.scheduler.recovery import resumption
 from tests.simulated import scenario
 
 BATCH = 25
@@ -50,7 +50,7 @@ PLANTED = {
     "silent workers are not waited for": mock.patch.object(Custody, "miss", lambda *_: None),
     "a piece on one worker counts as safe": mock.patch.object(Outbox, "confirm", _forget_once_confirmed),
     "state and results have no second copy": mock.patch.object(Placement, "pair", lambda _, worker: [worker]),
-    "an analysis resumes behind its results": mock.patch.object(recovery, "resumed", lambda lane, *_: lane),
+    "an analysis resumes behind its results": mock.patch.object(resumption, "resumed", lambda lane, *_: lane),
 }
 
 

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from tailrace.protocol import messages as m
+from tailrace.protocol.wire import messages as m
 from tests.simulated.scenario import LONG_S, Cluster
 from tests.simulated.story import SIZE, Story
 from tests.simulated.users import Operator, Simulation

@@ -7,17 +7,17 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from tailrace.protocol import tasks
-from tailrace.protocol.ledger import Ledger
-from tailrace.protocol.machine import TICK_S
-from tailrace.protocol.messages import Died, Got, Hello, Key, Kind
+from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.scheduler import placing
-from tailrace.scheduler.admission import RECOVERY
-from tailrace.scheduler.catalogue import RETAINED_JOBS
-from tailrace.scheduler.pace import Pace
-from tailrace.worker import voiding
-from tailrace.worker.keeper import Keeper
+from tailrace.protocol.wire import tasks
+from tailrace.protocol.wire.messages import Died, Got, Hello, Key, Kind
+from tailrace.scheduler.flow.admission import RECOVERY
+from tailrace.scheduler.flow.rate import Pace
+from tailrace.scheduler.jobs.registry import RETAINED_JOBS
+from tailrace.scheduler.placement import assignment
+from tailrace.worker.results.coordinator import Keeper
+from tailrace.worker.storage import fencing
 from tests.checker.judge import judge
 from tests.checker.records import Record
 from tests.simulated import users
@@ -32,7 +32,7 @@ def test_a_paused_simulation_keeps_its_run_though_its_ranks_are_moved(change):
     story = Story(analysis="corner")
     story.simulation.pause()
     before = story.scheduler.placement.primaries
-    with mock.patch.multiple("tailrace.scheduler.catalogue", WORTHWHILE_BYTES=0, WORTHWHILE_SHARE=0):
+    with mock.patch.multiple("tailrace.scheduler.jobs.registry", WORTHWHILE_BYTES=0, WORTHWHILE_SHARE=0):
         story.submit(200, "total") if change == "job" else story.cluster.add_worker()
     story.world.run(12 * RANK_TIMEOUT_S)
     assert story.scheduler.placement.primaries != before
@@ -234,7 +234,7 @@ def test_work_that_a_later_epoch_did_again_is_never_published():
 
 def test_the_checker_sees_such_work_if_it_is_not_voided():
     """Only about 1 seed in 250 shows this planted bug."""
-    with mock.patch.object(voiding, "rule", lambda *_: lambda _: False):
+    with mock.patch.object(fencing, "rule", lambda *_: lambda _: False):
         assert any("changed to" in violation.what for violation in unpublished_result_returns())
 
 
@@ -273,11 +273,11 @@ def test_steps_accepted_everywhere_are_published_though_the_simulation_dies_betw
 
 
 def test_steps_admitted_behind_the_backs_of_workers_without_ranks_are_not_called_skipped():
-    def on_the_last_workers(before, running, placement, usual=placing.keepers):
+    def on_the_last_workers(before, running, placement, usual=assignment.keepers):
         """The story needs both jobs' keepers on the two workers without ranks."""
         return usual(before, [False] * len(running), placement)
 
-    with mock.patch.object(placing, "keepers", on_the_last_workers):
+    with mock.patch.object(assignment, "keepers", on_the_last_workers):
         story = Story(workers=SIZE + 2)
         world, cluster, reader = story.world, story.cluster, story.submit(200, "corner")
     world.run(1)

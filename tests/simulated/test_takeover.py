@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from tailrace.protocol import messages as m
+from tailrace.protocol.wire import messages as m
 from tests.checker.judge import judge
 from tests.checker.records import Record
 from tests.simulated import users

@@ -11,12 +11,13 @@ import numpy as np
 from msgspec.structs import replace
 
 import tailrace
-from tailrace.bridge.machine import Rank
+from tailrace.bridge.state_machine import Rank
 from tailrace.graph import compile_job, source
-from tailrace.protocol import arrays, documents, fragments
-from tailrace.protocol import messages as m
-from tailrace.protocol.machine import SCHEDULER, Machine
+from tailrace.protocol.arrays import declaration
+from tailrace.protocol.state_machine import SCHEDULER, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire import documents, fragments
+from tailrace.protocol.wire import messages as m
 from tests.checker.judge import RunningSum
 from tests.checker.records import Closed, Got, Put, RankLog, Reading
 
@@ -91,7 +92,7 @@ def _accumulate(state, x):
 
 @cache
 def job_spec(size, names):
-    layouts = arrays.assemble(declarations(size, "even" in names))
+    layouts = declaration.assemble(declarations(size, "even" in names))
     x, mesh = source("", layouts["x"]), source("", layouts["mesh"])
     analyses = {
         "total": tailrace.scan(_accumulate, np.int64(0), x.sum(axis=1)),
@@ -224,8 +225,10 @@ class Simulation:
     def _finish(self, rank, due, step, reservation):
         node = self.nodes[rank]
         if reservation and node.alive:
-            arrays = dict.fromkeys(("x", "sparse"), np.full(length(rank), cell(rank, step), DTYPE))
-            node.machine.finish(step, step / 2, reservation.cut.copy(arrays, reservation.piece, step, rank))
+            declaration = dict.fromkeys(("x", "sparse"), np.full(length(rank), cell(rank, step), DTYPE))
+            node.machine.finish(
+                step, step / 2, reservation.cut.copy(declaration, reservation.piece, step, rank)
+            )
             if self.waits and rank not in self.hasty:
                 node.machine.outbox.awaited = step
         if self.holds_gil and node.alive:

@@ -9,13 +9,23 @@ import heapq
 from collections import deque
 from itertools import count, product
 
-from tailrace.bridge.machine import Rank
+from tailrace.bridge.state_machine import Rank
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
-from tailrace.protocol import tasks
-from tailrace.protocol.machine import EXECUTOR, SCHEDULER, TICK_S, Chore, Dial, Ending, Machine, Send, Use
-from tailrace.protocol.messages import Died, Stuck
+from tailrace.protocol.state_machine import (
+    EXECUTOR,
+    SCHEDULER,
+    TICK_S,
+    Chore,
+    Dial,
+    Ending,
+    Machine,
+    Send,
+    Use,
+)
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire import tasks
+from tailrace.protocol.wire.messages import Died, Stuck
 
 CONNECT_TIMEOUT_S, HANDSHAKE_TIMEOUT_S, KEEPALIVE_S = 3.0, 20.0, 30.0
 CLOSE = Ending.CLOSED

@@ -15,12 +15,13 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from tailrace import offline
-from tailrace.executor.parcels import PackedState
+from tailrace.executor.packing import PackedState
 from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job, source
-from tailrace.protocol import boxes, pushdown, tasks
-from tailrace.protocol.arrays import Layout
-from tailrace.protocol.jobs import AnalysisSpec, Part
+from tailrace.protocol.arrays import boxes, pushdown
+from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.control.jobs import AnalysisSpec, Part
+from tailrace.protocol.wire import tasks
 
 STATIC_STEP = -1
 

@@ -5,18 +5,18 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from tailrace.protocol import documents
-from tailrace.protocol import messages as m
-from tailrace.protocol.arrays import Block, assemble
-from tailrace.protocol.documents import Run
-from tailrace.protocol.jobs import KEEPER, AnalysisSpec, JobSpec, Program, Read, Steps
-from tailrace.protocol.ledger import Ledger, Notice, Track
-from tailrace.protocol.machine import EXECUTOR, SCHEDULER, Dial, Hangup, Machine, Send
-from tailrace.protocol.placement import Head, JobEntry, Lane, Member, Placement
-from tailrace.protocol.tally import Attendance, Tally
+from tailrace.protocol.arrays.declaration import Block, assemble
+from tailrace.protocol.control.jobs import KEEPER, AnalysisSpec, JobSpec, Program, Read, Steps
+from tailrace.protocol.control.placement import Head, JobEntry, Lane, Member, Placement
+from tailrace.protocol.control.progress_report import Attendance, Tally
+from tailrace.protocol.control.run_state import Ledger, Notice, Track
+from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Dial, Hangup, Machine, Send
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.scheduler.machine import Scheduler
-from tailrace.worker.machine import Store
+from tailrace.protocol.wire import documents
+from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.documents import Run
+from tailrace.scheduler.state_machine import Scheduler
+from tailrace.worker.state_machine import Store
 
 RANK_TIMEOUT_TICKS = 5
 BLOCKS = [{"x": Block((8,), (4 * rank,), (4,), "float32")} for rank in range(2)]

@@ -5,14 +5,14 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from tailrace.protocol.jobs import Steps
-from tailrace.protocol.ledger import LATE_OFFER, Ledger, Notice, Skip, Track
-from tailrace.protocol.placement import Head, Placement
-from tailrace.protocol.tally import NO_REVISION, Attendance, Tally
-from tailrace.scheduler import leases
-from tailrace.scheduler.admission import Admission
-from tailrace.scheduler.budget import Budget
-from tailrace.scheduler.credit import SUSPENDED, Cause, Credit, Refusal
+from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.control.placement import Head, Placement
+from tailrace.protocol.control.progress_report import NO_REVISION, Attendance, Tally
+from tailrace.protocol.control.run_state import LATE_OFFER, Ledger, Notice, Skip, Track
+from tailrace.scheduler.flow import leases
+from tailrace.scheduler.flow.admission import Admission
+from tailrace.scheduler.flow.credit import SUSPENDED, Cause, Credit, Refusal
+from tailrace.scheduler.placement.memory_plan import Budget
 from tests.unit.machines import PUTTING, RUN, job
 
 

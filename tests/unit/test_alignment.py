@@ -8,9 +8,10 @@ import xarray as xr
 
 import tailrace
 from tailrace.executor import nested
-from tailrace.graph import VirtualArray, foreign
-from tailrace.graph.calls import FUNCTIONS
-from tailrace.protocol.labels import Labels
+from tailrace.graph import VirtualArray
+from tailrace.graph.api import foreign
+from tailrace.graph.api.calls import FUNCTIONS
+from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation
 from tests.unit.numpy_arguments import Array, Draw
 from tests.unit.numpy_calls import BEFORE, SUPPORTED, draw_call

@@ -5,8 +5,8 @@ import pytest
 
 from tailrace import alert, derivative, incremental_pca, time_average
 from tailrace.analyses import Alert
-from tailrace.graph.expressions import in_order
-from tailrace.protocol.labels import Labels
+from tailrace.graph.ir.expressions import in_order
+from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation
 
 TIMES = np.array([0.0, 0.1, 0.35, 0.4, 1.0, 1.7])

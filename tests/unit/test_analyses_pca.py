@@ -5,8 +5,8 @@ import pytest
 from sklearn.decomposition import PCA
 
 from tailrace import derivative, incremental_pca
-from tailrace.analyses import basis
-from tailrace.analyses.sketch import PROBES, TRIALS, Bookkeeping, advance
+from tailrace.analyses.pca import basis
+from tailrace.analyses.pca.svd import PROBES, TRIALS, Bookkeeping, advance
 from tests.unit.harness import Simulation
 
 EXACT, TRUNCATED = (2,), None

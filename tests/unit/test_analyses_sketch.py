@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 
 from tailrace import derivative, incremental_pca
-from tailrace.analyses import folding, pca
+from tailrace.analyses.pca import api, folding
 from tailrace.graph import compile_job, source
-from tailrace.protocol.arrays import Layout
-from tailrace.protocol.labels import Labels
+from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.labels import Labels
 from tailrace.simd import _native
 from tests.unit.harness import Simulation, grid
 from tests.unit.test_analyses_pca import as_rows, field, weighted_batch
@@ -256,8 +256,8 @@ def test_auto_sketches_a_large_pod_unless_the_job_reads_whole_modes():
 
 
 def test_a_job_that_reads_whole_modes_has_the_full_method_throughout(monkeypatch):
-    monkeypatch.setattr(pca, "SKETCHED_BYTES", 1000)
-    monkeypatch.setattr(pca, "MAX_RESULT_BYTES", 1000)
+    monkeypatch.setattr(api, "SKETCHED_BYTES", 1000)
+    monkeypatch.setattr(api, "MAX_RESULT_BYTES", 1000)
     sim = Simulation({"phi": field(6)}, (2, 2))
     auto, full = (incremental_pca(sim["phi"], 2, method=method) for method in ("auto", "full"))
     for name in "components", "scores":

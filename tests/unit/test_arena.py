@@ -4,7 +4,14 @@ import os
 import pytest
 
 from tailrace.net.frames import INLINE
-from tailrace.worker.arena import IDLE_TICKS, RELEASE_BYTES, RESERVE_BYTES, RESERVE_STEPS, Arena, fault_in
+from tailrace.worker.storage.arena import (
+    IDLE_TICKS,
+    RELEASE_BYTES,
+    RESERVE_BYTES,
+    RESERVE_STEPS,
+    Arena,
+    fault_in,
+)
 
 PIECE_BYTES = 64 << 10
 PLENTY_BYTES = 1 << 30

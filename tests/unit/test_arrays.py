@@ -8,8 +8,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tailrace.protocol import arrays, boxes
-from tailrace.protocol.arrays import Block, assemble, check_name, tiling
+from tailrace.protocol.arrays import boxes, declaration
+from tailrace.protocol.arrays.declaration import Block, assemble, check_name, tiling
 from tests.unit.harness import tilings
 
 SHAPE = (7, 6, 3)
@@ -32,10 +32,10 @@ def test_each_cell_of_the_grid_lies_in_its_owners_block(blocks):
         assert boxes.intersect(cell, blocks[rank]) == cell
 
 
-@pytest.mark.parametrize("quick_cells", [1, arrays.QUICK_CELLS], ids=["without a grid", "on a grid"])
+@pytest.mark.parametrize("quick_cells", [1, declaration.QUICK_CELLS], ids=["without a grid", "on a grid"])
 @given(tilings(SHAPE), tilings(SHAPE), st.data())
 def test_blocks_are_accepted_exactly_when_they_cover_each_element_once(quick_cells, blocks, others, data):
-    with patch.object(arrays, "QUICK_CELLS", quick_cells):
+    with patch.object(declaration, "QUICK_CELLS", quick_cells):
         check_against_a_mask(blocks, others, data)
 
 
@@ -118,10 +118,10 @@ def any_blocks(draw):
     return declared
 
 
-@given(any_blocks(), st.sampled_from([1, arrays.QUICK_CELLS]))
+@given(any_blocks(), st.sampled_from([1, declaration.QUICK_CELLS]))
 def test_any_declaration_is_joined_or_refused_by_name(declared, quick_cells):
     try:
-        with patch.object(arrays, "QUICK_CELLS", quick_cells):
+        with patch.object(declaration, "QUICK_CELLS", quick_cells):
             layouts = assemble(declared)
     except ValueError as error:
         assert "'a'" in str(error) or "'b'" in str(error)

@@ -4,7 +4,7 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tailrace.protocol import boxes
+from tailrace.protocol.arrays import boxes
 
 LENGTH = 14
 ranges = st.builds(range, st.integers(0, LENGTH - 1), st.integers(0, LENGTH), st.integers(1, 6))

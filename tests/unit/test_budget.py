@@ -5,13 +5,13 @@ from bisect import bisect_left
 import pytest
 from msgspec.structs import replace
 
-from tailrace.protocol import memory
-from tailrace.protocol.arrays import Layout
-from tailrace.protocol.documents import Run
-from tailrace.protocol.jobs import KEEPER, AnalysisSpec, Program, Read, Steps
-from tailrace.protocol.placement import Member, Placement
-from tailrace.scheduler import budget, placing
-from tailrace.scheduler.demand import Claim, Demand
+from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.control import memory
+from tailrace.protocol.control.jobs import KEEPER, AnalysisSpec, Program, Read, Steps
+from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.wire.documents import Run
+from tailrace.scheduler.placement import assignment, memory_plan
+from tailrace.scheduler.placement.demand import Claim, Demand
 
 MB = 1_000_000
 RANKS = 24
@@ -37,11 +37,11 @@ def placed(analyses=None, limits=(1000 * MB,) * 4, buffer_bytes=None):
     run = Run("run", rows(RANKS, 10**9), [""] * RANKS, [buffer_bytes] * RANKS, 0.2)
     demand = Demand(run, [Claim(lane, 0, spec) for lane, spec in enumerate(analyses or [reading()])])
     members = [Member(str(number), "", "", 0, limit) for number, limit in enumerate(limits)]
-    return placing.arrange(Placement(), members, demand, {}), demand
+    return assignment.arrange(Placement(), members, demand, {}), demand
 
 
 def plan(*arguments, **options):
-    return budget.plan(*placed(*arguments, **options))
+    return memory_plan.plan(*placed(*arguments, **options))
 
 
 @pytest.mark.parametrize("workers", [2, 4, 7])
@@ -58,7 +58,7 @@ def test_a_small_worker_takes_what_it_can_hold_and_no_second_copies(limit, ranks
     placement, demand = placed(limits=[limit, *[2000 * MB] * 3])
     assert placement.primaries.count(0) in ranks
     assert 0 not in placement.standbys
-    assert budget.plan(placement, demand).credits >= budget.AMPLE_CREDITS
+    assert memory_plan.plan(placement, demand).credits >= memory_plan.AMPLE_CREDITS
 
 
 def test_a_worker_with_ample_memory_gets_an_equal_share_beside_larger_ones():
@@ -77,7 +77,7 @@ def test_haldens_main_job_is_charged_one_copy_of_each_step_that_the_ranks_keep(l
     run = Run("run", rows(4096, 48 * MB), [""] * 4096, [None] * 4096, 0.2)
     demand = Demand(run, [Claim(0, 0, reading(reads=reads, depth=1))])
     members = [Member(str(number), "", "", 0, limit) for number in range(256)]
-    found = budget.plan(placing.arrange(Placement(), members, demand, {}), demand)
+    found = memory_plan.plan(assignment.arrange(Placement(), members, demand, {}), demand)
     assert (found.credits, found.shortfall, found.is_lean) == (credits, "", True)
 
 
@@ -128,14 +128,14 @@ def test_what_cannot_fit_is_refused_with_the_figures(options, words):
 
 def test_only_as_many_steps_run_at_once_as_their_values_have_room_for():
     gathering = reading(scratch_bytes={KEEPER: 20 * MB})
-    assert budget.steps_at_once(*placed()) == {0: budget.MAX_CREDITS}
-    assert [budget.steps_at_once(*placed([gathering] * count))[0] for count in (1, 2, 20)] == [4, 2, 1]
+    assert memory_plan.steps_at_once(*placed()) == {0: memory_plan.MAX_CREDITS}
+    assert [memory_plan.steps_at_once(*placed([gathering] * count))[0] for count in (1, 2, 20)] == [4, 2, 1]
 
 
 def test_a_large_state_runs_one_step_at_a_time_and_is_reserved_twice():
     limits = [1000 * MB] * 7
     small, large = (reading(state_bytes=dict.fromkeys(range(RANKS), size)) for size in (100, 25 * MB))
-    assert [budget.steps_at_once(*placed([each], limits))[0] for each in (small, large)] == [64, 1]
+    assert [memory_plan.steps_at_once(*placed([each], limits))[0] for each in (small, large)] == [64, 1]
     # After a loss a worker has 4 homes and may have a fifth, and as many second copies.
     room_bytes = backlog_bytes(1000 * MB) - 2 * 10 * 25 * MB
     assert plan([large], limits).credits == room_bytes // (10 * 2 * MB)

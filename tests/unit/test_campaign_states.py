@@ -13,13 +13,14 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import files, recipes, retention
-from tailrace.campaign.errand import Errand
+from tailrace.campaign.helper_tasks import Errand
 from tailrace.campaign.rechunk import Rechunk
-from tailrace.executor import parcels
-from tailrace.protocol import documents, errands, snapshots
-from tailrace.protocol.arrays import assemble
-from tailrace.protocol.documents import Run
-from tailrace.protocol.snapshots import History, Leg, Snapshot
+from tailrace.executor import packing
+from tailrace.protocol.arrays.declaration import assemble
+from tailrace.protocol.state import snapshots
+from tailrace.protocol.state.snapshots import History, Leg, Snapshot
+from tailrace.protocol.wire import campaign_messages, documents
+from tailrace.protocol.wire.documents import Run
 from tests.system import ROOT
 from tests.unit.harness import grid
 
@@ -33,7 +34,7 @@ def compiled(analysis, split=(2, 2), shape=SHAPE, room_bytes=1 << 30, cluster=1)
         for box in grid(shape, split).values()
     ]
     run = Run("run", assemble(blocks), [""] * len(blocks), [None] * len(blocks), 0.2)
-    order = errands.Compile(1, "job", run.id, None, "", room_bytes, cluster)
+    order = campaign_messages.Compile(1, "job", run.id, None, "", room_bytes, cluster)
     return recipes.compile_recipe(recipes.pack(lambda arrays: {"x": analysis(arrays["phi"])}), run, order)
 
 
@@ -191,10 +192,10 @@ def test_the_sample_of_format_1_resumes():
         states.signature.shapes,
     )
     errand, homes = Errand(), list(job.analyses[0].state_bytes)
-    ((fetch, _),) = errand.receive(errands.Resume(7, 7, homes, origin), b"")
+    ((fetch, _),) = errand.receive(campaign_messages.Resume(7, 7, homes, origin), b"")
     *seeds, (done, _) = errand.receive(fetch, documents.pack(job))
-    assert done == errands.Done()
-    slots = {number: value for _, state in seeds for number, value in parcels.unpack(state).items()}
+    assert done == campaign_messages.Done()
+    slots = {number: value for _, state in seeds for number, value in packing.unpack(state).items()}
     mean = np.vstack([slots[slot.number] for slot in states.slots if slot.array == "0.1"])
     np.testing.assert_allclose(mean, 2 + np.arange(24).reshape(6, 4))
 

@@ -8,10 +8,10 @@ import pytest
 import xarray as xr
 
 import tailrace
-from tailrace.client import capture_files
-from tailrace.client.capture_files import FORMAT
-from tailrace.protocol.captures import Portions, Shelf
-from tailrace.protocol.labels import Labels
+from tailrace.client.captures import files
+from tailrace.client.captures.files import FORMAT
+from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.state.captures import Portions, Shelf
 
 SAMPLE = Path(__file__).parent / "samples" / f"capture-{FORMAT}"
 PHI = xr.DataArray(
@@ -45,12 +45,12 @@ def test_a_saved_capture_opens_in_plain_xarray_as_the_sample_does(tmp_path):
 
 
 def test_a_save_whose_draft_was_swept_away_leaves_no_store(tmp_path, monkeypatch):
-    def sweep_and_place(*arguments, place=capture_files.place):
+    def sweep_and_place(*arguments, place=files.place):
         for draft in tmp_path.iterdir():
             shutil.rmtree(draft)
         place(*arguments)
 
-    monkeypatch.setattr(capture_files, "place", sweep_and_place)
+    monkeypatch.setattr(files, "place", sweep_and_place)
     with pytest.raises(OSError):
         sample().save(tmp_path / "event")
     assert not list(tmp_path.iterdir())

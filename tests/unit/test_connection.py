@@ -12,9 +12,9 @@ import uvloop
 from tailrace.net import contact, frames
 from tailrace.net.connection import Connection
 from tailrace.net.filling import Fillers
-from tailrace.protocol.machine import Ending
-from tailrace.protocol.messages import Beat
-from tailrace.worker.batches import BATCH_BYTES, Batches
+from tailrace.protocol.state_machine import Ending
+from tailrace.protocol.wire.messages import Beat
+from tailrace.worker.execution.batches import BATCH_BYTES, Batches
 
 
 class Inbox(asyncio.Queue):

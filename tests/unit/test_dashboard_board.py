@@ -9,14 +9,22 @@ from prometheus_client import generate_latest
 
 from tailrace import Result
 from tailrace.analyses.values import Alert
-from tailrace.dashboard import board, plots
-from tailrace.dashboard.alerts import MOST_STRETCHES
-from tailrace.dashboard.metrics import SnapshotCollector
-from tailrace.dashboard.sheets import Viewpoint
-from tailrace.dashboard.snapshots import STRIP_STEPS
-from tailrace.protocol.jobs import Steps
-from tailrace.protocol.placement import PEEK_PRIORITY
-from tailrace.protocol.status import AnalysisStatus, JobStatus, RunStatus, Silence, Status, WorkerStatus
+from tailrace.dashboard.model import board
+from tailrace.dashboard.model.alerts import MOST_STRETCHES
+from tailrace.dashboard.views import plots
+from tailrace.dashboard.views.metrics import SnapshotCollector
+from tailrace.dashboard.views.sheets import Viewpoint
+from tailrace.dashboard.views.snapshots import STRIP_STEPS
+from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.control.placement import PEEK_PRIORITY
+from tailrace.protocol.control.status import (
+    AnalysisStatus,
+    JobStatus,
+    RunStatus,
+    Silence,
+    Status,
+    WorkerStatus,
+)
 
 
 class Room:

@@ -7,12 +7,13 @@ import pytest
 
 from tailrace import Result
 from tailrace.analyses.values import Alert
-from tailrace.dashboard import history, plots, thinning
-from tailrace.dashboard.axes import Legend
-from tailrace.dashboard.history import Frame, Reel, Series, Span
-from tailrace.dashboard.panel import Panel
-from tailrace.dashboard.sheets import Viewpoint, compose
-from tailrace.protocol.labels import Labels
+from tailrace.dashboard.model import history
+from tailrace.dashboard.model.history import Frame, Reel, Series, Span
+from tailrace.dashboard.model.panel import Panel
+from tailrace.dashboard.views import plots, thinning
+from tailrace.dashboard.views.axes import Legend
+from tailrace.dashboard.views.sheets import Viewpoint, compose
+from tailrace.protocol.arrays.labels import Labels
 
 
 @pytest.mark.parametrize(

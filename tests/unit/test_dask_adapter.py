@@ -9,8 +9,9 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.analyses.sketch import advance
-from tailrace.graph import dask_adapter, foreign
+from tailrace.analyses.pca.svd import advance
+from tailrace.graph.api import foreign
+from tailrace.graph.dask import adapter
 from tests.system import ROOT
 from tests.unit.harness import Simulation
 
@@ -44,7 +45,7 @@ def check_everything_that_is_traced():
         X.map(lambda step: [tailrace.reduce_chunks(np.max, max, step + n) for n in range(20)]),
         DATA.max((1, 2))[:, None] + np.arange(20),
     )
-    if dask_adapter.QUERY_PLANNING:
+    if adapter.QUERY_PLANNING:
         with pytest.raises(NotImplementedError, match="DASK_ARRAY__QUERY_PLANNING=False"):
             X.map(lambda step: step @ step.T)
 
@@ -54,7 +55,7 @@ def test_either_setting_of_query_planning_works(setting):
     """Dask reads the setting once, so each needs a process of its own."""
     code = (
         "from tests.unit import test_dask_adapter as tests; tests.check_everything_that_is_traced(); "
-        f"assert tests.dask_adapter.QUERY_PLANNING is {setting}"
+        f"assert tests.adapter.QUERY_PLANNING is {setting}"
     )
     environment = os.environ | {"DASK_ARRAY__QUERY_PLANNING": str(setting), "OMP_NUM_THREADS": "1"}
     subprocess.run([sys.executable, "-c", code], cwd=ROOT, env=environment, check=True)

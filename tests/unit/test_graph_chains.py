@@ -6,7 +6,8 @@ from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
 from tailrace import scan
-from tailrace.graph import expressions, patchwork
+from tailrace.graph.compile import halo_kernel
+from tailrace.graph.ir import expressions
 from tests.unit.harness import Simulation, tilings
 
 SHAPE = (7, 6, 5)
@@ -69,7 +70,7 @@ def as_if_large():
     """Cells this narrow would have no slivers, and fit in one slab."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(expressions, "SLIVER", 0.5)
-        patch.setattr(patchwork, "SLAB_ELEMENTS", 20)
+        patch.setattr(halo_kernel, "SLAB_ELEMENTS", 20)
         yield
 
 

@@ -10,8 +10,9 @@ import pytest
 
 from tailrace import scan
 from tailrace.executor import program
-from tailrace.graph import Contract, compile_job, fields, source
-from tailrace.protocol.arrays import Layout
+from tailrace.graph import Contract, compile_job, source
+from tailrace.graph.ir import fields
+from tailrace.protocol.arrays.declaration import Layout
 from tests.unit.harness import Simulation, grid
 
 DATA = np.random.default_rng(0).normal(size=(3, 12, 10)).astype("float32")

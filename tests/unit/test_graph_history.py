@@ -7,9 +7,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tailrace import VirtualArray, alert, derivative, evaluate, scan, time_average
-from tailrace.graph import history, source
-from tailrace.graph.compiler import compile_job
-from tailrace.protocol.arrays import Layout
+from tailrace.graph import source
+from tailrace.graph.compile.compiler import compile_job
+from tailrace.graph.ir import history
+from tailrace.protocol.arrays.declaration import Layout
 from tests.unit.harness import Simulation, grid
 
 STEPS = 24

@@ -9,8 +9,9 @@ from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import basic_indices
 
-from tailrace.executor import chains, kernels
-from tailrace.graph import expressions, fields, patchwork
+from tailrace.executor.kernels import chains, elementwise
+from tailrace.graph.compile import halo_kernel
+from tailrace.graph.ir import expressions, fields
 from tests.unit.harness import Simulation, tilings
 
 SHAPE = (7, 9, 4)
@@ -119,11 +120,11 @@ def test_functions(name):
 @pytest.mark.filterwarnings("ignore:Degrees of freedom")
 @pytest.mark.parametrize("name", CASES)
 def test_functions_in_small_tiles_of_fortran_pieces(name, monkeypatch):
-    monkeypatch.setattr(kernels, "TILE_ELEMENTS", 5)
-    monkeypatch.setattr(kernels, "MERGE_ELEMENTS", 6)
+    monkeypatch.setattr(elementwise, "TILE_ELEMENTS", 5)
+    monkeypatch.setattr(elementwise, "MERGE_ELEMENTS", 6)
     monkeypatch.setattr(fields, "JOIN_BYTES", 64)
     monkeypatch.setattr(expressions, "SLIVER", 1)
-    monkeypatch.setattr(patchwork, "SLAB_ELEMENTS", 12)
+    monkeypatch.setattr(halo_kernel, "SLAB_ELEMENTS", 12)
     check(Simulation({"x": DATA}, (2, 2), order="F"), CASES[name], fragment=True)
 
 
@@ -440,7 +441,7 @@ def test_fused_arithmetic_equals_numpy_to_the_bit(data, dtype, order, tile_eleme
         )
     ]
     ufuncs = st.sampled_from([*chains.UFUNCS, np.positive, np.floor])
-    with np.errstate(all="ignore"), patch.object(kernels, "TILE_ELEMENTS", tile_elements):
+    with np.errstate(all="ignore"), patch.object(elementwise, "TILE_ELEMENTS", tile_elements):
         for ufunc in data.draw(st.lists(ufuncs, min_size=1, max_size=40)):
             other = data.draw(st.sampled_from([(0.3, 0.3), (2, 2), (np.float32(0.7),) * 2, *terms]))
             operands = data.draw(st.permutations([terms[-1], other])) if ufunc.nin == 2 else terms[-1:]

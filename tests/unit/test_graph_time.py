@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 
 from tailrace import alert, scan, steer
-from tailrace.executor import parcels
-from tailrace.protocol.jobs import KEEPER
+from tailrace.executor import packing
+from tailrace.protocol.control.jobs import KEEPER
 from tests.unit.harness import Simulation
 
 DATA = np.random.default_rng(0).normal(size=(12, 6, 8)).astype("float32")
@@ -124,7 +124,7 @@ def test_chunks_of_state_live_with_their_data_and_small_state_with_the_keeper(si
     anomalies = DATA[USED] - DATA[USED].mean((1, 2), keepdims=True)
     means = np.concatenate([np.zeros((2, 6, 8)), anomalies.cumsum(0) / np.arange(1, 9)[:, None, None]])
     assert_close(run(sim, analysis), (means[2:] - means[:-2]).max((1, 2)))
-    assert {len(parcels.unpack(sim.last_run.state[rank].parcel)) for rank in range(4)} == {2}
+    assert {len(packing.unpack(sim.last_run.state[rank].parcel)) for rank in range(4)} == {2}
 
 
 def test_a_scan_sees_the_steps_on_which_the_analysis_warms_up(sim):

@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
-from tailrace.executor import histories, parcels
+from tailrace.executor import packing
+from tailrace.executor.kernels import histories
 from tailrace.executor.program import ABSENT
 
 LENGTH = 256
@@ -18,13 +19,13 @@ def value_of(step, size):
 
 def carried(advance, size):
     """Gives each step's state after a trip through a parcel, with the bytes and the blobs that took."""
-    state, packed = None, parcels.PackedState(b"", {})
+    state, packed = None, packing.PackedState(b"", {})
     for step in range(3 * LENGTH):
-        packed = parcels.pack_state(
+        packed = packing.pack_state(
             advance(LENGTH, 1, state, (step, step - 1), value_of(step, size)), packed, step
         )
         fresh_bytes = sum(len(blob) for (saved, _), blob in packed.blobs.items() if saved == step)
-        state = parcels.unpack(packed.parcel, packed.blobs.values())
+        state = packing.unpack(packed.parcel, packed.blobs.values())
         yield state, len(packed.parcel) + fresh_bytes, packed.blobs
 
 
@@ -36,7 +37,7 @@ def test_a_step_copies_a_few_values_however_full_the_history_is(advance, size):
         copied.append(copied_bytes)
         counts.append(len(blobs))
         held.append(sum(map(len, blobs.values())))
-    assert np.mean(copied[LENGTH:]) <= parcels.APART_BYTES + 4 * 4 * size
+    assert np.mean(copied[LENGTH:]) <= packing.APART_BYTES + 4 * 4 * size
     assert max(counts) <= 24
     assert max(held) <= 1.1 * LENGTH * 4 * size
 

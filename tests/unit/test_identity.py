@@ -14,12 +14,12 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import recipes, sources
-from tailrace.protocol import errands
-from tailrace.protocol.arrays import assemble
-from tailrace.protocol.documents import Run
-from tailrace.protocol.jobs import PADDED
-from tailrace.protocol.snapshots import History, Leg, Snapshot
-from tailrace.scheduler import lineages
+from tailrace.protocol.arrays.declaration import assemble
+from tailrace.protocol.control.jobs import PADDED
+from tailrace.protocol.state.snapshots import History, Leg, Snapshot
+from tailrace.protocol.wire import campaign_messages
+from tailrace.protocol.wire.documents import Run
+from tailrace.scheduler.jobs import restore_sources
 from tests.unit.test_campaign_states import compiled
 
 RECIPE = """import dataclasses, functools, typing
@@ -33,7 +33,7 @@ def analyses(arrays):
 def analysis_of(packed, cluster=1, **labels):
     blocks = [{"phi": tailrace.Block((4,), (0,), (4,), "float64", **labels)}]
     run = Run("run", assemble(blocks), [""], [None], 0.2)
-    order = errands.Compile(cluster, "job", run.id, None, "", 1 << 30, cluster)
+    order = campaign_messages.Compile(cluster, "job", run.id, None, "", 1 << 30, cluster)
     return recipes.compile_recipe(packed, run, order).analyses[0]
 
 
@@ -45,7 +45,7 @@ def history_of(signature):
 
 def restart(old, new):
     """The lineage of `new` in a run that restarts where `old` has left a state."""
-    return lineages.lineage_of(2, new, history_of(old.states.signature), None, 5)
+    return restore_sources.lineage_of(2, new, history_of(old.states.signature), None, 5)
 
 
 def submitted(folder, head, helper="", cluster=1):
@@ -252,8 +252,8 @@ def test_a_partial_state_never_serves_an_analysis_that_may_read_more():
     padded = restart(old, in_columns)
     assert padded.origin and padded.signature.coverage == PADDED and not in_columns.states.coverage
     later = history_of(padded.signature)
-    assert lineages.lineage_of(3, old, later, None, 5).origin
-    assert not lineages.lineage_of(3, sliced(36, (1, 2)), later, None, 5).origin
+    assert restore_sources.lineage_of(3, old, later, None, 5).origin
+    assert not restore_sources.lineage_of(3, sliced(36, (1, 2)), later, None, 5).origin
 
 
 def test_a_state_of_format_1_belongs_to_the_definition_that_first_took_it_up():
@@ -261,11 +261,11 @@ def test_a_state_of_format_1_belongs_to_the_definition_that_first_took_it_up():
         compiled(lambda x, f=f: tailrace.time_average(f(x))).analyses[0] for f in (np.sin, np.cos)
     )
     history = history_of(replace(sine.states.signature, scans="", labels="", whole=""))
-    first = lineages.lineage_of(2, sine, history, None, 5)
+    first = restore_sources.lineage_of(2, sine, history, None, 5)
     assert first.origin and "format 1" in first.remark
     history.snapshots.append(Snapshot("x", first.signature, first.line, "b", 2, 2, 9, 10, True))
-    assert lineages.lineage_of(3, sine, history, None, 5).origin
-    assert not lineages.lineage_of(3, cosine, history, None, 5).origin
+    assert restore_sources.lineage_of(3, sine, history, None, 5).origin
+    assert not restore_sources.lineage_of(3, cosine, history, None, 5).origin
 
 
 def test_lags_go_on_only_with_their_own_definition_and_only_if_all_are_small():

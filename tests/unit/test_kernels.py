@@ -6,10 +6,10 @@ import sys
 import numpy as np
 import pytest
 
-from tailrace.analyses.moments import merge_moments, piece_moments
+from tailrace.analyses.pca.moments import merge_moments, piece_moments
 from tailrace.analyses.peaks import Levels
-from tailrace.executor.chains import IDENTITY, Chain
-from tailrace.executor.tiles import tiles
+from tailrace.executor.kernels.chains import IDENTITY, Chain
+from tailrace.executor.kernels.tiles import tiles
 from tailrace.simd import _native
 
 pytestmark = pytest.mark.filterwarnings("error")

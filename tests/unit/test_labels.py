@@ -7,8 +7,8 @@ import xarray as xr
 
 import tailrace
 from tailrace import Block
-from tailrace.protocol.arrays import assemble
-from tailrace.protocol.labels import Labels
+from tailrace.protocol.arrays.declaration import assemble
+from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation, grid
 
 DIMS = ("r", "theta", "species")

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.analyses import lanczos
-from tailrace.analyses.spectrum import decompose
+from tailrace.analyses.pca import lanczos
+from tailrace.analyses.pca.spectrum import decompose
 from tests.unit.harness import Simulation
 
 SIZE, WANTED = 256, 4

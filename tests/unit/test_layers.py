@@ -51,17 +51,16 @@ def test_the_layers_have_no_cycle():
 def test_the_built_in_analyses_use_only_the_public_names_of_the_graph():
     """Except for the PCA, which places its own merges, picks a method by the job, and has optional state."""
     used = {name for name in imports_of("analyses") if name.startswith("tailrace.graph")}
-    assert used <= {f"tailrace.graph.{name}" for name in [*tailrace.__all__, "tiling", "fallbacks", "scans"]}
+    assert used <= {
+        f"tailrace.graph.{name}" for name in [*tailrace.__all__, "ir.tiling", "ir.fallbacks", "ir.scans"]
+    }
 
 
 def test_only_the_adapter_uses_private_names_of_dask():
     private = re.compile(r"dask[\w.]*\._[a-z]|collection_annotations")
-    assert [path.name for path in SOURCE.rglob("*.py") if private.search(path.read_text())] == [
-        "dask_adapter.py"
-    ]
+    assert [path.name for path in SOURCE.rglob("*.py") if private.search(path.read_text())] == ["adapter.py"]
 
 
-def test_no_two_public_classes_have_one_name():
-    trees = (ast.parse(path.read_text()) for path in SOURCE.rglob("*.py"))
-    names = Counter(node.name for tree in trees for node in tree.body if isinstance(node, ast.ClassDef))
-    assert [name for name, count in names.items() if count > 1 and not name.startswith("_")] == []
+def test_no_folder_is_crowded():
+    modules = Counter(path.parent for path in SOURCE.rglob("*.py") if path.name != "__init__.py")
+    assert {folder.name: count for folder, count in modules.items() if count > 16} == {}

@@ -9,13 +9,14 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from tailrace.net import hosts, loops
-from tailrace.net.limits import ceilings
-from tailrace.net.progress import IDLE, MOST_DEMOTION, Progress
-from tailrace.protocol.placement import Member
-from tailrace.scheduler.placing import with_limits
-from tailrace.worker.executors import Executor
-from tailrace.worker.precedence import HUNG_S, Contender, demotions
+from tailrace.net import loops
+from tailrace.net.activity import IDLE, MOST_DEMOTION, Progress
+from tailrace.net.system import hosts
+from tailrace.net.system.limits import ceilings
+from tailrace.protocol.control.placement import Member
+from tailrace.scheduler.placement.assignment import with_limits
+from tailrace.worker.execution.cpu_shares import HUNG_S, Contender, demotions
+from tailrace.worker.execution.executors import Executor
 from tests.system import eventually
 
 

@@ -17,14 +17,15 @@ import pytest
 
 import tailrace
 from tailrace.errors import ClusterError
-from tailrace.net import connection, contact, frames, handshake, loops, pages
+from tailrace.net import connection, contact, frames, handshake, loops
 from tailrace.net.locator import Locator
-from tailrace.net.pool import Pool
 from tailrace.net.shell import Shell
-from tailrace.protocol.machine import SCHEDULER, Ending, Use
-from tailrace.protocol.messages import Beat, Wait
+from tailrace.net.system import pages
+from tailrace.net.system.pool import Pool
+from tailrace.protocol.state_machine import SCHEDULER, Ending, Use
+from tailrace.protocol.wire.messages import Beat, Wait
 from tailrace.scheduler.process import _find_predecessor
-from tailrace.scheduler.takeover import Predecessor
+from tailrace.scheduler.recovery.takeover import Predecessor
 from tests.system import eventually
 
 WAIT_S = 20

@@ -2,14 +2,14 @@
 
 import pytest
 
-from tailrace.protocol import messages as m
-from tailrace.protocol.ledger import Ledger
-from tailrace.protocol.machine import Ending
-from tailrace.protocol.placement import Placement
+from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.scheduler.blame import Blame
-from tailrace.scheduler.custody import Custody
-from tailrace.scheduler.roster import Roster, Worker
+from tailrace.protocol.wire import messages as m
+from tailrace.scheduler.membership.absent_workers import Custody
+from tailrace.scheduler.membership.fault_attribution import Blame
+from tailrace.scheduler.membership.workers import Roster, Worker
 from tests.unit.machines import Driver, Idle, job, member
 
 

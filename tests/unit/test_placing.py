@@ -5,8 +5,8 @@ from collections import Counter
 
 import pytest
 
-from tailrace.protocol.placement import Member, Placement
-from tailrace.scheduler import placing
+from tailrace.protocol.control.placement import Member, Placement
+from tailrace.scheduler.placement import assignment
 
 RANKS = 512
 
@@ -18,7 +18,7 @@ def uneven(seed):
 
 
 def afresh(sizes, workers):
-    return placing.primaries([None] * len(sizes), sizes, [1] * workers)
+    return assignment.primaries([None] * len(sizes), sizes, [1] * workers)
 
 
 def heaviest(owners, sizes):
@@ -34,13 +34,13 @@ def test_uneven_bytes_are_spread_evenly_and_then_stay(workers):
     sizes = uneven(workers)
     owners = afresh(sizes, workers)
     assert heaviest(owners, sizes) < 1.1 / workers
-    assert placing.primaries(owners, sizes, [1] * workers) == owners
+    assert assignment.primaries(owners, sizes, [1] * workers) == owners
 
 
 def test_a_job_on_one_workers_ranks_is_spread_over_all():
     before = afresh([0] * 64, 4)
     sizes = [1_000_000 * (owner == 0) for owner in before]
-    assert heaviest(placing.primaries(before, sizes, [1] * 4), sizes) == 1 / 4
+    assert heaviest(assignment.primaries(before, sizes, [1] * 4), sizes) == 1 / 4
 
 
 def test_neighbouring_ranks_share_a_worker():
@@ -52,7 +52,7 @@ def test_neighbouring_ranks_share_a_worker():
 def test_all_survivors_share_a_lost_workers_ranks_and_no_other_rank_moves(workers, sizes):
     before = afresh(sizes, workers)
     kept = [None if owner == workers - 1 else owner for owner in before]
-    after = placing.primaries(kept, sizes, [1] * (workers - 1))
+    after = assignment.primaries(kept, sizes, [1] * (workers - 1))
     assert [rank for rank, owner in enumerate(kept) if owner not in (None, after[rank])] == []
     assert heaviest(after, sizes) / heaviest(before, sizes) == pytest.approx(1 + 1 / (workers - 1), abs=0.05)
 
@@ -61,7 +61,7 @@ def test_all_survivors_share_a_lost_workers_ranks_and_no_other_rank_moves(worker
 def test_a_new_worker_takes_its_share_and_little_else_moves(workers):
     sizes = uneven(workers)
     before = afresh(sizes, workers)
-    after = placing.primaries(before, sizes, [1] * (workers + 1))
+    after = assignment.primaries(before, sizes, [1] * (workers + 1))
     moved = sum(size for size, old, new in zip(sizes, before, after, strict=True) if old != new)
     taken = sum(size for size, owner in zip(sizes, after, strict=True) if owner == workers)
     assert taken == pytest.approx(sum(sizes) / (workers + 1), rel=0.15)
@@ -70,53 +70,53 @@ def test_a_new_worker_takes_its_share_and_little_else_moves(workers):
 
 @pytest.mark.parametrize("machines", ["ab", "aabb", "abab", "aaab", "aabbcc", "abcde"])
 def test_standbys_are_on_other_machines(machines):
-    chosen = placing.standbys([None] * len(machines), machines)
+    chosen = assignment.standbys([None] * len(machines), machines)
     assert all(machines[standby] != machine for standby, machine in zip(chosen, machines, strict=True))
-    assert placing.standbys(chosen, machines) == chosen
+    assert assignment.standbys(chosen, machines) == chosen
 
 
 def test_on_one_machine_each_worker_stands_by_for_one_other():
-    assert placing.standbys([None] * 3, "aaa") == [1, 2, 0]
-    assert placing.standbys([None], "a") == [0]
+    assert assignment.standbys([None] * 3, "aaa") == [1, 2, 0]
+    assert assignment.standbys([None], "a") == [0]
 
 
 def test_a_worker_that_joins_takes_its_share_of_the_second_copies():
-    assert placing.standbys([1, 0, None], "aaa") == [1, 2, 0]
+    assert assignment.standbys([1, 0, None], "aaa") == [1, 2, 0]
 
 
 def test_second_copies_move_to_a_second_machine_when_one_comes():
-    assert placing.standbys([1, 0, None], "aab")[:2] == [2, 2]
+    assert assignment.standbys([1, 0, None], "aab")[:2] == [2, 2]
 
 
 def test_results_stay_with_a_worker_that_has_them_and_new_ones_go_elsewhere():
     placement = Placement(weights=[1, 1, 1], standbys=[1, 2, 0])
-    assert placing.keepers([[2, 0], [None, 1], []], [True] * 3, placement) == [2, 1, 0]
+    assert assignment.keepers([[2, 0], [None, 1], []], [True] * 3, placement) == [2, 1, 0]
 
 
 def test_new_lanes_get_pairs_of_keepers_with_no_worker_in_common_whatever_finished_jobs_have_left():
     placement, finished = Placement(weights=[1] * 4, standbys=[3, 0, 1, 2]), [[1], [2], [3]] * 4
-    *_, one, other = placing.keepers([*finished, [], []], [False] * 12 + [True] * 2, placement)
+    *_, one, other = assignment.keepers([*finished, [], []], [False] * 12 + [True] * 2, placement)
     assert set(placement.pair(one)).isdisjoint(placement.pair(other))
 
 
 def test_workers_without_a_limit_split_what_is_left_of_their_machine():
     members = [Member("", "", *each) for each in [("a", 1000, 200), ("a", 1000), ("a", 1000), ("b", 1000)]]
-    assert [member.memory_limit_bytes for member in placing.with_limits(members)] == [200, 300, 300, 800]
+    assert [member.memory_limit_bytes for member in assignment.with_limits(members)] == [200, 300, 300, 800]
 
 
 def test_bytes_follow_the_weights():
     sizes, weights = uneven(1), [1, 1, 0.5, 0]
-    owners = placing.primaries(afresh(sizes, 4), sizes, weights)
+    owners = assignment.primaries(afresh(sizes, 4), sizes, weights)
     loads = [sum(size for size, owner in zip(sizes, owners, strict=True) if owner == w) for w in range(4)]
     assert loads == pytest.approx([weight * sum(sizes) / 2.5 for weight in weights], rel=0.1)
 
 
 def test_ranks_avoid_the_workers_that_they_cannot_reach_and_no_others_are_sent_there():
     sizes = [1000] * 16
-    owners = placing.primaries(afresh(sizes, 4), sizes, [1] * 4, {rank: {0, 1} for rank in range(8)})
+    owners = assignment.primaries(afresh(sizes, 4), sizes, [1] * 4, {rank: {0, 1} for rank in range(8)})
     assert set(owners[:8]) == {2, 3}
     assert set(owners[8:]) == {2, 3}
 
 
 def test_only_able_workers_hold_second_copies():
-    assert placing.standbys([1, 2, 0], "abc", able={0, 1}) == [1, 0, 0]
+    assert assignment.standbys([1, 2, 0], "abc", able={0, 1}) == [1, 0, 0]

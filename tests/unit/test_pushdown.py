@@ -12,14 +12,15 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.bridge.blocks import all_blocks
-from tailrace.bridge.cutting import RankContract
-from tailrace.executor.summaries import summarise
+from tailrace.bridge.arrays.blocks import all_blocks
+from tailrace.bridge.arrays.cutting import RankContract
+from tailrace.executor.kernels.summaries import summarise
 from tailrace.graph import Contract, compile_job, source
-from tailrace.protocol import arrays, boxes, documents, pushdown, tasks
-from tailrace.protocol.summaries import LEVELS, SUMMARISED, SUMMARY, SummarySpec
-from tailrace.protocol.tiles import Term
-from tailrace.scheduler.demand import Claim, Demand
+from tailrace.protocol.arrays import boxes, declaration, pushdown
+from tailrace.protocol.arrays.summaries import LEVELS, SUMMARISED, SUMMARY, SummarySpec
+from tailrace.protocol.arrays.tiles import Term
+from tailrace.protocol.wire import documents, tasks
+from tailrace.scheduler.placement.demand import Claim, Demand
 from tailrace.simd import _native
 from tests.unit.harness import _Run
 
@@ -69,7 +70,7 @@ class Ranks:
             start = (rows[row], columns[column], 0)
             shape = (rows[row + 1] - rows[row], columns[column + 1] - columns[column], SHAPE[2])
             self.declared[number % 3]["x"].append(tailrace.Block(SHAPE, start, shape, dtype))
-        self.layouts = arrays.assemble(self.declared)
+        self.layouts = declaration.assemble(self.declared)
         self.x = source("", self.layouts["x"])
 
     def cut(self, specs, rank, lent=frozenset(), priorities=None):

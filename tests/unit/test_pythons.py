@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tailrace.executor import bytecode
-from tailrace.protocol import pythons
+from tailrace.protocol.wire import pythons
 
 
 def local_class():

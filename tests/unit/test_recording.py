@@ -15,9 +15,9 @@ import tailrace
 from tailrace import Result, ResultsMissed, storage
 from tailrace.analyses.values import Alert
 from tailrace.client.tables import to_xarray
-from tailrace.protocol.jobs import Steps
-from tailrace.protocol.labels import Labels
-from tailrace.protocol.schemas import ResultSchema
+from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.recording import archive, shards
 from tailrace.recording.recorder import LOCK, Recorder
 

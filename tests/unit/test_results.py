@@ -11,14 +11,14 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from tailrace.net import frames
-from tailrace.protocol import memory
-from tailrace.protocol import messages as m
-from tailrace.protocol.jobs import KEEPER, Steps
-from tailrace.protocol.ledger import Ledger, Track
-from tailrace.protocol.placement import Head, Lane
-from tailrace.worker.readers import LARGE_ANSWERS, SLICE_BYTES
-from tailrace.worker.replicas import Item
-from tailrace.worker.results import STOPPED_SHARE, ResultStore
+from tailrace.protocol.control import memory
+from tailrace.protocol.control.jobs import KEEPER, Steps
+from tailrace.protocol.control.placement import Head, Lane
+from tailrace.protocol.control.run_state import Ledger, Track
+from tailrace.protocol.wire import messages as m
+from tailrace.worker.results.readers import LARGE_ANSWERS, SLICE_BYTES
+from tailrace.worker.results.store import STOPPED_SHARE, ResultStore
+from tailrace.worker.storage.replicas import Item
 
 NUMBER = pickle.dumps(np.float64(1))
 MIB = 1 << 20

@@ -13,10 +13,10 @@ import numpy as np
 import pytest
 
 from tailrace import map_chunks, scan, without_copies
-from tailrace.executor import outcomes, parcels, pieces
+from tailrace.executor import outcomes, packing, pieces
 from tailrace.executor.runner import Runner
-from tailrace.protocol.jobs import KEEPER, Read
-from tailrace.protocol.tasks import (
+from tailrace.protocol.control.jobs import KEEPER, Read
+from tailrace.protocol.wire.tasks import (
     Arrived,
     Begin,
     Carried,
@@ -245,8 +245,8 @@ def test_a_missing_module_is_reported_by_the_workers_that_need_it(monkeypatch):
 def test_a_parcel_gives_back_writable_arrays_and_copies_only_a_read_only_payload(received):
     large = np.random.default_rng(0).random((301, 203))
     value = {"c": large, "f": large.astype("f4", "F"), "strided": large[::2], "small": DATA, "text": "é"}
-    payload = received(parcels.pack(value, "it"))
-    opened = parcels.unpack(payload)
+    payload = received(packing.pack(value, "it"))
+    opened = packing.unpack(payload)
     np.testing.assert_equal(opened, value)
     assert opened["f"].flags.f_contiguous and opened["f"].flags.aligned and opened["c"].flags.writeable
     assert np.shares_memory(opened["c"], np.frombuffer(payload, "u1")) == (received is bytearray)
@@ -265,10 +265,10 @@ def test_a_parcel_gives_back_writable_arrays_and_copies_only_a_read_only_payload
 )
 def test_a_parcel_is_used_again_only_if_its_arrays_are_still_in_their_places(update, is_reused):
     first, second = np.random.default_rng(0).random((2, 10_000))
-    old = parcels.pack([first, second, 1], "it")
-    new = parcels.pack(update(*parcels.unpack(old)[:2]), "it", old)
+    old = packing.pack([first, second, 1], "it")
+    new = packing.pack(update(*packing.unpack(old)[:2]), "it", old)
     assert (new is old) == is_reused
-    np.testing.assert_equal(parcels.unpack(bytes(new)), update(first, second))
+    np.testing.assert_equal(packing.unpack(bytes(new)), update(first, second))
 
 
 def test_a_large_state_that_stays_with_its_executor_is_updated_in_its_parcel():
@@ -302,17 +302,17 @@ def test_a_large_state_that_stays_with_its_executor_is_updated_in_its_parcel():
 def test_a_read_only_array_keeps_its_blob_wherever_it_moves_in_the_state():
     first, second, changing = np.random.default_rng(0).random((3, 10_000))
     first.flags.writeable = second.flags.writeable = False
-    packed = parcels.pack_state([first, changing, first[:]], parcels.PackedState(b"", {}), step=3)
+    packed = packing.pack_state([first, changing, first[:]], packing.PackedState(b"", {}), step=3)
     assert list(packed.blobs) == [(3, 0)] and len(packed.parcel) < 1.1 * changing.nbytes
-    stored = parcels.PackedState(
+    stored = packing.PackedState(
         bytes(packed.parcel), {name: bytes(blob) for name, blob in packed.blobs.items()}
     )
-    kept, own, _ = parcels.unpack(stored.parcel, stored.blobs.values())
+    kept, own, _ = packing.unpack(stored.parcel, stored.blobs.values())
     assert own.flags.writeable and not kept.flags.writeable
 
-    parcel, blobs = parcels.pack_state([second, kept, kept[1:]], stored, step=4)
-    assert list(blobs) == [(4, 0), (3, 0), (4, 2)] and parcels.count_blobs(parcel) == 3
-    np.testing.assert_equal(parcels.unpack(parcel, blobs.values()), [second, first, first[1:]])
+    parcel, blobs = packing.pack_state([second, kept, kept[1:]], stored, step=4)
+    assert list(blobs) == [(4, 0), (3, 0), (4, 2)] and packing.count_blobs(parcel) == 3
+    np.testing.assert_equal(packing.unpack(parcel, blobs.values()), [second, first, first[1:]])
 
 
 @pytest.mark.parametrize("kind", ["window", "lag"])

@@ -2,13 +2,13 @@
 
 import pytest
 
-from tailrace.protocol import messages as m
-from tailrace.protocol.ledger import Ledger
-from tailrace.protocol.machine import Ending
-from tailrace.protocol.placement import Head
+from tailrace.protocol.control.placement import Head
+from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.scheduler.machine import Running, Scheduler, Sealing
-from tailrace.scheduler.takeover import Predecessor
+from tailrace.protocol.wire import messages as m
+from tailrace.scheduler.recovery.takeover import Predecessor
+from tailrace.scheduler.state_machine import Running, Scheduler, Sealing
 from tests.unit.machines import RANK_TIMEOUT_TICKS, DrivenScheduler, Driver, job_document, member
 
 

@@ -7,15 +7,15 @@ from hypothesis import given
 from hypothesis import strategies as st
 from numpy.testing import assert_array_equal
 
-from tailrace.bridge.blocks import all_blocks
-from tailrace.bridge.cutting import Cut
+from tailrace.bridge.arrays.blocks import all_blocks
+from tailrace.bridge.arrays.cutting import Cut
 from tailrace.executor.pieces import BoxReader, PartIndex
-from tailrace.protocol import boxes
-from tailrace.protocol.arrays import Block, assemble
-from tailrace.protocol.documents import bytes_by_rank
-from tailrace.protocol.jobs import Read
-from tailrace.protocol.tiles import Tile
-from tailrace.scheduler.vetting import _is_inside
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays.declaration import Block, assemble
+from tailrace.protocol.arrays.tiles import Tile
+from tailrace.protocol.control.jobs import Read
+from tailrace.protocol.wire.documents import bytes_by_rank
+from tailrace.scheduler.jobs.validation import _is_inside
 
 X = np.arange(12.0)
 OWN = {"x": [Block((12,), (start,), (3,), float) for start in (9, 0, 3)]}

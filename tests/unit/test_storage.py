@@ -14,7 +14,7 @@ import pytest
 
 from tailrace import storage
 from tailrace.campaign import files
-from tailrace.protocol.snapshots import History
+from tailrace.protocol.state.snapshots import History
 
 STATES = Path(__file__).parent / "samples" / "states-1"
 HOLDER = """import sys, pathlib

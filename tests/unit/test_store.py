@@ -3,13 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from tailrace.protocol import messages as m
-from tailrace.protocol import tasks
-from tailrace.protocol.ledger import Ledger, Notice
-from tailrace.protocol.machine import EXECUTOR, SCHEDULER, Ending
-from tailrace.protocol.placement import Head
-from tailrace.protocol.tally import NO_REVISION
+from tailrace.protocol.control.placement import Head
+from tailrace.protocol.control.progress_report import NO_REVISION
+from tailrace.protocol.control.run_state import Ledger, Notice
+from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Ending
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire import tasks
 from tests.unit.machines import RANK_TIMEOUT_TICKS, RUN, DrivenStore, job, job_document, member, piece
 
 NOBODY = frozenset()

@@ -4,10 +4,10 @@ from unittest import mock
 
 import pytest
 
-from tailrace.bridge.promptness import Promptness
 from tailrace.bridge.receipt import Receipt
-from tailrace.protocol.messages import Key, Kind
-from tailrace.worker.intake import Intake
+from tailrace.bridge.timing.acceptance import Promptness
+from tailrace.protocol.wire.messages import Key, Kind
+from tailrace.worker.ingest.intake import Intake
 
 
 def test_after_a_late_step_it_takes_several_prompt_ones_to_wait_again():
@@ -28,7 +28,7 @@ def test_after_late_verdicts_starved_ranks_wait_only_for_long_steps_and_all_in_t
         tried += [step] * tries
         is_seen_in_time = tries and step >= 20  # Only a rank that waits sees that verdicts are prompt again.
         with mock.patch(
-            "tailrace.bridge.promptness.perf_counter", return_value=deadline + (not is_seen_in_time)
+            "tailrace.bridge.timing.acceptance.perf_counter", return_value=deadline + (not is_seen_in_time)
         ):
             promptness.review()
     assert tried == expected

@@ -10,9 +10,9 @@ from dask.delayed import Delayed, delayed
 from tailrace.analyses.arguments import require_numbers
 from tailrace.analyses.peaks import Finding, Levels
 from tailrace.analyses.values import Alert
-from tailrace.executor.summaries import TakesSummary
+from tailrace.executor.kernels.summaries import TakesSummary
 from tailrace.graph import VirtualArray, chunk_starts, reduce_chunks, without_copies
-from tailrace.protocol.public_calls import public_call
+from tailrace.protocol.state.public_calls import public_call
 
 _FINDING_BYTES = 128
 

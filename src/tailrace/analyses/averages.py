@@ -10,10 +10,10 @@ from dask.delayed import delayed
 from numpy.typing import NDArray
 
 from tailrace.analyses.arguments import require_numbers
-from tailrace.analyses.moments import precise
+from tailrace.analyses.pca.moments import precise
 from tailrace.executor.failures import ClockError
 from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
-from tailrace.protocol.public_calls import public_call
+from tailrace.protocol.state.public_calls import public_call
 
 State: TypeAlias = tuple[Any, da.Array, da.Array]
 """The first and the latest time, the mean so far, and the latest step."""

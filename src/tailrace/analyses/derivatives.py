@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from tailrace.analyses.arguments import require_numbers, whole_number
 from tailrace.graph import VirtualArray, without_copies
-from tailrace.protocol.public_calls import public_call
+from tailrace.protocol.state.public_calls import public_call
 
 _HALF_WORD = 1 << 32
 

@@ -12,9 +12,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.executor.summaries import summarise
-from tailrace.executor.tiles import TILE_ELEMENTS, tiles
-from tailrace.protocol.summaries import LEVELS, BoxSummary, SummarySpec
+from tailrace.executor.kernels.summaries import summarise
+from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
+from tailrace.protocol.arrays.summaries import LEVELS, BoxSummary, SummarySpec
 
 
 class Finding(NamedTuple):

@@ -16,18 +16,18 @@ from typing import Any, Literal, Protocol, Self
 import numpy as np
 from numpy.typing import ArrayLike
 
-from tailrace.bridge.blocks import all_blocks, blocks_of, checked_declaration
-from tailrace.bridge.handover import Handover
-from tailrace.bridge.machine import Rank
-from tailrace.bridge.promptness import Promptness
+from tailrace.bridge.arrays.arguments import Handover
+from tailrace.bridge.arrays.blocks import all_blocks, blocks_of, checked_declaration
 from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.shell import MAX_QUIET_S, MIN_QUIET_S, SUMMARY_QUIET_S, SUMMARY_QUIET_SHARE, RankShell
+from tailrace.bridge.state_machine import Rank
 from tailrace.bridge.steering import latest_values
+from tailrace.bridge.timing.acceptance import Promptness
 from tailrace.net import contact, loops
-from tailrace.protocol.arrays import Block
-from tailrace.protocol.documents import COPY_BYTES_PER_S
-from tailrace.protocol.messages import MAX_RANKS, MAX_STEP, Join
-from tailrace.protocol.steering import SteeringValue
+from tailrace.protocol.arrays.declaration import Block
+from tailrace.protocol.control.steering import SteeringValue
+from tailrace.protocol.wire.documents import COPY_BYTES_PER_S
+from tailrace.protocol.wire.messages import MAX_RANKS, MAX_STEP, Join
 
 WAIT_SHARE = 0.75
 """The fraction of `put_timeout` that `put` may spend waiting.

@@ -12,17 +12,17 @@ from contextlib import suppress
 from time import perf_counter
 
 from tailrace.bridge import _copy
-from tailrace.bridge.buffers import Reservation
-from tailrace.bridge.cutting import Arrays, Orders
-from tailrace.bridge.machine import Rank
-from tailrace.bridge.punctuality import Punctuality
+from tailrace.bridge.arrays.buffers import Reservation
+from tailrace.bridge.arrays.cutting import Arrays, Orders
+from tailrace.bridge.state_machine import Rank
+from tailrace.bridge.timing.starvation import Punctuality
 from tailrace.net import loops
 from tailrace.net.connection import Connection
 from tailrace.net.shell import Shell
 from tailrace.net.waiting import Waiting
-from tailrace.protocol.machine import TICK_S, Ending, Link, Message, Payload
-from tailrace.protocol.messages import Beat, Route, TileCopy
+from tailrace.protocol.state_machine import TICK_S, Ending, Link, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Beat, Route, TileCopy
 
 REST_TICKS = TIMEOUTS.beat + 1
 """A rest ends if no heartbeat has come for this long."""

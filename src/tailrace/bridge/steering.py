@@ -1,7 +1,7 @@
 """Reading the run's steering values on rank 0."""
 
 from tailrace.bridge.shell import RankShell
-from tailrace.protocol.steering import SteeringValue
+from tailrace.protocol.control.steering import SteeringValue
 
 TURN_S = 0.009
 """The most that the background thread is given to read what has come."""

@@ -12,8 +12,8 @@ from typing import Any
 
 from tailrace.campaign.digests import Digests, Texts, digest
 from tailrace.graph import VirtualArray
-from tailrace.graph.reactions import Reaction
-from tailrace.protocol.arrays import Layout
+from tailrace.graph.api.reactions import Reaction
+from tailrace.protocol.arrays.declaration import Layout
 
 WITH_STATE = {"scan": (), "time_average": (), "incremental_pca": ("components", "thin", "method")}
 """The calls that carry state, each with the parameters that only say what is published of it, or how."""

@@ -29,8 +29,8 @@ import numpy as np
 from dask.delayed import Delayed
 
 from tailrace.campaign.sources import SourceFile, is_library, nested_code
-from tailrace.graph import foreign
-from tailrace.protocol.labels import Labels
+from tailrace.graph.api import foreign
+from tailrace.protocol.arrays.labels import Labels
 
 COMPUTED_BYTES = 256 << 20
 """A larger Dask array counts by Dask's own name for it, which is a digest of how it was made."""

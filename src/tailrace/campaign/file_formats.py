@@ -13,9 +13,10 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
-from tailrace.protocol import boxes, formats, snapshots
-from tailrace.protocol.jobs import Signature, StateMap, StateSlot
-from tailrace.protocol.snapshots import History, Leg, Snapshot, Times
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.control.jobs import Signature, StateMap, StateSlot
+from tailrace.protocol.state import formats, snapshots
+from tailrace.protocol.state.snapshots import History, Leg, Snapshot, Times
 
 FORMAT = 2
 _MOST_LANES = 1 << 20

@@ -3,7 +3,7 @@
 import socket
 import sys
 
-from tailrace.campaign.errand import Errand
+from tailrace.campaign.helper_tasks import Errand
 from tailrace.executor.process import Inbox, send_frame, set_up_after_fork
 
 RECURSION_LIMIT = 50_000

@@ -7,8 +7,8 @@ from typing import Any
 import numpy as np
 
 from tailrace.campaign import stored_values
-from tailrace.protocol import boxes
-from tailrace.protocol.jobs import StateMap, StateSlot
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.control.jobs import StateMap, StateSlot
 
 
 class Rechunk:

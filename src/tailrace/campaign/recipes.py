@@ -10,18 +10,21 @@ from msgspec.structs import replace
 from tailrace.campaign.definitions import Definition, Definitions
 from tailrace.campaign.digests import Digests, digest, texts_behind
 from tailrace.executor import bytecode
-from tailrace.graph import Analysis, VirtualArray, compile_job, fallbacks, foreign, scans, source, twins
-from tailrace.graph.expressions import Expression
-from tailrace.graph.fields import Source
-from tailrace.graph.reactions import Reaction
-from tailrace.graph.tasks import Graph
-from tailrace.protocol.arrays import check_name
-from tailrace.protocol.documents import Run
-from tailrace.protocol.errands import Compile
-from tailrace.protocol.jobs import FOREVER, AnalysisSpec, JobSpec, Signature
-from tailrace.protocol.machine import Payload
-from tailrace.protocol.public_calls import observed_by
-from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, Snapshot
+from tailrace.graph import Analysis, VirtualArray, compile_job, source
+from tailrace.graph.api import foreign
+from tailrace.graph.api.reactions import Reaction
+from tailrace.graph.compile import subexpressions
+from tailrace.graph.compile.tasks import Graph
+from tailrace.graph.ir import fallbacks, scans
+from tailrace.graph.ir.expressions import Expression
+from tailrace.graph.ir.fields import Source
+from tailrace.protocol.arrays.declaration import check_name
+from tailrace.protocol.control.jobs import FOREVER, AnalysisSpec, JobSpec, Signature
+from tailrace.protocol.state.public_calls import observed_by
+from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, Snapshot
+from tailrace.protocol.state_machine import Payload
+from tailrace.protocol.wire.campaign_messages import Compile
+from tailrace.protocol.wire.documents import Run
 
 Recipe: TypeAlias = Callable[[Mapping[str, VirtualArray]], Mapping[str, Analysis]]
 
@@ -118,7 +121,7 @@ def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> 
     own = [whole.states[number] for number in sorted(whole.states)] if states.slots else [whole]
     if states.slots:
         inputs = [x for scan in scans.scans_behind(inputs) for x in scan.arguments]
-    layouts = [each.layout for each in twins.fields_behind(inputs) if isinstance(each, Source)]
+    layouts = [each.layout for each in subexpressions.fields_behind(inputs) if isinstance(each, Source)]
     # The steps of an analysis are also those of its scans, and can be narrowed after them.
     steps = analysis.steps.start, analysis.steps.stride
     behind_history = own if states.history_feeds_scans else [whole]

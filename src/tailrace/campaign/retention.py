@@ -5,8 +5,8 @@ from collections.abc import Iterable, Set
 from itertools import dropwhile
 from typing import TypeAlias
 
-from tailrace.protocol import snapshots
-from tailrace.protocol.snapshots import KEPT_CHECKPOINTS, History, Snapshot
+from tailrace.protocol.state import snapshots
+from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, History, Snapshot
 
 DEFAULT_CHECKPOINTS = 100
 DEFAULT_BYTES = 50 * 10**9

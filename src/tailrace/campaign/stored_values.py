@@ -10,10 +10,10 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.histories import LagState, WindowState
+from tailrace.executor.kernels.histories import LagState, WindowState
 from tailrace.executor.program import ABSENT
-from tailrace.protocol import boxes
-from tailrace.protocol.jobs import StateMap, StateSlot
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.control.jobs import StateMap, StateSlot
 
 
 def is_plain(value: Any) -> bool:

@@ -8,12 +8,12 @@ from rich.table import Table
 from rich.text import Text
 
 from tailrace.cli.text import duration, plain, say
-from tailrace.dashboard import plots
-from tailrace.dashboard.alerts import FiringStretch
+from tailrace.dashboard.model.alerts import FiringStretch
 from tailrace.dashboard.monitor import Monitor
-from tailrace.dashboard.sheets import Viewpoint
-from tailrace.dashboard.snapshots import BoardSnapshot, PanelView
-from tailrace.dashboard.values import peak_at
+from tailrace.dashboard.views import plots
+from tailrace.dashboard.views.sheets import Viewpoint
+from tailrace.dashboard.views.snapshots import BoardSnapshot, PanelView
+from tailrace.dashboard.views.values import peak_at
 
 SPARK_WIDTH = 16
 STRIP_WIDTH = 72

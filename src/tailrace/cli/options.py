@@ -8,7 +8,7 @@ from ipaddress import ip_address
 import click
 from click import BadParameter, IntRange, UsageError
 
-from tailrace.protocol import memory
+from tailrace.protocol.control import memory
 
 
 def parse_seconds(text: str) -> float:

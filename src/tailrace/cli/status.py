@@ -9,8 +9,8 @@ from rich.text import Text
 
 from tailrace.cli.json_lines import print_json
 from tailrace.cli.text import duration, plain
-from tailrace.dashboard.figures import Figure, Row, tables
-from tailrace.protocol.status import Status
+from tailrace.dashboard.views.figures import Figure, Row, tables
+from tailrace.protocol.control.status import Status
 
 _COLOURS = {"healthy": "green", "running": "green", "serving": "green"}
 _COLOURS |= {"overloaded": "yellow", "degraded": "yellow", "recovering": "yellow", "benched": "yellow"}

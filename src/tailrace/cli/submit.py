@@ -21,8 +21,8 @@ from tailrace.campaign import files
 from tailrace.cli.text import note, say
 from tailrace.cli.watch import fail_if_aborted
 from tailrace.client import Client, Job
-from tailrace.client.campaign import RecipeJob
-from tailrace.dashboard.figures import latest_jobs
+from tailrace.client.recipe_job import RecipeJob
+from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.errors import ClusterError
 
 if TYPE_CHECKING:

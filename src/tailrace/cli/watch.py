@@ -7,13 +7,13 @@ from tailrace.cli.json_lines import print_json
 from tailrace.cli.on_alert import AlertCommand
 from tailrace.cli.text import note, say
 from tailrace.client import Client, Job, Result
-from tailrace.client.campaign import RecipeJob
+from tailrace.client.recipe_job import RecipeJob
 from tailrace.client.streams import merged, with_gaps
-from tailrace.dashboard.figures import latest_jobs
-from tailrace.dashboard.plots import summary
+from tailrace.dashboard.views.figures import latest_jobs
+from tailrace.dashboard.views.plots import summary
 from tailrace.errors import ClusterError, ResultsMissed
-from tailrace.protocol.jobs import FOREVER
-from tailrace.protocol.status import JobStatus
+from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.control.status import JobStatus
 
 POLL_S = 0.25
 JSON_FIELDS = ("step", "time", "status", "value", "reason", "run")

@@ -1,6 +1,6 @@
 """The analyst's side."""
 
-from tailrace.client.captures import Capture
+from tailrace.client.captures.handle import Capture
 from tailrace.client.client import Client
 from tailrace.client.job import Job, Result, Results
 

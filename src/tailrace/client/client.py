@@ -11,22 +11,23 @@ from typing import TYPE_CHECKING, Any, Self
 from numpy.typing import ArrayLike
 
 from tailrace.client import peeks, submission
-from tailrace.client.campaign import RecipeJob, propose
-from tailrace.client.captures import require_memory
+from tailrace.client.captures.handle import require_memory
+from tailrace.client.cluster_status import Survey
 from tailrace.client.directory import Directory
 from tailrace.client.job import Job
-from tailrace.client.survey import Survey
+from tailrace.client.recipe_job import RecipeJob, propose
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import contact, loops
 from tailrace.net.waiting import Waiting
-from tailrace.protocol import documents, fragments, steering
-from tailrace.protocol import messages as m
-from tailrace.protocol.arrays import check_name
-from tailrace.protocol.errands import Propose
-from tailrace.protocol.jobs import JobSpec
-from tailrace.protocol.machine import TICK_S
-from tailrace.protocol.placement import PEEK_PRIORITY, Campaign, Placement
-from tailrace.protocol.status import SchedulerStatistics, Status
+from tailrace.protocol.arrays.declaration import check_name
+from tailrace.protocol.control import steering
+from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.control.placement import PEEK_PRIORITY, Campaign, Placement
+from tailrace.protocol.control.status import SchedulerStatistics, Status
+from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.wire import documents, fragments
+from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.campaign_messages import Propose
 
 if TYPE_CHECKING:
     from tailrace.graph import Analysis, VirtualArray
@@ -115,7 +116,8 @@ class Client:
         If `x` has a scan, as a time average or a PCA does, the state is that of the running job which has the
         same scan. `job` chooses among several such.
         """
-        from tailrace.graph import VirtualArray, compile_job, reactions
+        from tailrace.graph import VirtualArray, compile_job
+        from tailrace.graph.api import reactions
 
         if not isinstance(x, VirtualArray):
             raise TypeError(f"peek takes a virtual array, such as phi[..., 0], not a {type(x).__name__}")

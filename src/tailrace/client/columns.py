@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.protocol.labels import Coordinates, Labels
+from tailrace.protocol.arrays.labels import Coordinates, Labels
 
 if TYPE_CHECKING:
     from tailrace.client.job import Result

@@ -7,11 +7,11 @@ from typing import TypeVar
 from tailrace.errors import ClusterError
 from tailrace.net.calls import PATIENCE_S, Caller
 from tailrace.net.waiting import Waiting
-from tailrace.protocol import documents
-from tailrace.protocol import messages as m
-from tailrace.protocol.documents import Document, Run
-from tailrace.protocol.machine import SCHEDULER, TICK_S, Message, Payload
-from tailrace.protocol.placement import Placement
+from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Message, Payload
+from tailrace.protocol.wire import documents
+from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.documents import Document, Run
 
 M = TypeVar("M", bound=Message)
 

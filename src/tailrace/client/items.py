@@ -3,7 +3,7 @@
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.net.frames import allocate
-from tailrace.protocol import messages as m
+from tailrace.protocol.wire import messages as m
 
 
 class ItemLostError(Exception):

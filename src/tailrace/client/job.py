@@ -10,20 +10,20 @@ from functools import cached_property
 from typing import TYPE_CHECKING, Any, Self
 
 from tailrace.client import tables
-from tailrace.client.captures import Capture
+from tailrace.client.captures.handle import Capture
+from tailrace.client.captures.remote import RemoteShelf
 from tailrace.client.directory import Directory
 from tailrace.client.poller import Poller
-from tailrace.client.shelves import RemoteShelf
 from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.net import loops
 from tailrace.net.waiting import logger
-from tailrace.protocol import messages as m
-from tailrace.protocol.captures import Portions
-from tailrace.protocol.jobs import FOREVER, JobSpec, ResultStatus
-from tailrace.protocol.labels import Labels
-from tailrace.protocol.machine import Payload
-from tailrace.protocol.placement import JobEntry, Lane
-from tailrace.protocol.schemas import ResultSchema
+from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.control.jobs import FOREVER, JobSpec, ResultStatus
+from tailrace.protocol.control.placement import JobEntry, Lane
+from tailrace.protocol.state.captures import Portions
+from tailrace.protocol.state.schemas import ResultSchema
+from tailrace.protocol.state_machine import Payload
+from tailrace.protocol.wire import messages as m
 
 if TYPE_CHECKING:
     import pandas as pd

@@ -9,17 +9,17 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from tailrace.client.captures import Capture
+from tailrace.client.captures.handle import Capture
 from tailrace.client.directory import Directory
 from tailrace.client.items import ItemLostError, ItemReader
 from tailrace.client.job import Job
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
-from tailrace.protocol import fragments
-from tailrace.protocol import messages as m
-from tailrace.protocol.jobs import KEEPER, PADDED, AnalysisSpec, JobSpec
-from tailrace.protocol.machine import SCHEDULER
-from tailrace.protocol.placement import Lane, Placement
+from tailrace.protocol.control.jobs import KEEPER, PADDED, AnalysisSpec, JobSpec
+from tailrace.protocol.control.placement import Lane, Placement
+from tailrace.protocol.state_machine import SCHEDULER
+from tailrace.protocol.wire import fragments
+from tailrace.protocol.wire import messages as m
 
 RENEW_S = 1.0
 
@@ -31,7 +31,7 @@ def with_state_of_job(
 
     `compiled` compiles the peek. It has to carry its lags in the way that the job does.
     """
-    from tailrace.graph.borrowing import borrow
+    from tailrace.graph.compile.borrowing import borrow
 
     as_job, found = cache(compiled), {}
     for job in placement.fed():

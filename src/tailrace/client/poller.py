@@ -11,11 +11,11 @@ from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.net.frames import allocate
 from tailrace.net.waiting import Waiting
-from tailrace.protocol import messages as m
-from tailrace.protocol.jobs import FOREVER
-from tailrace.protocol.machine import TICK_S, Payload
-from tailrace.protocol.placement import Lane
+from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.control.placement import Lane
+from tailrace.protocol.state_machine import TICK_S, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire import messages as m
 
 OVERDUE_S = 2 * TIMEOUTS.beat * TICK_S
 """A keeper answers within a heartbeat, so after two it may have been replaced."""

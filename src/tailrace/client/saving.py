@@ -15,12 +15,12 @@ from tailrace.campaign.file_formats import Parts
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.net.waiting import logger
-from tailrace.protocol import snapshots
-from tailrace.protocol.errands import Pin, Pinned, Write, Written
-from tailrace.protocol.jobs import JobSpec
-from tailrace.protocol.machine import TICK_S
-from tailrace.protocol.messages import Probe, Vitals
-from tailrace.protocol.snapshots import History, Snapshot
+from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.state import snapshots
+from tailrace.protocol.state.snapshots import History, Snapshot
+from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.wire.campaign_messages import Pin, Pinned, Write, Written
+from tailrace.protocol.wire.messages import Probe, Vitals
 from tailrace.storage import WriterLock
 
 LOCK = "states.lease"

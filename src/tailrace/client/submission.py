@@ -5,8 +5,8 @@ from contextlib import suppress
 
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
-from tailrace.protocol import messages as m
-from tailrace.protocol.machine import TICK_S
+from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.wire import messages as m
 
 
 async def submit(

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.client.columns import ROW_LABELS, Axes, fields_of, row_labels
-from tailrace.protocol.labels import Labels
+from tailrace.protocol.arrays.labels import Labels
 
 if TYPE_CHECKING:
     import pandas as pd

@@ -7,11 +7,11 @@ import time
 from typing import Self
 
 from tailrace.client import Client
-from tailrace.dashboard.board import Board
-from tailrace.dashboard.panel import Panel
+from tailrace.dashboard.model.board import Board
+from tailrace.dashboard.model.panel import Panel
 from tailrace.dashboard.readers import POLL_S, RETRY_S, TROUBLE, PanelReader, start
-from tailrace.dashboard.sheets import Sheet, Viewpoint
-from tailrace.dashboard.snapshots import BoardSnapshot
+from tailrace.dashboard.views.sheets import Sheet, Viewpoint
+from tailrace.dashboard.views.snapshots import BoardSnapshot
 
 PROBES_PER_S = 256
 """A status asks every worker, so a large cluster is polled less often."""

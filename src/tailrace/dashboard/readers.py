@@ -6,11 +6,11 @@ import time
 from collections.abc import Callable
 
 from tailrace.client import Job
-from tailrace.client.campaign import RecipeJob
-from tailrace.dashboard import plots
-from tailrace.dashboard.axes import Legend
-from tailrace.dashboard.board import Board
-from tailrace.dashboard.panel import HeldCapture, Panel
+from tailrace.client.recipe_job import RecipeJob
+from tailrace.dashboard.model.board import Board
+from tailrace.dashboard.model.panel import HeldCapture, Panel
+from tailrace.dashboard.views import plots
+from tailrace.dashboard.views.axes import Legend
 from tailrace.errors import CaptureLost, ClusterError, ResultsMissed
 
 POLL_S = 0.25

@@ -12,14 +12,14 @@ from pathlib import Path
 
 import numpy as np
 
-from tailrace.dashboard import plots
-from tailrace.dashboard.conditions import Condition
-from tailrace.dashboard.history import Frame, Reel
-from tailrace.dashboard.panel import Panel
+from tailrace.dashboard.model.conditions import Condition
+from tailrace.dashboard.model.history import Frame, Reel
+from tailrace.dashboard.model.panel import Panel
 from tailrace.dashboard.replay import RecordedResults
-from tailrace.dashboard.sheets import Sheet, Viewpoint, compose
-from tailrace.dashboard.snapshots import BoardSnapshot, PanelView, StepCounts, Strip, listed_stretches
-from tailrace.dashboard.values import counted
+from tailrace.dashboard.views import plots
+from tailrace.dashboard.views.sheets import Sheet, Viewpoint, compose
+from tailrace.dashboard.views.snapshots import BoardSnapshot, PanelView, StepCounts, Strip, listed_stretches
+from tailrace.dashboard.views.values import counted
 from tailrace.recording import manifest, schemas, stores
 from tailrace.recording.reading import read_datasets
 

@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 
 from tailrace.analyses.values import PCA, Alert
 from tailrace.client import Result
-from tailrace.dashboard.axes import Legend
-from tailrace.protocol.labels import Labels
+from tailrace.dashboard.views.axes import Legend
+from tailrace.protocol.arrays.labels import Labels
 from tailrace.recording.manifest import ITEMS, ORDER, ROW, SUPERSEDED
 from tailrace.recording.schemas import SchemaChange
 

@@ -14,10 +14,10 @@ from aiohttp import web
 from prometheus_client import generate_latest
 from yarl import URL
 
-from tailrace.dashboard.history import Span
-from tailrace.dashboard.metrics import SnapshotCollector
-from tailrace.dashboard.sheets import Sheet, Viewpoint
-from tailrace.dashboard.snapshots import BoardSnapshot
+from tailrace.dashboard.model.history import Span
+from tailrace.dashboard.views.metrics import SnapshotCollector
+from tailrace.dashboard.views.sheets import Sheet, Viewpoint
+from tailrace.dashboard.views.snapshots import BoardSnapshot
 from tailrace.net import loops
 
 STATIC = Path(__file__).with_name("static")

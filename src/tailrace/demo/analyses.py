@@ -7,7 +7,7 @@ import numpy as np
 import tailrace
 from tailrace.demo.solver import POINTS, SPACING, STEP_TIME
 from tailrace.graph import VirtualArray
-from tailrace.protocol.labels import Labels
+from tailrace.protocol.arrays.labels import Labels
 
 START_TIMEOUT_S = 120
 EDGE = 96

@@ -11,8 +11,8 @@ from typing import Self
 import msgspec
 
 from tailrace.demo.solver import SHARED_BYTES
-from tailrace.net.memfd import memfd
-from tailrace.protocol.placement import ONE_THREAD
+from tailrace.net.system.memfd import memfd
+from tailrace.protocol.control.placement import ONE_THREAD
 
 STOP_TIMEOUT_S = 15
 

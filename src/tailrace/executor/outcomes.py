@@ -10,9 +10,9 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor import failures, nested, parcels, program
+from tailrace.executor import failures, nested, packing, program
 from tailrace.executor.program import ABSENT
-from tailrace.protocol.jobs import MAX_RESULT_BYTES, SharedOutcome
+from tailrace.protocol.control.jobs import MAX_RESULT_BYTES, SharedOutcome
 
 FRAME_BYTES = 1 << 20
 """Room in a shared result for the statuses and the reasons."""
@@ -24,7 +24,7 @@ class Failure(nested.Leaf):
 
 
 def pickled(value: Any) -> bytes:
-    payload = parcels.pickled(nested.apply(_plain, value), "the result")
+    payload = packing.pickled(nested.apply(_plain, value), "the result")
     if len(payload) > MAX_RESULT_BYTES:
         raise ValueError(program.too_large(len(payload)))
     return payload

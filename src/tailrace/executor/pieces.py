@@ -9,12 +9,12 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.executor.summaries import summarise
-from tailrace.protocol import boxes
-from tailrace.protocol.boxes import Box
-from tailrace.protocol.jobs import Part
-from tailrace.protocol.machine import Payload
-from tailrace.protocol.summaries import BoxSummary, SummarySpec
+from tailrace.executor.kernels.summaries import summarise
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays.boxes import Box
+from tailrace.protocol.arrays.summaries import BoxSummary, SummarySpec
+from tailrace.protocol.control.jobs import Part
+from tailrace.protocol.state_machine import Payload
 
 
 class PartIndex:

@@ -20,9 +20,9 @@ import psutil
 
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
-from tailrace.net.progress import IDLE, LOADING, Progress
-from tailrace.protocol import tasks
-from tailrace.protocol.machine import Message, Payload
+from tailrace.net.activity import IDLE, LOADING, Progress
+from tailrace.protocol.state_machine import Message, Payload
+from tailrace.protocol.wire import tasks
 
 UNTOUCHED_BYTES = 104 << 20
 """The margin added to an executor's memory limit.

@@ -14,7 +14,7 @@ from typing import Any, TypeAlias
 from msgspec import msgpack
 
 from tailrace.executor import bytecode
-from tailrace.protocol.jobs import MAX_RESULT_BYTES, Program
+from tailrace.protocol.control.jobs import MAX_RESULT_BYTES, Program
 
 CALL, ALWAYS, PIECE, STAMP, STEPS, RECALL, SAVE, PUBLISH, PORTION = range(9)
 """The kinds of task, and what their `details` hold:

@@ -14,7 +14,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from tailrace.executor import failures, nested, outcomes, parcels, pieces, portions, program
+from tailrace.executor import capture_shards, failures, nested, outcomes, packing, pieces, program
 from tailrace.executor.program import (
     ABSENT,
     ALWAYS,
@@ -27,10 +27,11 @@ from tailrace.executor.program import (
     STAMP,
     STEPS,
 )
-from tailrace.protocol import blobs, steering
-from tailrace.protocol.jobs import KEEPER, Part
-from tailrace.protocol.machine import Payload
-from tailrace.protocol.tasks import (
+from tailrace.protocol.control import steering
+from tailrace.protocol.control.jobs import KEEPER, Part
+from tailrace.protocol.state_machine import Payload
+from tailrace.protocol.wire import blobs
+from tailrace.protocol.wire.tasks import (
     Arrived,
     Begin,
     Carried,
@@ -83,7 +84,7 @@ class _Step:
     received: set[int] = field(default_factory=set)
     outbox: dict[int, dict[int, Any]] = field(default_factory=dict)
     states: dict[int, dict[int, Any]] = field(default_factory=dict)
-    opened: dict[int, parcels.PackedState] = field(default_factory=dict)
+    opened: dict[int, packing.PackedState] = field(default_factory=dict)
     """By home: the packed state that it started from, until the new state is packed."""
 
 
@@ -105,7 +106,7 @@ class Runner:
                 _, emitted = self._last_state.pop(home, (None, None))
                 parcel, given = emitted if again else payload, self._incoming.claim(names)
                 assert parcel is not None and given is not None
-                self._arrive((RECALL, step, home), parcels.PackedState(parcel, given))
+                self._arrive((RECALL, step, home), packing.PackedState(parcel, given))
             case Value(epoch, step):
                 if epoch == self._load.epoch and (running := self._step(step)):
                     running.inbox.append(payload)
@@ -291,7 +292,7 @@ class Runner:
 
     def _advance(self, step: _Step, out_of_time: Callable[[], bool]) -> None:
         while step.inbox:
-            for number, value in parcels.unpack(step.inbox.pop()).items():
+            for number, value in packing.unpack(step.inbox.pop()).items():
                 if number not in step.received:
                     step.received.add(number)
                     self._provide(step, number, value)
@@ -305,7 +306,7 @@ class Runner:
                 break
         if not step.ready:
             for worker in list(step.outbox):
-                values = parcels.pack(step.outbox.pop(worker), "a value that goes to another worker")
+                values = packing.pack(step.outbox.pop(worker), "a value that goes to another worker")
                 self._emit(Value(self._load.epoch, step.number, worker), values)
 
     def _run(self, step: _Step, task: _Task) -> None:
@@ -354,7 +355,7 @@ class Runner:
             return arrived
         if task.home not in step.states:
             parcel, parts = arrived
-            step.states[task.home] = parcels.unpack(parcel, parts.values()) if parcel else {}
+            step.states[task.home] = packing.unpack(parcel, parts.values()) if parcel else {}
             step.opened[task.home], self._arrivals[arrival] = arrived, None
         step.state_uses[task.home] -= 1
         state = step.states[task.home] if step.state_uses[task.home] else step.states.pop(task.home)
@@ -368,7 +369,7 @@ class Runner:
             for (slot, gates), value in zip(task.details, inputs, strict=False)
             if value is not ABSENT and all(inputs[gate] is not ABSENT for gate in gates)
         }
-        carried = parcels.pack_state(state | updates, step.opened.pop(task.home), step.number)
+        carried = packing.pack_state(state | updates, step.opened.pop(task.home), step.number)
         if step.number > self._last_state.get(task.home, (-1,))[0]:
             self._last_state[task.home] = step.number, carried.parcel
         self._emitted += blobs.messages(carried.blobs, first_saved=step.number)
@@ -376,7 +377,7 @@ class Runner:
 
     def _portion(self, step: _Step, task: _Task, time: float, *chunks: Any) -> None:
         dtype, places = task.details
-        parts, payload = portions.pack(dtype, places, chunks)
+        parts, payload = capture_shards.pack(dtype, places, chunks)
         self._emit(Portioned(self._load.epoch, step.number, task.home, float(time), parts), payload)
 
     def _publish(self, step: _Step, value: Any, as_numbers: bool) -> None:

@@ -18,9 +18,9 @@ import psutil
 from tailrace.client import Client
 from tailrace.errors import ClusterError
 from tailrace.net import contact
-from tailrace.protocol.machine import TICK_S
-from tailrace.protocol.memory import parse_limit
-from tailrace.protocol.placement import ONE_THREAD
+from tailrace.protocol.control.memory import parse_limit
+from tailrace.protocol.control.placement import ONE_THREAD
+from tailrace.protocol.state_machine import TICK_S
 
 START_TIMEOUT_S = 180.0
 

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from tailrace.bridge import Bridge, Receipt
 from tailrace.native import structs
 from tailrace.native.structs import CArray, CBlock, COptions, CReceipt, CTotals, Memory
-from tailrace.protocol.arrays import Block
+from tailrace.protocol.arrays.declaration import Block
 
 KEPT_RECEIPTS = 1024
 STATUSES = {"accepted": 0, "skipped": 1, "pending": 2}

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.protocol.arrays import Block
+from tailrace.protocol.arrays.declaration import Block
 
 MAX_DIMS = 8
 FOREIGN_DESCRIPTOR = -1

@@ -8,7 +8,7 @@ from typing import TypeVar
 from tailrace.errors import ClusterError
 from tailrace.net.connection import Connection
 from tailrace.net.locator import Locator
-from tailrace.protocol.machine import SCHEDULER, TICK_S, Ending, Message, Payload
+from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 
 M = TypeVar("M", bound=Message)

@@ -14,9 +14,10 @@ from itertools import accumulate
 from typing import Protocol, cast
 
 from tailrace.errors import ClusterError
-from tailrace.net import _sender, contact, frames, handshake, hosts, pages, sockets
+from tailrace.net import _sender, contact, frames, handshake, sockets
 from tailrace.net.filling import Filled, Fillers
-from tailrace.protocol.machine import TICK_S, Ending, Message, Payload, Use
+from tailrace.net.system import hosts, pages
+from tailrace.protocol.state_machine import TICK_S, Ending, Message, Payload, Use
 
 LOOK_S = 0.5
 CONNECT_TIMEOUT_S = 3.0

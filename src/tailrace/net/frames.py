@@ -8,8 +8,8 @@ import numpy as np
 from msgspec import msgpack
 
 from tailrace.errors import ClusterError
-from tailrace.protocol.machine import Message, Payload
-from tailrace.protocol.messages import Wire
+from tailrace.protocol.state_machine import Message, Payload
+from tailrace.protocol.wire.messages import Wire
 
 PREFIX = struct.Struct("<IQq")
 """The sizes of the message and of the payload, and the payload's place in shared memory."""

@@ -13,7 +13,7 @@ from tailrace.errors import ClusterError
 from tailrace.net import connection, frames
 from tailrace.net.connection import Connection
 from tailrace.net.locator import LONGEST_PAUSE_S, Locator
-from tailrace.protocol.machine import (
+from tailrace.protocol.state_machine import (
     SCHEDULER,
     TICK_S,
     Action,

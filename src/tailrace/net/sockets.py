@@ -4,7 +4,7 @@ import errno
 import socket
 from contextlib import suppress
 
-from tailrace.protocol.machine import Ending
+from tailrace.protocol.state_machine import Ending
 
 DEAD_PEER_S = 30
 LIFELINE_TIMEOUT_MS = 2**31 - 1

@@ -21,8 +21,8 @@ from zarr.storage import LocalStore, WrapperStore
 from tailrace import storage
 from tailrace.client import Result
 from tailrace.client.columns import ROW_LABELS, Axes, ColumnAxis, ValueField, fields_of, row_labels
-from tailrace.protocol.labels import Labels
-from tailrace.protocol.schemas import ResultSchema
+from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.recording import manifest, schemas, shards, stores
 from tailrace.recording.manifest import DEFINITION, ITEMS, MISSED, ORDER, ROW, SUPERSEDED, RecordedRun
 from tailrace.recording.stores import Commit

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from tailrace import storage
 from tailrace.client import Job, Result
-from tailrace.client.captures import Capture
+from tailrace.client.captures.handle import Capture
 from tailrace.client.streams import with_gaps
 from tailrace.errors import ClusterError
 

@@ -7,9 +7,9 @@ from typing import cast
 from msgspec import Struct
 
 from tailrace import storage
-from tailrace.protocol import formats, snapshots
-from tailrace.protocol.jobs import ResultStatus
-from tailrace.protocol.snapshots import Leg
+from tailrace.protocol.control.jobs import ResultStatus
+from tailrace.protocol.state import formats, snapshots
+from tailrace.protocol.state.snapshots import Leg
 
 FORMAT = 2
 FILE_NAME = "recording.json"

@@ -15,7 +15,7 @@ from tailrace.client.columns import fields_of
 from tailrace.client.job import Results
 from tailrace.client.streams import merged, with_gaps
 from tailrace.errors import ResultsMissed
-from tailrace.protocol.jobs import Steps
+from tailrace.protocol.control.jobs import Steps
 from tailrace.recording import manifest, stores
 from tailrace.recording.archive import Archive
 from tailrace.recording.manifest import MISSED, Contents, RecordedRun

@@ -5,8 +5,8 @@ from pathlib import Path
 from msgspec import Struct
 
 from tailrace import storage
-from tailrace.protocol import formats
-from tailrace.protocol.schemas import ResultSchema
+from tailrace.protocol.state import formats
+from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.recording.manifest import FORMAT
 
 ENDING = ".schemas.json"

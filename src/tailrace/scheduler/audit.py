@@ -5,12 +5,12 @@ from typing import TypeAlias
 
 import numpy as np
 
-from tailrace.protocol import messages as m
-from tailrace.protocol.errands import Propose
-from tailrace.protocol.machine import Link, Message, Payload
-from tailrace.protocol.steering import Numbers
-from tailrace.scheduler import vetting
-from tailrace.scheduler.machine import Scheduler
+from tailrace.protocol.control.steering import Numbers
+from tailrace.protocol.state_machine import Link, Message, Payload
+from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.campaign_messages import Propose
+from tailrace.scheduler.jobs import validation
+from tailrace.scheduler.state_machine import Scheduler
 
 logger = logging.getLogger("tailrace")
 
@@ -56,7 +56,7 @@ class AuditLog:
     def _describe(self, command: _Command, payload: Payload) -> str:
         match command:
             case m.Submit():
-                spec = vetting.open_job(payload, self._scheduler.catalogue.run)
+                spec = validation.open_job(payload, self._scheduler.catalogue.run)
                 return "start a job" if isinstance(spec, str) else f"start job {spec.name!r}"
             case Propose():
                 return f"start job {command.name!r}"

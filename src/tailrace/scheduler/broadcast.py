@@ -6,9 +6,9 @@ to a worker nearer the top of a tree, and asks the scheduler itself if that one 
 
 from collections.abc import Mapping, Sequence
 
-from tailrace.protocol.machine import Link, Machine, Message, Payload
-from tailrace.protocol.messages import Fetched, Install, Pull, Redirect
-from tailrace.protocol.placement import Placement
+from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.state_machine import Link, Machine, Message, Payload
+from tailrace.protocol.wire.messages import Fetched, Install, Pull, Redirect
 
 FAN_OUT = 16
 

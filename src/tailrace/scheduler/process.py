@@ -13,16 +13,17 @@ from msgspec.structs import replace
 
 from tailrace import storage
 from tailrace.errors import ClusterError
-from tailrace.net import contact, hosts, loops
+from tailrace.net import contact, loops
 from tailrace.net.calls import PATIENCE_S, Caller
 from tailrace.net.connection import Connection, Traffic
 from tailrace.net.contact import TOKEN_VARIABLE, Contact
 from tailrace.net.shell import Shell
-from tailrace.protocol.machine import SCHEDULER, TICK_S, Ending, Link, Message, Payload
-from tailrace.protocol.messages import Count, Counted, Join, Wait
+from tailrace.net.system import hosts
+from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Link, Message, Payload
+from tailrace.protocol.wire.messages import Count, Counted, Join, Wait
 from tailrace.scheduler.audit import AuditLog
-from tailrace.scheduler.machine import Scheduler
-from tailrace.scheduler.takeover import Predecessor
+from tailrace.scheduler.recovery.takeover import Predecessor
+from tailrace.scheduler.state_machine import Scheduler
 
 logger = logging.getLogger("tailrace")
 

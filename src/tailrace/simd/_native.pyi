@@ -18,7 +18,7 @@ def gather(
     """Fill a piece in one pass over memory, and return for each part whether it is in Fortran order.
 
     A part is an array of any strides, the offsets at which its padding and it begin, and its reduction.
-    The padding is cleared. `protocol/summaries.py` describes levels and summaries.
+    The padding is cleared. `protocol/arrays/summaries.py` describes levels and summaries.
     Unlike NumPy it can keep the GIL, which another thread could otherwise take and hold for 5 ms.
     """
 

@@ -13,17 +13,21 @@ import psutil
 from msgspec.structs import replace
 
 from tailrace.errors import ClusterError
-from tailrace.net import contact, hosts, limits, loops
+from tailrace.net import contact, loops
 from tailrace.net.connection import Connection
 from tailrace.net.filling import Fillers
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
-from tailrace.protocol import memory, tasks
-from tailrace.protocol.blobs import Blob
-from tailrace.protocol.errands import ERRAND
-from tailrace.protocol.ledger import Notice
-from tailrace.protocol.machine import EXECUTOR, TICK_S, Ending, Link, Message, Payload, Use
-from tailrace.protocol.messages import (
+from tailrace.net.system import hosts, limits
+from tailrace.protocol.control import memory
+from tailrace.protocol.control.placement import ONE_THREAD, Member
+from tailrace.protocol.control.run_state import Notice
+from tailrace.protocol.state_machine import EXECUTOR, TICK_S, Ending, Link, Message, Payload, Use
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire import tasks
+from tailrace.protocol.wire.blobs import Blob
+from tailrace.protocol.wire.campaign_messages import ERRAND
+from tailrace.protocol.wire.messages import (
     Amend,
     Assignment,
     Attach,
@@ -38,16 +42,14 @@ from tailrace.protocol.messages import (
     Vitals,
     Wait,
 )
-from tailrace.protocol.placement import ONE_THREAD, Member
-from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.worker import executors, precedence
-from tailrace.worker.arena import Arena, fault_in
-from tailrace.worker.batches import Batches
-from tailrace.worker.executors import Executor
-from tailrace.worker.gauge import Gauge
-from tailrace.worker.intake import LARGE_BYTES, Intake
-from tailrace.worker.linktest import PADDING, LinkTest
-from tailrace.worker.machine import Store
+from tailrace.worker.execution import cpu_shares, executors
+from tailrace.worker.execution.batches import Batches
+from tailrace.worker.execution.executors import Executor
+from tailrace.worker.ingest.intake import LARGE_BYTES, Intake
+from tailrace.worker.ingest.link_test import PADDING, LinkTest
+from tailrace.worker.ingest.step_timer import Gauge
+from tailrace.worker.state_machine import Store
+from tailrace.worker.storage.arena import Arena, fault_in
 
 logger = logging.getLogger("tailrace")
 
@@ -310,13 +312,13 @@ class _StoreShell(Shell[Store]):
 
     def _share_cpu(self) -> None:
         claims = {
-            executor: precedence.Contender(
+            executor: cpu_shares.Contender(
                 feeder.analysis.priority, executor.cost_s(), executor.stuck_s(), executor.is_demoted
             )
             for feeder in self.machine.feeders.values()
             if (executor := self._executors.get(feeder.link))
         }
-        for executor, demotion in zip(claims, precedence.demotions([*claims.values()]), strict=True):
+        for executor, demotion in zip(claims, cpu_shares.demotions([*claims.values()]), strict=True):
             executor.demote(demotion)
 
     def _memory_bytes(self) -> int:

@@ -6,11 +6,11 @@ All of a store's parts read it. Only the store itself changes it, by `follow`, `
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from tailrace.protocol.documents import Run, bytes_by_rank
-from tailrace.protocol.jobs import AnalysisSpec, JobSpec
-from tailrace.protocol.ledger import Ledger
-from tailrace.protocol.messages import Key, Kind
-from tailrace.protocol.placement import RESUMED, Lane, Placement
+from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec
+from tailrace.protocol.control.placement import RESUMED, Lane, Placement
+from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.wire.documents import Run, bytes_by_rank
+from tailrace.protocol.wire.messages import Key, Kind
 
 
 class Analysis(NamedTuple):

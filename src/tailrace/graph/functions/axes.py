@@ -9,13 +9,13 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
-from tailrace.graph.array import VirtualArray
-from tailrace.graph.calls import constant, implements, lengths_of, refuse_argument
-from tailrace.graph.chunkwise import Picked, reshaped
-from tailrace.graph.dispatch import apply_elementwise
-from tailrace.graph.expressions import with_axis
-from tailrace.graph.labelling import Axis
-from tailrace.protocol.jobs import FOREVER
+from tailrace.graph.api.array import VirtualArray
+from tailrace.graph.api.calls import constant, implements, lengths_of, refuse_argument
+from tailrace.graph.api.dispatch import apply_elementwise
+from tailrace.graph.api.labelling import Axis
+from tailrace.graph.ir.chunkwise import Picked, reshaped
+from tailrace.graph.ir.expressions import with_axis
+from tailrace.protocol.control.jobs import FOREVER
 
 
 def along(x: VirtualArray, axis: int, key: slice | int) -> VirtualArray:

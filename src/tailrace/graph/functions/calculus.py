@@ -4,15 +4,15 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.graph.alignment import has_time
-from tailrace.graph.array import VirtualArray, common_timeline
-from tailrace.graph.calls import constant, implements
-from tailrace.graph.dispatch import virtual_among
-from tailrace.graph.expressions import Expression
-from tailrace.graph.fields import Constant
+from tailrace.graph.api.alignment import has_time
+from tailrace.graph.api.array import VirtualArray, common_timeline
+from tailrace.graph.api.calls import constant, implements
+from tailrace.graph.api.dispatch import virtual_among
 from tailrace.graph.functions.axes import along
 from tailrace.graph.functions.joins import extended
-from tailrace.graph.gradients import Gradient
+from tailrace.graph.ir.expressions import Expression
+from tailrace.graph.ir.fields import Constant
+from tailrace.graph.ir.gradients import Gradient
 
 
 @implements(np.diff, virtual=("prepend", "append"))

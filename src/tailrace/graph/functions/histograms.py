@@ -6,11 +6,11 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.graph import precision
-from tailrace.graph.array import VirtualArray, common_timeline
-from tailrace.graph.calls import implements, refuse_argument
-from tailrace.graph.labelling import Axis
-from tailrace.graph.wholes import Histogram
+from tailrace.graph.api.array import VirtualArray, common_timeline
+from tailrace.graph.api.calls import implements, refuse_argument
+from tailrace.graph.api.labelling import Axis
+from tailrace.graph.ir import precision
+from tailrace.graph.ir.gather import Histogram
 
 
 @implements(np.histogram, virtual=("weights",))

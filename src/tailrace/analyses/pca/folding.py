@@ -1,0 +1,110 @@
+"""Folds a field into a few buckets, so that inner products between its steps stay nearly as they were.
+
+This is a count sketch. Each element goes with a pseudo-random sign to one bucket of its tile. A squared
+length comes out unbiased, with a relative variance under 2 / BUCKETS if it all lies in one tile, and less if
+it is spread over several. Tiles, buckets and signs follow from the field's shape and global indices alone, so
+the sums do not depend on how ranks divide the field. `simd/fold.h` has the arithmetic.
+
+Saved states depend on every constant here.
+"""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.analyses.pca.weighting import checked
+from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
+from tailrace.simd import _native
+
+SIDE = 256
+BUCKETS = SIDE**2
+LEAST_TILES, MOST_TILES = 2, 64
+"""With the most tiles the sketch is more accurate than the truncated basis that follows it."""
+GROWTH_BYTES = 8e6
+"""The number of tiles doubles when the field reaches this times the square of that number."""
+SHORT_AXIS = 16
+"""An axis up to this length, such as a vector's components, gives runs that are slow to fold."""
+
+
+def axis_order(shape: tuple[int, ...]) -> list[int | None]:
+    """The axes as the fold takes them, with None for a new one. It runs along the first and the last."""
+    axes: list[int | None] = [axis for axis, length in enumerate(shape) if length > 1]
+    long = [axis for axis, length in enumerate(shape) if length > SHORT_AXIS]
+    if len(long) >= 2:
+        return [long[0], *(axis for axis in axes if axis not in (long[0], long[-1])), long[-1]]
+    return [None] * (2 - len(axes)) + axes
+
+
+def tile_edges(shape: tuple[int, ...], dtype: np.dtype[Any]) -> tuple[tuple[int, ...], ...]:
+    """The tiles' grid. Their number grows as the root of the field's size, since a thin piece meets many."""
+    count = LEAST_TILES
+    while count < MOST_TILES and math.prod(shape) * dtype.itemsize >= GROWTH_BYTES * count**2:
+        count *= 2
+    return even_grid(shape, count)
+
+
+def even_grid(shape: tuple[int, ...], most_cells: int) -> tuple[tuple[int, ...], ...]:
+    """The edges of a grid whose cells are as near to cubes as halving makes them."""
+    cuts = [1] * len(shape)
+    while 2 * math.prod(cuts) <= most_cells:
+        longest = max(range(len(shape)), key=lambda axis: shape[axis] // cuts[axis])
+        if shape[longest] // cuts[longest] < 2:
+            break
+        cuts[longest] *= 2
+    return tuple(
+        tuple(length * n // count for n in range(count + 1))
+        for length, count in zip(shape, cuts, strict=True)
+    )
+
+
+def fold(
+    shape: tuple[int, ...],
+    buckets: NDArray[Any],
+    start: tuple[int, ...],
+    piece: NDArray[Any],
+    weights: NDArray[Any] | None = None,
+) -> None:
+    """Adds a piece, which lies within one tile of a field of this `shape`, to that tile's flat `buckets`.
+
+    The field has two axes at least. `weights` have as many, and broadcast to the piece. A complex piece has
+    twice the buckets: those of its real part, and then those of its imaginary part.
+    """
+    if piece.dtype.kind == "c":
+        for half, part in zip(np.split(buckets, 2), (piece.real, piece.imag), strict=True):
+            fold(shape, half, start, part, weights)
+        return
+    piece = np.require(piece, np.promote_types(piece.dtype, np.float32), "A")
+    weights = np.ones((1,) * piece.ndim) if weights is None else weights
+    patches = (math.ceil(shape[0] / SIDE), *shape[1:-1], math.ceil(shape[-1] / SIDE))
+    patch_steps = [math.prod(patches[axis + 1 :]) for axis in range(len(shape))]
+    # Transposing the buckets would take longer than a small piece does in any order.
+    if piece.size < BUCKETS or _cost_of_runs(piece, -1) <= _cost_of_runs(piece, 0):
+        _fold_along_last_axis(buckets, start, piece, weights, patch_steps, transposed=False)
+    else:
+        own = np.zeros((SIDE, SIDE))
+        _fold_along_last_axis(own, start[::-1], piece.T, weights.T, patch_steps[::-1], transposed=True)
+        buckets += own.T.ravel()
+
+
+def _cost_of_runs(piece: NDArray[Any], axis: int) -> tuple[bool, int]:
+    return piece.shape[axis] == 1, abs(piece.strides[axis])
+
+
+def _fold_along_last_axis(
+    buckets: NDArray[np.float64],
+    start: tuple[int, ...],
+    piece: NDArray[Any],
+    weights: NDArray[Any],
+    patch_steps: list[int],
+    *,
+    transposed: bool,
+) -> None:
+    """The roots of large weights are taken a part at a time, so that they stay in the cache."""
+    for part in tiles(weights.shape, TILE_ELEMENTS):
+        cuts = [cut if length > 1 else slice(None) for cut, length in zip(part, weights.shape, strict=True)]
+        values, scales = piece[*cuts], np.sqrt(checked(weights[*cuts]), dtype=np.float64, order="C")
+        starts = [first + (cut.start or 0) for first, cut in zip(start, cuts, strict=True)]
+        places = np.array([starts, patch_steps], np.int64)
+        _native.fold(values, np.broadcast_to(scales, values.shape), places, transposed, buckets)

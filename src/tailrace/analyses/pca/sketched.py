@@ -1,0 +1,240 @@
+"""The sketched POD, which keeps no state of the field's size.
+
+Variances and scores need only the inner products between steps. So the truncated method of `pod` runs on the
+buckets that `folding` makes of each step. The published points are a second scan. They get the same mixes as
+the buckets and count in no inner product, so the first scan knows nothing of them.
+
+After a change of the published points, the second scan starts afresh while the first goes on. The points'
+components are then a least-squares fit of the steps since, against those steps' scores.
+"""
+
+import math
+from dataclasses import replace
+from functools import partial
+from operator import itemgetter
+from typing import Any, NamedTuple
+
+import dask.array as da
+import numpy as np
+from dask.delayed import Delayed, delayed
+from numpy.typing import NDArray
+
+from tailrace.analyses.pca import basis, folding, pod
+from tailrace.analyses.pca.basis import Stack
+from tailrace.analyses.pca.moments import precise
+from tailrace.analyses.pca.request import Counts, Request
+from tailrace.analyses.pca.svd import PROBES, Bookkeeping
+from tailrace.analyses.pca.weighting import Inputs
+from tailrace.analyses.values import PCA
+from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
+from tailrace.graph.ir import scans, tiling
+
+POINT_FIELDS = ("components", "mean", "n_mode_samples")
+"""The fields of a `PCA` that come from the published points."""
+CHUNK_POINTS = 1 << 15
+"""The published points' chunks are at least this large, so that their frozen arrays travel only once."""
+CHUNK_PIECES = 128
+"""Unless more pieces than this would then send their points to one worker."""
+SAMPLE_STRIDE = 31
+"""Every so many buckets show how a mode is spread over the tiles. An odd number meets all their columns."""
+LEAST_NOISE = 1e-7
+"""Rounding leaves this share of the variance unexplained in a fit, even if no direction was dropped."""
+
+
+def sketched_pod(inputs: Inputs, request: Request, spare: int) -> VirtualArray:
+    x = _on_feature_axes(inputs.x, request)
+    buckets = _folded(x, inputs.weights)
+    of_buckets = Request(buckets.shape[1:], (0, 1), request.n_components, None, request.forget)
+    form = pod.Form.of(of_buckets, buckets.dtype, spare)
+    sketch = scan(partial(_advance, request), partial(pod.initial, of_buckets, form), buckets)
+    pca = sketch["pca"]
+    if request.points is None:
+        return pca
+    points = _in_few_chunks(x.derive(x.expression.select(request.points)))
+    form = form._replace(dtype=np.promote_types(x.dtype, np.float32))
+    kept = scan(
+        partial(_advance_points, request.n_components, request.forget),
+        partial(_initial_points, request.n_components, form),
+        (points, sketch["before"], sketch["after"]),
+    )
+    cuts = (
+        f"{axis[0]}:{axis[-1] + 1}:{axis.step}" if len(axis) > 1 else str(axis[0]) for axis in request.points
+    )
+    # Saved states know the arrays by this text.
+    scans.mark_optional(kept.step, f"components and mean at [{', '.join(cuts)}]")
+    return pca.derive(replace(pca.step, **kept.step))
+
+
+def _on_feature_axes(x: VirtualArray, request: Request) -> VirtualArray:
+    """The other axes of a POD have length 1."""
+    return x.derive(x.expression.arrange(request.feature_axes))
+
+
+def _folded(x: VirtualArray, weights: Any) -> VirtualArray:
+    axes = folding.axis_order(x.shape[1:])
+    x, others = x.derive(x.expression.arrange(axes)), []
+    if isinstance(weights, VirtualArray):
+        others = [weights.derive(weights.expression.arrange(axes))]
+    elif weights is not None:
+        others = [weights.reshape([1 if axis is None else weights.shape[axis] for axis in axes])]
+    shape, is_complex = x.shape[1:], x.dtype.kind == "c"
+    sums = tiling.sums_by_tile(
+        partial(folding.fold, shape),
+        x,
+        *others,
+        tiles=folding.tile_edges(shape, x.dtype),
+        length=folding.BUCKETS * (2 if is_complex else 1),
+        dtype=np.float64,
+    )
+    return sums[..., : folding.BUCKETS] + 1j * sums[..., folding.BUCKETS :] if is_complex else sums
+
+
+def _advance(request: Request, state: pod.State, buckets: da.Array) -> tuple[pod.State, dict[str, Any]]:
+    snapshot = map_chunks(itemgetter(None), buckets, chunks=((1,), *buckets.chunks), dtype=buckets.dtype)
+    following, taken, record = pod.take(request.forget, state, snapshot, None)
+    count = request.n_components
+    by_tile = map_chunks(
+        without_copies(partial(_sampled_scatters, count)),
+        taken,
+        record,
+        chunks=(buckets.chunks[0], (count,)),
+        dtype=np.float64,
+    )
+    answer = delayed(without_copies(partial(_describe, request)))(record, pod.whole(by_tile))
+    pca = request.by_field(answer, buckets.dtype, buckets.dtype)
+    return following, {"pca": pca, "before": pod.whole(state[1]), "after": record}
+
+
+def _sampled_scatters(count: int, taken: pod.Taken, record: NDArray[np.void]) -> NDArray[np.float64]:
+    """Each component's scatter over a sample of one tile's buckets."""
+    sample = np.arange(0, folding.BUCKETS, SAMPLE_STRIDE)
+    rows = basis.present_rows(taken.stack, Bookkeeping.from_record(record), slice(count), sample)
+    return np.asarray(np.vecdot(rows, rows).real[None])
+
+
+def _describe(request: Request, record: NDArray[np.void], by_tile: NDArray[np.float64]) -> PCA:
+    """`error` gains the fold's share: the largest of as many normal errors as there are components."""
+    tally, count = Bookkeeping.from_record(record), request.n_components
+    shares = by_tile / np.where(by_tile.any(axis=0), by_tile.sum(axis=0), 1)
+    deviations = np.sqrt(2 * (shares**2).sum(axis=0) / folding.BUCKETS)
+    missing = tally.missing[:count] + math.sqrt(2 * math.log(2 * count)) * deviations * tally.kept[:count]
+    return replace(tally._replace(missing=missing).describe(request), method="sketch")
+
+
+def _in_few_chunks(points: VirtualArray) -> VirtualArray:
+    shape, pieces = points.shape[1:], math.prod(len(axis) - 1 for axis in points.expression.edges)
+    # A state in one chunk would be split between the keeper and a rank's worker.
+    chunks = max(2, math.prod(shape) // CHUNK_POINTS, pieces // CHUNK_PIECES)
+    return tiling.on_grid(points, folding.even_grid(shape, min(chunks, folding.MOST_TILES)))
+
+
+class _Points(NamedTuple):
+    """The second scan's state."""
+
+    stack: Stack
+    """The basis at the points, as if every step had been less `origin`, and zero before the first."""
+    origin: Any
+    """The first used step. Without it a large background would leak into a fit's components."""
+    samples: Any
+    """How many steps the points have had."""
+    coverage: Any
+    """Each row of the basis, and then the mean, is a sum of steps. This is the Gram matrix of the
+    coefficients of those that the points have had, each divided by its step's weight."""
+
+
+def _initial_points(count: int, form: pod.Form, first: tuple[da.Array, Any, Any]) -> _Points:
+    chunks, rows = first[0].chunks, form.directions + PROBES + 1
+    stack, origin = pod.empty_stack(count, 1, form, chunks), pod.zeros(form.dtype, chunks)
+    return _Points(stack, origin, np.zeros(()), np.zeros((rows, rows), precise(form.dtype)))
+
+
+def _advance_points(
+    count: int, forget: float, state: _Points, step: tuple[da.Array, Delayed, Delayed]
+) -> tuple[_Points, dict[str, Any]]:
+    (points, before, after), chunks, dtype = step, state.origin.chunks, state.origin.dtype
+    samples, coverage = pod.whole(state.samples), pod.whole(state.coverage)
+    origin = map_chunks(without_copies(_origin), state.origin, points, samples, chunks=chunks, dtype=dtype)
+    snapshot = map_chunks(without_copies(_offset), points, origin, chunks=((1,), *chunks), dtype=dtype)
+    taken = pod.take_in_chunks(state.stack, before, snapshot, None)
+    covered = delayed(without_copies(partial(_covered, forget)))(samples, coverage, before, after)
+    fit = delayed(without_copies(partial(_fit, count)))(covered, after)
+
+    def gathered(function: Any, rows: int, dtype: np.dtype[Any]) -> da.Array:
+        own = ((rows,), *chunks)
+        parts = map_chunks(without_copies(function), taken, after, fit, origin, chunks=own, dtype=dtype)
+        flat = delayed(np.reshape)(pod.whole(parts), (rows, -1))
+        return map_chunks(np.asarray, flat, chunks=((rows,), (origin.size,)), dtype=dtype)
+
+    following = _Points(
+        pod.next_stack(state.stack, taken),
+        origin,
+        map_chunks(itemgetter(0), covered, chunks=(), dtype=np.float64),
+        map_chunks(itemgetter(1), covered, chunks=state.coverage.chunks, dtype=state.coverage.dtype),
+    )
+    return following, {
+        "components": gathered(_components, count, dtype),
+        "mean": gathered(_mean, 1, precise(dtype))[0],
+        "n_mode_samples": delayed(int)(covered[0]),
+    }
+
+
+def _finite(points: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
+    """NaN and infinity lie in a step that is left out, or under a weight of 0, where they count as 0."""
+    return np.ascontiguousarray(np.where(np.isfinite(points), points, 0), dtype)
+
+
+def _origin(origin: NDArray[Any], points: NDArray[Any], samples: NDArray[np.float64]) -> NDArray[Any]:
+    return basis.read_only(origin if samples else _finite(points, origin.dtype))
+
+
+def _offset(points: NDArray[Any], origin: NDArray[Any]) -> NDArray[Any]:
+    offset: NDArray[Any] = _finite(points, origin.dtype) - origin
+    return offset[None]
+
+
+def _covered(
+    forget: float, samples: NDArray[np.float64], coverage: NDArray[Any], before: Any, after: Any
+) -> tuple[NDArray[np.float64], NDArray[Any]]:
+    """`samples` and `coverage` after the step, whose mix is the recipe of age 1."""
+    old, new = Bookkeeping.from_record(before), Bookkeeping.from_record(after)
+    if Counts(*new.counts).samples == Counts(*old.counts).samples:
+        return samples, coverage
+    rows, lengths = len(coverage), old.recipes[0].diagonal()
+    mix, own = new.recipes[1, :, :rows] / np.where(lengths, lengths, np.inf), new.recipes[1, :, rows]
+    return np.asarray(samples + 1), mix @ coverage @ mix.conj().T / forget + np.outer(own, own.conj())
+
+
+def _fit(count: int, covered: tuple[Any, NDArray[Any]], record: NDArray[np.void]) -> NDArray[Any]:
+    """The mixes of the points' rows that give the components at unit length, and then the mean.
+
+    Over all steps the coverage would be the identity, with 1 / weight for the mean, so no fit is needed.
+    Over fewer, it is inverted as far as the rows' scatters stand out from the variance that was dropped.
+    """
+    (samples, coverage), tally = covered, Bookkeeping.from_record(record)
+    counts, identity = Counts(*tally.counts), np.eye(len(coverage))
+    mixes, total = identity, tally.kept.sum() + tally.dropped
+    if samples < counts.samples and total:
+        sizes = np.sqrt(np.array([*tally.kept / total, *[0] * PROBES, counts.weight]))
+        noise = (tally.dropped / total + LEAST_NOISE) / counts.weight
+        mixes = sizes[:, None] * np.linalg.inv(sizes[:, None] * coverage * sizes + noise * identity) * sizes
+        mixes[-1] /= counts.weight
+    scatters = tally.kept[:count, None]
+    return np.vstack([mixes[:count] / np.sqrt(np.where(scatters, scatters, np.inf)), mixes[-1]])
+
+
+def _mixed(mixes: NDArray[Any], taken: pod.Taken, record: NDArray[np.void]) -> NDArray[Any]:
+    """Only the rows that the mixes use are worked out."""
+    used, shape = np.flatnonzero(mixes.any(axis=0)), taken.stack.mean.shape
+    wanted = slice(used[0], used[-1] + 1) if used.size else slice(1)
+    points = np.arange(math.prod(shape)).reshape(shape)
+    rows = basis.present_rows(taken.stack, Bookkeeping.from_record(record), wanted, points)
+    return np.tensordot(mixes[:, wanted], rows, 1)
+
+
+def _components(taken: pod.Taken, record: Any, fit: NDArray[Any], origin: NDArray[Any]) -> NDArray[Any]:
+    return _mixed(fit[:-1], taken, record).astype(origin.dtype)
+
+
+def _mean(taken: pod.Taken, record: Any, fit: NDArray[Any], origin: NDArray[Any]) -> NDArray[Any]:
+    mean: NDArray[Any] = _mixed(fit[-1:], taken, record) + origin
+    return mean

@@ -1,0 +1,1 @@
+"""Checking a rank's arrays, and copying their contracted elements."""

@@ -1,0 +1,133 @@
+"""The arrays that a simulation passes to `put`: checking them, and lending it arrays to compute into."""
+
+from collections.abc import Collection, Iterator, Mapping
+from math import prod
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from tailrace.bridge.arrays.blocks import BlockKey, Listed, all_blocks, array_name
+from tailrace.bridge.arrays.buffers import Reservation
+from tailrace.bridge.arrays.cutting import Arrays
+from tailrace.net.system.pool import Buffer, Pool
+from tailrace.protocol.arrays import dlpack
+from tailrace.protocol.arrays.declaration import Block, Declaration
+
+
+class Handover:
+    def __init__(self, declared: Declaration, first_step: int) -> None:
+        self._declared, self._blocks, self._first_step = declared, all_blocks(declared), first_step
+        self._dtypes = {key: np.dtype(block.dtype) for key, block in self._blocks.items()}
+        self._has_lists = any(isinstance(held, list) for held in declared.values())
+        self._scratch: dict[BlockKey, Pool] = {}
+        self._lent: dict[BlockKey, NDArray[Any]] = {}
+        """What `lend` has returned for the next step."""
+
+    def require(self, name: str) -> Block | list[Block]:
+        if name not in self._declared:
+            raise self._undeclared(name)
+        return self._declared[name]
+
+    def check(self, arrays: Mapping[str, ArrayLike], step: int, unwanted: Collection[str]) -> Arrays:
+        if type(arrays) is not dict and not isinstance(arrays, Mapping):  # The second test is slow.
+            raise TypeError(f"put takes a dict of arrays by name; this rank declared {list(self._declared)}")
+        checked: dict[BlockKey, Any] = {}
+        for name, given in self._spread(arrays) if self._has_lists else arrays.items():
+            if (block := self._blocks.get(name)) is None:
+                raise self._undeclared(name)
+            array = given if type(given) is np.ndarray else _unmasked(name, given)
+            if array.shape != block.shape:
+                raise ValueError(f"{name!r} has shape {array.shape}, but its block has shape {block.shape}")
+            if array.dtype is not self._dtypes[name] and array.dtype != self._dtypes[name]:
+                raise TypeError(f"{name!r} has dtype {array.dtype}, but its block has dtype {block.dtype}")
+            checked[name] = array
+        if len(checked) < len(self._blocks):
+            for name, block in self._blocks.items():
+                due = step == self._first_step if block.static else step % block.every == 0
+                if due and name not in checked and array_name(name) not in unwanted:
+                    raise ValueError(f"{array_name(name)!r} was declared, and is missing from step {step}")
+        return checked
+
+    def _undeclared(self, name: BlockKey) -> ValueError:
+        return ValueError(f"{name!r} was not declared; this rank declared {list(self._declared)}")
+
+    def _spread(self, arrays: Mapping[str, Any]) -> Iterator[tuple[BlockKey, Any]]:
+        """Pairs each block with its values. Equal blocks may come stacked along a first axis."""
+        for name, given in arrays.items():
+            if not isinstance(held := self.require(name), list):
+                yield name, given
+                continue
+            if hasattr(given, "__dlpack__"):
+                given = _unmasked(name, given)
+            is_stack = isinstance(given, np.ndarray) and all(given.ndim == len(b.shape) + 1 for b in held)
+            is_list = is_stack or isinstance(given, list | tuple)
+            if not is_list or len(given) != len(held):
+                found = f"{len(given)}" if is_list else f"one {type(given).__name__}"
+                raise ValueError(
+                    f"{name!r} was declared as a list of {len(held)} blocks, so put takes a list of "
+                    f"{len(held)} arrays in the same order, not {found}"
+                )
+            for number, values in enumerate(given):
+                yield Listed(name, number), values
+
+    def lend(self, name: BlockKey, order: Literal["C", "F"], room: memoryview | None) -> NDArray[Any]:
+        """An array in the next step's piece, or in scratch memory if that has no `room` for the block.
+
+        Its memory is not used again while the simulation holds any view of it.
+        """
+        shape, dtype = self._blocks[name].shape, self._dtypes[name]
+        if name in self._lent and self._lent[name].flags["C" if order == "C" else "F"]:
+            return self._lent[name]
+        if room is None:
+            size_bytes = prod(shape) * dtype.itemsize
+            room = self._scratch.setdefault(name, Pool(size_bytes, _untouched)).take(size_bytes)
+        self._lent[name] = np.frombuffer(room, dtype, prod(shape)).reshape(shape, order=order)
+        return self._lent[name]
+
+    def take_back(self, arrays: Arrays, reservation: Reservation | None) -> tuple[Arrays, Arrays]:
+        """Ends the loans. Returns the arrays that `put` must cut now, and those that can wait.
+
+        The second are the lent arrays that are wholly read, or only summarised.
+        They are the bridge's own from now on.
+        """
+        if not self._lent:
+            return arrays, {}
+        lent, self._lent = self._lent, {}
+        for array in lent.values():
+            array.flags.writeable = False
+        if reservation is None:
+            return arrays, {}
+        safe, postponed = dict(arrays), {}
+        for name, array in arrays.items():
+            if name in lent and name in reservation.cut.deferrable and _covers(array, lent[name]):
+                # A view that C made does not keep the memory alive, as this one does.
+                order: Literal["C", "F"] = "C" if array.flags.c_contiguous else "F"
+                del safe[name]
+                postponed[name] = lent[name].ravel("K").reshape(array.shape, order=order)
+            elif np.may_share_memory(array, reservation.piece):  # Cutting would overwrite it as it reads it.
+                safe[name] = array.copy()
+        return safe, postponed
+
+
+def _covers(array: NDArray[Any], lent: NDArray[Any]) -> bool:
+    """Whether an array of the block's shape is the lent one, or a contiguous view of all of it."""
+    return array is lent or (array.flags.forc and _address(array) == _address(lent))
+
+
+def _untouched(size_bytes: int) -> Buffer:
+    return np.empty(size_bytes, np.uint8)
+
+
+def _address(array: NDArray[Any]) -> int:
+    return int(array.__array_interface__["data"][0])
+
+
+def _unmasked(name: BlockKey, given: Any) -> NDArray[Any]:
+    """A netCDF4 variable shows its mask only when it is read, so this reads it as it prefers to be."""
+    array = np.asanyarray(given[...] if hasattr(given, "set_auto_mask") else dlpack.readable(given))
+    if np.ma.is_masked(array):
+        raise TypeError(
+            f"{name!r} has masked elements, and a mask does not travel: put `{name}[...].filled(np.nan)`"
+        )
+    return np.asarray(array)

@@ -1,0 +1,64 @@
+"""How the bridge tells a rank's blocks apart, when it holds several of one array."""
+
+from collections.abc import Mapping
+from typing import Any, NamedTuple, TypeAlias
+
+from tailrace.protocol.arrays.declaration import Block, Declaration, as_list, check_name
+
+MOST_BLOCKS = 64
+"""Of one array on one rank. Working out a contract compares each of them with every other."""
+
+
+class Listed(NamedTuple):
+    """The place of a block in the list that was declared for an array."""
+
+    name: str
+    number: int
+
+    def __repr__(self) -> str:
+        return f"{self.name!r}[{self.number}]"
+
+
+BlockKey: TypeAlias = str | Listed
+"""A block that was declared by itself goes by its array's name."""
+
+
+def checked_declaration(arrays: Mapping[str, Any]) -> dict[str, Block | list[Block]]:
+    """A copy of the `arrays` that a bridge was given."""
+    if not isinstance(arrays, Mapping):
+        raise TypeError("`arrays` maps names to blocks, as in {'phi': tailrace.Block(...)}")
+    declared = {}
+    for name, given in arrays.items():
+        held = list(given) if isinstance(given, list | tuple) else given
+        if not isinstance(name, str) or not all(isinstance(block, Block) for block in as_list(held)):
+            raise TypeError(
+                f"`arrays` maps names to tailrace.Block, or to lists of them, but it has {name!r}: {given!r}"
+            )
+        check_name(name)
+        if (count := len(as_list(held))) > MOST_BLOCKS:
+            raise ValueError(
+                f"a rank may hold {MOST_BLOCKS} blocks of an array at most, and this one has {count:,} "
+                f"of {name!r}: join neighbouring blocks, or declare the blocks' number as an axis"
+            )
+        declared[str(name)] = held
+    return declared
+
+
+def blocks_of(declared: Declaration, name: str) -> dict[BlockKey, Block]:
+    held = declared[name]
+    if isinstance(held, list):
+        return {Listed(name, number): block for number, block in enumerate(held)}
+    return {name: held}
+
+
+def all_blocks(declared: Declaration) -> dict[BlockKey, Block]:
+    return {key: block for name in declared for key, block in blocks_of(declared, name).items()}
+
+
+def first_blocks(declared: Declaration) -> dict[str, Block]:
+    """One block of each array, to look up what all of its blocks share, such as their type."""
+    return {name: block for name, held in declared.items() for block in as_list(held)[:1]}
+
+
+def array_name(key: BlockKey) -> str:
+    return key.name if isinstance(key, Listed) else key

@@ -1,0 +1,156 @@
+"""The memory behind a rank's yes votes.
+
+`put` only copies. Whatever else can be slow is a chore, which the background thread does without the
+lock: working a contract out, and touching fresh pages, which has taken 0.5 s for 11 MB on a busy machine.
+"""
+
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+from functools import partial
+from typing import NamedTuple
+
+from tailrace.bridge.arrays.cutting import Cut, RankContract
+from tailrace.bridge.receipt import Receipt
+from tailrace.bridge.run.outbox import Parcel
+from tailrace.net.system import pages
+from tailrace.net.system.pool import Buffer, Pool
+from tailrace.protocol.arrays.declaration import Declaration
+from tailrace.protocol.arrays.tiles import Term
+from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots
+
+SLACK_SHARE = 0.05
+"""Buffers may be this much too large, so that a small job which comes and goes costs no fresh set."""
+
+
+class Reservation(NamedTuple):
+    cut: Cut
+    piece: memoryview
+    withheld: Collection[int]
+    """The lanes that the cut leaves out."""
+    parcel: Parcel
+    """The step's entry in the outbox, made ahead because that would be a tenth of a small put."""
+
+
+@dataclass(slots=True)
+class Promise:
+    """What the simulation has been told about its next step. No later contract may break it."""
+
+    unwanted: set[str] = field(default_factory=set)
+    """The arrays that `put` will not need."""
+    lent: set[str] = field(default_factory=set)
+    """The arrays that the simulation is computing straight into the step's piece."""
+
+    def allows(self, cut: Cut) -> bool:
+        """Whether the step may be given this cut, in place of the one that it has."""
+        return not self.lent and self.unwanted.isdisjoint(cut.arrays)
+
+
+class Buffers:
+    def __init__(self, blocks: Declaration, budget_bytes: int | None) -> None:
+        self.terms: list[Term] = []
+        """The latest terms that the rank has received. A chore then works `contract` out from them."""
+        self.contract = RankContract(self.terms, blocks)
+        self.pool = Pool(0, touched)
+        self.reserved: dict[int, Reservation] = {}
+        """The reservation of each future step that the rank has voted for."""
+        self.lent: frozenset[str] = frozenset()
+        """The arrays that the simulation has asked for a buffer for, and so is likely to again."""
+        self.chore: Callable[[], object] | None = None
+        """The slow work that has to be done before a reservation which has just failed can succeed."""
+        self._blocks, self._budget_bytes = blocks, budget_bytes
+        self._outdated: list[int] = []
+        """The steps whose reservations were made under an earlier contract."""
+
+    @property
+    def is_current(self) -> bool:
+        """Whether the contract is that of the latest terms."""
+        return self.contract.terms is self.terms
+
+    @property
+    def slots(self) -> int:
+        """How many pieces with elements the rank may hold. Summaries alone have room of their own."""
+        return max(1, buffer_slots(self.contract.largest.bulk_bytes, self._budget_bytes))
+
+    def reserve(
+        self, step: int, withheld: Collection[int], promise: Promise | None = None, *, has_slot: bool = True
+    ) -> bool:
+        """Whether the step now has a buffer for the latest terms. If not, it keeps any that it had.
+
+        Without a free slot, only a step that sends no elements gets one.
+        """
+        held = self.reserved.get(step)
+        if not self.is_current:
+            return False
+        if (cut := self.contract.known(step, withheld, self.lent)) is None:
+            self.chore = self.chore or partial(self.contract.at, step, withheld, self.lent)
+            return False
+        if promise and not promise.allows(cut):
+            return False
+        if not cut.bulk_bytes:
+            piece = memoryview(bytearray(cut.size_bytes))
+        elif not has_slot:
+            return False
+        elif held and cut.size_bytes <= len(held.piece):
+            piece = held.piece
+        elif cut.size_bytes > self.pool.size_bytes:  # Fewer lanes can need more room, as tiles are redrawn.
+            self.pool, self.chore = Pool(cut.size_bytes, touched), self.chore or self._grow
+            return False
+        elif self.pool.idle:
+            piece = self.pool.take(self.pool.size_bytes)
+        else:
+            self.chore = self.chore or self._grow
+            return False
+        parcel = Parcel(Receipt(step, "pending", cut.nbytes), takes_slot=cut.bulk_bytes > 0)
+        self.reserved[step] = Reservation(cut, piece, withheld, parcel)
+        return True
+
+    def may_take_slot(self, step: int, withheld: Collection[int]) -> bool:
+        """Whether the step sends elements, or its cut has yet to be worked out."""
+        cut = self.contract.known(step, withheld, self.lent) if self.is_current else None
+        return cut is None or cut.bulk_bytes > 0
+
+    def renew(self, position: int, promise: Promise) -> int | None:
+        """Brings the reservations up to the latest terms.
+
+        Returns the step from which those hold, or None while a chore is needed for that.
+        """
+        if not self.is_current:
+            self.chore = self._work_out
+            return None
+        self._outdated = [
+            step
+            for step in self._outdated
+            if (held := self.reserved.get(step))
+            and not self.reserve(step, held.withheld, promise if step == position else None)
+        ]
+        if not self._outdated:
+            return position
+        return position + 1 if self._outdated == [position] and not self.chore else None
+
+    def stock(self) -> None:
+        """Makes the buffers that every run needs before its first steps, which they would slow down."""
+        if self._is_understocked():
+            self.chore = self.chore or self._grow
+
+    def _is_understocked(self) -> bool:
+        return self.pool.size_bytes > 0 and len(self.pool) < min(LEAST_SLOTS, self.slots)
+
+    def _grow(self) -> None:
+        if self._is_understocked() or not self.pool.idle:  # A buffer may have come back meanwhile.
+            self.pool.grow()
+
+    def _work_out(self) -> None:
+        self.contract = RankContract(self.terms, self._blocks)
+        self._outdated = list(self.reserved)
+        largest = self.contract.largest
+        needed_bytes = largest.size_bytes if largest.bulk_bytes else 0
+        slack = SLACK_SHARE if self._budget_bytes is None else 0
+        if not needed_bytes <= self.pool.size_bytes <= (1 + slack) * needed_bytes:
+            self.pool = Pool(needed_bytes, touched)
+
+
+def touched(size_bytes: int) -> Buffer:
+    """Allocates a buffer and faults its pages in now, so that `put` does not have to."""
+    buffer = pages.allocate(size_bytes)
+    buffer.fill(0)
+    return buffer

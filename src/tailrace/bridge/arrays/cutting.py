@@ -1,0 +1,197 @@
+"""Cutting the contracted elements out of a rank's arrays, into one piece of one or more tiles."""
+
+from collections import Counter
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from itertools import compress
+from math import prod
+from typing import Any, NamedTuple, TypeAlias
+
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from tailrace.bridge.arrays.blocks import BlockKey, all_blocks, array_name, blocks_of, first_blocks
+from tailrace.protocol.arrays import boxes, pushdown, tiles
+from tailrace.protocol.arrays.declaration import Block, Declaration, as_list
+from tailrace.protocol.arrays.summaries import native_reduction
+from tailrace.protocol.arrays.tiles import Term, Tile
+from tailrace.protocol.control.jobs import Part, Read
+from tailrace.protocol.wire import documents
+from tailrace.protocol.wire.messages import Key, Kind, TileCopy
+from tailrace.simd import _native
+
+ALIGN_BYTES = 64
+"""The alignment of a tile's first part of each array and type. The others follow without a gap."""
+
+Arrays: TypeAlias = Mapping[BlockKey, NDArray[Any]]
+Orders: TypeAlias = dict[int, bool]
+"""By a part's offset in the piece: whether it lies there in Fortran order."""
+
+
+class _Move(NamedTuple):
+    """How one box gets from its block into the piece."""
+
+    block: BlockKey
+    in_c: Part
+    in_f: Part
+    """The two ways to describe it, of which the array's own order in memory picks one."""
+    selection: Any
+    """Its index in the block, or None for the whole block."""
+    gap: int
+    offset: int
+    """It starts at `offset` in the piece, and the padding before it at `gap`."""
+    reduction: tuple[Any, ...] | None
+
+
+class _Extent(NamedTuple):
+    readers: tuple[int, ...]
+    counts: list[int]
+    start: int
+    stop: int
+    moves: list[_Move]
+
+
+class Cut:
+    """Where each contracted box lies in its block, and where it goes in the piece."""
+
+    def __init__(self, divided: Sequence[Tile], declared: Declaration) -> None:
+        blocks = first_blocks(declared)
+        reads = [read for tile in divided for read in tile.reads]
+        self.arrays = {read.array for read in reads}
+        self.nbytes = tiles.read_bytes(pushdown.distinct(reads) if len(divided) > 1 else reads, blocks)
+        """The contracted bytes, each counted once."""
+        self.bulk_bytes = tiles.read_bytes([read for read in reads if not read.summary], blocks)
+        """The bytes of elements, with the separate copies that some lanes get. Summaries do not count."""
+        self.has_summaries = any(read.summary for read in reads)
+        self.size_bytes = 0
+        """The room that the piece takes, with padding."""
+        self.wholes: dict[BlockKey, int] = {}
+        """For each block that lies in the piece as one part: its offset."""
+        self.deferrable = {
+            key
+            for key, block in all_blocks(declared).items()
+            if array_name(key) in self.arrays and _may_wait(block, array_name(key), reads)
+        }
+        """The blocks that `put` can leave for later if lent: all their elements are read, or none is sent."""
+        counts = Counter(lane for tile in divided for lane in tile.readers)
+        self._extents: list[_Extent] = []
+        for tile in divided:
+            start = self.size_bytes = self.size_bytes + -self.size_bytes % ALIGN_BYTES
+            moves = self._lay_out(tile.reads, start, declared)
+            own_counts = [counts[lane] for lane in tile.readers]
+            self._extents.append(_Extent(tile.readers, own_counts, start, self.size_bytes, moves))
+        self._copies = [
+            (move.block, move.selection, move.gap, move.offset, move.reduction)
+            for extent in self._extents
+            for move in extent.moves
+        ]
+
+    def copy(
+        self, arrays: Arrays, piece: memoryview, step: int, rank: int, *, hold_gil: bool = True
+    ) -> list[tuple[TileCopy, memoryview]]:
+        """Fills the piece, and returns its tiles."""
+        return self.tiles(self.fill(arrays, piece, hold_gil), piece, step, rank)
+
+    def fill(self, arrays: Arrays, piece: memoryview, hold_gil: bool) -> Orders:
+        """Makes the parts of these arrays in one pass, but for one that was computed in its place."""
+        parts: list[Any] = []
+        offsets = []
+        for key, selection, gap, offset, reduction in self._copies:
+            if key in arrays:
+                source = arrays[key] if selection is None else arrays[key][selection]
+                parts.append((source, gap, offset, reduction))
+                offsets.append(offset)
+        return dict(zip(offsets, _native.gather(piece, parts, hold_gil), strict=True)) if parts else {}
+
+    def tiles(
+        self, orders: Orders, piece: memoryview, step: int, rank: int
+    ) -> list[tuple[TileCopy, memoryview]]:
+        """The messages and payloads of a piece that has been filled."""
+        filled = []
+        for number, (readers, counts, start, stop, moves) in enumerate(self._extents):
+            parts = [move.in_f if orders[move.offset] else move.in_c for move in moves]
+            key = Key(Kind.PIECE, step, rank, readers=readers)
+            filled.append((TileCopy(key, parts, number, counts), piece[start:stop]))
+        return filled
+
+    def _lay_out(self, reads: list[Read], start: int, declared: Declaration) -> list[_Move]:
+        moves: list[_Move] = []
+        for key, block, read in _by_block(reads, declared):
+            gap = self.size_bytes
+            form = (read.array, read.narrowed, read.summary)
+            follows = (
+                moves and (moves[-1].in_c.array, moves[-1].in_c.narrowed, moves[-1].in_c.summary) == form
+            )
+            offset = gap if follows else gap + -gap % ALIGN_BYTES
+            selection = None if read.box == block.box else (*boxes.locate(read.box, block.box), ...)
+            reduction = native_reduction(block.dtype, read.narrowed, read.summary)
+            if selection is None and reduction is None:
+                self.wholes[key] = offset
+            in_c, in_f = (
+                Part(read.array, read.box, offset - start, order, read.narrowed, read.summary)
+                for order in ("C", "F")
+            )
+            moves.append(_Move(key, in_c, in_f, selection, gap, offset, reduction))
+            self.size_bytes = offset + documents.sent_bytes(read, block.dtype)
+        return moves
+
+
+def _by_block(reads: list[Read], declared: Declaration) -> Iterator[tuple[BlockKey, Block, Read]]:
+    """The reads, grouped by array and by form. One that spans several blocks is divided among them."""
+    for (name, narrowed, summary), wanted in documents.by_form(reads).items():
+        for key, block in blocks_of(declared, name).items():
+            for box in boxes.within(sorted(wanted), block.box):
+                yield key, block, Read(name, box, narrowed, summary)
+
+
+def _may_wait(block: Block, name: str, reads: list[Read]) -> bool:
+    own = [read for read in reads if read.array == name]
+    if all(read.summary for read in own):
+        return True
+    wanted = boxes.disjoint(boxes.within((read.box for read in own), block.box))
+    return sum(map(boxes.size, wanted)) == prod(block.shape)
+
+
+class RankContract:
+    """One rank's share of all the running jobs."""
+
+    def __init__(self, terms: list[Term], declared: Declaration) -> None:
+        self.terms = terms
+        self._declared = declared
+        self._blocks = blocks = first_blocks(declared)
+        self._held = {
+            name: pushdown.Holding(block.dtype, [each.box for each in as_list(declared[name])])
+            for name, block in blocks.items()
+        }
+        self._summarised = frozenset(read.array for term in terms for read in term.reads if read.summary)
+        self._cuts: dict[tuple[tuple[bool, ...], frozenset[str]], Cut] = {}
+        self.largest = self._cut((True,) * len(terms), frozenset())
+        static: dict[int, list[Read]] = {}
+        for term in terms:
+            static.setdefault(term.static_step, []).extend(r for r in term.reads if blocks[r.array].static)
+        self.static = {
+            step: Cut([Tile((), documents.union(reads))], declared) for step, reads in static.items() if reads
+        }
+
+    def at(self, step: int, withheld: Collection[int], lent: frozenset[str] = frozenset()) -> Cut:
+        """The step's cut, for a simulation that computes the `lent` arrays into the bridge's buffers."""
+        return self._cut(self._asking(step, withheld), lent & self._summarised)
+
+    def known(self, step: int, withheld: Collection[int], lent: frozenset[str]) -> Cut | None:
+        """Like `at`, but returns None if the cut has yet to be worked out."""
+        return self._cuts.get((self._asking(step, withheld), lent & self._summarised))
+
+    def _asking(self, step: int, withheld: Collection[int]) -> tuple[bool, ...]:
+        return tuple(step in term.steps and term.lane not in withheld for term in self.terms)
+
+    def _cut(self, asking: tuple[bool, ...], lent: frozenset[str]) -> Cut:
+        if (asking, lent) not in self._cuts:
+            terms = list(compress(self.terms, asking))
+            changing = {name for name, block in self._blocks.items() if not block.static}
+            requests = [
+                pushdown.LaneReads(term.lane, term.priority, [r for r in term.reads if r.array in changing])
+                for term in terms
+            ]
+            chosen = pushdown.choose(requests, self._held, lent)
+            divided = tiles.divide([replace(term, reads=chosen[term.lane]) for term in terms], self._blocks)
+            self._cuts[asking, lent] = Cut(divided, self._declared)
+        return self._cuts[asking, lent]

@@ -1,0 +1,38 @@
+"""A rank's static arrays: its own copy from the first step, and the piece that each job gets of it."""
+
+from math import prod
+
+import numpy as np
+
+from tailrace.bridge.arrays.blocks import all_blocks
+from tailrace.bridge.arrays.buffers import touched
+from tailrace.bridge.arrays.cutting import Arrays, Cut
+from tailrace.protocol.arrays.declaration import Declaration
+from tailrace.protocol.wire.messages import TileCopy
+from tailrace.simd import _native
+
+
+class Statics:
+    def __init__(self, blocks: Declaration) -> None:
+        self.arrays: Arrays | None = None
+        """The rank's own copy of its static arrays, or None until the first step."""
+        self.pieces: dict[int, tuple[TileCopy, memoryview]] = {}
+        """By static step, the pieces that have been cut and are waiting to be sent."""
+        self._room = {
+            key: touched(prod(block.shape) * np.dtype(block.dtype).itemsize)
+            for key, block in all_blocks(blocks).items()
+            if block.static
+        }
+
+    def keep(self, given: Arrays) -> None:
+        kept = {}
+        for key, room in self._room.items():
+            (fortran,) = _native.gather(room.data, [(given[key], 0, 0, None)], True)
+            kept[key] = room.view(given[key].dtype).reshape(given[key].shape, order="F" if fortran else "C")
+        self.arrays = kept
+
+    def cut(self, step: int, rank: int, cut: Cut) -> None:
+        """Cuts one job's piece. It runs as a chore and releases the GIL, which a `put` may need meanwhile."""
+        assert self.arrays is not None
+        piece = np.empty(cut.size_bytes, np.uint8).data
+        (self.pieces[step],) = cut.copy(self.arrays, piece, step, rank, hold_gil=False)

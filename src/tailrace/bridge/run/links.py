@@ -1,0 +1,238 @@
+"""A rank's links during one run: a lifeline to each of its two holders, and a bulk link to the primary.
+
+The rank never closes an open lifeline. A holder can therefore take a close as proof that the rank has died,
+however long the rank's thread goes without running. The lifeline to the standby also brings the address of a
+new primary, so that a failover needs neither the scheduler nor the contact file.
+"""
+
+from dataclasses import dataclass
+
+from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload, Use
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire import messages as m
+
+
+@dataclass(slots=True)
+class Lifeline:
+    address: str
+    is_open: bool = False
+
+
+class Links:
+    def __init__(self, machine: Machine, run: str, rank: int) -> None:
+        self.epoch = 0
+        self.holders: list[str] = []
+        self.primary: Link | None = None
+        """The lifeline on which the primary has given this rank its assignment."""
+        self.bulk: Link | None = None
+        self.silent_ticks = 0
+        """The ticks since the primary's last heartbeat.
+
+        The primary sends them only while it hears the rank, so a heartbeat shows that both directions work.
+        """
+        self._machine, self._run, self._rank = machine, run, rank
+        self._lifelines: dict[Link, Lifeline] = {}
+        self._bulk_is_open = False
+        self._awaits_answer = False
+        """Whether the primary has yet to say which of the offered copies it wants."""
+        self._asked_at = 0
+        """The tick of the latest dial or offer."""
+        self._severed = False
+        """The lifeline to the primary has broken, and no other has taken its place."""
+        self._refusing: set[str] = set()
+        self._unanswering: set[str] = set()
+        """The holders whose latest dial timed out. Waiting for the next would only hold `put` up."""
+        self._unheard_ticks = self._unvouched_ticks = 0
+        """The ticks since any holder's heartbeat, and since one from a holder in touch with the cluster."""
+
+    @property
+    def connected(self) -> bool:
+        return self.primary is not None and self._bulk_is_open and self.silent_ticks < TIMEOUTS.suspect
+
+    @property
+    def is_connecting(self) -> bool:
+        """Whether it has only just dialled, so that a few round trips should restore all that it had.
+
+        That is a lifeline to each holder, and a primary that has asked for the copies which it lacks.
+        """
+        if self._machine.ticks - self._asked_at >= TIMEOUTS.retry:
+            return False
+        if self.holders[0] in (away := self._refusing | self._unanswering):
+            return False
+        opening = {each.address for each in self._lifelines.values() if not each.is_open} - away
+        return not self.connected or self._awaits_answer or not opening.isdisjoint(self.holders)
+
+    @property
+    def refused(self) -> bool:
+        """Whether the machines of both holders say that those are dead."""
+        return self._refusing.issuperset(self.holders)
+
+    @property
+    def hears_holder(self) -> bool:
+        return not self.refused and self._unheard_ticks < TIMEOUTS.failover
+
+    @property
+    def lost(self) -> bool:
+        """Whether only the scheduler can say where the rank should go."""
+        return not self.hears_holder or self._unvouched_ticks >= TIMEOUTS.stall
+
+    def follow(self, epoch: int, holders: list[str]) -> None:
+        if epoch < self.epoch:
+            return
+        if holders[:1] != self.holders[:1]:
+            self._drop_bulk()
+            self.primary, self._severed = None, False
+            self.silent_ticks = self._unheard_ticks = self._unvouched_ticks = 0
+        self.epoch, self.holders = epoch, holders
+        self._refusing &= set(holders)
+        self._unanswering &= set(holders)
+        self.dial_missing()
+
+    def check_epoch(self, link: Link, check: m.CheckEpoch, assigned_epoch: int) -> None:
+        """Answers a new scheduler. A rank that has stayed turns away from the earlier scheduler's workers."""
+        if link in self._lifelines:
+            stayed = assigned_epoch <= check.latest_known
+            if stayed and check.epoch > self.epoch:  # The new placement may have overtaken the question.
+                self.follow(check.epoch, [self._lifelines[link].address])
+            self._machine.send(link, m.EpochChecked(check, stayed))
+
+    def assigned(self, link: Link, epoch: int) -> bool:
+        """Returns whether the assignment is that of the present primary."""
+        if epoch != self.epoch or not self.is_primary(link):
+            return False
+        if link != self.primary:  # Whatever stalled the old lifeline will have stalled the bulk link too.
+            self._drop_bulk()
+            self.primary, self._severed = link, False
+        self.silent_ticks = self._unheard_ticks = self._unvouched_ticks = 0
+        self.dial_missing()
+        for other, lifeline in list(self._lifelines.items()):
+            if lifeline.address not in self.holders:
+                self._let_go(other)
+        return True
+
+    def is_primary(self, link: Link) -> bool:
+        return link in self._lifelines and self._lifelines[link].address == self.holders[0]
+
+    def heard(self, link: Link, beat: m.Beat) -> None:
+        self._unheard_ticks = 0
+        if not beat.adrift:
+            self._unvouched_ticks = 0
+        if link == self.primary:
+            self.silent_ticks = 0
+
+    def opened(self, link: Link) -> None:
+        if link == self.bulk:
+            self._bulk_is_open = True
+        elif lifeline := self._lifelines.get(link):
+            lifeline.is_open = True
+            self._refusing.discard(lifeline.address)
+            self._unanswering.discard(lifeline.address)
+
+    def closed(self, link: Link, ending: Ending) -> None:
+        lifeline = self._lifelines.pop(link, None)
+        was_open = lifeline.is_open if lifeline else link == self.bulk and self._bulk_is_open
+        if link == self.bulk:
+            self.bulk, self._bulk_is_open = None, False
+        elif link == self.primary:
+            self.primary, self._severed = None, True
+        if lifeline and ending is Ending.REFUSED:
+            self._refusing.add(lifeline.address)
+        if lifeline and ending is Ending.UNKNOWN and not was_open:
+            self._unanswering.add(lifeline.address)
+        elif lifeline:
+            self._unanswering.discard(lifeline.address)
+        if was_open:  # The next heartbeat may be minutes away, for a solver that holds the GIL.
+            self.dial_missing()
+
+    def watch(self, farewell: list[m.Copy]) -> None:
+        """Sends heartbeats, redials, and complains to the standby about a silent primary.
+
+        The standby then also gets the `farewell`, so that a rank which has closed is not taken for a crashed
+        one.
+        """
+        self.silent_ticks += 1
+        self._unheard_ticks += 1
+        self._unvouched_ticks += 1
+        ticks = self._machine.ticks
+        if self.silent_ticks % TIMEOUTS.stall == 0 and all(each.is_open for each in self._lifelines.values()):
+            # After a long cut, TCP may take minutes to try an old connection again.
+            for address in self.holders:
+                self._dial(address)
+        if ticks % TIMEOUTS.beat == 0:
+            self.dial_missing()
+            self.tell(m.Beat())
+            if self.silent_ticks >= TIMEOUTS.suspect:
+                firm = self._severed or self.silent_ticks >= TIMEOUTS.stall
+                self._tell_standby(m.Complaint(self.holders[0], firm))
+                for copy in farewell:
+                    self._tell_standby(copy)
+
+    def dial_missing(self) -> None:
+        linked = {lifeline.address for lifeline in self._lifelines.values()}
+        for address in self.holders:
+            if address not in linked:
+                self._dial(address)
+        if self.primary is not None and self.bulk is None:
+            self.bulk, self._asked_at = self._machine.dial(self.holders[0], Use.BULK), self._machine.ticks
+            self.ship(m.Attach(self._run, self.epoch, self._rank, bulk=True))
+
+    def tell(self, message: Message, payload: Payload = b"") -> None:
+        if self.primary is not None:
+            self._machine.send(self.primary, message, payload)
+
+    def tell_holders(self, message: Message) -> None:
+        self.tell(message)
+        self._tell_standby(message)
+
+    def ship(self, message: Message, payload: Payload = b"") -> None:
+        """Sends on the bulk link, behind the pieces that are already on their way.
+
+        Summaries and time labels pass those, on the lifeline. So does a request for second copies, which
+        frees a buffer. If the lifeline breaks, the bulk link is replaced with it, and so whatever either has
+        lost is offered again.
+        """
+        if _is_urgent(message):
+            self.tell(message, payload)
+        elif self.bulk is not None:
+            self._machine.send(self.bulk, message, payload)
+
+    def offer(self, have: m.Have) -> None:
+        self.ship(have)
+        self._awaits_answer, self._asked_at = True, self._machine.ticks
+
+    def answered(self, link: Link) -> None:
+        """Notes a `Got`, with which the primary ends its answer to an offer."""
+        self._awaits_answer = self._awaits_answer and link != self.bulk
+
+    def hang_up(self) -> None:
+        """Closes all links. The rank has left the run, so it is harmless if its holders take it for dead."""
+        self._drop_bulk()
+        for link in self._lifelines:
+            self._machine.hangup(link)
+
+    def _tell_standby(self, message: Message) -> None:
+        for link, lifeline in self._lifelines.items():
+            if lifeline.is_open and lifeline.address in self.holders[1:]:
+                self._machine.send(link, message)
+
+    def _dial(self, address: str) -> None:
+        link, self._asked_at = self._machine.dial(address, Use.LIFELINE), self._machine.ticks
+        self._lifelines[link] = Lifeline(address)
+        self._machine.send(link, m.Attach(self._run, self.epoch, self._rank))
+
+    def _let_go(self, link: Link) -> None:
+        if self._lifelines.pop(link).is_open:
+            self._machine.send(link, m.Detach())
+        else:
+            self._machine.hangup(link)
+
+    def _drop_bulk(self) -> None:
+        if self.bulk is not None:
+            self._machine.hangup(self.bulk)
+        self.bulk, self._bulk_is_open = None, False
+
+
+def _is_urgent(message: Message) -> bool:
+    if isinstance(message, m.TileCopy):
+        return bool(message.parts) and all(part.summary for part in message.parts)
+    return isinstance(message, m.StampCopy | m.Secure)

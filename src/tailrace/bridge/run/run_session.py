@@ -1,0 +1,246 @@
+"""A rank's part in one run: its contract, its votes and its farewell.
+
+A yes vote is a promise to copy the step, so it needs a buffer in hand. Reaching a step without having
+voted yes is the no vote. Neither is ever taken back while the run lasts.
+"""
+
+from collections.abc import Collection
+from functools import partial
+from typing import NamedTuple
+
+from tailrace.bridge.arrays.buffers import Buffers, Promise
+from tailrace.bridge.arrays.statics import Statics
+from tailrace.bridge.run.links import Links
+from tailrace.bridge.run.outbox import Outbox, Parcel
+from tailrace.protocol.control.progress_report import NO_REVISION
+from tailrace.protocol.control.run_state import Notice
+from tailrace.protocol.state_machine import Link, Machine, Payload
+from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.documents import MOST_STEPS
+
+FIRST_RANK_QUIET_S, QUIET_S = 0.02, 0.2
+"""A rank that has only skipped steps since its last report keeps quiet for this long.
+
+Reports of every skipped step would take up a flooded worker's time. The first rank reports more often, so
+that the scheduler's offers stay ahead of the simulation.
+"""
+
+
+class Situation(NamedTuple):
+    """What the simulation has done with the bridge so far."""
+
+    position: int
+    promise: Promise
+    phase: m.RankPhase
+    failure: str
+    stall_s: float
+
+
+class Enrolment:
+    def __init__(self, machine: Machine, join: m.Join, run: str, outbox: Outbox, statics: Statics) -> None:
+        self.run = run
+        self.links = Links(machine, run, join.rank)
+        self.notice = Notice()
+        self.buffers = Buffers(join.blocks, join.buffer_bytes)
+        self.assignment = m.Assignment(0, NO_REVISION, [])
+        self.said_farewell = False
+        self._machine, self._rank, self._outbox, self._statics = machine, join.rank, outbox, statics
+        self._votes: dict[int, Collection[int]] = {}
+        """The steps that it has voted for, each with the lanes that the offer withheld it from."""
+        self._admitted_before = frozenset[int]()
+        """The steps that an earlier epoch admitted, for as long as this one may take them for mere offers."""
+        self._adopted = (NO_REVISION, 0)
+        """The latest revision whose contract it has taken up in this epoch, and from which step."""
+        self._static_pieces: dict[int, tuple[m.Copy, Payload]] = {}
+        """By static step, each job's piece of the static arrays.
+
+        The rank keeps them, so that a job survives the loss of both workers that hold them.
+        """
+        self._offered_on: tuple[int, Link | None] = (0, None)
+        """The epoch and the bulk link for which the primary knows what the outbox holds."""
+        self._told: m.Standing | None = None
+        self._told_at = 0.0
+        self.owes_report = False
+        """Whether it has skipped steps that it has yet to report."""
+
+    @property
+    def has_left(self) -> bool:
+        """Whether two workers hold its farewell."""
+        return self.said_farewell and not self._outbox.parcels
+
+    def hear(self, notice: Notice, position: int) -> None:
+        if notice.version <= self.notice.version:
+            return
+        self.notice = notice
+        self._admitted_before = self._admitted_before.intersection(notice.offers)
+        self._outbox.judge(notice)
+        for step in self._votes.keys() - notice.offers - set(notice.admitted):
+            if not position <= step < notice.unknown_before:
+                del self._votes[step]
+                self.buffers.reserved.pop(step, None)
+
+    def assign(self, assignment: m.Assignment) -> None:
+        if assignment.terms != self.buffers.terms:
+            self.buffers.terms = assignment.terms
+            for step in self._static_pieces.keys() - {term.static_step for term in assignment.terms}:
+                self._outbox.abandon([step])
+                del self._static_pieces[step]
+        if assignment.epoch != self.assignment.epoch:
+            self._admitted_before = self._admitted_before.union(self.notice.admitted)
+            self._adopted = (NO_REVISION, 0)
+            for step in self._static_pieces.keys() - self._outbox.parcels.keys():
+                self._add(*self._static_pieces[step]).sent = True  # So it is only offered.
+        self.assignment = assignment
+        self.report_again()
+
+    def report_again(self) -> None:
+        self._told = None
+
+    def watch(self, stall_s: float) -> None:
+        self.links.watch(self._farewell())
+        if self._told and self._told.stall_s != stall_s and self._machine.ticks % 10 == 0:
+            self.report_again()
+
+    def advance(self, now: Situation, clock_s: float) -> None:
+        outbox, buffers = self._outbox, self.buffers
+        leaving = now.phase is not m.RankPhase.PUTTING or bool(self.notice.aborted)
+        if self._add_static():  # No step may be accepted without them.
+            outbox.accept_secured()
+        # A suspended analysis must not delay `close`, so steps that the workers cannot secure stay pending.
+        if leaving and not self.said_farewell and (not outbox.pending() or outbox.is_stranded(self.notice)):
+            self._say_farewell(now)
+        if self.links.primary is None:
+            return
+        if not leaving:
+            self._vote(now)
+        since = buffers.renew(now.position, now.promise)
+        if since is not None and self._adopted[0] != self.assignment.revision:
+            self._adopted = (self.assignment.revision, since)
+        if not leaving:
+            buffers.stock()
+        if chore := buffers.chore:
+            buffers.chore = None
+            self._machine.delegate(chore)
+        self._report(now, clock_s)
+        if self.links.bulk is None:
+            return
+        if self._offered_on != (offered_on := (self.assignment.epoch, self.links.bulk)):
+            self._offered_on = offered_on
+            if keys := outbox.offer_again():
+                self.links.offer(m.Have(keys))
+        outbox.push()
+        if leaving:
+            outbox.hand_over(self.notice)
+        else:
+            self._make_room(outbox.held(), self._free_steps() - len(unvoted := self._unvoted(now)))
+            needed = sum(buffers.may_take_slot(step, self.notice.withheld.get(step, ())) for step in unvoted)
+            self._make_room(outbox.in_slots(), self._free_slots() - needed)
+
+    def leave_now(self, now: Situation) -> None:
+        """Gives up the pending steps, and says farewell on the lifelines, where nothing is queued."""
+        if not self.said_farewell:
+            self._say_farewell(now)
+        for copy in self._farewell():
+            self.links.tell_holders(copy)
+
+    def _farewell(self) -> list[m.Copy]:
+        """The farewell, until two workers are known to hold it."""
+        parcels = self._outbox.parcels.values() if self.said_farewell else ()
+        return [copy for parcel in parcels for copy, _ in (parcel.copies or {}).values()]
+
+    def _may_hand_over(self, step: int) -> bool:
+        """Whether a lane leases the step for too long for the rank to keep it, and the workers have room.
+
+        It is false for a step that the notice does not yet list as leased.
+        """
+        notice = self.notice
+        return step in notice.leased and step not in notice.kept and step not in notice.unreplicated
+
+    def _make_room(self, held: list[int], spare: int) -> None:
+        """Has the workers take over some long leases, unless the open offers leave room to `spare`."""
+        if spare <= 0:
+            # The next offer will need room too, but the latest steps are likely to be spent by then.
+            candidates = held if spare else held[:-2]
+            self._outbox.secure([step for step in candidates if self._may_hand_over(step)][: max(1, -spare)])
+
+    def _free_steps(self) -> int:
+        return MOST_STEPS - len(self._outbox.held()) - len(self.buffers.reserved)
+
+    def _free_slots(self) -> int:
+        reserved = sum(each.parcel.takes_slot for each in self.buffers.reserved.values())
+        return self.buffers.slots - len(self._outbox.in_slots()) - reserved
+
+    def _unvoted(self, now: Situation) -> list[int]:
+        return [step for step in self.notice.offers if step >= now.position and step not in self._votes]
+
+    def _vote(self, now: Situation) -> None:
+        """Votes yes on the nearest offers. A step of summaries alone does not wait for a slot."""
+        if not (unvoted := self._unvoted(now)):
+            return
+        free = self._free_slots()
+        for step in unvoted[: max(0, self._free_steps())]:
+            withheld = self.notice.withheld.get(step, ())
+            promise = now.promise if step == now.position else None
+            if self.buffers.reserve(step, withheld, promise, has_slot=free > 0):
+                self._votes[step] = withheld
+            free -= self.buffers.may_take_slot(step, withheld)
+
+    def _report(self, now: Situation, clock_s: float) -> None:
+        notice, parcels, told = self.notice, self._outbox.parcels, self._told
+        # After a change of scheduler, a step may be offered again to lanes that its cut has left out.
+        void = {
+            s
+            for s, left_out in self._votes.items()
+            if left_out and not {*left_out} <= {*notice.withheld.get(s, ())}
+        }
+        yes = frozenset(self._votes.keys() - void)
+        no = frozenset(s for s in notice.offers if s in void or (s < now.position and s not in yes))
+        low = min([now.position, *(step for step, parcel in parcels.items() if not parcel.admitted)])
+        standing = m.Standing(
+            self.assignment.epoch,
+            now.position,
+            low,
+            yes,
+            no,
+            frozenset(step for step, parcel in parcels.items() if parcel.copies != {}),
+            *self._adopted,
+            now.phase,
+            now.failure,
+            now.stall_s,
+            self._admitted_before,
+        )
+        is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
+        self.owes_report = is_early and told is not None and standing.only_skips_after(told)
+        if told is None or (standing.is_news_after(told) and not self.owes_report):
+            self._told, self._told_at = standing, clock_s
+            self.links.tell(standing)
+
+    def _add_static(self) -> bool:
+        """Returns whether each job's static arrays have entered the outbox, as far as they can."""
+        cut_out, self._statics.pieces = self._statics.pieces, {}
+        if self._statics.arrays is None or self.said_farewell:
+            return True
+        if not self.buffers.is_current:
+            return False
+        for step, cut in self.buffers.contract.static.items():
+            if step in cut_out and step not in self._static_pieces:
+                self._static_pieces[step] = cut_out[step]
+                self._add(*cut_out[step])
+            elif step not in self._static_pieces:
+                self._machine.delegate(partial(self._statics.cut, step, self._rank, cut))
+        return self.buffers.contract.static.keys() <= self._static_pieces.keys()
+
+    def _say_farewell(self, now: Situation) -> None:
+        """Empties the outbox and puts the farewell in it.
+
+        Once no step is pending, no worker needs the rest.
+        """
+        self.said_farewell = True
+        self._outbox.abandon()
+        self._static_pieces.clear()
+        self._add(m.FarewellCopy(m.Key(m.Kind.FAREWELL, now.position, self._rank), failure=now.failure), b"")
+
+    def _add(self, copy: m.Copy, payload: Payload) -> Parcel:
+        parcel = self._outbox.parcels[copy.key.step] = Parcel(admitted=True)
+        self._outbox.fill(copy.key.step, [(copy, payload)])
+        return parcel

@@ -1,0 +1,308 @@
+"""A rank as a state machine: it joins a run, puts its steps, and closes.
+
+This part lives as long as the bridge, and `Enrolment` as long as one run. The simulation's thread calls
+`wants`, `lend`, `begin`, `finish` and `close`, and the shell does the rest.
+"""
+
+from collections.abc import Sequence, Set
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from tailrace.bridge.arrays.blocks import BlockKey, array_name
+from tailrace.bridge.arrays.buffers import Promise, Reservation
+from tailrace.bridge.arrays.statics import Statics
+from tailrace.bridge.receipt import Receipt
+from tailrace.bridge.run.outbox import Outbox
+from tailrace.bridge.run.run_lookup import Inquiry
+from tailrace.bridge.run.run_session import Enrolment, Situation
+from tailrace.protocol.arrays.declaration import as_list
+from tailrace.protocol.control.run_state import Notice
+from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire import messages as m
+
+
+@dataclass(frozen=True)
+class Closing:
+    began_at: int
+    """The tick at which `close` was called."""
+    failure: str
+    """The error that made the simulation close, if one did."""
+
+
+class Rank(Machine):
+    def __init__(self, join: m.Join) -> None:
+        super().__init__()
+        self.join = join
+        self.position = join.first_step
+        """The next step to be put."""
+        self.checkpoints: tuple[int, ...] = ()
+        """The last two steps that were put as checkpoints."""
+        self.promise = Promise()
+        self.outbox = Outbox(self._ship)
+        self.statics = Statics(join.blocks)
+        self.enrolment: Enrolment | None = None
+        self.closing: Closing | None = None
+        self.stall_s = self.intake_s = 0.0
+        self.waiting = m.Wait("the scheduler")
+        self._inquiry = Inquiry(self)
+        self._marked: dict[int, tuple[int, ...]] = {}
+        """The checkpoints as of each step that has begun. A later step may begin before it finishes."""
+        self._owed: set[int] = set()
+        """Steps that it voted for in a run that it has left. Other ranks may have had them accepted."""
+
+    @property
+    def connected(self) -> bool:
+        return self.enrolment is not None and self.enrolment.links.connected
+
+    @property
+    def is_connecting(self) -> bool:
+        return self._inquiry.is_fresh or self.is_reaching_holders
+
+    @property
+    def is_reaching_holders(self) -> bool:
+        return self.enrolment is not None and self.enrolment.links.is_connecting
+
+    @property
+    def admitted(self) -> bool:
+        """Whether the next step is admitted."""
+        notice = self.enrolment.notice if self.enrolment else Notice()
+        return self.position in notice.admitted and not (self.closing or notice.aborted)
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether the next step is admitted, and no recipe is about to ask for it too."""
+        return self.admitted and self.enrolment is not None and not self.enrolment.notice.preparing
+
+    @property
+    def has_voted(self) -> bool:
+        """Whether it has voted for the next step."""
+        return self.enrolment is not None and self.position in self.enrolment.buffers.reserved
+
+    def may_rest(self, heard_on: Link | None = None) -> bool:
+        """Whether the shell may stop its clock, because only the primary's next heartbeat is awaited.
+
+        `heard_on` is the link on which a heartbeat has just come, if one has.
+        """
+        if self.enrolment is None or self.closing or self._inquiry.link is not None or self.is_connecting:
+            return False
+        links = self.enrolment.links
+        is_well = links.connected and links.silent_ticks <= TIMEOUTS.beat and not links.lost
+        return is_well and not self.enrolment.owes_report and heard_on in (None, links.primary)
+
+    def is_closed(self, *, firm: bool) -> bool:
+        """Whether `close` may return. A `firm` close waits for pending steps until its caller's timeout."""
+        if self.closing is None or self.enrolment is None or self.enrolment.has_left:
+            return self.closing is not None
+        links, ticks = self.enrolment.links, self.ticks - self.closing.began_at
+        cluster_gone = links.refused and self._inquiry.failed and links.silent_ticks >= TIMEOUTS.failover
+        if not (pending := self.outbox.pending()):
+            return cluster_gone or links.silent_ticks > TIMEOUTS.farewell or ticks > TIMEOUTS.abandon
+        draining = links.silent_ticks < TIMEOUTS.abandon and any(
+            self.outbox.parcels[step].admitted for step in pending
+        )
+        return not firm and (cluster_gone or ticks > (TIMEOUTS.drain if draining else TIMEOUTS.abandon))
+
+    def wants(self, name: str) -> bool:
+        """Whether the next step may read the array. A no holds until `release_wants`, whatever job comes."""
+        step, enrolment = self.position, self.enrolment
+        if any(block.static for block in as_list(self.join.blocks[name])):
+            return step == self.join.first_step
+        if name in self.promise.unwanted or enrolment is None:
+            wanted = False
+        elif reservation := enrolment.buffers.reserved.get(step):
+            wanted = name in reservation.cut.arrays
+        else:
+            wanted = not enrolment.notice.is_past(step) and any(
+                step in term.steps and any(read.array == name for read in term.reads)
+                for term in enrolment.buffers.terms
+            )
+        if not wanted:
+            self.promise.unwanted.add(name)
+        return wanted
+
+    def release_wants(self) -> set[str]:
+        """Lets the next step read the arrays that `wants` has said no to, and returns their names."""
+        released, self.promise.unwanted = self.promise.unwanted, set()
+        return released
+
+    def lend(self, key: BlockKey) -> memoryview | None:
+        """Returns the next step's piece from the block's offset on, if the block lies there as one part."""
+        if self.enrolment is None:
+            return None
+        self.enrolment.buffers.lent |= {array_name(key)}
+        reservation = self.enrolment.buffers.reserved.get(self.position)
+        if reservation is None or key not in reservation.cut.wholes:
+            return None
+        self.promise.lent.add(array_name(key))
+        return reservation.piece[reservation.cut.wholes[key] :]
+
+    def begin(self, checkpoint: bool = False) -> tuple[Receipt, Reservation | None]:
+        """Starts a put. Given a reservation, the caller cuts the step into it and calls `finish`."""
+        step, enrolment = self.position, self.enrolment
+        self.position += 1
+        if checkpoint:
+            self.checkpoints = (*self.checkpoints[-1:], step)
+        if self.promise.unwanted or self.promise.lent:
+            self.promise = Promise()
+        reservation = enrolment.buffers.reserved.pop(step, None) if enrolment else None
+        if reservation and enrolment and not enrolment.said_farewell:
+            parcel = self.outbox.parcels[step] = reservation.parcel
+            parcel.admitted = step in enrolment.notice.admitted
+            assert parcel.receipt
+            if self.checkpoints and self.join.rank == 0:
+                self._marked[step] = self.checkpoints
+            return parcel.receipt, reservation
+        if reservation or step in self._owed:
+            receipt = Receipt(step, "pending")
+            receipt.settle("pending")
+            self.outbox.abandoned.append(step)
+            return receipt, None
+        self.outbox.totals["skipped"] += 1
+        return Receipt(step, "skipped"), None
+
+    def finish(self, step: int, time: float, tiles: Sequence[tuple[m.Copy, Payload]]) -> None:
+        if self.join.rank == 0:
+            marked = self._marked.pop(step, ())
+            stamp = m.StampCopy(m.Key(m.Kind.STAMP, step, 0), time, marked)
+            tiles = [(stamp, b""), *tiles]
+        self.outbox.fill(step, tiles)
+        if self.enrolment and step not in self.enrolment.notice.uncommitted:
+            self.outbox.judge(self.enrolment.notice)
+        if not tiles and not self.statics.arrays:
+            self.outbox.accept_secured()
+
+    def redial(self) -> None:
+        """Dials the missing links now, for a rank whose next heartbeat may be several steps away."""
+        if self.enrolment:
+            self.enrolment.links.dial_missing()
+
+    def interrupt(self, step: int) -> None:
+        """The copy did not finish. The primary hears that the piece will never come."""
+        self.outbox.abandon([step])
+        if self.enrolment:
+            self.enrolment.report_again()
+
+    def close(self, failure: str = "") -> None:
+        self.closing = self.closing or Closing(
+            self.ticks, failure and f"rank {self.join.rank} failed: {failure}"
+        )
+
+    def leave_now(self) -> None:
+        """`close` has waited long enough. What is still pending stays so."""
+        if self.enrolment:
+            self.enrolment.leave_now(self._situation)
+        self.outbox.abandon()
+
+    def receive(self, link: Link, message: Message, payload: Payload) -> None:
+        if link == self._inquiry.link:
+            self._inquiry.heard()
+            if isinstance(message, m.Wait):
+                self.waiting = message
+            elif isinstance(message, m.Directions):
+                self._enrol(message)
+        elif self.enrolment:
+            self._from_worker(self.enrolment, link, message)
+
+    def opened(self, link: Link) -> None:
+        if self.enrolment:
+            self.enrolment.links.opened(link)
+
+    def closed(self, link: Link, ending: Ending) -> None:
+        if link == self._inquiry.link:
+            self._inquiry.closed()
+        elif self.enrolment:
+            self.enrolment.links.closed(link, ending)
+
+    def watch(self, heard: Set[Link]) -> None:
+        self._inquiry.watch()
+        if self.enrolment:
+            self.enrolment.watch(self.stall_s)
+
+    def advance(self, now: float) -> None:
+        if self.enrolment:
+            self.enrolment.advance(self._situation, now)
+            if self.enrolment.has_left and not self.closing:
+                self._start_over()
+        links = self.enrolment.links if self.enrolment else None
+        hears_holder = links is not None and links.hears_holder
+        if (links is None or links.lost) and self._inquiry.is_due and not self.is_closed(firm=True):
+            stalled = links is not None and links.silent_ticks >= TIMEOUTS.stall
+            unreachable = links.holders[0] if links and stalled else ""
+            self._inquiry.ask(replace(self.join, unreachable=unreachable, hears_holder=hears_holder))
+        self._inquiry.update(hears_holder)
+
+    @property
+    def _situation(self) -> Situation:
+        failure = self.closing.failure if self.closing else ""
+        return Situation(self.position, self.promise, self._phase, failure, self.stall_s)
+
+    @property
+    def _phase(self) -> m.RankPhase:
+        if self.closing is None:
+            return m.RankPhase.PUTTING
+        overdue = self.ticks - self.closing.began_at >= TIMEOUTS.failover
+        return m.RankPhase.OVERDUE if overdue else m.RankPhase.CLOSING
+
+    def _from_worker(self, enrolment: Enrolment, link: Link, message: Message) -> None:
+        links = enrolment.links
+        match message:
+            case Notice() if links.is_primary(link):
+                enrolment.hear(message, self.position)
+            case m.Got():
+                self.outbox.confirm(message.keys)
+                links.answered(link)
+            case m.Beat():
+                links.heard(link, message)
+                if link == links.primary:
+                    self.intake_s = message.intake_s
+            case m.Want() if link == links.bulk:
+                self.outbox.supply(message.keys)
+            case m.Secured() if links.is_primary(link):
+                self.outbox.secured(message.keys)
+            case m.Route(epoch, None, replaced) if epoch >= links.epoch:
+                self._start_over(replaced)
+            case m.Route(epoch, list(holders)):
+                links.follow(epoch, holders)
+            case m.CheckEpoch():
+                links.check_epoch(link, message, enrolment.assignment.epoch)
+            case m.Assignment() if links.assigned(link, message.epoch):
+                enrolment.assign(message)
+                self._inquiry.succeeded()
+                self.intake_s, self.waiting = (
+                    message.intake_s,
+                    m.Wait("a job, and room for it on the workers"),
+                )
+
+    def _enrol(self, directions: m.Directions) -> None:
+        self._inquiry.end()
+        if self.enrolment is None or self.enrolment.run != directions.run:
+            self._leave_run()
+            self.join = replace(self.join, cohort=directions.run)
+            self.enrolment = Enrolment(self, self.join, directions.run, self.outbox, self.statics)
+        self.enrolment.links.follow(directions.epoch, directions.holders)
+        if not self.connected:
+            self.waiting = m.Wait(f"the worker at {directions.holders[0]}")
+
+    def _start_over(self, replaced: bool = False) -> None:
+        """The run went on without this rank, or ended. With all of its fellows it can form another."""
+        assert self.enrolment
+        # A new name keeps it out of the old run. A run that has replaced that one may know its old name.
+        if not replaced:
+            self.join = replace(self.join, instance=f"{self.join.instance[:16]}{self.enrolment.run}")
+        cause = self.enrolment.notice.aborted or "it was replaced"
+        self.waiting = m.Wait(f"a new run, since the last one ended: {cause}")
+        self._inquiry.succeeded()
+        self._leave_run()
+
+    def _leave_run(self) -> None:
+        if self.enrolment:
+            self.enrolment.links.hang_up()
+            self._owed.update(self.enrolment.buffers.reserved)
+        self.outbox.abandon()
+        self.enrolment = None
+
+    def _ship(self, message: Message, payload: Payload) -> None:
+        if self.enrolment:
+            self.enrolment.links.ship(message, payload)

@@ -1,0 +1,1 @@
+"""When `put` should wait, judging by the steps before."""

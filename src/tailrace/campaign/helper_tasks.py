@@ -1,0 +1,136 @@
+"""What an errand does. It is a generator, which yields messages for its store and is sent the answers."""
+
+from bisect import bisect_right
+from collections.abc import Generator
+from pathlib import Path
+from typing import Any, TypeAlias
+
+from msgspec.structs import replace
+
+from tailrace.campaign import files, stored_values
+from tailrace.campaign.rechunk import Rechunk
+from tailrace.campaign.recipes import compile_recipe
+from tailrace.executor import failures, packing
+from tailrace.protocol.control.jobs import JobSpec, StateMap
+from tailrace.protocol.state.snapshots import History, Snapshot
+from tailrace.protocol.state_machine import Message, Payload
+from tailrace.protocol.wire import campaign_messages as e
+from tailrace.protocol.wire import documents, fragments
+from tailrace.protocol.wire.documents import Run
+from tailrace.protocol.wire.messages import Fetch
+
+Output: TypeAlias = tuple[Message, Payload]
+_Work: TypeAlias = Generator[Output, Payload, None]
+
+
+class Errand:
+    """Takes an order, and then the answers to its questions. It does no I/O but to files."""
+
+    def __init__(self) -> None:
+        self._work: _Work | None = None
+
+    def receive(self, message: Message, payload: Payload) -> Generator[Output, None, None]:
+        """Yields what it has to say, up to its next question."""
+        if isinstance(message, e.Order):
+            self._work = _carry_out(message)
+            output = next(self._work)
+        else:
+            assert self._work
+            output = self._work.send(payload)
+        while isinstance(output[0], e.Seed | e.Fragment):
+            yield output
+            output = next(self._work)
+        yield output
+
+
+def _carry_out(order: e.Order) -> _Work:
+    try:
+        match order:
+            case e.Compile():
+                yield from _compile(order)
+            case e.Resume():
+                yield from _resume(order)
+            case e.Dump():
+                yield from _dump(order)
+    except (Exception, SystemExit) as error:
+        reason = failures.explain(error)
+        match order:
+            case e.Compile():
+                yield e.Compiled(order.campaign, order.run, error=reason), b""
+            case e.Resume(origin=origin):
+                place = origin.folder or "the workers' memory"
+                yield e.Done(f"the state of {origin.analysis!r} cannot be read from {place}: {reason}"), b""
+            case e.Dump():
+                yield e.Done(reason), b""
+
+
+def _compile(order: e.Compile) -> _Work:
+    recipe = yield Fetch(str(order.campaign)), b""
+    run = documents.unpack((yield Fetch(order.run), b""), Run)
+    saved = files.read_history(Path(order.saved)) if order.saved else History()
+    job = compile_recipe(recipe, run, replace(order, earlier=saved.snapshots + order.earlier))
+    job, apart = fragments.split(job)
+    for analysis, own in enumerate(apart):
+        for fragment in own:
+            yield e.Fragment(analysis), fragment
+    yield e.Compiled(order.campaign, order.run, _within_reach(saved, run.first_step)), documents.pack(job)
+
+
+def _within_reach(saved: History, first_step: int) -> History:
+    """The few saved states that a run could go on from, since the scheduler is not to be sent hundreds.
+
+    Those are the last before any run began, and the last of all, which serve a simulation that has outlived
+    its cluster and is long past its first step.
+    """
+    starts = sorted({first_step, *(leg.first_step for leg in saved.legs)})
+    furthest = {
+        (each.analysis, each.line, each.run, bisect_right(starts, each.base)): each
+        for each in sorted(saved.snapshots, key=lambda each: (each.base, each.step))
+    }
+    return History(saved.legs, list(furthest.values()))
+
+
+def _state_map(job: int, lane: int) -> Generator[Output, Payload, StateMap]:
+    return documents.unpack((yield Fetch(str(job)), b""), JobSpec).analyses[lane - job].states
+
+
+def _resume(order: e.Resume) -> _Work:
+    origin, folder = order.origin, Path(order.origin.folder)
+    parts = files.read_parts(folder) if origin.folder and not origin.held else None
+    old = parts.map if parts else (yield from _state_map(origin.job, origin.lane))
+    rechunk = Rechunk(old, (yield from _state_map(order.job, order.lane)), order.homes, order.with_history)
+    for home, numbers in rechunk.needs.items():
+        if slots := origin.held and (yield from _borrow(origin, home)):
+            rechunk.take(home, stored_values.from_carried(slots, old))
+        elif origin.folder:
+            parts = parts or files.read_parts(folder)
+            rechunk.take(home, files.read_slots(folder / parts.files[home], numbers))
+        elif slots is None:
+            raise LookupError("no copy is left")
+    for home, state in rechunk.states():
+        yield e.Seed(home), packing.pack(state, "the state of a scan")
+    yield e.Done(), b""
+
+
+def _dump(order: e.Dump) -> _Work:
+    for snapshot, homes in zip(order.snapshots, order.homes, strict=True):
+        if not homes:
+            continue
+        states = yield from _state_map(snapshot.job, snapshot.lane)
+        with files.writing(Path(snapshot.folder, order.file)) as archive:
+            for home in homes:
+                slots = (yield from _borrow(snapshot, home)) or {}
+                for number, value in stored_values.from_carried(slots, states).items():
+                    files.write_slot(archive, number, value)
+    yield e.Done(), b""
+
+
+def _borrow(snapshot: Snapshot, home: int) -> Generator[Output, Payload, dict[int, Any] | None]:
+    """Fetches a home's part of a state from the workers. Returns its slots, or None if no copy is left."""
+    parts: list[Payload] = []
+    while not parts or len(parts) <= packing.count_blobs(parts[0]):
+        parts.append((yield e.AskState(snapshot.lane, snapshot.base, home, part=len(parts)), b""))
+        if not len(parts[-1]):
+            return None
+    slots: dict[int, Any] = packing.unpack(parts[0], parts[1:])
+    return slots

@@ -1,0 +1,1 @@
+"""Reading captures from the workers, and saving them."""

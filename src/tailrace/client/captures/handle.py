@@ -1,0 +1,128 @@
+"""The handle of a capture: what an analyst can do with it, wherever its portions lie."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from math import prod
+from os import PathLike
+from pathlib import Path
+from typing import Any, Protocol, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.net.system import limits
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.control.jobs import Part
+from tailrace.protocol.state.captures import Event, Portions, Shelf
+from tailrace.protocol.state_machine import Payload
+from tailrace.protocol.wire.tasks import Portioned
+
+Sink: TypeAlias = Callable[[int, float, list[Part], Payload], None]
+"""Takes one portion: its step, the step's time, its parts and its bytes. Several threads may call it."""
+
+
+class PortionSource(Protocol):
+    """The portions of one analysis."""
+
+    @property
+    def portions(self) -> Portions: ...
+
+    def expected_steps(self, event: Event) -> list[int]:
+        """The event's steps so far, and the earliest that it can still get."""
+
+    def final_steps(self, event: Event, timeout_s: float | None) -> list[int]:
+        """Waits until the event has all the steps that it will get."""
+
+    def deliver(self, event: Event, steps: Sequence[int], sink: Sink) -> None: ...
+
+
+class Capture:
+    """The steps around an event. The data stays on the workers until it is read or saved."""
+
+    def __init__(self, event: Event, source: PortionSource) -> None:
+        self.step = event.step
+        """The step at which the condition turned true."""
+        self.dropped = list(event.dropped)
+        """The `step` of each earlier capture that the quota dropped to make room for this one."""
+        self._event, self._source = event, source
+
+    @property
+    def steps(self) -> list[int]:
+        """The steps that `read` gives. Those that have yet to come may still be skipped, or never come."""
+        return self._source.expected_steps(self._event)
+
+    @property
+    def nbytes(self) -> int:
+        return _size_bytes(self._source.portions, len(self.steps))
+
+    def read(self, timeout: float | None = None) -> NDArray[Any]:
+        """The whole capture, with its steps on axis 0. Waits `timeout` seconds for steps still to come."""
+        portions, steps = self._source.portions, self._source.final_steps(self._event, timeout)
+        require_memory(_size_bytes(portions, len(steps)), "the capture", "write it to a file with save(path)")
+        values = np.empty((len(steps), *portions.shape), portions.dtype)
+        self._source.deliver(self._event, steps, partial(place, values, steps))
+        return values
+
+    def save(self, path: str | PathLike[str], timeout: float | None = None) -> None:
+        """Writes a new Zarr store that `xarray.open_zarr` opens. It holds only a few chunks in memory."""
+        from tailrace.client.captures.files import writing  # It needs the `tables` extra.
+
+        steps = self._source.final_steps(self._event, timeout)
+        with writing(Path(path), self._source.portions, self.step, steps) as sink:
+            self._source.deliver(self._event, steps, sink)
+
+    def __repr__(self) -> str:
+        return f"Capture(step={self.step})"
+
+
+class HeldPortions:
+    """The captures of an analysis that `evaluate` runs in this process. None of them is ever dropped."""
+
+    def __init__(self, portions: Portions) -> None:
+        self.portions = portions
+        self._shelf = Shelf()
+        self._events: dict[int, Event] = {}
+        self._portioned: dict[int, list[tuple[Portioned, bytes]]] = {}
+
+    def add(self, step: int, is_true: bool, portioned: list[tuple[Portioned, bytes]]) -> Capture | None:
+        """Takes a step's portions. Returns the capture that begins there, if one does."""
+        self._portioned[step], leaving = portioned, {*self._shelf.recent, step}
+        self._shelf = shelf = self._shelf.advanced(step, is_true, self.portions)
+        self._events |= {event.step: event for event in shelf.events}
+        for gone in leaving.difference(shelf.recent):
+            if not shelf.has_captured(gone):
+                del self._portioned[gone]
+        return Capture(event, self) if (event := shelf.event_at(step)) else None
+
+    def expected_steps(self, event: Event) -> list[int]:
+        return list(self._events[event.step].steps)
+
+    def final_steps(self, event: Event, timeout_s: float | None) -> list[int]:
+        return self.expected_steps(event)
+
+    def deliver(self, event: Event, steps: Sequence[int], sink: Sink) -> None:
+        for step in steps:
+            for portioned, payload in self._portioned[step]:
+                sink(step, portioned.time, portioned.parts, payload)
+
+
+def place(
+    target: Any, steps: Sequence[int], step: int, _: float, parts: list[Part], payload: Payload
+) -> None:
+    """Writes a portion into a NumPy or Zarr array that has `steps` on its first axis."""
+    for part in parts:
+        chunk = np.frombuffer(payload, target.dtype, boxes.size(part.box), part.offset)
+        index = (steps.index(step), *(slice(*span) for span in part.box))
+        target[index] = chunk.reshape(boxes.shape(part.box), order=part.order)
+
+
+def require_memory(size_bytes: int, what: str, way_out: str) -> None:
+    if size_bytes > (free_bytes := limits.free_bytes()):
+        raise MemoryError(
+            f"{what} takes {size_bytes / 1e6:,.0f} MB, and this process has {free_bytes / 1e6:,.0f} MB of "
+            f"memory free: {way_out}"
+        )
+
+
+def _size_bytes(portions: Portions, steps: int) -> int:
+    return steps * prod(portions.shape) * np.dtype(portions.dtype).itemsize

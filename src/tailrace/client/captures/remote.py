@@ -1,0 +1,151 @@
+"""The captures of one analysis, as they lie on the cluster's workers."""
+
+import asyncio
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from functools import cached_property
+from itertools import product
+
+from tailrace.client.captures.handle import Sink
+from tailrace.client.directory import Directory
+from tailrace.client.items import ItemLostError, ItemReader
+from tailrace.client.poller import Poller
+from tailrace.errors import CaptureLost, ClusterError
+from tailrace.net import loops
+from tailrace.protocol.control.placement import Head, Lane
+from tailrace.protocol.state.captures import Event, Portions
+from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.wire import messages as m
+
+PARALLEL_READS = 4
+
+
+class RemoteShelf:
+    def __init__(self, directory: Directory, lane: Lane, find_portions: Callable[[], Portions]) -> None:
+        self._directory, self._lane, self._find_portions = directory, lane, find_portions
+        self._reader = ItemReader(directory)
+        self._head, self._ended = Head(), False
+        """The latest head that it has seen, and whether that is the analysis' last."""
+
+    @cached_property
+    def portions(self) -> Portions:
+        return self._find_portions()
+
+    def events(self) -> list[Event]:
+        """Returns the events whose captures the cluster holds now."""
+        loops.call(self._catch_up())
+        return list(self._head.shelf.events) if self._head.shelf else []
+
+    def expected_steps(self, event: Event) -> list[int]:
+        if self._is_open(event):
+            loops.call(self._catch_up())
+        event = self._latest(event)
+        to_come = self._lane.steps.between(max(self._head.step, event.steps[-1] + 1))
+        return [*event.steps, *([] if self._ended else to_come[: event.owed])]
+
+    def final_steps(self, event: Event, timeout_s: float | None) -> list[int]:
+        if self._is_open(event):
+            loops.call(self._catch_up())
+        try:
+            loops.call(asyncio.wait_for(self._complete(event), timeout_s))
+        except TimeoutError:
+            owed = self._latest(event).owed
+            raise TimeoutError(f"the capture still lacks {owed} later steps after {timeout_s:g} s") from None
+        self._require_held(event)
+        return list(self._latest(event).steps)
+
+    def deliver(self, event: Event, steps: Sequence[int], sink: Sink) -> None:
+        places = product(steps, self.portions.size_bytes)
+        keys = (m.Key(m.Kind.PORTION, step, home, self._lane.id) for step, home in places)
+        loops.call(self._deliver(event, keys, sink))
+
+    def _latest(self, event: Event) -> Event:
+        return (self._head.shelf and self._head.shelf.event_at(event.step)) or event
+
+    def _is_held(self, event: Event) -> bool:
+        """Whether the cluster still holds the event, judging by the latest head that has been seen."""
+        shelf = self._head.shelf
+        return self._head.step <= event.step or bool(shelf and shelf.event_at(event.step))
+
+    def _is_open(self, event: Event) -> bool:
+        return self._latest(event).owed > 0 and not self._ended and self._is_held(event)
+
+    def _require_held(self, event: Event) -> None:
+        if self._is_held(event):
+            return
+        cause = (
+            "its analysis' quota needed the room for a later one. Read or save captures as they come, "
+            "capture less, or give the workers more memory"
+            if self._head.shelf
+            else "its job was over and a new job needed the memory, or both of its keepers were lost"
+        )
+        raise CaptureLost(f"the capture of step {event.step} was dropped: {cause}")
+
+    async def _catch_up(self) -> None:
+        with suppress(ClusterError):  # The workers serve a capture while the scheduler is away.
+            await self._directory.describe_once()
+        lane = self._placed_lane()
+        if lane.span:
+            self._head, self._ended = lane.resume, True
+            return
+        poller = self._poller()
+        latest = await poller.latest()
+        step = max(latest - 1, self._head.step)
+        while step < latest and not self._ended:
+            step = await self._follow(poller, step)
+
+    async def _complete(self, event: Event) -> None:
+        poller, step = self._poller(), self._head.step
+        while self._is_open(event):
+            step = await self._follow(poller, step)
+
+    async def _follow(self, poller: Poller, step: int) -> int:
+        """Waits for the records from a step on. Returns the step to ask for next."""
+        answer, _ = await poller.records(step)
+        self._head = max([self._head, *(each.head for each in answer.records)], key=lambda head: head.step)
+        self._ended = self._ended or answer.ended
+        return max(answer.step, answer.oldest, self._head.step)
+
+    def _poller(self) -> Poller:
+        return Poller(self._directory, self._lane, None, lambda *_: asyncio.sleep(0))
+
+    def _placed_lane(self) -> Lane:
+        if (lane := self._directory.placement.lanes().get(self._lane.id)) is None:
+            raise CaptureLost(
+                f"the cluster no longer retains the job of {self._lane.name!r}, or its captures"
+            )
+        return lane
+
+    async def _deliver(self, event: Event, keys: Iterator[m.Key], sink: Sink) -> None:
+        async def take_turns() -> None:
+            for key in keys:
+                copy, payload = await self._read(event, key)
+                await asyncio.to_thread(sink, key.step, copy.time, copy.parts, payload)
+
+        readers = [asyncio.create_task(take_turns()) for _ in range(PARALLEL_READS)]
+        try:
+            await asyncio.gather(*readers)
+        finally:
+            for reader in readers:
+                reader.cancel()
+
+    async def _read(self, event: Event, key: m.Key) -> tuple[m.PortionCopy, memoryview]:
+        """Reads one portion, trying its new holders after a failover."""
+        directory, began = self._directory, time.monotonic()
+        while time.monotonic() - began < directory.timeout_s:
+            try:
+                holders = directory.placement.portion_holders(key.home, self._placed_lane())
+                match await self._reader.read(key, holders):
+                    case m.PortionCopy() as copy, payload:
+                        return copy, payload
+            except ItemLostError:
+                await self._catch_up()
+                self._require_held(event)
+                raise CaptureLost(
+                    f"the capture of step {event.step} was lost with both workers that held a part of it"
+                ) from None
+            await asyncio.sleep(TICK_S)
+            await self._catch_up()
+            self._require_held(event)
+        raise ClusterError(f"no worker has given a part of the capture within {directory.timeout_s:g} s")

@@ -1,0 +1,1 @@
+"""What the dashboard remembers of a run and its analyses."""

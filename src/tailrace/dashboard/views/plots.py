@@ -1,0 +1,228 @@
+"""Chooses the plots that fit a result's value. `static/plots.js` names a drawer for each type here."""
+
+from itertools import islice
+from typing import Any, Literal, NamedTuple, TypeAlias
+
+import numpy as np
+from msgspec import Struct, structs
+from numpy.typing import NDArray
+
+from tailrace.analyses.values import PCA, Alert
+from tailrace.dashboard.views import thinning
+from tailrace.dashboard.views.axes import Legend, PlotAxis
+from tailrace.dashboard.views.values import counted, describe, members
+from tailrace.dashboard.views.values import summary as summary
+
+CURVE_POINTS = 2048
+IMAGE_CELLS = 256 * 256
+IMAGE_SIDE = 1024
+WATERFALL_ROWS = 256
+MOST_NUMBERS = 32
+MOST_ARRAYS = 8
+MOST_BARS = 32
+MOST_MODES = 8
+LOG_DECADES = 3
+NO_LEGEND = Legend()
+TRIGGERED = "triggered"
+"""The series of an analysis that captures."""
+
+
+class Line(Struct, frozen=True):
+    name: str
+    values: NDArray[Any]
+
+
+class Lines(Struct, frozen=True, tag=True):
+    kind: Literal["series", "curve"]
+    """A series runs over steps, and a curve along an axis of one step's value."""
+    title: str
+    x: PlotAxis
+    lines: list[Line]
+    logarithmic: bool = False
+    """Whether a logarithmic scale suits the values. The viewer has the last word."""
+    fired: list[tuple[int, int]] = []
+    """The first and last steps of each stretch in which an alert fired."""
+
+
+class Bars(Struct, frozen=True, tag=True):
+    title: str
+    shares: list[float]
+
+
+class Mark(Struct, frozen=True):
+    """Where an alert fired, in the coordinates of a picture."""
+
+    name: str
+    x: float
+    y: float
+
+
+class Image(Struct, frozen=True, tag=True):
+    kind: Literal["picture", "waterfall"]
+    """A picture shows one step. A waterfall has a curve for each column."""
+    title: str
+    y: PlotAxis
+    x: PlotAxis
+    values: NDArray[Any]
+    block: tuple[int, ...] = (1, 1)
+    """How many rows and columns of the result each value stands for."""
+    logarithmic: bool = False
+    marks: list[Mark] = []
+
+
+class WaterfallImage(Image, frozen=True, kw_only=True):
+    """Each column stands for the steps from its `x` to its `last_steps`."""
+
+    last_steps: NDArray[np.int64]
+    counts: NDArray[np.int64]
+    """How many curves each column holds the extremes of. It is 0 where the steps had no value."""
+
+
+class Words(Struct, frozen=True, tag=True):
+    title: str
+    text: str
+
+
+Plot: TypeAlias = Lines | Bars | Image | Words
+
+
+class Band(NamedTuple):
+    """A curve as one column of a waterfall."""
+
+    y: PlotAxis
+    values: NDArray[Any]
+    length: int
+    """How many points of the curve each value stands for."""
+
+
+class Drawing(NamedTuple):
+    summary: str
+    numbers: dict[str, float]
+    """What to plot over the steps."""
+    plots: list[Plot]
+    left_out: str = ""
+    """What the value has beyond the limits above, in words."""
+    bands: dict[str, Band] = {}
+    """By the title of their curves."""
+
+    @property
+    def size_bytes(self) -> int:
+        arrays: list[NDArray[Any]] = []
+        for plot in self.plots:
+            if isinstance(plot, Lines):
+                arrays += [plot.x.values, *(line.values for line in plot.lines)]
+            elif isinstance(plot, Image):
+                arrays += [plot.x.values, plot.y.values, plot.values]
+        return sum(array.nbytes for array in arrays)
+
+
+@np.errstate(all="ignore")
+def draw(value: object, legend: Legend = NO_LEGEND, whole: bool = True) -> Drawing:
+    """Unless `whole` is set, it may have only what is drawn over time: its numbers and its bands."""
+    if legend.captures:
+        began = value is not None
+        return Drawing(
+            "a capture was triggered" if began else "no new capture", {TRIGGERED: float(began)}, []
+        )
+    if isinstance(value, Alert):
+        return Drawing(summary(value) if whole else "", {"peak": float(value.peak)}, [])
+    if isinstance(value, PCA):
+        return _pca(value, legend) if whole else Drawing("", {}, [])
+    numbers: dict[str, float] = {}
+    others: list[tuple[str, object]] = []
+    for name, part in members(value):
+        if isinstance(part, np.ndarray) and part.size == 1:
+            title, number = real(name, part)
+            numbers[title] = float(number.item())
+        else:
+            others.append((name, part))
+    plots: list[Plot] = []
+    bands = {}
+    for name, part in others[:MOST_ARRAYS]:
+        if not isinstance(part, np.ndarray) or not part.size:
+            plots.append(Words(name, describe(part)))
+            continue
+        title, array = real(legend.title(name), part)
+        array, axes = legend.arrange(name, array)
+        if whole:
+            plots += _array(title, array, axes)
+        if array.ndim == 1:
+            bands[title] = _band(array, axes[0])
+    hidden = [*list(numbers)[MOST_NUMBERS:], *(name for name, _ in others[MOST_ARRAYS:])]
+    left_out = f"Not shown: {counted(len(hidden), 'more member')}, from {hidden[0]!r} on." if hidden else ""
+    numbers = dict(islice(numbers.items(), MOST_NUMBERS))
+    return Drawing(summary(value) if whole else "", numbers, plots, left_out, bands)
+
+
+def real(name: str, array: NDArray[Any]) -> tuple[str, NDArray[Any]]:
+    """A complex member is drawn as its magnitude, under a name that says so."""
+    if array.dtype.kind != "c":
+        return name, array
+    return f"magnitude of {name}" if name else "magnitude", np.asarray(abs(array))
+
+
+def _band(values: NDArray[Any], x: PlotAxis) -> Band:
+    length = thinning.block_length(len(values), WATERFALL_ROWS)
+    return Band(_thinned(x, length), thinning.outliers(values, (length,)), length)
+
+
+def _thinned(axis: PlotAxis, length: int) -> PlotAxis:
+    if length == 1:
+        return structs.replace(axis, values=axis.values.astype(np.float64))
+    return structs.replace(axis, values=thinning.block_middles(axis.values, length))
+
+
+def _array(title: str, array: NDArray[Any], axes: list[PlotAxis]) -> list[Plot]:
+    if array.ndim == 1:
+        return [_curves(title, axes[0], {"": array})]
+    if array.ndim == 2:
+        return [_picture(title, array, axes)]
+    middle = tuple(length // 2 for length in array.shape[2:])
+    places = [f"{axis.name} = {axis.values[at]:g}" for axis, at in zip(axes[2:], middle, strict=True)]
+    plane = f"{title} at {', '.join(places)}".strip()
+    furthest = thinning.outliers(array, (1, 1, *array.shape[2:])).reshape(array.shape[:2])
+    return [
+        _picture(plane, array[:, :, *middle], axes),
+        _picture(f"{title} extremes".strip(), furthest, axes),
+    ]
+
+
+def _curves(title: str, x: PlotAxis, lines: dict[str, NDArray[Any]]) -> Lines:
+    kept = np.arange(len(x.values))
+    if len(kept) > CURVE_POINTS:
+        kept = thinning.extremes(kept, list(lines.values()), CURVE_POINTS // (2 * len(lines)) - 1)
+    shown = [Line(name, values[kept]) for name, values in lines.items()]
+    return Lines(
+        "curve", title, structs.replace(x, values=x.values[kept]), shown, _spans_decades(shown[0].values)
+    )
+
+
+def _picture(title: str, array: NDArray[Any], axes: list[PlotAxis]) -> Image:
+    side = IMAGE_SIDE
+    while min(array.shape[0], side) * min(array.shape[1], side) > IMAGE_CELLS:
+        side //= 2
+    block = tuple(thinning.block_length(length, side) for length in array.shape)
+    y, x = map(_thinned, axes, block)
+    return Image("picture", title, y, x, thinning.outliers(array, block), block)
+
+
+def _spans_decades(values: NDArray[Any]) -> bool:
+    positive = values[values > 0]
+    return bool(
+        positive.size and not (values < 0).any() and positive.max() > positive.min() * 10**LOG_DECADES
+    )
+
+
+def _pca(value: PCA, legend: Legend) -> Drawing:
+    bars = Bars("share of the variance, %", value.explained_variance_ratio[:MOST_BARS].tolist())
+    if value.components is None or value.components.shape[1] == 1:
+        return Drawing(summary(value), {}, [bars])
+    part = " (real part)" * (value.components.dtype.kind == "c")
+    modes = {}
+    for rank, mode in enumerate(value.components[:MOST_MODES]):
+        modes[f"mode {rank}{part}"], axes = legend.arrange("mode", mode.real.reshape(value.feature_shape))
+    drawn: list[Plot] = [_curves("modes", axes[0], modes)] if len(axes) == 1 else []
+    drawn += [_array(name, mode, axes)[0] for name, mode in modes.items() if len(axes) > 1]
+    hidden = len(value.components) - len(modes)
+    left_out = f"Not shown: {counted(hidden, 'more mode')}." if hidden else ""
+    return Drawing(summary(value), {}, [bars, *drawn], left_out)

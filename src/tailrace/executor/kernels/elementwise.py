@@ -1,0 +1,236 @@
+"""The NumPy code of the compiler's own tasks.
+
+A kernel is a whole chain of elementwise operations, perhaps ending in a reduction. It runs over one
+tile of its inputs at a time, so that the intermediate values stay in the processor's cache.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from functools import cached_property, reduce
+from itertools import islice
+from math import prod
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from tailrace.executor.kernels.chains import DTYPES, IDENTITY, Chain
+from tailrace.executor.kernels.reducers import Array, Fold, Reducer, Variance
+from tailrace.executor.kernels.tiles import TILE_ELEMENTS, Index, tiles
+
+MERGE_ELEMENTS = 1 << 10
+"""Tiles' partial results pile up to this size, since merging few numbers at a time is all overhead."""
+
+_ALL = slice(None)
+_SIDES = {np.minimum: 0, np.maximum: 1}
+
+
+class Arrangement(NamedTuple):
+    """Turns a chunk into a view's orientation: flips, drops and adds axes, and then permutes them."""
+
+    key: tuple[Any, ...]
+    order: tuple[int, ...]
+
+    def __call__(self, chunk: Any) -> Array:
+        kept: Array = np.asarray(chunk)[self.key]
+        return kept.transpose(self.order)
+
+
+class Operation(NamedTuple):
+    function: Callable[..., Any]
+    operands: tuple[int, ...]
+    result: int
+    """If it is among the operands, the function is a ufunc that overwrites it."""
+
+
+@dataclass(frozen=True)
+class Kernel:
+    """Operands and results are numbered registers: the inputs, and then `registers`."""
+
+    arrangements: tuple[Arrangement | None, ...]
+    registers: tuple[Any, ...]
+    """The constants, and None where a result will go."""
+    once: tuple[Operation, ...]
+    """Operations on single numbers."""
+    tiled: tuple[Operation, ...]
+    output: int
+    dtype: np.dtype[Any]
+
+    def compute(self, *chunks: Any) -> Array:
+        registers, shape = self._prepare(chunks)
+        if prod(shape) <= TILE_ELEMENTS or not self.tiled:
+            return self._run(registers, shape)
+        if self._chain:
+            chain, operands = self._chain
+            if (whole := chain.natively(*[registers[n] for n in operands])) is not None:
+                return whole
+        largest = max(registers[: len(chunks)], key=np.size)
+        result = np.empty_like(largest, self.dtype, shape=shape)
+        for tile, values in self._each(registers, tiles(shape, TILE_ELEMENTS, largest.strides)):
+            result[tile] = values
+        return result
+
+    def reduce(self, reducer: Reducer, *chunks: Any) -> Array:
+        registers, shape = self._prepare(chunks)
+        kept = [axis for axis, length in enumerate(shape) if length > 1 and axis not in reducer.axes]
+        if not kept and self._chain and isinstance(reducer, Fold) and reducer.ufunc in _SIDES:
+            chain, operands = self._chain
+            if extremes := chain.extremes(*[registers[n] for n in operands]):
+                return np.array(extremes[_SIDES[reducer.ufunc]], reducer.dtype, ndmin=len(shape))
+        if prod(shape) <= TILE_ELEMENTS:
+            return reducer.start(self._run(registers, shape))
+        strides = max(registers[: len(chunks)], key=np.size).strides
+        parts = tiles(shape, TILE_ELEMENTS, strides, reducer.axes * isinstance(reducer, Variance))
+        groups: dict[tuple[int, ...], tuple[Index, list[Array]]] = {}
+        for tile, values in self._each(registers, parts):
+            _, partials = groups.setdefault(tuple([tile[axis].start for axis in kept]), (tile, []))
+            partials.append(partial := reducer.start(values))
+            if len(partials) * partial.size > MERGE_ELEMENTS:
+                partials[:] = [reducer.merge(*partials)]
+        if len(groups) == 1:
+            return reducer.merge(*partials)
+        lengths = [length if axis in kept else 1 for axis, length in enumerate(shape)]
+        result = np.empty((*partial.shape[: -len(shape)], *lengths), partial.dtype)
+        for tile, partials in groups.values():
+            place: tuple[Any, ...] = (..., *_within(tile, lengths))
+            result[place] = reducer.merge(*partials)
+        return result
+
+    @cached_property
+    def _chain(self) -> tuple[Chain, tuple[int, ...]] | None:
+        """The chain and its operands, if that is all that there is to do for each element."""
+        match self.tiled:
+            case [Operation(Chain() as chain, operands, _)]:
+                return chain, operands
+            case [] if not self.once and self.dtype in DTYPES:
+                return IDENTITY, (self.output,)
+        return None
+
+    def _prepare(self, chunks: Sequence[Any]) -> tuple[list[Any], tuple[int, ...]]:
+        inputs = [
+            arrange(chunk) if arrange else np.asarray(chunk)
+            for arrange, chunk in zip(self.arrangements, chunks, strict=True)
+        ]
+        shape = tuple(map(max, zip(*[array.shape for array in inputs], strict=True)))
+        registers = [*inputs, *self.registers]
+        _perform(self.once, registers)
+        return registers, shape
+
+    def _each(self, registers: list[Any], parts: list[Index]) -> Iterator[tuple[Index, Array]]:
+        arrays = [(n, array) for n, array in enumerate(registers[: len(self.arrangements)]) if array.size > 1]
+        for tile in parts:
+            for number, array in arrays:
+                registers[number] = array[_within(tile, array.shape)]
+            yield tile, self._run(registers, tuple([axis.stop - axis.start for axis in tile]))
+
+    def _run(self, registers: list[Any], shape: tuple[int, ...]) -> Array:
+        _perform(self.tiled, registers)
+        values = np.asarray(registers[self.output], self.dtype)
+        return values if values.shape == shape else np.broadcast_to(values, shape)
+
+
+def _perform(operations: Sequence[Operation], registers: list[Any]) -> None:
+    for function, operands, result in operations:
+        values = [registers[operand] for operand in operands]
+        registers[result] = (
+            function(*values, out=registers[result]) if result in operands else function(*values)
+        )
+
+
+def _within(tile: Index, shape: Sequence[int]) -> Index:
+    return tuple([axis if length > 1 else _ALL for axis, length in zip(tile, shape, strict=True)])
+
+
+def reduce_or_widen(narrow: Kernel, wide: Kernel, reducer: Reducer, *chunks: Any) -> Array:
+    """A partial result in the type of `wide`, which runs only if `narrow` overflows."""
+    try:
+        with np.errstate(over="raise"):
+            return narrow.reduce(reducer, *chunks).astype(wide.dtype)
+    except FloatingPointError:
+        return wide.reduce(replace(reducer, dtype=wide.dtype), *chunks)
+
+
+class Places(tuple[Index, ...]):
+    """Where the chunks of a join go. Unlike a plain tuple, it is pickled once for all tasks."""
+
+
+def join(shape: tuple[int, ...], places: Sequence[Index], *chunks: Any) -> Array:
+    whole = np.empty(shape, np.result_type(*{np.asarray(chunk).dtype for chunk in chunks}))
+    for place, chunk in zip(places, chunks, strict=True):
+        whole[place] = chunk
+    return whole
+
+
+def contract(kernels: Sequence[Kernel], axes: tuple[int, ...], dtype: np.dtype[Any], *chunks: Any) -> Array:
+    """The sum of the kernels' product over some axes, which stay with length 1. BLAS does the work."""
+    unused = iter(chunks)
+    factors = [kernel.compute(*islice(unused, len(kernel.arrangements))) for kernel in kernels]
+    if any(np.isinf(factor).any() for factor in factors):
+        # BLAS may add before it multiplies, which would hide the NaN of infinity minus infinity.
+        return _sum_of_products(factors, axes, dtype)
+    shape = np.broadcast_shapes(*(factor.shape for factor in factors))
+    terms: list[Any] = []
+    for factor in factors:
+        terms += [
+            np.asarray(factor.squeeze(), dtype),
+            [n for n, length in enumerate(factor.shape) if length > 1],
+        ]
+    kept = [1 if n in axes else length for n, length in enumerate(shape)]
+    return np.reshape(
+        np.einsum(*terms, [n for n, length in enumerate(kept) if length > 1], optimize=True), kept
+    )
+
+
+def _sum_of_products(factors: Sequence[Array], axes: tuple[int, ...], dtype: np.dtype[Any]) -> Array:
+    """Multiplies first and adds afterwards, as NumPy would, one tile at a time."""
+    spread = np.broadcast_arrays(*factors)
+    total = np.zeros([1 if n in axes else length for n, length in enumerate(spread[0].shape)], dtype)
+    for tile in tiles(spread[0].shape, TILE_ELEMENTS):
+        terms = reduce(np.multiply, [factor[tile].astype(dtype) for factor in spread])
+        total[_within(tile, total.shape)] += terms.sum(axes, keepdims=True)
+    return total
+
+
+def gradient(axis: int, edge_order: Any, start: int, kept: slice, chunk: Array, spacing: Any) -> Array:
+    """The chunk begins at `start` on the axis, and has a plane more than is kept on each inner side."""
+    if not np.ndim(spacing):
+        own = np.asarray(spacing).item()
+    elif _is_even(own := spacing[start : start + chunk.shape[axis]]) and not _is_even(spacing):
+        # NumPy's formula for even spacing passes over the middle point, and so over a NaN there. One more
+        # plane, at another distance, makes it take the formula that it would for the whole axis.
+        own, widths = own.astype(float) if own.dtype.kind != "f" else own, (1, 0) if start else (0, 1)
+        own = np.pad(own, widths, "edge")
+        own[0 if start else -1] = np.inf
+        chunk = np.pad(chunk, [widths if n == axis else (0, 0) for n in range(chunk.ndim)], "edge")
+        kept = slice(kept.start + widths[0], kept.stop + widths[0], kept.step)
+    with np.errstate(invalid="ignore"):
+        slopes: Array = np.gradient(chunk, own, axis=axis, edge_order=edge_order)
+    return slopes[(*[_ALL] * axis, kept)]
+
+
+def _is_even(coordinates: Array) -> bool:
+    distances = np.diff(coordinates)
+    return bool((distances == distances[0]).all())
+
+
+def histogram(options: dict[str, Any], samples: int, *inputs: Any) -> Array:
+    """The inputs are `samples` chunks, of values and perhaps weights, and then perhaps the range's ends."""
+    values, *weights = inputs[:samples]
+    limits: Any = (
+        {"range": tuple(np.asarray(end)[()] for end in inputs[samples:])} if inputs[samples:] else {}
+    )
+    if weights:
+        return np.histogram(values, **options, **limits, weights=weights[0])[0]
+    # Counts do not depend on the elements' order, so a Fortran piece needs no copy.
+    return np.histogram(np.ravel(values, "K"), **options, **limits)[0]
+
+
+def pick(index: Index, chunk: Array) -> Array:
+    return chunk[index]
+
+
+def same(value: Any) -> Any:
+    return value
+
+
+def nothing(*_: Any) -> None:
+    """Waits for its inputs."""

@@ -1,0 +1,141 @@
+"""The NumPy code behind lags and windows that are carried as state.
+
+State stays as it was on a step that fails or is lost. Each history therefore notes the last step that it
+took in, and compares that with `steps`: the present step's number, followed by those of the accepted steps
+just before it. `stride` is the difference between the numbers of neighbouring steps.
+
+A history keeps its values in a few segments. A large segment is read-only, so it is copied to a second worker
+once and not on each step. That keeps a step's cost independent of how full the history is.
+"""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.executor.packing import APART_BYTES
+from tailrace.executor.program import ABSENT
+
+SEGMENT_SHARE = 1 / 16
+SEGMENT_BYTES = 8 << 20
+"""Large segments are joined up to this share of the history, and this size.
+
+A segment stays until its last value has left the history, and each joining copies its values again.
+"""
+
+Segment: TypeAlias = NDArray[Any] | tuple[Any, ...]
+"""The values of some steps, oldest first. Arrays are stacked along a first axis."""
+
+
+class LagState(NamedTuple):
+    """The state of a lag."""
+
+    last: int
+    segments: tuple[Segment, ...]
+    """The values of the accepted steps up to `last`. ABSENT stands for a step without one."""
+    is_resumed: bool = False
+    """Whether it comes from an earlier job, so that this job's first step follows on `last`."""
+
+
+def _is_large(value: Any) -> bool:
+    return type(value) is np.ndarray and value.nbytes >= APART_BYTES
+
+
+def _frozen(value: Any) -> Any:
+    """A large array as a read-only one, which is copied to a second worker once and not on each step."""
+    if not _is_large(value):
+        return value
+    frozen = value.view() if value.flags.forc else value.copy()
+    frozen.flags.writeable = False
+    return frozen
+
+
+def _concatenated(arrays: Sequence[Any]) -> NDArray[Any]:
+    """In C order, so that each step's value stays contiguous."""
+    shape = (sum(map(len, arrays)), *arrays[0].shape[1:])
+    return np.concatenate(arrays, out=np.empty(shape, np.result_type(*{each.dtype for each in arrays})))
+
+
+def _joined(older: Segment, newer: Segment, length: int) -> Segment | None:
+    """Both as one segment, or None if they should stay apart. Large ones join only with their equals."""
+    if isinstance(older, tuple) or isinstance(newer, tuple):
+        return older + newer if isinstance(older, tuple) and isinstance(newer, tuple) else None
+    if (older.dtype, older.shape[1:]) != (newer.dtype, newer.shape[1:]):
+        return None
+    fits = len(older) + len(newer) <= SEGMENT_SHARE * length and older.nbytes + newer.nbytes <= SEGMENT_BYTES
+    if _is_large(older) and not (fits and len(older) <= len(newer)):
+        return None
+    joined: Segment = _frozen(_concatenated([older, newer]))
+    return joined
+
+
+def _appended(segments: Sequence[Segment], newest: Segment, length: int) -> tuple[Segment, ...]:
+    """Adds one step's value, and drops what lies wholly before the last `length` values."""
+    kept = [*segments, _frozen(newest)]
+    while len(kept) > 1 and (joined := _joined(kept[-2], kept[-1], length)) is not None:
+        kept[-2:] = [joined]
+    excess = sum(map(len, kept)) - length
+    while excess >= len(kept[0]):
+        excess -= len(kept.pop(0))
+    if excess > 0 and not _is_large(kept[0]):
+        kept[0] = kept[0][excess:]
+    return tuple(kept)
+
+
+def _earlier(stride: int, past: LagState | None, steps: tuple[int, ...]) -> tuple[Segment, ...]:
+    """The values of the accepted steps before this one, as far back as their order is certain."""
+    if past is not None and past.is_resumed and len(steps) < 2:
+        return past.segments
+    if past is None or len(steps) < 2 or steps[1] < past.last:
+        return ()
+    missed = [step for step in steps[1:] if step > past.last]
+    if past.last not in steps and missed[-1] != past.last + stride:
+        return ()  # Any number of the steps in between may have been accepted, and failed.
+    return (*past.segments, (ABSENT,) * len(missed)) if missed else past.segments
+
+
+def look_back(lag: int, stride: int, past: LagState | None, steps: tuple[int, ...]) -> Any:
+    for segment in reversed(_earlier(stride, past, steps)):
+        if lag <= len(segment):
+            return segment[-lag] if isinstance(segment, tuple) else segment[-lag].copy("K")
+        lag -= len(segment)
+    return ABSENT
+
+
+def remember(length: int, stride: int, past: LagState | None, steps: tuple[int, ...], value: Any) -> LagState:
+    newest = value[None] if type(value) is np.ndarray and value.ndim else (value,)
+    return LagState(steps[0], _appended(_earlier(stride, past, steps), newest, length))
+
+
+class WindowState(NamedTuple):
+    """The state of a window."""
+
+    last: int
+    length: int
+    """How many steps have come without a gap, up to `last`."""
+    segments: tuple[Segment, ...]
+    """The values of as many of those steps as the window holds, and perhaps of a few before."""
+
+
+def extend(
+    n: int, stride: int, stretch: WindowState | None, steps: tuple[int, ...], value: Any
+) -> WindowState:
+    if stretch is None or steps[0] != stretch.last + stride:
+        stretch = WindowState(steps[0], 0, ())
+    return WindowState(steps[0], stretch.length + 1, _appended(stretch.segments, np.asarray(value)[None], n))
+
+
+def when_due(n: int, hop: int, stretch: WindowState) -> Any:
+    is_due = stretch.length >= n and (stretch.length - n) % hop == 0
+    return _concatenated(stretch.segments)[-n:] if is_due else ABSENT
+
+
+def stack(gate: Any, *values: Any) -> NDArray[Any]:
+    """A window of leased pieces. The gate is only there to be ABSENT while the window is not due."""
+    return np.stack(values)
+
+
+def tick(*gates: Any) -> np.bool_:
+    """A value that exists whenever the gates do."""
+    return np.True_

@@ -1,0 +1,40 @@
+"""What tasks do with a summary, and how a worker makes one that its rank has left to it."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from math import isnan, nan
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.protocol.arrays.summaries import SUMMARY, BoxSummary, SummarySpec, native_reduction
+from tailrace.simd import _native
+
+
+@dataclass(frozen=True)
+class TakesSummary:
+    """Marks a leaf of `reduce_chunks` that gives the same for a chunk and for this summary of it."""
+
+    function: Callable[..., Any]
+    spec: SummarySpec
+
+    def __call__(self, *args: Any) -> Any:
+        return self.function(*args)
+
+
+def summarise(values: NDArray[Any], spec: SummarySpec) -> BoxSummary:
+    """The values are float32 or float64, and may have any strides."""
+    packed = memoryview(bytearray(SUMMARY.size))
+    _native.gather(packed, [(values, 0, 0, native_reduction(values.dtype, "", spec))], True)
+    return BoxSummary.unpack(packed, 0, values.shape)
+
+
+def reshaped(shape: tuple[int, ...], summary: BoxSummary) -> BoxSummary:
+    return summary._replace(shape=shape)
+
+
+def extreme(ufunc: np.ufunc, dtype: np.dtype[Any], ndim: int, summary: BoxSummary) -> NDArray[Any]:
+    """The partial result of a reduction by `np.minimum` or `np.maximum`."""
+    value = summary.lowest if ufunc is np.minimum else summary.highest
+    return np.array(nan if isnan(summary.lowest) or isnan(summary.highest) else value, dtype, ndmin=ndim)

@@ -1,0 +1,130 @@
+"""Values on their way out of an executor and into one: state, and intermediate results.
+
+A parcel is a pickle with its large arrays behind it. Packing copies them once at most, and unpacking never.
+A state's large read-only arrays lie outside its parcel, as blobs: see `protocol.wire.blobs`.
+"""
+
+import pickle
+import struct
+from collections.abc import Callable, Iterable
+from itertools import accumulate
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from tailrace.executor import bytecode
+from tailrace.protocol.state_machine import Payload
+from tailrace.protocol.wire.blobs import Blobs
+
+APART_BYTES = 64 << 10
+"""Smaller arrays stay inside the pickle, where they do not keep a whole parcel alive."""
+ALIGNMENT = 64
+_NUMBER = struct.Struct("<q")
+
+
+class PackedState(NamedTuple):
+    """One home's state, packed."""
+
+    parcel: Payload
+    blobs: Blobs
+
+
+def pickled(value: Any, what: str, keep_inside: Callable[[pickle.PickleBuffer], bool] | None = None) -> bytes:
+    """`what` names the value in the error."""
+    try:
+        return bytecode.dumps(value, keep_inside)
+    except (TypeError, pickle.PicklingError) as error:
+        raise TypeError(f"{what} cannot be pickled: {error}") from None
+
+
+def pack(value: Any, what: str, old: Payload = b"") -> Payload:
+    """A parcel that holds all of the value.
+
+    If its arrays came out of `old` and still lie there, that becomes the new parcel, and they are not copied.
+    """
+    return _pack(value, what, old, lambda array: None)
+
+
+def pack_state(value: Any, old: PackedState, step: int) -> PackedState:
+    """Packs a home's state.
+
+    An array that is still one of the old state's blobs keeps its id, and so is not sent again.
+    """
+    names = {(_address(blob), len(blob)): name for name, blob in old.blobs.items()}
+    blobs: Blobs = {}
+
+    def make_blob(array: memoryview) -> int | None:
+        if not array.readonly:
+            return None
+        name = names.setdefault((_address(array), len(array)), (step, len(blobs)))
+        blobs[name] = array
+        return list(blobs).index(name)
+
+    return PackedState(_pack(value, "the state of a scan", old.parcel, make_blob), blobs)
+
+
+def unpack(payload: Payload, blobs: Iterable[Payload] = ()) -> Any:
+    """Arrays are writable if they were when packed. They take over the payload's memory if that is, too."""
+    parcel = memoryview(payload)
+    if _NUMBER.unpack_from(parcel) == (0,):
+        return pickle.loads(parcel[_NUMBER.size :])
+    places, outside = iter(_places(np.array(parcel).data if parcel.readonly else parcel)), list(blobs)
+    inside = next(places)
+    arrays = [outside[~size] if size < 0 else next(places) for size in _sizes(parcel)[1:]]
+    return pickle.loads(inside, buffers=arrays)
+
+
+def count_blobs(payload: Payload) -> int:
+    """How many blobs `unpack` needs for this parcel."""
+    if _NUMBER.unpack_from(payload) == (0,):  # Such a parcel lists no sizes.
+        return 0
+    return -min([0, *_sizes(memoryview(payload))[1:]])
+
+
+def _pack(value: Any, what: str, old: Payload, make_blob: Callable[[memoryview], int | None]) -> Payload:
+    """The number of large arrays, the size of the pickle and of each array, and then all of those.
+
+    An array for which `make_blob` gives a number is left out, and has that number's complement as its size.
+    """
+    apart: list[memoryview] = []
+    sizes: list[int] = []
+
+    def keep_inside(buffer: pickle.PickleBuffer) -> bool:
+        if (array := buffer.raw()).nbytes < APART_BYTES:
+            return True
+        if (number := make_blob(array)) is None:
+            apart.append(array)
+        sizes.append(array.nbytes if number is None else ~number)
+        return False
+
+    inside = pickled(value, what, keep_inside)
+    if not sizes:
+        return _NUMBER.pack(0) + inside
+    head = b"".join(map(_NUMBER.pack, [len(sizes), len(inside), *sizes]))
+    if old[: len(head)] == head and not memoryview(old).readonly:
+        pickle_place, *places = _places(memoryview(old))
+        if [*map(_address, places)] == [*map(_address, apart)]:
+            pickle_place[:] = inside
+            return old
+    parts: list[Payload] = [head, inside, *apart]
+    padded = [each for part in parts for each in (part, bytes(-len(part) % ALIGNMENT))]
+    # NumPy asks for huge pages, which `bytes.join` does not.
+    return np.concatenate([np.frombuffer(part, np.uint8) for part in padded]).data
+
+
+def _sizes(parcel: memoryview) -> tuple[int, ...]:
+    """Returns the sizes in a parcel's header: that of the pickle, and that of each large array."""
+    (count,) = _NUMBER.unpack_from(parcel)
+    return struct.unpack_from(f"<{count + 1}q", parcel, _NUMBER.size)
+
+
+def _places(parcel: memoryview) -> list[memoryview]:
+    """Returns views of the pickle and of each large array that is not a blob."""
+    listed = _sizes(parcel)
+    sizes = [size for size in listed if size >= 0]
+    starts = accumulate(size + -size % ALIGNMENT for size in (_NUMBER.size * (len(listed) + 1), *sizes))
+    return [parcel[start : start + size] for start, size in zip(starts, sizes, strict=False)]
+
+
+def _address(place: Payload) -> int:
+    return np.frombuffer(place, np.uint8).ctypes.data

@@ -1,0 +1,1 @@
+"""The virtual array as analysts use it, with NumPy's and xarray's rules."""

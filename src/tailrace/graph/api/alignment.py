@@ -1,0 +1,193 @@
+"""Lines up the axes of a function's operands. Wherever two labelled arrays meet, they come through here.
+
+An array whose names all occur in another is arranged by name, as in xarray. Any other axes pair by position,
+as in NumPy, and are refused if their labels say that they do not belong together.
+"""
+
+from collections.abc import Hashable, Sequence
+from dataclasses import dataclass, replace
+from itertools import combinations
+from typing import Any
+
+import numpy as np
+
+from tailrace.executor import nested
+from tailrace.graph.api import labelling, selecting
+from tailrace.graph.api.array import VirtualArray
+from tailrace.graph.api.calls import constant
+from tailrace.graph.api.labelling import Axis
+from tailrace.graph.api.timeline import Timeline
+from tailrace.graph.ir.expressions import with_axis
+from tailrace.graph.ir.fields import Constant
+from tailrace.protocol.arrays.labels import TIME_DIM
+
+_BY_POSITION = "to pair them by position, drop the labels of one with y.labelled(None), or pass np.asarray(y)"
+
+
+@dataclass(frozen=True)
+class _Operand:
+    """A virtual array or a NumPy array, with the labels of its spatial axes."""
+
+    values: Any
+    axes: Sequence[Axis] = ()
+    """Empty for a number, and for a constant that has no labels."""
+    is_constant: bool = True
+
+    @property
+    def first_axis(self) -> int:
+        """The number of its first spatial axis."""
+        return int(has_time(self.values))
+
+    def length(self, n: int) -> int:
+        return int(self.values.shape[self.first_axis + n])
+
+
+def has_time(x: Any) -> bool:
+    return isinstance(x, VirtualArray) and not x.static
+
+
+def is_constant(x: VirtualArray) -> bool:
+    """Whether it is made of the analyst's own numbers alone."""
+    return all(isinstance(view.field, Constant) for view in x.expression.views)
+
+
+def _operand(x: Any) -> _Operand:
+    """The labelled constants are an `xarray.DataArray` and an `AxisArray`."""
+    if isinstance(x, VirtualArray):
+        return _Operand(x, x.axes, is_constant(x))
+    if not (dims := getattr(x, "dims", None)):
+        return _Operand(x)
+    values = constant(x)
+    axes: list[Axis] = []
+    for name in dims:
+        if name == TIME_DIM:
+            if values.shape[len(axes)] > 1:
+                raise ValueError(
+                    "a constant is the same on every step: choose one time, as in y.isel(time=0)"
+                )
+            values = values.squeeze(len(axes))
+        else:
+            axes.append(labelling.of_constant(x, name))
+    return _Operand(values, axes)
+
+
+def with_labels(x: Any, run: str) -> Any:
+    """Turns a labelled constant into a static array, so that its labels follow it through any function."""
+    if isinstance(x, VirtualArray):
+        return x
+    own = _operand(x)
+    return (
+        VirtualArray(Constant(own.values).view(), Timeline(run, None), own.axes) if own.axes else own.values
+    )
+
+
+def broadcast(given: Sequence[Any], joined: int | None = None) -> list[Any]:
+    """The operands, ready for NumPy's broadcasting. They take the order of the first with the most axes.
+
+    `joined` is an axis, counted back from the end, along which they are put end to end rather than paired.
+    """
+    operands = [*map(_operand, given)]
+    lead = max(operands, key=lambda x: (len(x.axes), sum(a.name is not None for a in x.axes), x.first_axis))
+    operands = [_by_name(x, lead.axes) for x in operands]
+    terms = [[None if n == joined else n for n in range(-len(x.axes), 0)] for x in operands]
+    return _paired(operands, terms)
+
+
+def paired(given: Sequence[Any], terms: Sequence[Sequence[Hashable]]) -> list[Any]:
+    """The operands of a function that says itself which axes meet: those with the same symbol, as in einsum.
+
+    A term has a symbol for each axis, time included, or None for one that meets no other.
+    """
+    operands = [*map(_operand, given)]
+    return _paired(operands, [t[len(t) - len(x.axes) :] for x, t in zip(operands, terms, strict=True)])
+
+
+def along(x: VirtualArray, given: Any, axes: Sequence[int]) -> Any:
+    """Implements `VirtualArray.aligned`."""
+    shape = [x.expression.shape[n] for n in axes]
+    frame = _Operand(np.broadcast_to(False, shape), [x.axes[n] for n in axes], is_constant=False)
+    operands = [frame, _by_name(_operand(given), frame.axes)]
+    return _paired(operands, [range(-len(each.axes), 0) for each in operands])[1]
+
+
+def check_arguments(given: Any, broadcasts: bool = False) -> None:
+    """The arguments of an analyst's own function are never rearranged, since only it knows how they meet.
+
+    Two of one shape and with the same names could be paired by position unnoticed, so they must agree.
+    So must all virtual arrays, if the caller `broadcasts` them.
+    """
+    operands = [_operand(x) for x in nested.split(given, object)[1] if _is_labelled_step(x)]
+    # They count as virtual arrays, since a constant would be looked up.
+    for a, b in combinations([replace(x, is_constant=False) for x in operands], 2):
+        if _lengths(a) == _lengths(b) or (
+            broadcasts and all(isinstance(x.values, VirtualArray) for x in (a, b))
+        ):
+            _paired([a, b], [range(-len(x.axes), 0) for x in (a, b)])
+
+
+def _is_labelled_step(x: Any) -> bool:
+    """A constant that has a time axis is a table for the function to look into."""
+    if isinstance(x, VirtualArray):
+        return any(axis.name for axis in x.axes)
+    return hasattr(type(x), "variable") and TIME_DIM not in x.dims and x.dtype.kind in "biufc"
+
+
+def _lengths(x: _Operand) -> tuple[Any, ...]:
+    """The names in no order, and the lengths in theirs."""
+    return {axis.name for axis in x.axes}, [x.length(n) for n in range(len(x.axes))]
+
+
+def _by_name(x: _Operand, frame: Sequence[Axis]) -> _Operand:
+    """Gives it the frame's axes, with length 1 for those that it lacks, if all its names are among them."""
+    own, wanted = [axis.name for axis in x.axes], [axis.name for axis in frame]
+    if own == wanted or not own or None in own or not set(own) <= set(wanted):
+        return x
+    order = [x.first_axis + own.index(name) for name in wanted if name in own]
+    key = [slice(None) if name in own else None for name in wanted]
+    values = np.transpose(x.values, [*range(x.first_axis), *order])[..., *key]
+    return replace(x, values=values, axes=[x.axes[own.index(n)] if n in own else Axis() for n in wanted])
+
+
+def _paired(given: Sequence[_Operand], terms: Sequence[Sequence[Hashable]]) -> list[Any]:
+    """Compares the axes that have the same symbol: their names, and then their coordinates."""
+    operands = list(given)
+    meetings: dict[Hashable, list[tuple[int, int]]] = {}
+    for number, term in enumerate(terms):
+        for n, symbol in enumerate(term):
+            if symbol is not None and operands[number].axes[n].name is not None:
+                meetings.setdefault(symbol, []).append((number, n))
+    for places in meetings.values():
+        names = [*dict.fromkeys(operands[i].axes[n].name for i, n in places if operands[i].length(n) > 1)]
+        if len(names) > 1:
+            raise ValueError(
+                f"the axis {names[0]!r} would meet the axis {names[1]!r}: transpose one array, or give it "
+                f"the other's axis as in y[..., None]; {_BY_POSITION}"
+            )
+        located = [(i, n) for i, n in places if operands[i].axes[n].coords is not None]
+        located.sort(key=lambda at: (operands[at[0]].is_constant, operands[at[0]].length(at[1]) == 1))
+        for i, n in located[1:]:
+            operands[i] = _on_coordinates(operands[i], n, operands[located[0][0]].axes[located[0][1]])
+    return [x.values for x in operands]
+
+
+def _on_coordinates(x: _Operand, n: int, reference: Axis) -> _Operand:
+    """A constant is looked up at the reference's coordinates. Any other array must fit them as it is."""
+    axis = x.axes[n]
+    assert axis.coords is not None and reference.coords is not None
+    if axis.name != reference.name or labelling.same_coordinates(axis.coords, reference.coords):
+        return x
+    if not x.is_constant:
+        if len(axis.coords) != len(reference.coords) or len(axis.coords) == 1 or axis.is_shift_of(reference):
+            return x
+    elif reference.unrolled is None and (found := selecting.cover(axis.coords, reference.coords)) is not None:
+        values = np.take(x.values, found, x.first_axis + n)
+        return replace(x, values=values, axes=with_axis(x.axes, n, axis.take(found)))
+    raise ValueError(
+        f"the arrays have other coordinates on the axis {axis.name!r}: {_ends(reference.coords)} against "
+        f"{_ends(axis.coords)}. Choose the same ones, as in y.sel({axis.name}=x.coords[{axis.name!r}]); "
+        f"{_BY_POSITION}"
+    )
+
+
+def _ends(coords: Any) -> str:
+    return np.array2string(coords, threshold=4, edgeitems=2, separator=", ")

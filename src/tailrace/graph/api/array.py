@@ -1,0 +1,348 @@
+"""The virtual array: a simulation field with an unbounded time axis in front, and no data."""
+
+from collections.abc import Callable, Iterable, Sequence
+from copy import copy
+from dataclasses import replace
+from functools import partial
+from html import escape
+from itertools import zip_longest
+from math import inf, prod
+from operator import index
+from typing import Any, NoReturn, TypeAlias
+
+import dask.array as da
+import numpy as np
+from dask.delayed import Delayed, delayed
+from numpy.lib.array_utils import normalize_axis_tuple
+
+from tailrace.executor import nested
+from tailrace.executor.kernels import guards
+from tailrace.graph.api import calls, foreign, indexing, labelling, trials
+from tailrace.graph.api.labelled import WINDOW_DIM, Labelled
+from tailrace.graph.api.labelling import Axis
+from tailrace.graph.api.methods import ArrayMethods
+from tailrace.graph.api.timeline import USE_LAG, Timeline, combine
+from tailrace.graph.dask import adapter
+from tailrace.graph.dask.numpy_calls import with_numpy_meanings
+from tailrace.graph.dask.tracing import trace_map
+from tailrace.graph.ir import history, precision
+from tailrace.graph.ir.expressions import Expression, Places
+from tailrace.graph.ir.fields import TIME, Source
+from tailrace.graph.ir.gather import Applied
+from tailrace.graph.ir.origins import Origin
+from tailrace.graph.ir.scans import trace_scan
+from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.state.public_calls import check_version, public_call
+
+Axes: TypeAlias = int | str | Sequence[int | str] | None
+
+PASS_IT = "to use a second virtual array inside a function, pass it in, as in x.map(f, y)"
+
+
+class VirtualArray(ArrayMethods, Labelled):
+    """Behaves like a NumPy array whose first axis is the simulation's steps. A static one lacks that axis."""
+
+    picked = False
+    """Whether it was taken by key out of a Python object. It may be numbers, of unknown shape."""
+
+    def __init__(
+        self, step: Any, timeline: Timeline, axes: Iterable[Axis] | None = None, units: str | None = None
+    ) -> None:
+        self.step = step
+        """The expression of one step, or a dict, tuple or dataclass that holds expressions."""
+        self.timeline = timeline
+        unnamed = () if self.opaque else (Axis(),) * len(step.shape)
+        self.axes, self.units = unnamed if axes is None else labelling.distinct(axes), units
+        precision.require_portable(self.dtype)
+
+    @property
+    def static(self) -> bool:
+        return self.timeline.window is None
+
+    @property
+    def opaque(self) -> bool:
+        """Whether each step's value is some Python object rather than an array."""
+        return not isinstance(self.step, Expression) or self.step.opaque
+
+    @property
+    def expression(self) -> Expression:
+        if (items := nested.children(self.step)) is not None:
+            raise TypeError(f"each step of this holds the items {list(items)}: take one out by its key")
+        if self.opaque:
+            raise TypeError(
+                "each step of this is a Python object of unknown shape: publish it, or make an array of it "
+                "with x.apply(f, shape=..., dtype=...), where f can be np.asarray or take out a field"
+            )
+        expression: Expression = self.step
+        return expression
+
+    @property
+    def shape(self) -> tuple[Any, ...]:
+        spatial = () if self.opaque else self.expression.shape
+        return spatial if self.static else (inf, *spatial)
+
+    @property
+    def ndim(self) -> int:
+        return len(self.shape)
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return np.dtype(object) if self.opaque else self.expression.dtype
+
+    @property
+    def origin(self) -> Origin | None:
+        """The way back to global indices, if the elements are those of a simulation array."""
+        return None if self.opaque else self.expression.origin
+
+    @property
+    def places(self) -> Places:
+        """For each spatial axis, its elements' indices in the simulation's array, if they have any."""
+        return () if self.opaque else self.expression.places
+
+    @property
+    def rolled_places(self) -> tuple[Any, ...]:
+        """Along an axis that a roll has shifted, the indices that its elements came from. Otherwise None."""
+        return tuple(axis.rolled_places for axis in self.axes)
+
+    @property
+    @public_call
+    def time(self) -> "VirtualArray":
+        """Each step's simulation time. Like a Python float, it leaves a float32 array float32."""
+        self._require_time("time")
+        return self.derive(TIME.view())
+
+    def derive(self, step: Any, axes: Iterable[Axis] | None = None) -> "VirtualArray":
+        """Another array on the same steps. It has no labels but the `axes` that it is given."""
+        return VirtualArray(step, self.timeline, axes)
+
+    def altered(self, **attributes: Any) -> "VirtualArray":
+        """A copy that keeps its labels, and whatever else is not named."""
+        twin = copy(self)
+        vars(twin).update(attributes)
+        return twin
+
+    def __copy__(self) -> "VirtualArray":
+        twin = object.__new__(VirtualArray)
+        vars(twin).update(vars(self))
+        return twin
+
+    @public_call
+    def lag(self, k: int = 1) -> "VirtualArray":
+        """The value `k` steps back, among the steps that the analysis used."""
+        self._require_time("lag")
+        if index(k) < 0:
+            raise ValueError(f"lag({k}) would look into the future: lag the other operand instead")
+        skeleton, expressions = nested.split(self.step, Expression)
+        return self.altered(step=nested.fill(skeleton, *(x.lagged(index(k)) for x in expressions)))
+
+    @public_call
+    def window(self, n: int, hop: int = 1) -> "VirtualArray":
+        """The last `n` steps as axis 1, oldest first, at the nth step and every `hop` steps from there."""
+        self._require_time("window")
+        axes = [Axis(WINDOW_DIM), *self.axes]
+        return VirtualArray(history.window(self.expression, n, hop), self.timeline, axes, self.units)
+
+    @public_call
+    def map(self, f: Callable[..., Any], *others: Any, elementwise: bool = False) -> "VirtualArray":
+        """Calls `f` once, now, with a Dask array of one step for this and each other virtual array.
+
+        With `elementwise`, `f` is a NumPy function that treats each element apart. It runs on the workers,
+        on any matching parts of its arguments, and slices pass through it.
+        """
+        if elementwise:
+            safe = partial(guards.call_on_copies, foreign.frozen(f)) if foreign.is_foreign(f) else f
+            result: VirtualArray = dispatch.apply_elementwise(safe, self, *others)
+            return result.altered(step=trials.checked(result.expression))
+        steps, timeline = _unwrap([self, *others])
+        return VirtualArray(trace_map(with_numpy_meanings(f), steps), timeline)
+
+    @public_call
+    def map_blocks(self, f: Callable[..., Any], *others: Any, **options: Any) -> "VirtualArray":
+        """Runs a NumPy function on each piece of one step, with the options of `dask.array.map_blocks`."""
+
+        def blockwise(*args: Any) -> Any:
+            arrays = [arg for arg in args if isinstance(arg, da.Array)]
+            lengths = zip_longest(*(array.shape[::-1] for array in arrays), fillvalue=1)
+            if all(len(set(axis) - {1}) <= 1 for axis in lengths):
+                labelled = [item for array in arrays for item in (array, tuple(range(-array.ndim, 0)))]
+                unified = iter(adapter.unify_chunks(*labelled))
+                args = tuple(next(unified) if isinstance(arg, da.Array) else arg for arg in args)
+            return da.map_blocks(f, *args, **options)
+
+        alignment.check_arguments([self, *others], broadcasts=True)
+        return self.map(blockwise, *others)
+
+    @public_call
+    def apply(self, f: Callable[..., Any], *others: Any, shape: Any, dtype: Any) -> "VirtualArray":
+        """Runs plain NumPy or SciPy code on each whole step of this and the other arrays, on one worker.
+
+        `shape` and `dtype` are those of what `f` returns for one step.
+        """
+        lengths = calls.lengths_of(shape)
+        lengths = tuple(map(index, lengths[1:] if lengths[:1] == (inf,) else lengths))
+        if min(lengths, default=1) < 1:
+            raise ValueError(f"apply needs the whole shape of one step's result, with no -1 or 0: {shape}")
+        steps, timeline = _unwrap([self, *others])
+        skeleton, arguments = nested.split(steps, Expression)
+        dtype = precision.number_type(dtype)
+        call = partial(guards.call_on_steps, *foreign.frozen((f, skeleton)), lengths, dtype)
+        return VirtualArray(Applied(call, arguments, lengths, dtype).view(), timeline)
+
+    @public_call
+    def __getitem__(self, key: Any) -> "VirtualArray":
+        if (items := nested.children(self.step)) is not None and isinstance(key, str | int):
+            if key not in items:
+                raise KeyError(f"{key!r} is not among the items {list(items)}")
+            item = self.derive(items[key]).labelled(self.item_labels.get(str(key)))
+            return item.altered(picked=isinstance(item.step, Expression) and item.opaque)
+        if self.opaque and isinstance(key, str):
+            return self.map(delayed(partial(nested.item, key))).altered(picked=True)
+        if indexing.has_lists(key):
+            taken: VirtualArray = dispatch.index_by_lists(self, key)
+            return taken
+        spatial = indexing.spell_out(key, self.ndim, self.opaque)
+        timeline = self.timeline if self.static else self._slice_time(spatial.pop(0))
+        if self.opaque and not spatial:
+            return self.altered(timeline=timeline)
+        step = indexing.take(self.expression, spatial, not self.static)
+        return VirtualArray(step, timeline, labelling.indexed(self.axes, spatial), self.units)
+
+    def _slice_time(self, key: Any) -> Timeline:
+        if key is None:
+            raise IndexError("time must stay the first axis: add the new one after it, as in x[:, None]")
+        if not isinstance(key, slice):
+            raise IndexError(
+                f"the first axis is time, and cannot be dropped: x[n:n + 1] is step n alone, "
+                f"and x[:, {key}] indexes the first spatial axis; {USE_LAG}"
+            )
+        timeline = self.timeline[key]
+        before, after = self.timeline.steps, timeline.steps
+        if (before.start, before.stride) != (after.start, after.stride) and any(
+            view.field.stateful for x in nested.split(self.step, Expression)[1] for view in x.views
+        ):
+            raise IndexError(
+                f"a scan publishes every step that it sees, so using only {timeline} would change what it "
+                "sums up: slice the time axis of its input instead"
+            )
+        return timeline
+
+    def _require_time(self, wanted: str) -> None:
+        if self.static:
+            raise TypeError(f"a static array has no time axis, and so no {wanted}")
+
+    def spatial_axes(self, axis: Axes, action: str) -> tuple[int, ...]:
+        """Numbers the axes as in one step. `action` is named in the error if time is among them."""
+        self.expression  # noqa: B018 (It raises for a Python object, which has no axes.)
+        axes = range(self.ndim) if axis is None else normalize_axis_tuple(self.axis_numbers(axis), self.ndim)
+        if self.static:
+            return tuple(axes)
+        if 0 in axes:
+            others = 1 if isinstance(axis, int | str) else tuple(range(1, self.ndim))
+            spatial = f"name spatial axes, as in axis={others}, or " * (self.ndim > 1)
+            raise ValueError(
+                f"{action} would run over the time axis, which has no end: {spatial}use x.lag(k) "
+                "for earlier steps and tailrace.scan for a running value"
+            )
+        return tuple(n - 1 for n in axes)
+
+    def aligned(self, other: Any, axes: Sequence[int]) -> Any:
+        """Arranges `other`, such as weights, along these axes of one step, by its names and coordinates.
+
+        A labelled constant comes back as a NumPy array. What has no labels comes back as it is.
+        """
+        return alignment.along(self, other, axes)
+
+    def without(self, kept: Expression, axes: Sequence[int], keepdims: bool = False) -> "VirtualArray":
+        """Wraps the result of a reduction that kept its axes."""
+        labels = [axis.name_only() if n in axes else axis for n, axis in enumerate(self.axes)]
+        left = [n for n in range(len(kept.shape)) if keepdims or n not in axes]
+        return self.derive(kept if keepdims else kept.arrange(left), [labels[n] for n in left])
+
+    @public_call
+    def astype(
+        self, dtype: Any, order: str = "K", casting: Any = "unsafe", subok: bool = True, copy: bool = True
+    ) -> "VirtualArray":
+        if casting not in ("no", "equiv", "safe", "same_kind", "unsafe"):
+            calls.refuse_argument(np.astype, "casting")
+        if not np.can_cast(self.expression.dtype, dtype, casting):
+            raise TypeError(f"cannot cast {self.dtype} to {np.dtype(dtype)} by the rule {casting!r}")
+        return self.altered(step=precision.cast(self.expression, dtype))
+
+    @public_call
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
+        return dispatch.call_ufunc(ufunc, method, inputs, options)
+
+    @public_call
+    def __array_function__(self, function: Any, types: Any, args: Any, options: dict[str, Any]) -> Any:
+        return dispatch.call_function(function, args, options)
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(f"a virtual array cannot be pickled: {PASS_IT}")
+
+    def _facts(self) -> dict[str, str]:
+        facts = {"shape": str(self.shape), "dtype": str(self.dtype), "steps": str(self.timeline)}
+        if any(axis.name for axis in self.axes):
+            facts["dims"] = str(self.dims)
+        if self.units:
+            facts["units"] = self.units
+        if not self.opaque:
+            facts["chunks"] = f"{prod(len(edges) - 1 for edges in self.expression.edges):,}"
+        return facts
+
+    def __repr__(self) -> str:
+        return f"<VirtualArray {'; '.join(f'{name}: {fact}' for name, fact in self._facts().items())}>"
+
+    def _repr_html_(self) -> str:
+        rows = (f"<tr><th>{name}</th><td>{escape(fact)}</td></tr>" for name, fact in self._facts().items())
+        return f"<table><caption>VirtualArray</caption>{''.join(rows)}</table>"
+
+
+def common_timeline(arrays: Sequence[VirtualArray]) -> Timeline:
+    return combine([x.timeline for x in arrays])
+
+
+def _unwrap(value: Any) -> tuple[Any, Timeline]:
+    skeleton, arrays = nested.split(value, VirtualArray)
+    if not arrays:
+        raise TypeError(f"expected a virtual array, or a tuple of them, but got a {type(value).__name__}")
+    alignment.check_arguments(value)
+    return nested.fill(skeleton, *(x.step for x in arrays)), common_timeline(arrays)
+
+
+def source(run: str, layout: Layout) -> VirtualArray:
+    window = None if layout.static else range(FOREVER)
+    return VirtualArray(Source(layout).view(), Timeline(run, window, layout.every)).labelled(layout.labels)
+
+
+@public_call
+def scan(
+    f: Callable[[Any, Any], tuple[Any, Any]], initial: Any, x: Any, *, version: int | str | None = None
+) -> VirtualArray:
+    """Carries state through the steps: `state, output = f(state, step)`, traced now with Dask objects.
+
+    `x` is a virtual array or a tuple of them. `initial` is a number, an array, any other object, a tuple or
+    dict of those, or a function of one step that returns it, such as `dask.array.zeros_like`.
+
+    In a campaign, a state with a `version` goes on as long as that stays the same, whatever the code does.
+    """
+    check_version(version)
+    step, timeline = _unwrap(x)
+    if timeline.window is None:
+        timeline = replace(timeline, window=range(FOREVER))
+    initial = calls.without_masks(initial)
+    if callable(initial) and not isinstance(initial, Delayed):
+        initial = with_numpy_meanings(initial)
+    if not all(each.picked for each in nested.split(x, VirtualArray)[1]):
+        return VirtualArray(trace_scan(with_numpy_meanings(f), initial, step), timeline)
+    # A field of a Python object arrives as a Delayed. A Dask array refuses that as its operand, unless `f`
+    # converts it, and a state that is a Delayed too takes it.
+    try:
+        output = trace_scan(with_numpy_meanings(f), initial, step)
+    except TypeError:
+        output = trace_scan(with_numpy_meanings(f), nested.apply(delayed, initial), step)
+    return VirtualArray(output, timeline).altered(picked=isinstance(output, Expression) and output.opaque)
+
+
+# NumPy's functions are written in terms of the class above, so they are imported after it.
+from tailrace.graph.api import alignment, dispatch  # noqa: E402

@@ -1,0 +1,167 @@
+"""The part of a virtual array's interface that speaks of axis names and coordinates, as xarray's does."""
+
+from collections.abc import Mapping
+from dataclasses import replace
+from typing import TYPE_CHECKING, Any, NoReturn, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.executor import nested
+from tailrace.graph.api import labelling, selecting
+from tailrace.graph.api.axis_arrays import AxisArray
+from tailrace.graph.api.calls import PUT_IT_FIRST, constant
+from tailrace.graph.api.labelling import Axis
+from tailrace.graph.ir.expressions import with_axis
+from tailrace.protocol.arrays.labels import TIME_DIM, Labels
+from tailrace.protocol.state.public_calls import public_call
+
+if TYPE_CHECKING:
+    from tailrace.graph.api.array import VirtualArray
+
+WINDOW_DIM = "window"
+
+
+class _Coordinates(dict[str, NDArray[Any]]):
+    @property
+    def variables(self) -> NoReturn:
+        """A ufunc whose first operand is a DataArray asks the others' coordinates for this."""
+        raise TypeError(PUT_IT_FIRST)
+
+    def __reduce__(self) -> Any:
+        """Workers, and the identity of a state, see a plain dict."""
+        return dict, (dict(self),)
+
+
+class Labelled:
+    axes: tuple[Axis, ...]
+    """The labels of each spatial axis."""
+    units: str | None
+    item_labels: Mapping[str, Labels] = {}
+    """Where each step is a dict or another structure: the labels of the arrays in it, by key."""
+
+    @property
+    def _array(self) -> "VirtualArray":
+        return cast("VirtualArray", self)
+
+    @property
+    def dims(self) -> tuple[str | None, ...]:
+        """Each axis' name, time included. An axis that has none has None."""
+        return (*[TIME_DIM] * (not self._array.static), *(axis.name for axis in self.axes))
+
+    @property
+    def coords(self) -> dict[str, NDArray[Any]]:
+        """A NumPy array for each axis that has coordinates. In maths with `x` it meets that axis."""
+        located = [(axis.name, axis.coords) for axis in self.axes if axis.name and axis.coords is not None]
+        return _Coordinates({name: AxisArray.along((name,), coords.copy()) for name, coords in located})
+
+    @property
+    def labels(self) -> Labels:
+        """The labels of one step, as plain data."""
+        return labelling.to_plain(self.axes, self.units)
+
+    @public_call
+    def labelled(self, labels: Labels | None, key: str | None = None) -> "VirtualArray":
+        """The same values with other labels, such as `x.labels`, or none. With `key`, those of one item."""
+        x = self._array
+        if key is not None:
+            others = {name: each for name, each in self.item_labels.items() if name != key}
+            return x.altered(item_labels=others if labels is None else others | {key: labels})
+        if labels is None:
+            return x.altered(axes=tuple(Axis(rolled_places=a.rolled_places) for a in self.axes), units=None)
+        axes = labelling.from_plain(labels, x.expression.shape)
+        return x.altered(axes=labelling.distinct(axes), units=labels.units)
+
+    def published_labels(self) -> dict[str, Labels]:
+        """What `AnalysisSpec.labels` holds for this analysis."""
+        labelled = self.units is not None or any(axis.name not in (None, WINDOW_DIM) for axis in self.axes)
+        return {"": self.labels} if labelled else dict(self.item_labels)
+
+    def axis_numbers(self, axis: Any) -> Any:
+        """The same axis or axes, with its number in the place of each name. Time is axis 0."""
+        return nested.apply(lambda each: self._axis_number(each) if isinstance(each, str) else each, axis)
+
+    def _axis_number(self, name: str) -> int:
+        if name not in self.dims:
+            raise ValueError(
+                f"no axis is named {name!r}: the axes are {self.dims}. A simulation names them with "
+                "Block(..., dims=), and y.labelled(x.labels) names those of what map, scan or apply returns"
+            )
+        return self.dims.index(name)
+
+    @public_call
+    def isel(
+        self, indexers: Mapping[str, Any] | None = None, /, drop: bool = False, **named: Any
+    ) -> "VirtualArray":
+        """Indexes by axis name. Each list chooses along its own axis, apart from any other list.
+
+        As in xarray, DataArrays that share a dimension choose points, and the result has that dimension.
+        `drop` changes nothing, since an axis that is indexed away leaves no coordinate behind.
+        """
+        given = {**(indexers or {}), **named}
+        return self._chosen(given, given)
+
+    @public_call
+    def sel(
+        self,
+        indexers: Mapping[str, Any] | None = None,
+        /,
+        method: str | None = None,
+        tolerance: float | None = None,
+        drop: bool = False,
+        **named: Any,
+    ) -> "VirtualArray":
+        """Indexes by coordinate. A slice includes both of its ends."""
+        given = {**(indexers or {}), **named}
+        keys = {}
+        for name, wanted in given.items():
+            if (spatial := self._spatial_number(name)) < 0:
+                raise ValueError(
+                    "the times of future steps are not known: choose step numbers, as in "
+                    "x.isel(time=slice(100, None)), or compare with x.time in np.where"
+                )
+            keys[name] = selecting.index_of(self.axes[spatial], wanted, method, tolerance)
+        x = self._chosen(keys, given)
+        # Two lists of coordinates are no stencil, so they must agree where they meet.
+        listed = [name for name, key in keys.items() if isinstance(key, np.ndarray)]
+        return x.altered(axes=tuple(replace(a, taken_from=None) if a.name in listed else a for a in x.axes))
+
+    def _spatial_number(self, name: str) -> int:
+        return self._axis_number(name) - (not self._array.static)
+
+    def _chosen(self, keys: Mapping[str, Any], given: Mapping[str, Any]) -> "VirtualArray":
+        """`keys` are the indices, and `given` is what the analyst wrote for each, maybe a DataArray."""
+        x = self._array
+        by_dim: dict[str, dict[str, Any]] = {}
+        for name in sorted(keys, key=self._axis_number):
+            dim, key = name, keys[name]
+            if _is_data_array(given[name]):
+                if given[name].ndim > 1:
+                    raise IndexError(
+                        "a DataArray of indices has one dimension at most: flatten it with stack"
+                    )
+                if given[name].dtype == bool:
+                    key = x.aligned(given[name], [self._spatial_number(name)])
+                else:
+                    dim, key = str((*given[name].dims, name)[0]), constant(key)
+            by_dim.setdefault(dim, {})[name] = key
+        for dim, chosen in by_dim.items():
+            first, *others = chosen
+            if dim != first and dim in x.dims and dim not in chosen:
+                raise IndexError(
+                    f"the indices for {first!r} lie along {dim!r}, which is another axis: rename it"
+                )
+            axis = x._axis_number(first)
+            if others:
+                x = x.transpose(*range(axis + 1), *others, ...)
+            x = x[(*[slice(None)] * axis, *chosen.values())]
+            if others or dim != first:
+                points = next(given[name] for name in chosen if _is_data_array(given[name]))
+                x = x.altered(
+                    axes=with_axis(x.axes, axis - (not x.static), labelling.of_constant(points, dim))
+                )
+        return x
+
+
+def _is_data_array(value: Any) -> bool:
+    return hasattr(type(value), "variable")

@@ -1,0 +1,181 @@
+"""How axis names, coordinates and units follow the operations on a virtual array.
+
+A label that an operation would make untrue is dropped, so a label that remains can be trusted.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.protocol.arrays.coordinates import ROUNDING, canonical
+from tailrace.protocol.arrays.labels import MOST_COORDINATES, Labels
+
+KEEP_UNITS = {
+    getattr(np, name)
+    for names in (
+        "add subtract negative positive absolute fabs conjugate real imag maximum minimum fmax fmin where",
+        "clip round around nan_to_num copy sum mean std min max amin amax ptp median percentile quantile",
+        "nansum nanmean nanstd nanmin nanmax nanmedian nanpercentile nanquantile cumsum diff sort unwrap",
+        "take concatenate stack roll pad reshape ravel transpose swapaxes moveaxis flip expand_dims squeeze",
+        "repeat broadcast_to",
+    )
+    for name in names.split()
+} | {np.fft.fftshift, np.fft.ifftshift}
+"""The functions whose result has the unit that their operands share."""
+
+
+@dataclass(frozen=True, eq=False)
+class Axis:
+    name: str | None = None
+    coords: NDArray[Any] | None = None
+    units: str | None = None
+    unrolled: NDArray[Any] | None = None
+    """The coordinates before a roll moved them with the data. A stencil of several rolls has these."""
+    rolled_places: NDArray[Any] | None = None
+    """After a roll: the index in the simulation's array that each element came from."""
+    taken_from: NDArray[Any] | None = None
+    """After an index or a roll: the coordinates of the whole axis."""
+
+    def take(self, key: Any) -> "Axis":
+        coords, unrolled, places = (
+            None if each is None else each[key] for each in (self.coords, self.unrolled, self.rolled_places)
+        )
+        return Axis(self.name, coords, self.units, unrolled, places, self.whole)
+
+    def name_only(self) -> "Axis":
+        return Axis(self.name)
+
+    def rolled(self, distance: int, places: range | None) -> "Axis":
+        """`places` are the axis' indices in the simulation's array, leaving aside any earlier roll."""
+        before = places if self.rolled_places is None else self.rolled_places
+        coords, moved = (None if each is None else np.roll(each, distance) for each in (self.coords, before))
+        return Axis(self.name, coords, self.units, self.at_rest, moved, self.whole)
+
+    @property
+    def at_rest(self) -> NDArray[Any] | None:
+        return self.coords if self.unrolled is None else self.unrolled
+
+    @property
+    def whole(self) -> NDArray[Any] | None:
+        return self.coords if self.taken_from is None else self.taken_from
+
+    def is_shift_of(self, other: "Axis") -> bool:
+        """Whether the two are parts of one axis that do not run against each other, as a stencil's are."""
+        a, b = self.at_rest, other.at_rest
+        if a is None or b is None or not same_coordinates(self.whole, other.whole):
+            return False
+        opposed = any(
+            (up[1:] > up[:-1]).all() and (down[1:] < down[:-1]).all() for up, down in ((a, b), (b, a))
+        )
+        return same_coordinates(a, b) or not (same_coordinates(a, b[::-1]) or (opposed and len(a) > 2))
+
+
+def same_coordinates(a: Any, b: Any) -> bool:
+    """Floats may differ by rounding, as long as that is far less than the distance to a neighbour."""
+    if a is b or np.array_equal(a, b):
+        return True
+    if a.shape != b.shape or {a.dtype.kind, b.dtype.kind} not in ({"f"}, {"f", "i"}):
+        return False
+    spacing = abs(np.gradient(a)) if len(a) > 1 else np.inf
+    return bool((abs(a - b) <= np.minimum(ROUNDING * abs(a).max(), spacing / 100)).all())
+
+
+def _agreed(values: Iterable[Any], same: Callable[[Any, Any], bool] = np.array_equal) -> Any:
+    """The value that all have, leaving out None. If they differ, None."""
+    first, *others = [value for value in values if value is not None] or [None]
+    return first if all(other is first or same(first, other) for other in others) else None
+
+
+def common(axes: Sequence[Axis]) -> Axis:
+    """The labels of an axis along which several arrays are combined element by element."""
+    rolls = [axis.rolled_places for axis in axes]
+    places = None if any(each is None for each in rolls) else _agreed(rolls)
+    name = _agreed(axis.name for axis in axes)
+    located = [axis for axis in axes if axis.coords is not None]
+    if name is None or len({axis.units for axis in located}) != 1:
+        return Axis(name, rolled_places=places)
+    coords, unrolled, whole = (
+        _agreed((getattr(axis, field) for axis in located), same_coordinates)
+        for field in ("coords", "at_rest", "whole")
+    )
+    if coords is None:
+        return Axis(name, unrolled, located[0].units, None, places, whole)
+    if all(axis.unrolled is None for axis in located):
+        return Axis(name, coords, located[0].units, None, places, whole)
+    if len(located) < len(axes) and places is None:  # Nothing says whether the others were rolled too.
+        return Axis(name)
+    return Axis(name, coords, located[0].units, _agreed(a.unrolled for a in located), _agreed(rolls), whole)
+
+
+def end_to_end(axes: Sequence[Axis]) -> Axis:
+    """The labels of an axis along which several arrays are joined."""
+    parts = [axis.coords for axis in axes if axis.coords is not None]
+    alike = len({(axis.name, axis.units) for axis in axes}) == 1
+    if not alike or len(parts) < len(axes) or len({part.dtype.kind == "U" for part in parts}) > 1:
+        return Axis(_agreed(axis.name for axis in axes))
+    whole = _agreed(axis.whole for axis in axes)
+    return Axis(axes[0].name, np.concatenate(parts), axes[0].units, taken_from=whole)
+
+
+def distinct(axes: Iterable[Axis]) -> tuple[Axis, ...]:
+    """Drops the labels of axes that share a name, as in an outer product, since it would identify neither."""
+    axes = tuple(axes)
+    counts = Counter(axis.name for axis in axes)
+    return tuple(axis if axis.name is None or counts[axis.name] == 1 else Axis() for axis in axes)
+
+
+def of_result(operands: Sequence[tuple[Axis, int, bool]], length: int) -> Axis:
+    """The labels of an axis where operands meet, from each one's labels, length and whether it is constant.
+
+    An axis that is broadcast does not count. Nor does a constant's, unless no other array has the axis.
+    """
+    full = [(axis, is_constant) for axis, each, is_constant in operands if each == length]
+    return common([axis for axis, is_constant in full if not is_constant] or [axis for axis, _ in full])
+
+
+def indexed(axes: Sequence[Axis], items: Sequence[Any]) -> list[Axis]:
+    """The labels after a basic index that has an item for every axis."""
+    unused = iter(axes)
+    pairs = [(Axis(), slice(None)) if item is None else (next(unused), item) for item in items]
+    return [axis.take(item) for axis, item in pairs if isinstance(item, slice)]
+
+
+def from_plain(labels: Labels, shape: Sequence[int] | None = None) -> list[Axis]:
+    """With a `shape`, it checks that the labels fit an array of that shape."""
+    axes = [
+        Axis(name, np.array(labels.coords[name]), labels.coord_units.get(name))
+        if name is not None and name in labels.coords
+        else Axis(name)
+        for name in labels.dims
+    ]
+    if shape is not None and (
+        len(axes) != len(shape)
+        or any(axis.coords is not None and len(axis.coords) != n for axis, n in zip(axes, shape, strict=True))
+    ):
+        raise ValueError(f"the labels of the axes {labels.dims} do not fit a step of the shape {shape}")
+    return axes
+
+
+def of_constant(x: Any, dim: Any) -> Axis:
+    """The labels of one dimension of an `xarray.DataArray` or an `AxisArray`. Dates are left out."""
+    if dim in getattr(x, "coords", ()) and (coords := canonical(x[dim])).dtype.kind in "iufU":
+        return Axis(str(dim), coords, x[dim].attrs.get("units"))
+    return Axis(str(dim))
+
+
+def to_plain(axes: Sequence[Axis], units: str | None) -> Labels:
+    located = [
+        (axis.name, axis.coords, axis.units)
+        for axis in axes
+        if axis.name is not None and axis.coords is not None and len(axis.coords) <= MOST_COORDINATES
+    ]
+    return Labels(
+        tuple(axis.name for axis in axes),
+        {name: tuple(coords.tolist()) for name, coords, _ in located},
+        units,
+        {name: unit for name, _, unit in located if unit is not None},
+    )

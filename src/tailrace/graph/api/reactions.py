@@ -1,0 +1,111 @@
+"""Analyses that do more than publish a value."""
+
+from dataclasses import dataclass
+from numbers import Integral
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+
+from tailrace.executor import nested
+from tailrace.graph.api.array import VirtualArray, common_timeline
+from tailrace.graph.compile.tasks import SMALL_BYTES
+from tailrace.graph.ir.expressions import Expression
+from tailrace.graph.ir.history import Ticks
+from tailrace.protocol.control import steering
+from tailrace.protocol.state.captures import MAX_STEPS
+from tailrace.protocol.state.public_calls import public_call
+
+
+class Capturing(NamedTuple):
+    array: VirtualArray
+    before: int
+    after: int
+
+
+@dataclass(frozen=True, eq=False)
+class Reaction:
+    """An analysis that the cluster acts on. It is no array, since nothing computed from it would act."""
+
+    array: VirtualArray
+    """Its value at each step is published, and is also given to the store as plain numbers."""
+    steers: str = ""
+    """The name under which the simulation gets that value."""
+    capturing: Capturing | None = None
+    """What the workers keep whenever that value turns true."""
+
+    @property
+    def acts(self) -> bool:
+        return bool(self.steers or self.capturing)
+
+    @property
+    def expressions(self) -> list[Expression]:
+        """All that it reads: those of its value, and then the one that it captures."""
+        captured = [self.capturing.array.expression] if self.capturing else []
+        return [*nested.split(self.array.step, Expression)[1], *captured]
+
+
+Analysis: TypeAlias = VirtualArray | Reaction
+
+
+@public_call
+def steer(name: str, x: VirtualArray) -> Reaction:
+    """An analysis that publishes `x`, and whose latest value is `bridge.steering()[name]` on rank 0."""
+    steering.check_name(name)
+    _require_numbers(x, "steer", "client.steer(name, value) sends a value by hand")
+    if not x.opaque:
+        steering.check_size(x.expression.shape, x.dtype)
+    return Reaction(x, steers=name)
+
+
+@public_call
+def capture(x: VirtualArray, when: VirtualArray, before: int = 0, after: int = 0) -> Reaction:
+    """An analysis whose value is None, or a `Capture` of `x` at each step where `when` turns true.
+
+    The capture has that step, and as many of the analysis' steps as given `before` and `after` it.
+    """
+    _require_numbers(x, "capture", "build it from client.array(name)")
+    _require_numbers(when, "capture's `when`", 'pass a condition such as tailrace.alert(x, above=1)["fired"]')
+    for name, steps in ("before", before), ("after", after):
+        if not isinstance(steps, Integral) or isinstance(steps, bool) or steps < 0:
+            raise ValueError(f"`{name}` must be a whole number of steps, 0 or more, not {steps!r}")
+    if before + 1 + after > MAX_STEPS:
+        raise ValueError(f"a capture has {MAX_STEPS:,} steps at most: thin both arrays, as in x[::2]")
+    if when.opaque:
+        when = when.apply(_as_flag, shape=(), dtype=bool)
+    if when.expression.shape or when.dtype != bool:
+        raise TypeError(
+            f"`when` must be one boolean for each step, but is {when.dtype} of the shape {when.shape}: "
+            "write a condition such as (x > 1).any(axis=(1, 2))"
+        )
+    x.expression  # noqa: B018 (It raises for a Python object, which has no chunks.)
+    when = when.altered(timeline=common_timeline([x, when]))
+    return Reaction(when.derive(when.step), capturing=Capturing(x, int(before), int(after)))
+
+
+def one_look(x: VirtualArray) -> Analysis:
+    """The analysis behind a peek. A large array is captured, so that it is never gathered on one worker."""
+    if x.opaque or x.expression.nbytes <= SMALL_BYTES:
+        return x
+    return capture(x, when=x.derive(Ticks([x.expression]).view()))
+
+
+def has_scan(x: VirtualArray) -> bool:
+    """Whether its value depends on all the steps since its job began."""
+    return any(view.field.stateful for each in nested.split(x.step, Expression)[1] for view in each.views)
+
+
+def _as_flag(value: object) -> object:
+    if np.asarray(value).dtype != bool:
+        raise TypeError(f"`when` must be true or false, not {value!r:.80}: compare it with a level")
+    return value
+
+
+def _require_numbers(x: VirtualArray, taker: str, otherwise: str) -> None:
+    """A field of a Python object passes, and is checked on each step."""
+    if not isinstance(x, VirtualArray):
+        raise TypeError(f"{taker} takes a virtual array, not a {type(x).__name__}: {otherwise}")
+    if x.opaque and not x.picked:
+        raise TypeError(
+            f"{taker} takes numbers, but each step of this is a Python object: take out a field, as in "
+            'tailrace.alert(x, above=1)["fired"], or make an array with x.apply(f, shape=..., dtype=...)'
+        )

@@ -1,0 +1,63 @@
+"""Holding an analyst to the claim that a function is elementwise."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from tailrace.executor.kernels import guards
+from tailrace.graph.api.operations import samples
+from tailrace.graph.ir.expressions import Elementwise, Expression
+
+TRIAL_LENGTH = 4
+REPEATS = 20
+"""A difference counts only if it recurs this many times. Otherwise the function is taken to be random."""
+
+
+def checked(x: Expression) -> Expression:
+    """Raises if a trial shows that an analyst's function is not elementwise.
+
+    It returns the same call with a check of the result's type, which may depend on the data in ways that no
+    trial can show.
+    """
+    assert isinstance(x, Elementwise)
+    if isinstance(x.function, np.ufunc):
+        return x
+    # The function may raise for numbers below zero, or look at other elements only for them.
+    if _depends_on_cuts(x, lowest=-4) or _depends_on_cuts(x, lowest=1):
+        raise ValueError(
+            "this function is not elementwise, so its answer would depend on how the array is divided: "
+            "drop elementwise=True and write it with dask.array functions"
+        )
+    return Elementwise(partial(guards.call_checked, x.function, x.dtype), x.operands, x.dtype, x.weak)
+
+
+def _depends_on_cuts(x: Elementwise, lowest: float) -> bool:
+    """Whether cutting a small random block in two, on any axis, changes the result."""
+    random = np.random.default_rng(0)
+
+    def block(operand: Expression) -> Any:
+        return random.uniform(lowest, 5, [min(n, TRIAL_LENGTH) for n in operand.shape]).astype(operand.dtype)
+
+    with suppress(Exception), np.errstate(all="ignore"):
+        operands = samples(x.operands, block)
+        for axis in np.flatnonzero(np.greater(x.shape, 1)):
+            both = whole, cut = _whole_and_cut(x, operands, axis)
+            scale = abs(np.nan_to_num(whole.astype(complex), posinf=0, neginf=0)).max()
+            if not np.allclose(cut, whole, 1e-3, 1e-6 * scale, equal_nan=True):
+                again = (_whole_and_cut(x, operands, axis) for _ in range(REPEATS))
+                return all(np.array_equal(each, both, equal_nan=True) for each in again)
+    return False
+
+
+def _whole_and_cut(x: Elementwise, operands: Sequence[Any], axis: Any) -> tuple[Any, Any]:
+    def answer(parts: Sequence[Any]) -> Any:
+        return np.broadcast_to(x.function(*parts), np.broadcast_shapes(*map(np.shape, parts)))
+
+    halves = [
+        np.array_split(each, 2, axis) if np.ndim(each) and each.shape[axis] > 1 else [each] * 2
+        for each in operands
+    ]
+    return answer(operands), np.concatenate([*map(answer, zip(*halves, strict=True))], axis)

@@ -1,0 +1,1 @@
+"""From expressions to each partition's tasks, and to the contract."""

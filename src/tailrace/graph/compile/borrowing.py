@@ -1,0 +1,94 @@
+"""Makes a peek start from the state that a running analysis carries.
+
+The two were compiled apart, perhaps in different processes and with different results, so their slots have
+different numbers. A slot of one holds the same values as a slot of the other if both start alike, and are
+updated by the same tasks from inputs that are alike. Such pairs are found by partition refinement: all slots
+that start alike are taken for equal, and are told apart round by round, until a round changes nothing.
+"""
+
+import hashlib
+from collections import defaultdict
+from collections.abc import Hashable, Mapping
+
+from msgspec.structs import replace
+
+from tailrace.executor import program
+from tailrace.executor.kernels import elementwise
+from tailrace.executor.program import ALWAYS, PIECE, RECALL, SAVE, Record
+from tailrace.protocol.control.jobs import AnalysisSpec, Loan, Program
+
+
+class _Outline:
+    """A program's tasks, with a digest in the place of each function and constant."""
+
+    def __init__(self, compiled: Program) -> None:
+        found = {r[0]: (home, r) for home, r in program.load(compiled.pack(), compiled.tasks, _digest)}
+        self.tasks: list[tuple[int, Hashable, tuple[int, ...]]] = []
+        """Each after its inputs: its number, what it does, and its inputs."""
+        self.slots: dict[int, tuple[int, int]] = {}
+        """By the number of the task that recalls it: each slot's number and its home."""
+        self._updates: dict[int, tuple[int, ...]] = {}
+        """By slot: the tasks that give its new value and its gates."""
+        for number, (home, (_, kind, details, inputs, _, _)) in sorted(found.items()):
+            if kind == SAVE:
+                for place, (slot, gates) in enumerate(details):
+                    self._updates[slot] = tuple(inputs[n] for n in (place, *gates))
+            elif kind == RECALL:
+                self.slots[number], details = (details[0], home), (home, details[1])
+            elif kind == PIECE and not details[4]:  # Whether a rank narrows it changes no value.
+                details = (*details[:3], details[-1])
+            self.tasks.append((number, (kind, repr(details)), inputs))
+        self.classes = dict.fromkeys(self.slots, 0)
+        """Keyed as `slots` is. Slots of one class are alike as far as is known."""
+
+    def refine(self, classes: dict[Hashable, int]) -> None:
+        """One round. All outlines of a round share `classes`, which numbers the kinds of value."""
+        known: dict[int, int] = {}
+        for number, action, inputs in self.tasks:
+            key = (action, self.classes.get(number), *map(known.__getitem__, inputs))
+            known[number] = classes.setdefault(key, len(classes))
+        for number, (slot, _) in self.slots.items():
+            key = (known[number], *map(known.__getitem__, self._updates[slot]))
+            self.classes[number] = classes.setdefault(key, len(classes))
+
+
+def _digest(pickled: bytes) -> str:
+    return hashlib.sha256(pickled).hexdigest()
+
+
+def borrow(peek: AnalysisSpec, lane: int, lender: AnalysisSpec) -> AnalysisSpec | None:
+    """The peek as it runs on the state of that lane, or None if the lane does not carry all that it needs."""
+    own, other = outlines = [_Outline(peek.program), _Outline(lender.program)]
+    count = 0
+    while count != (count := len({each for outline in outlines for each in outline.classes.values()})):
+        classes: dict[Hashable, int] = {}
+        for outline in outlines:
+            outline.refine(classes)
+        if not set(own.classes.values()) <= set(other.classes.values()):
+            return None
+    slots = {other.classes[number]: slot for number, (slot, _) in other.slots.items()}
+    rewritten = _with_slots(peek.program, {number: slots[each] for number, each in own.classes.items()})
+    homes = sorted(peek.state_bytes)
+    scratch = peek.scratch_bytes | {h: peek.scratch_bytes.get(h, 0) + lender.state_bytes[h] for h in homes}
+    return replace(
+        peek,
+        program=rewritten,
+        state_bytes={},
+        renewed_bytes={},
+        scratch_bytes=scratch,
+        loan=Loan(lane, homes),
+    )
+
+
+def _with_slots(compiled: Program, slots: Mapping[int, int]) -> Program:
+    """The program that recalls other slots, by the numbers of its tasks, and saves nothing."""
+    homes: dict[int, list[Record]] = defaultdict(list)
+    for home, (number, kind, details, inputs, targets, nbytes) in program.load(
+        compiled.pack(), compiled.tasks
+    ):
+        if kind == RECALL:
+            details = (slots[number], *details[1:])
+        elif kind == SAVE:
+            kind, details = ALWAYS, (elementwise.nothing,)
+        homes[home].append((number, kind, details, inputs, targets, nbytes))
+    return program.dump(homes)

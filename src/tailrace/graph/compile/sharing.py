@@ -1,0 +1,151 @@
+"""Which analyses of a job share a lane, and so compute what they have in common once.
+
+They then have one process on each worker, and each waits for the others' tasks. So they share only a costly
+field, such as a transform, and only if they carry no state. An analysis made of library code alone never
+joins one that runs more of the analyst's code than the two have in common, which could hang or crash.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Iterable, Mapping, Sequence, Set
+from dataclasses import dataclass
+from functools import cached_property, partial
+
+import numpy as np
+
+from tailrace.executor import nested
+from tailrace.graph.api import foreign
+from tailrace.graph.api.reactions import Reaction
+from tailrace.graph.compile.subexpressions import Twins, fields_behind
+from tailrace.graph.dask.tracing import Traced
+from tailrace.graph.ir import precision
+from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
+from tailrace.graph.ir.fields import Along, Derived, Reduction, Stored
+from tailrace.graph.ir.gather import Applied
+from tailrace.graph.ir.warmup import together
+
+SHARED_RESULT_BYTES = 8 << 20
+"""The most that one lane's analyses publish together, since a reader of one is sent them all."""
+COSTLY_SHARE = 1 / 8
+"""A transform is costly if it works on this much of what the analysis reads."""
+_SLOW_UFUNCS = (np.exp, np.log, np.log10, np.sin, np.cos, np.tanh, np.hypot, np.arctan2)
+
+
+@dataclass(eq=False)
+class _Candidate:
+    name: str
+    reaction: Reaction
+    expressions: list[Expression]
+    twins: Twins
+
+    @cached_property
+    def fields(self) -> list[Field]:
+        return fields_behind(self.expressions)
+
+    @property
+    def may_share(self) -> bool:
+        """Whether it neither acts nor carries state. A lag of more than one step may be carried as state."""
+        warmup = together(x.warmup for x in self.expressions)
+        has_state = warmup.windowed or warmup.first > 1 or any(field.stateful for field in self.fields)
+        return not (has_state or self.reaction.acts)
+
+    @cached_property
+    def costly(self) -> set[Hashable]:
+        least_bytes = COSTLY_SHARE * max((x.read_bytes for x in self.expressions), default=0)
+        return {
+            field.trace if isinstance(field, Traced) else self.twins.first[field]
+            for field in self.fields
+            if isinstance(field, Traced | Applied)
+            or (isinstance(field, Along) and field.arguments[0].nbytes >= least_bytes)
+        }
+
+    @cached_property
+    def analysts_code(self) -> set[Hashable]:
+        found: set[Hashable] = {field for field in self.fields if isinstance(field, Applied)}
+        found |= {
+            field.trace for field in self.fields if isinstance(field, Traced) and field.trace.is_foreign
+        }
+        arguments = [x for field in self.fields if isinstance(field, Derived) for x in field.arguments]
+        functions = [x.function for y in self.expressions + arguments for x in in_order(y)]
+        return found | {f for f in functions if isinstance(f, partial) and foreign.needs_copies(f)}
+
+
+def lanes(analyses: Mapping[str, Reaction], alone: Set[str] = frozenset()) -> list[list[str]]:
+    """The names of each lane's analyses. Those that are to be `alone` get a lane each."""
+    if len(analyses) == 1:
+        return [list(analyses)]
+    parts = {name: nested.split(each.array.step, Expression)[1] for name, each in analyses.items()}
+    twins = Twins(x for expressions in parts.values() for x in expressions)
+    candidates = [_Candidate(name, analyses[name], parts[name], twins) for name in analyses]
+    users: dict[Hashable, list[_Candidate]] = defaultdict(list)
+    for each in filter(lambda each: each.may_share and each.name not in alone, candidates):
+        for work in each.costly:
+            users[each.reaction.array.timeline.steps, work].append(each)
+    places = {each.name: place for place, each in enumerate(candidates)}
+    groups, taken = [], set[_Candidate]()
+    for sharers in sorted(users.values(), key=lambda some: (-len(some), [places[x.name] for x in some])):
+        for group in _divide([each for each in sharers if each not in taken]):
+            if len(group) > 1:
+                groups.append([each.name for each in group])
+                taken.update(group)
+    groups += [[each.name] for each in candidates if each not in taken]
+    return sorted(groups, key=lambda names: places[names[0]])
+
+
+def _divide(sharers: Sequence[_Candidate]) -> Iterable[list[_Candidate]]:
+    """Separates the analyses with code of their own from the rest, and keeps each lane's results small."""
+    common = set.intersection(*(each.analysts_code for each in sharers)) if sharers else set()
+    for has_own_code in (False, True):
+        group: list[_Candidate] = []
+        room_bytes = SHARED_RESULT_BYTES
+        for each in sharers:
+            nbytes = sum(x.nbytes for x in each.expressions)
+            if (each.analysts_code != common) == has_own_code and nbytes <= room_bytes:
+                group.append(each)
+                room_bytes -= nbytes
+        yield group
+
+
+class _Kept(Stored):
+    """A stored result that computes only the regions asked for, so that the job reads no more than before."""
+
+    in_whole_cells = False
+
+
+def substitutes(expressions: Sequence[Expression]) -> dict[Field, Field]:
+    """The field to compute in the place of each one behind the expressions.
+
+    That is its first twin. A reduction normally does its elementwise maths itself, one tile at a time. If
+    several would repeat a slow operation, such as `abs` of a transform, they read its stored result instead.
+    """
+    twins = Twins(expressions)
+    reductions = [field for field in dict.fromkeys(twins.first.values()) if isinstance(field, Reduction)]
+    slow = {each: [x for x in in_order(each.arguments[0]) if _is_slow(x)] for each in reductions}
+    uses = Counter(x for found in slow.values() for x in {*map(twins.operation, found)})
+    kept = {x: _Kept(x).view() for x, count in uses.items() if count > 1}
+    rebuilt: dict[Field, Field] = {}
+    for reduction, found in slow.items():
+        done: dict[Expression, Expression] = {x: kept[y] for x in found if (y := twins.operation(x)) in kept}
+        if (
+            done
+            and (other := reduction.over(_replaced(reduction.arguments[0], done))).edges == reduction.edges
+        ):
+            rebuilt[reduction] = other
+    return {field: rebuilt.get(first, first) for field, first in twins.first.items()}
+
+
+def _is_slow(x: Elementwise) -> bool:
+    """Whether the operation is slow enough for its result to be stored and shared.
+
+    One with a float32 product behind it is left alone, as it may have to run in float64.
+    """
+    is_magnitude = x.function is np.absolute and x.operands[0].dtype.kind == "c"
+    is_current = not x.warmup.first and not any(view.field.stateful for view in x.views)
+    return (is_magnitude or x.function in _SLOW_UFUNCS) and is_current and precision.widen_products(x) is x
+
+
+def _replaced(root: Expression, done: dict[Expression, Expression]) -> Expression:
+    for x in in_order(root):
+        if x not in done:
+            operands = [done.get(each, each) if isinstance(each, Expression) else each for each in x.operands]
+            done[x] = Elementwise(x.function, operands, x.dtype, x.weak)
+    return done[root]

@@ -1,0 +1,260 @@
+"""The tasks of one step, and the homes that they run at."""
+
+import gc
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any, Literal, NamedTuple
+
+from tailrace.executor.program import CALL, PIECE, RECALL, STEPS, Formula
+from tailrace.protocol.control.jobs import KEEPER
+
+ANYWHERE = -2
+"""The home of a task with no inputs that every worker can run for itself: a time or a constant."""
+FAN_IN = 16
+SMALL_BYTES = 1 << 20
+"""State in one chunk lives at the keeper up to this size."""
+KEEPER_BYTES = 4 << 20
+"""How much input the tasks that move to the keeper may have in all."""
+NEAR_TIE = 0.75
+
+
+@contextmanager
+def without_collecting() -> Iterator[None]:
+    """Turns the garbage collector off, which would walk a growing graph again and again and free nothing."""
+    enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if enabled:
+            gc.enable()
+
+
+class Task:
+    """One task of a step.
+
+    `pull` is how strongly its value draws the tasks that use it to its home.
+
+    It is the size of the simulation's data behind the value, but no more than the value's own size, and
+    it thins out where several homes' values merge. So a piece outweighs a global mean of any size.
+    """
+
+    __slots__ = ("details", "home", "inputs", "kind", "nbytes", "number", "pinned", "pull", "turn")
+
+    def __init__(
+        self, kind: int, details: tuple[Any, ...], inputs: Sequence["Task"], nbytes: int | None, number: int
+    ) -> None:
+        self.kind, self.details, self.inputs, self.nbytes, self.number = kind, details, inputs, nbytes, number
+        self.home: int | None = None
+        self.pinned = False
+        self.pull = 0.0
+        self.turn = 0
+        """Chooses among homes that pull about equally, so that an all-to-all does not pile up at one."""
+
+    def pin(self, home: int) -> None:
+        self.home, self.pinned = home, True
+        self.pull = 1e-9 if home == KEEPER else self.nbytes or 1
+
+    @property
+    def fixed_home(self) -> int | None:
+        return self.home if self.pinned else None
+
+    def follow_inputs(self) -> None:
+        if len(self.inputs) == 1:  # Most tasks have one, so this is worth a shortcut.
+            (source,) = self.inputs
+            if source.home is not None and source.home != ANYWHERE:
+                self.home, self.pull = source.home, max(1e-9, min(source.pull, self.nbytes or source.pull))
+            return
+        pulls: dict[int, float] = {}
+        for task in self.inputs:
+            if task.home is not None and task.home != ANYWHERE:
+                pulls[task.home] = pulls.get(task.home, 0.0) + task.pull
+        if pulls:
+            self.home = max(pulls, key=pulls.__getitem__)
+            if len(pulls) > 1 and self._joins():
+                equals = [home for home, pull in pulls.items() if pull >= NEAR_TIE * pulls[self.home]]
+                self.home = equals[self.turn % len(equals)]
+            pull = pulls[self.home]
+            self.pull = max(1e-9, min(pull, self.nbytes or pull) * pull / sum(pulls.values()))
+
+    def _joins(self) -> bool:
+        return (self.nbytes or 0) > max(task.nbytes or 0 for task in self.inputs)
+
+    def merges_peers(self) -> bool:
+        """True of partial results from several homes, and false of a chunk and its halos."""
+        local = [task.nbytes or 0 for task in self.inputs if task.home == self.home]
+        remote = [
+            task.nbytes or 0 for task in self.inputs if task.home not in (self.home, ANYWHERE, KEEPER, None)
+        ]
+        return bool(remote) and max(local, default=0) <= max(remote) and not self._joins()
+
+
+class Past(NamedTuple):
+    """The earlier values that a slot holds, if it is not a chunk of a scan's state."""
+
+    kind: Literal["value", "lag", "window"]
+    field: Any
+    region: tuple[range, ...]
+    lag: int = 0
+    """How many values ago, for a slot that holds a single one."""
+
+
+@dataclass
+class Slot:
+    """One chunk of carried state. It is left as it was on a step where one of its gates is ABSENT."""
+
+    recall: Task
+    gates: Sequence[Task]
+    find_update: Callable[[], Task]
+    past_of: Past | None
+
+
+class Graph:
+    """Tasks in an order where each comes after its inputs."""
+
+    def __init__(self, stride: int, read_bytes: float) -> None:
+        self.stride = stride
+        """The difference between the numbers of the analysis' neighbouring steps."""
+        self.read_bytes = read_bytes
+        """About how much of the simulation's data it reads on each step."""
+        self.leased_lag = 1
+        """Values up to this lag are computed again from leased pieces, whatever their size."""
+        self.is_resumable = False
+        """Whether small earlier values are always carried as state, so that they can go with a checkpoint."""
+        self.tasks: list[Task] = []
+        self.slots: list[Slot] = []
+        self.known: dict[Hashable, Task] = {}
+        self.traced: dict[Hashable, dict[Hashable, Task]] = defaultdict(dict)
+        """For each trace and lag: the tasks by Dask's keys."""
+        self.substitutes: dict[Any, Any] = {}
+        """For a field: another with the same values, which is computed in its place."""
+        self.narrowed: dict[str, str] = {}
+        """For a simulation array: the narrower type in which its pieces are read."""
+        self.calls: dict[Hashable, Callable[..., Task]] = {}
+        """What makes each expression's tasks."""
+
+    def add(
+        self,
+        kind: int,
+        details: tuple[Any, ...],
+        inputs: Sequence[Task] = (),
+        nbytes: int | None = None,
+        home: int | None = None,
+        turn: int = 0,
+    ) -> Task:
+        task = Task(kind, details, inputs, nbytes, len(self.tasks))
+        task.turn = turn
+        self.tasks.append(task)
+        if home is None:
+            task.follow_inputs()
+        else:
+            task.pin(home)
+        return task
+
+    def carry(
+        self,
+        initial: Formula,
+        inputs: Sequence[Task],
+        find_update: Callable[[], Task],
+        *,
+        gates: Sequence[Task],
+        nbytes: int | None,
+        chunked: bool,
+        past_of: Past | None = None,
+    ) -> Task:
+        """The task that gives a new slot's value before the step.
+
+        Small state in one chunk lives at the keeper. `place_state` puts the rest beside the data.
+        """
+        home = None if chunked or (nbytes or 0) > SMALL_BYTES else KEEPER
+        recall = self.add(RECALL, (len(self.slots), initial), [*inputs, *gates], nbytes, home)
+        self.slots.append(Slot(recall, gates, find_update, past_of))
+        return recall
+
+    def step_numbers(self, lag: int) -> Task:
+        if (STEPS, lag) not in self.known:
+            self.known[STEPS, lag] = self.add(STEPS, (lag,), (), 0, ANYWHERE)
+        return self.known[STEPS, lag]
+
+    def narrow(self, merge: Callable[..., Any], tasks: list[Task], nbytes: int | None) -> list[Task]:
+        """Merges the values of consecutive ranks, which mostly share a worker, until few are left."""
+        placed = [(n if task.home is None else max(task.home, 0), task) for n, task in enumerate(tasks)]
+        while len(placed) > FAN_IN:
+            groups = defaultdict(list)
+            for place, task in placed:
+                groups[place // FAN_IN].append(task)
+            placed = [
+                (place, self.add(CALL, (merge,), group, nbytes) if len(group) > 1 else group[0])
+                for place, group in groups.items()
+            ]
+        return [task for _, task in placed]
+
+    def place_state(self, updates: list[Task]) -> None:
+        """Puts each slot where its update is computed, which can in turn settle other slots' updates."""
+        unsettled = [(slot.recall, update) for slot, update in zip(self.slots, updates, strict=True)]
+        while unsettled:
+            for recall, update in unsettled:
+                if not recall.pinned and update.home is not None and update.home >= 0:
+                    recall.pin(update.home)
+            before, unsettled = unsettled, [pair for pair in unsettled if not pair[0].pinned]
+            if len(unsettled) == len(before):
+                self._place_by_use({recall for recall, _ in unsettled})
+                unsettled = []
+            for task in self.tasks:
+                if not task.pinned:
+                    task.follow_inputs()
+
+    def _place_by_use(self, recalls: set[Task]) -> None:
+        homes = {
+            source: task.home
+            for task in reversed(self.tasks)
+            if task.home is not None
+            for source in task.inputs
+        }
+        for recall in recalls:
+            recall.pin(homes.get(recall, KEEPER))
+
+    def end_trees_at_keeper(self) -> None:
+        """Moves to the keeper each small task that first brings every rank's share together, which saves a
+        hop.
+        """
+        everyone = sum(
+            {1 << task.home for task in self.tasks if task.kind == PIECE and task.home is not None}
+        )
+        behind = [0] * len(self.tasks)
+        room, moved = KEEPER_BYTES, False
+        for task in self.tasks:
+            if moved and not task.pinned:
+                task.follow_inputs()
+            if task.home is None or task.home < 0:
+                continue
+            ranks = 1 << task.home
+            for source in task.inputs:
+                ranks |= behind[source.number]
+            if (
+                len(task.inputs) > 1
+                and ranks & everyone == everyone
+                and not task.pinned
+                and task.merges_peers()
+            ):
+                nbytes = sum(source.nbytes or 0 for source in task.inputs)
+                if nbytes <= room:
+                    task.pin(KEEPER)
+                    ranks, room, moved = 0, room - nbytes, True
+            behind[task.number] = ranks
+
+    def needed_by(self, last: Task) -> list[Task]:
+        """Returns the tasks that `last` depends on.
+
+        A task without a home, such as an array of zeros, gets the home of one that uses it.
+        """
+        needed = {last}
+        for task in reversed(self.tasks):
+            if task in needed:
+                needed.update(task.inputs)
+                for source in task.inputs:
+                    if source.home is None:
+                        source.home = task.home
+        return [task for task in self.tasks if task in needed]

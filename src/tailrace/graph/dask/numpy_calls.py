@@ -1,0 +1,240 @@
+"""Keeps NumPy's meaning for a NumPy function that an analyst calls on a Dask array, in `map` or `scan`.
+
+Dask answers such a call with its own function of that name. Some of those order their parameters
+differently, have other defaults, or approximate. So the call is bound to NumPy's signature and passed
+on by name, and the functions that would still differ are replaced.
+"""
+
+import warnings
+from collections.abc import Callable
+from functools import partial
+from inspect import Parameter, signature
+from threading import get_ident
+from typing import Any
+
+import dask.array as da
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
+
+from tailrace.executor import nested
+from tailrace.graph.api.calls import USE_APPLY, WITHOUT_EFFECT, bind, public_name, signature_of, without_masks
+from tailrace.graph.api.operations import require_inexact
+from tailrace.graph.api.spellings import pad_each_axis, tensordot_terms
+
+_DASKS_OWN: Any = da.Array.__array_function__
+
+
+def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
+    """Dask has no setting for this, so its class is changed while `f` runs, under the tracer's lock.
+
+    The change acts only on the thread that runs `f`. The analyst's other threads get Dask's own answers.
+    """
+
+    def traced(*args: Any) -> Any:
+        array_class: Any = da.Array
+        before, thread = array_class.__array_function__, get_ident()
+        array_class.__array_function__ = lambda *call: (_dispatch if get_ident() == thread else before)(*call)
+        try:
+            return f(*args)
+        finally:
+            array_class.__array_function__ = before
+
+    return traced
+
+
+def _dispatch(array: da.Array, function: Any, types: Any, args: Any, options: dict[str, Any]) -> Any:
+    args, options = without_masks((args, options))
+    twin: Any = da
+    for name in public_name(_SYNONYMS.get(function, function)).split(".")[1:]:
+        twin = getattr(twin, name, None)
+    twin = _REPLACED.get(function, twin)
+    if twin is None or twin is function:
+        try:  # Dask answers a few of these, and for the others it warns that it is about to compute.
+            with warnings.catch_warnings(action="error", category=FutureWarning):
+                return _DASKS_OWN(array, function, types, args, options)
+        except FutureWarning:
+            raise TypeError(f"Dask has no {public_name(function)} to run on pieces: {USE_APPLY}") from None
+    positional, named = _for_dask(function, twin, args, options)
+    return twin(*positional, **named)
+
+
+def _for_dask(function: Any, twin: Any, args: Any, options: dict[str, Any]) -> tuple[Any, Any]:
+    """NumPy's arguments as Dask takes them. Required ones go by position, since their names differ."""
+    kinds = {parameter.kind for parameter in signature(twin).parameters.values()}
+    if Parameter.VAR_POSITIONAL in kinds and function not in _REPLACED:
+        return args, options
+    positional, named = bind(function, args, options)
+    named = {name: value for name, value in named.items() if name not in WITHOUT_EFFECT}
+    theirs = signature(twin).parameters
+    for name, parameter in signature_of(function).parameters.items():
+        if name in named and parameter.default is Parameter.empty:
+            positional.append(named.pop(name))
+        elif name in named and name not in theirs and (name == "out" or Parameter.VAR_KEYWORD not in kinds):
+            raise TypeError(f"Dask's {public_name(function)} cannot honour `{name}`: {USE_APPLY}")
+    if function in (np.var, np.std, np.nanvar, np.nanstd):
+        require_inexact(function.__name__, positional[0].dtype, named.get("dtype"))
+    if "s" in named and "axes" not in named and function.__name__.endswith("fftn"):
+        named["axes"] = tuple(range(positional[0].ndim)[-len(named["s"]) :])
+    return positional, named
+
+
+def _on_lines(function: Callable[..., Any], x: da.Array, axis: int) -> Any:
+    """Runs a NumPy function that needs one axis whole, and may change its length."""
+    lines = x.rechunk({axis: -1})
+    with np.errstate(all="ignore"):
+        trial = function(np.ones([length if n == axis else 1 for n, length in enumerate(x.shape)], x.dtype))
+    chunks = (*lines.chunks[:axis], trial.shape[axis : axis + 1], *lines.chunks[axis + 1 :])
+    return lines.map_blocks(function, chunks=chunks, meta=np.empty((0,) * x.ndim, trial.dtype))
+
+
+def _quantile(function: Any, x: Any, q: Any, axis: Any = None, keepdims: bool = False, **options: Any) -> Any:
+    """Dask estimates the percentiles of a flat array from those of its chunks."""
+    if nested.split((q, options), da.Array)[1]:
+        raise TypeError(f"{public_name(function)} needs its levels and weights as NumPy arrays: {USE_APPLY}")
+    axes = normalize_axis_tuple(range(x.ndim) if axis is None else axis, x.ndim)
+    lines, levels = x.rechunk(dict.fromkeys(axes, -1)), np.shape(q)
+    chunks = [*levels, *((1,) if n in axes else each for n, each in enumerate(lines.chunks))]
+    options |= {"q": q, "axis": axes[0] if len(axes) == 1 else axes}
+    dtype = function(np.ones(1, x.dtype), q, method=options.get("method", "linear")).dtype
+    result = lines.map_blocks(
+        partial(function, keepdims=True, **options),
+        chunks=chunks,
+        new_axis=list(range(len(levels))),
+        meta=np.empty((0,) * len(chunks), dtype),
+    )
+    return result if keepdims else result.squeeze(tuple(len(levels) + n for n in axes))
+
+
+def _pad(x: Any, pad_width: Any, mode: Any = "constant", **options: Any) -> Any:
+    """Dask cuts a wide wrap or reflection short, and ignores `reflect_type`."""
+    for axis, widths, own in pad_each_axis(x.ndim, x.dtype, pad_width, mode, options):
+        spread = [widths if n == axis else (0, 0) for n in range(x.ndim)]
+        if mode in ("constant", "edge") or (mode == "wrap" and max(widths) <= x.shape[axis]):
+            x = da.pad(x, spread, mode, **{name: [pair] * x.ndim for name, pair in own.items()})
+        else:
+            x = _on_lines(partial(np.pad, pad_width=spread, mode=mode, **own), x, axis)
+    return x
+
+
+def _gradient(x: Any, *spacings: Any, axis: Any = None, edge_order: int = 1) -> Any:
+    """Dask takes another formula in a chunk whose own coordinates happen to be evenly spaced."""
+    axes = normalize_axis_tuple(range(x.ndim) if axis is None else axis, x.ndim)
+    if not any(map(np.ndim, spacings)):
+        slopes = da.gradient(x, *spacings, axis=axes, edge_order=edge_order)
+        return slopes[0] if len(slopes) == 1 else tuple(slopes)
+    if nested.split(spacings, da.Array)[1]:
+        raise TypeError("call np.gradient on the virtual arrays, outside map, to use a virtual coordinate")
+    slopes = tuple(
+        _on_lines(partial(_slope, spacing, n, edge_order), x, n)
+        for spacing, n in zip(spacings, axes, strict=True)
+    )
+    return slopes[0] if len(slopes) == 1 else slopes
+
+
+def _slope(spacing: Any, axis: int, edge_order: Any, block: Any) -> Any:
+    return np.gradient(block, spacing, axis=axis, edge_order=edge_order)
+
+
+def _take(x: Any, indices: Any, axis: int | None = None) -> Any:
+    """Without an axis NumPy flattens the array, and Dask takes the first axis."""
+    return da.take(x.ravel(), indices) if axis is None else da.take(x, indices, axis)
+
+
+def _select(condlist: Any, choicelist: Any, default: Any = 0) -> Any:
+    """Dask leaves the default out when it chooses the type."""
+    choices = [*choicelist, default]
+    trials = [np.ones(1, each.dtype) if isinstance(each, da.Array) else each for each in choices]
+    dtype = np.select([False] * len(choicelist), trials[:-1], trials[-1]).dtype
+    *choices, result = [da.asarray(each).astype(dtype) for each in choices]
+    for condition, choice in reversed(list(zip(condlist, choices, strict=True))):
+        result = da.where(condition, choice, result)
+    return result
+
+
+def _place_of_extreme(function: Any, x: Any, axis: int | None = None, keepdims: bool = False) -> Any:
+    """Without an axis Dask gives a tie to the first chunk, and NumPy to the first element."""
+    find = getattr(da, function.__name__)
+    if axis is not None:
+        return find(x, axis, keepdims=keepdims)
+    return find(x.ravel(), 0).reshape((1,) * x.ndim * keepdims)
+
+
+def _inexact(x: Any) -> Any:
+    """Dask would multiply small integers in their own type, where they wrap."""
+    x = da.asarray(x)
+    return x if x.dtype.kind in "fc" else x.astype(float)
+
+
+def _average(
+    x: Any, axis: Any = None, weights: Any = None, returned: Any = False, keepdims: Any = False
+) -> Any:
+    return da.average(_inexact(x), axis, weights, returned, keepdims)
+
+
+def _norm(x: Any, ord: Any = None, axis: Any = None, keepdims: bool = False) -> Any:
+    return da.linalg.norm(_inexact(x), ord, axis, keepdims)
+
+
+def _tensordot(a: Any, b: Any, axes: Any = 2) -> Any:
+    """Dask adds up booleans as integers, and on a chunk of one element its BLAS call takes 0 * NaN for 0."""
+    a, b = da.asarray(a), da.asarray(b)
+    dtype = np.result_type(a.dtype, b.dtype)
+    left, right, kept = tensordot_terms(axes, a.ndim, b.ndim)
+    if all(
+        any(symbol in kept and 1 not in chunks for symbol, chunks in zip(term, x.chunks, strict=True))
+        for term, x in ((left, a), (right, b))
+    ):
+        return da.tensordot(a, b, axes).astype(dtype)
+    return da.einsum(a.astype(dtype), left, b.astype(dtype), right, kept).astype(dtype)
+
+
+def _dot(a: Any, b: Any) -> Any:
+    return _tensordot(a, b, (np.ndim(a) - 1, max(0, np.ndim(b) - 2))) if np.ndim(a) and np.ndim(b) else a * b
+
+
+def _nan_spread(
+    function: Any, x: Any, axis: Any = None, dtype: Any = None, ddof: Any = 0, keepdims: bool = False
+) -> Any:
+    """With no degree of freedom left NumPy gives NaN, and Dask gives infinity."""
+    spread = getattr(da, function.__name__)(x, axis=axis, dtype=dtype, ddof=ddof, keepdims=keepdims)
+    if not ddof or x.dtype.kind not in "fc":
+        return spread
+    return da.where((x == x).sum(axis, keepdims=keepdims) > ddof, spread, spread.dtype.type(np.nan))
+
+
+def _round(x: Any, decimals: int = 0) -> Any:
+    """Dask expects booleans to stay booleans."""
+    return da.round(x.astype("float16") if x.dtype == bool else x, decimals)
+
+
+def _cholesky(x: Any, upper: bool = False) -> Any:
+    """NumPy's factor is the lower one by default, and Dask's the upper."""
+    return da.linalg.cholesky(x, lower=not upper)
+
+
+def _svd(x: Any, full_matrices: bool = True, compute_uv: bool = True) -> Any:
+    if not compute_uv:
+        return da.linalg.svd(x)[1]
+    if full_matrices and x.shape[0] != x.shape[1]:
+        raise TypeError(f"Dask computes only the SVD with full_matrices=False: ask for that, or {USE_APPLY}")
+    return da.linalg.svd(x)
+
+
+_REPLACED: dict[Any, Callable[..., Any]] = {
+    np.pad: _pad,
+    np.round: _round,
+    np.around: _round,
+    np.average: _average,
+    np.dot: _dot,
+    np.tensordot: _tensordot,
+    np.linalg.norm: _norm,
+    np.gradient: _gradient,
+    np.take: _take,
+    np.select: _select,
+    np.linalg.cholesky: _cholesky,
+    np.linalg.svd: _svd,
+    **{f: partial(_place_of_extreme, f) for f in (np.argmax, np.argmin, np.nanargmax, np.nanargmin)},
+    **{f: partial(_nan_spread, f) for f in (np.nanvar, np.nanstd)},
+    **{f: partial(_quantile, f) for f in (np.percentile, np.nanpercentile, np.quantile, np.nanquantile)},
+}
+_SYNONYMS: dict[Any, Any] = {np.amin: np.min, np.amax: np.max}

@@ -1,0 +1,332 @@
+"""Runs an analyst's Dask code once, on stand-ins for one step, and turns its graph into tasks."""
+
+import operator
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from contextlib import contextmanager
+from copy import copy
+from dataclasses import dataclass
+from functools import cached_property, partial
+from itertools import accumulate, product
+from math import prod
+from threading import RLock
+from typing import Any, NamedTuple, NoReturn
+from uuid import uuid4
+
+import dask
+import dask.array as da
+import numpy as np
+from dask.delayed import Delayed, delayed
+from dask.task_spec import Alias, DataNode, GraphNode, TaskRef
+from dask.task_spec import Task as DaskTask
+
+from tailrace.executor import nested
+from tailrace.executor.kernels import guards
+from tailrace.executor.kernels.summaries import TakesSummary
+from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula, evaluate
+from tailrace.graph.api import foreign
+from tailrace.graph.compile.lowering import compute
+from tailrace.graph.compile.tasks import Graph, Task, without_collecting
+from tailrace.graph.dask import adapter
+from tailrace.graph.dask.chunks import Hinted
+from tailrace.graph.ir.expressions import Expression, Field, Region, cells, widest
+from tailrace.graph.ir.fields import Derived, summary_task
+
+LAZY = (da.Array, Delayed)
+MIN_AUTO_CHUNK_BYTES = 4 << 20
+_CONFIG_LOCK = RLock()
+_PLAIN = {int, float, bool, str, tuple, slice, type(None)}
+
+
+@dataclass(frozen=True, eq=False)
+class _StandIn:
+    """The function of a stand-in's chunk. It survives the renaming of keys that Dask may do."""
+
+    expression: Expression
+    region: Region
+
+    def __call__(self) -> NoReturn:
+        raise TypeError(
+            "the function is traced once, before there is any data, so it cannot compute, convert or "
+            "branch on its arguments: use dask.array functions such as da.where, or run NumPy code through "
+            "map_blocks or dask.delayed"
+        )
+
+    def __dask_tokenize__(self) -> int:
+        return id(self)
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("a Dask array of the step is hidden in it: pass that array as an argument")
+
+
+def stand_in(value: Any) -> Any:
+    """A Dask collection in the place of each expression."""
+    return nested.apply(lambda leaf: _collection(leaf) if isinstance(leaf, Expression) else leaf, value)
+
+
+def _collection(expression: Expression) -> Any:
+    name = f"step-{uuid4().hex}"
+    if expression.opaque:
+        return Delayed(name, {name: DaskTask(name, _StandIn(expression, ()))})
+    axes = [cells(edges) for edges in expression.edges]
+    keys = product([name], *(range(len(axis)) for axis in axes))
+    layer = {
+        key: DaskTask(key, _StandIn(expression, region))
+        for key, region in zip(keys, product(*axes), strict=True)
+    }
+    chunks = tuple(tuple(map(len, axis)) for axis in axes)
+    return adapter.array_of(name, layer, (), chunks, expression.dtype)
+
+
+@contextmanager
+def tracing(arguments: Sequence[Expression] = ()) -> Iterator[None]:
+    """Dask's settings while it builds graphs here. They are global, hence the lock.
+
+    Its fusion would bury the stand-ins in other tasks. Its automatic chunks, of 128 MiB, would gather
+    many ranks' pieces on one worker.
+    """
+    pieces = [prod(map(widest, x.edges)) * x.dtype.itemsize for x in arguments]
+    settings = {"array.chunk-size": max([MIN_AUTO_CHUNK_BYTES, *pieces])}
+    with (
+        _CONFIG_LOCK,
+        dask.config.set(settings, array_optimize=_as_it_is, delayed_optimize=_as_it_is),
+        adapter.explaining_gaps(),
+    ):
+        yield
+
+
+def _as_it_is(graph: Any, keys: Any, **_: Any) -> Any:
+    return graph
+
+
+def is_sized(collection: Any) -> bool:
+    """False for a Delayed, an empty array and one whose shape depends on the data."""
+    return isinstance(collection, da.Array) and bool(collection.size > 0)
+
+
+class _Call(NamedTuple):
+    formula: Formula
+    sources: list[Hashable]
+    foreign: bool
+    """Whether it runs code that could change its arguments, and so must get copies."""
+    hint: Hinted | None = None
+    cut: tuple[slice, ...] | None = None
+    """The index, if all that the call does is to slice its one input."""
+
+    @property
+    def evaluate(self) -> Callable[..., Any]:
+        return guards.evaluate_on_copies if self.foreign else evaluate
+
+
+class Trace:
+    """The Dask graph behind some collections, as it is now."""
+
+    @without_collecting()
+    def __init__(self, collections: Sequence[Any]) -> None:
+        with tracing():
+            self.collections = [adapter.snapshot(c) if is_sized(c) else delayed(c) for c in collections]
+        reader = _Reader()
+        self._calls = {key: reader.read(node) for key, node in adapter.nodes_of(self.collections).items()}
+
+    @cached_property
+    def is_foreign(self) -> bool:
+        """Whether it runs code of the analyst's on the workers."""
+        return any(isinstance(call, _Call) and call.foreign for call in self._calls.values())
+
+    @cached_property
+    def _chunk_sizes(self) -> dict[str, adapter.ChunkSize]:
+        return adapter.chunk_sizes(self.collections)
+
+    def task(self, graph: Graph, number: int, position: tuple[int, ...], lag: int) -> Task:
+        """The task for one chunk of one collection. Chains can be long, so this does not recurse."""
+        collection = self.collections[number]
+        wanted = collection.key if isinstance(collection, Delayed) else (collection.name, *position)
+        known = graph.traced[self, lag]
+        stack: list[tuple[Hashable, _Call | _StandIn | None]] = [(wanted, None)]
+        while stack:
+            key, call = stack.pop()
+            if key in known:
+                continue
+            call = call or self._call(key)
+            if isinstance(call, _StandIn):
+                known[key] = compute(graph, call.expression, call.region, lag)
+            elif summary := self._summary(graph, call, lag):
+                known[key] = self._add(graph, key, call, [summary])
+            elif missing := [(source, None) for source in call.sources if source not in known]:
+                stack += [(key, call), *reversed(missing)]
+            elif call.formula[0] == INPUT:
+                known[key] = known[call.sources[0]]
+            else:
+                known[key] = self._add(graph, key, call, [known[source] for source in call.sources])
+        return known[wanted]
+
+    def _summary(self, graph: Graph, call: _Call, lag: int) -> Task | None:
+        """The task for a summary that can stand for the call's one input, if there is one."""
+        if call.hint and isinstance(leaf := call.hint.function, TakesSummary):
+            chunk = self._call(call.sources[0])
+            if isinstance(chunk, _StandIn):
+                return summary_task(graph, chunk.expression, chunk.region, lag, leaf.spec)
+        return None
+
+    def _call(self, key: Hashable) -> _Call | _StandIn:
+        """Returns the call for a key.
+
+        A slice of a constant becomes a constant, so that a worker is sent only the parts that it uses.
+        """
+        if key not in self._calls:
+            raise ValueError(
+                f"Dask's graph lacks the chunk {key}. This happens with da.linalg.qr of a wide matrix in "
+                "several chunks: join the chunks first, as in x.map(lambda a: f(a.rechunk(-1)))"
+            )
+        call = self._calls[key]
+        if isinstance(call, _Call) and call.cut:
+            whole = self._call(call.sources[0])
+            while isinstance(whole, _Call) and whole.formula[0] == INPUT:
+                whole = self._call(whole.sources[0])
+            if (
+                isinstance(whole, _Call)
+                and whole.formula[0] == LITERAL
+                and type(whole.formula[1]) is np.ndarray
+            ):
+                return _Call((LITERAL, evaluate(call.formula, whole.formula[1])), [], foreign=False)
+        return call
+
+    def _add(self, graph: Graph, key: Hashable, call: _Call, inputs: list[Task]) -> Task:
+        if call.hint and call.hint.merges:
+            merge = partial(_merge, call.evaluate, call.formula[1])
+            return graph.add(CALL, (merge,), graph.narrow(merge, inputs, call.hint.nbytes), call.hint.nbytes)
+        nbytes = call.hint.nbytes if call.hint else self._nbytes(key, call)
+        turn = sum(n for n in key if isinstance(n, int)) if isinstance(key, tuple) else 0
+        return graph.add(CALL, (call.evaluate, call.formula), inputs, nbytes, turn=turn)
+
+    def _size_of(self, key: Hashable) -> tuple[tuple[int, ...], int] | None:
+        return self._chunk_sizes.get(key[0]) if isinstance(key, tuple) else None
+
+    def _nbytes(self, key: Hashable, call: _Call) -> int | None:
+        """Estimates the size of a task's value.
+
+        Halos and the first stage of a reduction are far smaller than the chunks that their Dask layers
+        declare.
+        """
+        size = self._size_of(key)
+        if (index := call.cut) and (source := self._size_of(call.sources[0])):
+            return prod(map(len, map(operator.getitem, map(range, source[0]), index))) * source[1]
+        if call.formula[0] == APPLY and len(call.sources) == 1:
+            _, function, _, keywords = call.formula
+            options = getattr(function, "keywords", {}) | {name: arg[1] for name, arg in keywords.items()}
+            if size and options.get("keepdims") is True and isinstance(axes := options.get("axis"), tuple):
+                return prod(length for n, length in enumerate(size[0]) if n not in axes) * size[1]
+        return size and prod(size[0]) * size[1]
+
+
+def _cut_of(formula: Formula) -> tuple[slice, ...] | None:
+    if formula[0] != APPLY:
+        return None
+    _, function, args, _ = formula
+    if getattr(function, "__name__", "") != "getitem" or [arg[0] for arg in args] != [INPUT, LITERAL]:
+        return None
+    index = args[1][1]
+    return index if isinstance(index, tuple) and all(isinstance(axis, slice) for axis in index) else None
+
+
+def _merge(evaluate: Callable[..., Any], function: Callable[..., Any], *partials: Any) -> Any:
+    return evaluate((APPLY, function, [(INPUT, n) for n in range(len(partials))], {}), *partials)
+
+
+class _Reader:
+    """Turns Dask's nodes into formulas that share nothing which the analyst could still change."""
+
+    def __init__(self) -> None:
+        self._seen: dict[int, tuple[Any, bool]] = {}
+
+    def read(self, node: GraphNode | adapter.Slicing) -> _Call | _StandIn:
+        if isinstance(node, DaskTask) and isinstance(node.func, _StandIn):
+            return node.func
+        if isinstance(node, adapter.Slicing):
+            source, index = node
+            return _Call(
+                (APPLY, operator.getitem, [(INPUT, 0), (LITERAL, index)], {}), [source], False, None, index
+            )
+        self._sources: dict[Hashable, int] = {}
+        self._foreign = False
+        hint = node.func if isinstance(node, DaskTask) and isinstance(node.func, Hinted) else None
+        formula = self._formula(node)
+        cut = None if self._foreign else _cut_of(formula)
+        return _Call(formula, list(self._sources), self._foreign, hint, cut)
+
+    def _formula(self, node: Any) -> Formula:
+        if type(node) in _PLAIN:
+            return LITERAL, node
+        if isinstance(node, TaskRef | Alias):
+            key = node.target if isinstance(node, Alias) else node.key
+            return INPUT, self._sources.setdefault(key, len(self._sources))
+        if not isinstance(node, DaskTask):
+            return LITERAL, self._kept(node.value if isinstance(node, DataNode) else node)
+        args = [self._formula(arg) for arg in node.args]
+        if adapter.is_tuple(node) and all(a[0] == LITERAL for a in args):
+            return LITERAL, tuple(arg[1] for arg in args)
+        function = node.func.function if isinstance(node.func, Hinted) else node.func
+        return APPLY, self._kept(function), args, {k: self._formula(arg) for k, arg in node.kwargs.items()}
+
+    def _kept(self, value: Any) -> Any:
+        if type(value) in _PLAIN:
+            return value
+        if id(value) not in self._seen:
+            own = foreign.is_foreign(value)
+            kept = foreign.frozen(value) if own or isinstance(value, np.ndarray) else value
+            self._seen[id(value)] = kept, own and foreign.needs_copies(value)
+        kept, needs_copies = self._seen[id(value)]
+        self._foreign |= needs_copies
+        return kept
+
+
+class Shaped(Field):
+    """A field with the shape, type and chunks of a Dask collection."""
+
+    def shape_like(self, collection: Any) -> None:
+        self.opaque = not is_sized(collection)
+        self.dtype = np.dtype(object) if self.opaque else collection.dtype
+        self.edges = () if self.opaque else tuple((0, *accumulate(map(int, n))) for n in collection.chunks)
+
+
+class Traced(Shaped, Derived):
+    """One collection that an analyst's function returned."""
+
+    in_whole_cells = True
+    _typed = True
+    """Whether its chunks must have the type that Dask expected, as any further maths assumes."""
+
+    def __init__(self, arguments: Sequence[Expression], trace: Trace, number: int) -> None:
+        super().__init__(arguments)
+        self.trace, self._number = trace, number
+        self.shape_like(trace.collections[number])
+
+    def published(self) -> Field:
+        twin = copy(self)
+        twin._typed = False
+        return twin
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        task = self.trace.task(graph, self._number, self.locate(region), lag)
+        if self.opaque:
+            return task
+        details = (guards.as_promised, tuple(map(len, region)), self.dtype if self._typed else None)
+        return graph.add(CALL, details, [task], self.nbytes(region))
+
+
+def lazy_leaves(result: Any, maker: str) -> tuple[Any, list[Any]]:
+    skeleton, collections = nested.split(result, LAZY)
+    if not collections:
+        raise TypeError(
+            f"the function given to {maker} returned a {type(result).__name__} that does not depend on the "
+            "step: return a Dask array, a Delayed, or a dict, tuple or dataclass that holds them"
+        )
+    return skeleton, collections
+
+
+def trace_map(f: Callable[..., Any], values: Sequence[Any]) -> Any:
+    """What `f` returns, with an expression in the place of each Dask collection."""
+    _, arguments = nested.split(values, Expression)
+    with tracing(arguments):
+        skeleton, collections = lazy_leaves(f(*stand_in(values)), "map")
+    trace = Trace(collections)
+    return nested.fill(skeleton, *(Traced(arguments, trace, n).view() for n in range(len(collections))))

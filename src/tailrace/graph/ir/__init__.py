@@ -1,0 +1,1 @@
+"""The intermediate representation: what a virtual array is at one step."""

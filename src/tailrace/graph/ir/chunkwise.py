@@ -1,0 +1,171 @@
+"""The fields behind reshape, repeat, long lists, cumsum and argmax. Each works on chunks where they lie."""
+
+from collections.abc import Callable, Sequence
+from itertools import pairwise
+from math import ceil, prod
+from typing import Any
+
+import numpy as np
+
+from tailrace.executor.kernels import chunkwise
+from tailrace.executor.program import CALL
+from tailrace.graph.compile.lowering import compute, gather
+from tailrace.graph.compile.tasks import Graph, Task
+from tailrace.graph.ir.expressions import Expression, Region, as_slice, cells, count, widest, with_axis
+from tailrace.graph.ir.fields import JOIN_BYTES, Derived
+
+LEAST_GAP_BYTES = 8192
+"""A rank copies this much in about the time that one more read costs it."""
+MOST_GAPS = 1 << 17
+"""In all pieces together. Each takes two tasks, so this keeps a submit to some seconds."""
+
+
+class AlongCells(Derived):
+    """A field that is computed a whole cell at a time along one axis, and on any part of the others."""
+
+    def __init__(self, argument: Expression, axis: int, edges: Sequence[int], dtype: np.dtype[Any]) -> None:
+        super().__init__([argument])
+        self._argument, self._axis, self.dtype = argument, axis, dtype
+        self.edges = with_axis(argument.edges, axis, tuple(edges))
+        self.places = with_axis(argument.places, axis, None)
+
+    def enclosing(self, region: Region, lag: int) -> Region:
+        edges, number = self.edges[self._axis], self.locate(region)[self._axis]
+        return with_axis(region, self._axis, range(edges[number], edges[number + 1]))
+
+    def _input(self, graph: Graph, region: Region, cell: range, lag: int) -> Task:
+        return compute(graph, self._argument, with_axis(region, self._axis, cell), lag)
+
+
+class Picked(AlongCells):
+    """The elements at some indices of an axis, which are in ascending order and may repeat.
+
+    Each cell reads one stretch of the argument, from its first index to its last. A wide gap between two
+    indices ends a cell, and is not read. So a dense list takes few reads, and a sparse one few bytes.
+    """
+
+    def __init__(self, argument: Expression, axis: int, chosen: np.ndarray[Any, Any]) -> None:
+        edges = _stretch_edges(argument, axis, chosen)
+        super().__init__(argument, axis, edges, argument.dtype)
+        self._cells = {
+            start: (range(chosen[start], chosen[stop - 1] + 1), chosen[start:stop] - chosen[start])
+            for start, stop in pairwise(edges)
+        }
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        stretch, offsets = self._cells[region[self._axis].start]
+        details = (chunkwise.take, offsets, self._axis)
+        return graph.add(CALL, details, [self._input(graph, region, stretch, lag)], self.nbytes(region))
+
+
+def _stretch_edges(argument: Expression, axis: int, chosen: np.ndarray[Any, Any]) -> list[int]:
+    """The places in `chosen` where a cell of the argument begins, or one of its widest gaps ends."""
+    borders = np.searchsorted(chosen, argument.edges[axis])
+    across = [edges for n, edges in enumerate(argument.edges) if n != axis]
+    least_gap = LEAST_GAP_BYTES / (prod(map(widest, across)) * argument.dtype.itemsize)
+    gaps = np.diff(chosen, prepend=chosen[0]) - 1
+    wide = np.setdiff1d(np.flatnonzero(gaps >= least_gap), borders)
+    widest_first = wide[np.argsort(-gaps[wide], kind="stable")]
+    most = MOST_GAPS // prod(len(edges) - 1 for edges in across)
+    return [*np.union1d(borders, widest_first[:most]).tolist()]
+
+
+class Accumulated(AlongCells):
+    """Each cell is accumulated apart, and then combined with the total of the cells before it."""
+
+    def __init__(self, argument: Expression, axis: int, ufunc: np.ufunc) -> None:
+        dtype = ufunc.accumulate(np.ones(1, argument.dtype)).dtype
+        super().__init__(argument, axis, argument.edges[axis], dtype)
+        self._ufunc, self.places, self.origin = ufunc, argument.places, argument.origin
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        along = region[self._axis]
+        plane_bytes = count(region) // len(along) * self.dtype.itemsize
+        before: list[Task] = []
+        for cell in cells(self.edges[self._axis])[: self.locate(region)[self._axis]]:
+            if (key := (self, "total", with_axis(region, self._axis, cell), lag)) not in graph.known:
+                details = (chunkwise.total, self._ufunc, self._axis, self.dtype)
+                own = graph.add(CALL, details, [self._input(graph, region, cell, lag)], plane_bytes)
+                graph.known[key] = (
+                    graph.add(CALL, (self._ufunc,), [own, *before], plane_bytes) if before else own
+                )
+            before = [graph.known[key]]
+        inputs = [self._input(graph, region, along, lag), *before]
+        return graph.add(CALL, (chunkwise.accumulate, self._ufunc, self._axis), inputs, self.nbytes(region))
+
+
+class PlaceOfExtreme(AlongCells):
+    """`np.argmax` or one of its kin. The axis stays, with length 1."""
+
+    def __init__(self, argument: Expression, axis: int, find: Callable[..., Any], skips_nan: bool) -> None:
+        super().__init__(argument, axis, (0, 1), np.dtype(np.intp))
+        self._search = chunkwise.Search(find, axis, skips_nan and argument.dtype.kind in "fc")
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        nbytes = count(region) * (self.dtype.itemsize + self._argument.dtype.itemsize)
+        found = [
+            graph.add(CALL, (self._search.start, cell.start), [self._input(graph, region, cell, lag)], nbytes)
+            for cell in cells(self._argument.edges[self._axis])
+        ]
+        merged = graph.narrow(self._search.merge, found, nbytes)
+        return graph.add(CALL, (self._search.finish,), merged, self.nbytes(region))
+
+
+class Reshaped(Derived):
+    """The axes from `first` up to `last` get the new `lengths`, in C order.
+
+    Only the slowest of the new axes is divided. Each of its cells is cut from whole rows of the old ones.
+    """
+
+    def __init__(self, argument: Expression, first: int, last: int, lengths: Sequence[int]) -> None:
+        super().__init__([argument])
+        self._argument, self._first, self._last, self._lengths = argument, first, last, lengths
+        self._old_row, self._new_row = prod(argument.shape[first + 1 : last]), prod(lengths[1:])
+        slowest = sorted({row * self._old_row // self._new_row for row in self._row_edges()})
+        others = [(0, length) for length in lengths[1:]]
+        self.edges = (*argument.edges[:first], tuple(slowest), *others, *argument.edges[last:])
+        self.places = (*argument.places[:first], *[None] * len(lengths), *argument.places[last:])
+        self.dtype = argument.dtype
+
+    def _row_edges(self) -> list[int]:
+        """Cuts across the rows, so that the ranks along them share the work of joining them."""
+        edges = self._argument.edges
+        joined = prod(len(axis) - 1 for axis in edges[self._first + 1 : self._last])
+        nbytes = joined * prod(map(widest, edges)) * self._argument.dtype.itemsize
+        parts = min(joined, ceil(nbytes / JOIN_BYTES))
+        return [a + (b - a) * n // parts for a, b in pairwise(edges[self._first]) for n in range(parts + 1)]
+
+    def enclosing(self, region: Region, lag: int) -> Region:
+        first, numbers = self._first, self.locate(region)
+        return tuple(
+            range(edges[numbers[n]], edges[numbers[n] + 1])
+            if 0 <= n - first < len(self._lengths)
+            else region[n]
+            for n, edges in enumerate(self.edges)
+        )
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        first, along = self._first, region[self._first]
+        start, stop = along.start * self._new_row, along.stop * self._new_row
+        rows = range(start // self._old_row, -(-stop // self._old_row))
+        within = map(range, self._argument.shape[first + 1 : self._last])
+        source = (*region[:first], rows, *within, *region[first + len(self._lengths) :])
+        joined = gather(graph, self._argument, source, lag, turn=sum(self.locate(region)))
+        kept = as_slice(range(start, stop), rows.start * self._old_row)
+        details = (chunkwise.reshape, first, self._last, kept, tuple(map(len, region)))
+        return graph.add(CALL, details, [joined], self.nbytes(region))
+
+
+def reshaped(x: Expression, shape: Sequence[int]) -> Expression:
+    """Reshapes each run of axes that has as many elements as a run of the new ones, and leaves the rest."""
+    x = x.arrange([n for n, length in enumerate(x.shape) if length > 1])
+    wanted, first = [length for length in shape if length > 1], 0
+    while first < len(wanted):
+        last = end = first + 1
+        while (old := prod(x.shape[first:last])) != (new := prod(wanted[first:end])):
+            last, end = last + (old < new), end + (new < old)
+        if (last, end) != (first + 1, first + 1):
+            x = Reshaped(x, first, last, wanted[first:end]).view()
+        first = end
+    numbers = iter(range(len(wanted)))
+    return x.arrange([next(numbers) if length > 1 else None for length in shape])

@@ -1,0 +1,390 @@
+"""The fields that the compiler has its own tasks for."""
+
+from bisect import bisect_right
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from functools import cache, partial
+from itertools import accumulate, product
+from math import ceil, inf, isqrt, prod
+from operator import call
+from typing import Any
+
+import numpy as np
+
+from tailrace.executor.kernels import elementwise, summaries
+from tailrace.executor.kernels.reducers import Array, Fold, Reducer
+from tailrace.executor.program import CALL, PIECE, STAMP
+from tailrace.graph.compile.fusing import kernel
+from tailrace.graph.compile.lowering import KernelCall, compute, gather
+from tailrace.graph.compile.tasks import ANYWHERE, Graph, Task
+from tailrace.graph.ir.expressions import (
+    Elementwise,
+    Expression,
+    Field,
+    Places,
+    Region,
+    Selection,
+    as_slice,
+    cells,
+    count,
+    widest,
+    with_axis,
+)
+from tailrace.graph.ir.origins import Origin
+from tailrace.graph.ir.precision import is_cast, widen_products
+from tailrace.graph.ir.warmup import together
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays.declaration import Layout, tiling
+from tailrace.protocol.arrays.summaries import LEVELS, SUMMARISED, SUMMARY, SummarySpec
+
+MOST_STAGES = 2000
+JOIN_BYTES = 32 << 20
+JOIN_CHUNKS = 64
+"""The most chunks that are joined along several axes in one exchange.
+
+Sharing out a join takes a task for each pair of its chunks.
+"""
+OUTER_RATIO = 4
+"""A product that is this much larger than its factors is summed by BLAS."""
+_EXTREMES = SummarySpec(LEVELS.pack(-inf, inf))
+
+
+class Source(Field):
+    """One of the simulation's arrays. Its chunks are the external tasks."""
+
+    def __init__(self, layout: Layout) -> None:
+        edges, self._owner = tiling(layout.name, layout.shape, layout.rank_boxes())
+        self.layout, self.static = layout, layout.static
+        self.edges, self.dtype = tuple(map(tuple, edges)), np.dtype(layout.dtype)
+        self.origin = Origin(tuple(map(range, layout.shape)), tuple(range(len(layout.shape))))
+        self.places = self.origin.ranges
+        self.read_bytes = 0 if self.static else layout.nbytes
+        self._finders = [cache(partial(_find, axis)) for axis in self.edges]
+
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return self.layout.name, self.edges
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        return self.piece(graph, region, lag, graph.narrowed.get(self.layout.name, ""))
+
+    def to_carry(self, graph: Graph, region: Region) -> Task:
+        """State is never narrowed, since a peek or a later run may take it up and read all of its digits."""
+        if self.layout.name in graph.narrowed:
+            return self.piece(graph, region, 0, "")
+        return super().to_carry(graph, region)
+
+    def piece(
+        self, graph: Graph, region: Region, lag: int, narrowed: str, summary: tuple[Any, ...] | None = None
+    ) -> Task:
+        found = [*map(call, self._finders, region)]
+        box, position, shape = zip(*found, strict=True) if found else ((), (), ())
+        details = (self.layout.name, self.layout.dtype, box, narrowed, summary, None if self.static else lag)
+        nbytes = SUMMARY.size if summary else prod(shape) * np.dtype(narrowed or self.dtype).itemsize
+        return graph.add(PIECE, details, (), nbytes, self._owner.item(position))
+
+
+def summary_task(graph: Graph, x: Expression, cell: Region, lag: int, spec: SummarySpec) -> Task | None:
+    """The task that gives the summary of one cell, or None if no rank could make that.
+
+    A rank can for a slice of a changing array of floats, for its `abs`, and for those cast to float32.
+    """
+    dtype, of_magnitudes = x.dtype.name, False
+    while isinstance(x, Elementwise):
+        if x.function is np.absolute:
+            of_magnitudes = True
+        elif not (is_cast(x) and dtype == x.dtype == "float32"):
+            return None
+        x = x.operands[0]
+    if not isinstance(x, Selection) or not isinstance(x.field, Source) or x.field.static:
+        return None
+    if dtype not in SUMMARISED or x.field.layout.dtype not in SUMMARISED:
+        return None
+    axes, lag = [axis for _, axis in x.varying], lag + x.lag
+    is_in_order = axes == sorted(axes) and all(x.ranges[axis].step > 0 for axis in axes)
+    if ((spec.seeks_lowest or spec.seeks_highest) and not is_in_order) or (lag and x.is_carried(graph, lag)):
+        return None
+    region = tuple(part for (part,) in x.parts(cell))
+    narrowed = "" if dtype == x.dtype else dtype
+    summary = (spec.levels, of_magnitudes, spec.seeks_lowest, spec.seeks_highest)
+    if (key := (x.field, region, lag, narrowed, summary)) not in graph.known:
+        graph.known[key] = x.field.piece(graph, region, lag, narrowed, summary)
+    if (shape := tuple(map(len, cell))) == tuple(map(len, region)):
+        return graph.known[key]
+    return graph.add(CALL, (summaries.reshaped, shape), [graph.known[key]], SUMMARY.size)
+
+
+def _find(edges: Sequence[int], indices: range) -> tuple[Any, int, int]:
+    """The indices' span, their cell's number and their count."""
+    return boxes.span(indices), bisect_right(edges, indices.start) - 1, len(indices)
+
+
+class Time(Field):
+    edges = ()
+    dtype = np.dtype(np.float64)
+    weak = True
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        return graph.add(STAMP, (lag,), (), self.dtype.itemsize, ANYWHERE)
+
+
+TIME = Time()
+
+
+class Constant(Field):
+    """An analyst's own array. Each worker gets only the parts that meet its data."""
+
+    static = True
+
+    def __init__(self, values: Array) -> None:
+        self._values = values.copy()
+        self._values.flags.writeable = False
+        self.edges, self.dtype = tuple((0, length) for length in values.shape), values.dtype
+
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return (self._values,)
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        values = np.asarray(self._values[tuple(map(as_slice, region))])
+        return graph.add(CALL, (elementwise.same, values), (), values.nbytes, ANYWHERE)
+
+
+class Derived(Field):
+    """A field that is computed from expressions."""
+
+    def __init__(self, arguments: Sequence[Expression]) -> None:
+        fields = [view.field for argument in arguments for view in argument.views]
+        self.arguments = arguments
+        self.warmup = together(argument.warmup for argument in arguments)
+        self.read_bytes = max((argument.read_bytes for argument in arguments), default=0)
+        self.static = all(field.static for field in fields)
+        self.stateful = any(field.stateful for field in fields)
+        self.shifted = any(field.shifted for field in fields)
+        self.stage = 1 + max((field.stage for field in fields), default=0)
+        if self.stage > MOST_STAGES:
+            raise ValueError(
+                f"more than {MOST_STAGES:,} reductions, shifts and maps in a row: "
+                "put the loop in a NumPy function for x.map(dask.delayed(f))"
+            )
+
+
+class Shifting(Derived):
+    """A field that reads its arguments at other places than its own.
+
+    After an earlier shift it computes whole cells, or each round of a loop would ask for regions of its own.
+    """
+
+    def __init__(self, arguments: Sequence[Expression]) -> None:
+        super().__init__(arguments)
+        self.in_whole_cells, self.shifted = self.shifted, True
+
+
+class Stored(Derived):
+    """An expression that is computed once for each cell, however many parts of it are asked for."""
+
+    in_whole_cells = True
+
+    def __init__(self, argument: Expression) -> None:
+        super().__init__([argument])
+        self._argument, self.shifted = argument, False
+        self.edges, self.dtype, self.origin = argument.edges, argument.dtype, argument.origin
+        self.places = argument.places
+
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return (self._argument,)
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        return compute(graph, self._argument, region, lag)
+
+
+class Reduction(Derived):
+    """A reduction, whose reduced axes stay with length 1.
+
+    `wide` is the argument in float64, which is used for chunks that overflow.
+    """
+
+    def __init__(
+        self, argument: Expression, reducer: Reducer, dtype: np.dtype[Any], wide: Expression | None = None
+    ) -> None:
+        self._lag = _common_lag(argument)
+        if self._lag:
+            argument, wide = argument.lagged(-self._lag), wide and wide.lagged(-self._lag)
+        super().__init__([argument])
+        self._argument, self._axes, self.dtype = argument, reducer.axes, dtype
+        self._reducer, self._widens = reducer, wide is not None
+        self._merge, self._finish = reducer.merge, reducer.finish
+        self.edges = tuple((0, 1) if n in reducer.axes else edges for n, edges in enumerate(argument.edges))
+        self.places = _places_except(argument, reducer.axes)
+        views, factors = argument.views, _factors(argument)
+        if wide is not None:
+            start = partial(elementwise.reduce_or_widen, kernel(argument), kernel(wide), reducer)
+        elif isinstance(reducer, Fold) and reducer.ufunc is np.add and _is_outer(argument, factors):
+            views = tuple(view for x in factors for view in x.views)
+            start = partial(elementwise.contract, [*map(kernel, factors)], reducer.axes, dtype)
+        else:
+            start = partial(kernel(argument).reduce, reducer)
+        self._start = KernelCall(start, views, reducer)
+
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return self._argument, self._reducer, self.dtype, self._widens
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        nbytes = count(region) * self.dtype.itemsize
+        axes = [cells(self._argument.edges[n]) if n in self._axes else [x] for n, x in enumerate(region)]
+        partials = [self._partial(graph, cell, lag, nbytes) for cell in product(*axes)]
+        return graph.add(CALL, (self._finish,), graph.narrow(self._merge, partials, nbytes), nbytes)
+
+    def _partial(self, graph: Graph, cell: Region, lag: int, nbytes: int) -> Task:
+        fold, x = self._reducer, self._argument
+        if (
+            isinstance(fold, Fold)
+            and fold.ufunc in (np.minimum, np.maximum)
+            and all(edges[-1] == 1 for edges in self.edges)
+            and (summary := summary_task(graph, x, cell, lag, _EXTREMES))
+        ):
+            return graph.add(CALL, (summaries.extreme, fold.ufunc, x.dtype, len(cell)), [summary], nbytes)
+        return self._start.task(graph, cell, lag, nbytes)
+
+    def over(self, argument: Expression) -> "Reduction":
+        """The same reduction of another expression."""
+        wide = widen_products(argument) if self._widens else None
+        return Reduction(argument, self._reducer, self.dtype, wide)
+
+    def view(self) -> Selection:
+        """A lag of the whole argument moves to the result, which is the smaller one to keep."""
+        return replace(super().view(), lag=self._lag)
+
+
+def _common_lag(x: Expression) -> int:
+    """Returns the lag that all changing views share, which can be moved to a reduction's result.
+
+    A scan's lag counts that scan's outputs and not steps, so it cannot be moved.
+    """
+    return min(
+        (0 if view.field.stateful else view.lag for view in x.views if not view.field.static), default=0
+    )
+
+
+def _places_except(argument: Expression, axes: Sequence[int]) -> Places:
+    return tuple(None if n in axes else place for n, place in enumerate(argument.places))
+
+
+def _is_outer(x: Expression, factors: Sequence[Expression]) -> bool:
+    """Whether the product is far larger than its factors, as in `x @ matrix`.
+
+    Such a product is summed without ever being made.
+    """
+    return prod(x.shape) >= OUTER_RATIO * max(prod(factor.shape) for factor in factors)
+
+
+def _factors(x: Expression) -> list[Expression]:
+    """Takes a product apart, except where it is no larger than one of its two factors."""
+    if (
+        isinstance(x, Elementwise)
+        and x.function is np.multiply
+        and x.dtype.kind in "fc"
+        and all(isinstance(each, Expression) for each in x.operands)
+    ):
+        factors = [factor for each in x.operands for factor in _factors(each)]
+        if all(factor.shape != x.shape for factor in factors):
+            return factors
+    return [x]
+
+
+class Joined(Shifting):
+    """Expressions of one type, end to end along an axis. No data moves."""
+
+    def __init__(self, parts: Sequence[Expression], axis: int, origin: Origin | None) -> None:
+        super().__init__(parts)
+        self._parts, self._axis, self.dtype, self.origin = parts, axis, parts[0].dtype, origin
+        self.places = origin.places if origin else _common_places(parts, axis)
+        self._starts = [0, *accumulate(part.shape[axis] for part in parts)]
+        placed = list(zip(parts, self._starts, strict=False))
+        self.edges = tuple(
+            tuple(sorted({edge + start * (n == axis) for part, start in placed for edge in part.edges[n]}))
+            for n in range(len(parts[0].shape))
+        )
+
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return self._parts, self._axis
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        along = region[self._axis]
+        start = self._starts[number := bisect_right(self._starts, along.start) - 1]
+        inner = range(along.start - start, along.stop - start, along.step)
+        return compute(graph, self._parts[number], with_axis(region, self._axis, inner), lag)
+
+
+def _common_places(parts: Sequence[Expression], axis: int) -> Places:
+    by_axis = zip(*(_places_except(part, [axis]) for part in parts), strict=True)
+    return tuple(places[0] if len(set(places)) == 1 else None for places in by_axis)
+
+
+class Along(Derived):
+    """A NumPy function that needs some axes whole, and treats each index of the others apart.
+
+    The `later` axes are about to be joined in their turn, so they are cut only if no others are left.
+    A function that `reduces` is tried on one element, since its lines may not fit the analyst's machine.
+    """
+
+    def __init__(
+        self,
+        argument: Expression,
+        function: Callable[[Array], Array],
+        axes: Sequence[int],
+        later: Sequence[int] = (),
+        reduces: bool = False,
+    ) -> None:
+        super().__init__([argument])
+        self._argument, self._function, self._axes = argument, function, axes
+        lengths = [length if n in axes and not reduces else 1 for n, length in enumerate(argument.shape)]
+        with np.errstate(all="ignore"):
+            sample = function(np.ones(lengths, argument.dtype))
+        if sample.ndim != len(lengths) or any(
+            sample.shape[n] != 1 for n in range(sample.ndim) if n not in axes
+        ):
+            raise ValueError("these arguments change axes other than the named ones; use x.map(f) instead")
+        self.dtype, self.places = sample.dtype, _places_except(argument, axes)
+        self.edges = tuple(
+            (0, sample.shape[n]) if n in axes else edges
+            for n, edges in enumerate(_spread(argument, axes, later))
+        )
+
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return self._argument, self._function, self._axes, self.edges
+
+    def enclosing(self, region: Region, lag: int) -> Region:
+        return tuple(range(self.edges[n][-1]) if n in self._axes else axis for n, axis in enumerate(region))
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        lines = tuple(range(self._argument.shape[n]) if n in self._axes else x for n, x in enumerate(region))
+        joined = gather(graph, self._argument, lines, lag, turn=sum(self.locate(region)))
+        return graph.add(CALL, (self._function,), [joined], self.nbytes(region))
+
+
+def joins_at_once(argument: Expression, axes: Sequence[int]) -> bool:
+    """Whether making all these axes whole in one exchange is cheaper than one exchange for each."""
+    chunks = prod(len(argument.edges[n]) - 1 for n in axes)
+    smallest_bytes = prod(argument.shape[n] for n in axes) * argument.dtype.itemsize
+    return chunks == 1 or (chunks <= JOIN_CHUNKS and smallest_bytes <= JOIN_BYTES)
+
+
+def _spread(argument: Expression, axes: Sequence[int], later: Sequence[int]) -> list[tuple[int, ...]]:
+    """Cuts the grid across the lines, so that the ranks along them share the work of joining them."""
+    edges = list(argument.edges)
+    widths = {n: widest(axis) for n, axis in enumerate(edges) if n not in axes}
+    nbytes = prod(widths.values()) * prod(argument.shape[n] for n in axes) * argument.dtype.itemsize
+    parts = min(prod(len(edges[n]) - 1 for n in axes), ceil(nbytes / JOIN_BYTES))
+    across = sorted(widths, key=lambda n: (n not in later and widths[n] >= parts, widths[n]), reverse=True)
+    # The later joins take a task for each pair of cells, which are fewest if their axes are cut alike.
+    root = max(n for n in range(1, isqrt(parts) + 1) if parts % n == 0)
+    counts = [parts // root, root] if len(across) > 1 and set(across[:2]) <= set(later) else [parts]
+    for axis, cuts in zip(across, counts, strict=False):
+        starts = {cell.start + len(cell) * n // cuts for cell in cells(edges[axis]) for n in range(cuts + 1)}
+        edges[axis] = tuple(sorted(starts))
+    return edges

@@ -1,0 +1,149 @@
+"""Fields that look along time: windows, the gates that wait for them, and how far back pieces are leased.
+
+Earlier steps can be had in two ways. The store can lease their pieces, from which a value is computed again.
+Or the analysis can carry the values themselves as state, which is copied to a second worker on every step.
+A lease suits values that are about as large as the pieces, and state suits much smaller ones.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from numbers import Integral
+
+import numpy as np
+
+from tailrace.executor.kernels import histories
+from tailrace.executor.program import ABSENT, CALL, LITERAL
+from tailrace.graph.compile.lowering import compute
+from tailrace.graph.compile.tasks import SMALL_BYTES, Graph, Past, Task
+from tailrace.graph.ir.expressions import Expression, Field, Region, Selection, count
+from tailrace.graph.ir.fields import TIME, Derived, Source
+from tailrace.graph.ir.warmup import Gate, Warmup
+from tailrace.protocol.control.jobs import KEEPER
+
+LONGEST_LEASED_WINDOW = 512
+
+
+def gates(graph: Graph, warmup: Warmup) -> list[Task]:
+    """Returns the gates' tasks. A value exists exactly when none of them gives ABSENT."""
+    leased = max((lag for field, lag in warmup.gates if field is None and lag <= graph.leased_lag), default=0)
+    tasks = []
+    for field, lag in warmup.gates:
+        if isinstance(field, Ticks) and not lag:
+            tasks += gates(graph, field.warmup)
+        elif field is not None or lag >= leased:
+            view = (field or TIME).view()
+            tasks.append(view.chunk(graph, view.ranges, lag))
+    return list(dict.fromkeys(tasks))
+
+
+def earlier_output(graph: Graph, field: Field, warmup: Warmup, region: Region, lag: int) -> Task:
+    """What a field gave `lag` values ago. Unlike the lag of a step, this passes over failed steps."""
+    return graph.carry(
+        (LITERAL, ABSENT),
+        (),
+        lambda: field.chunk(graph, region, lag - 1),
+        gates=gates(graph, warmup),
+        nbytes=field.nbytes(region),
+        chunked=field.chunked,
+        past_of=Past("value", field, region, lag),
+    )
+
+
+class Ticks(Derived):
+    """One flag that exists whenever some expressions do. It stands for a scan's outputs as a gate."""
+
+    edges = ()
+    dtype = np.dtype(bool)
+    keeps_own_past = True
+
+    def __init__(self, arguments: Sequence[Expression]) -> None:
+        super().__init__(arguments)
+        self.static = False
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        if lag:
+            return earlier_output(graph, self, self.warmup, region, lag)
+        return graph.add(CALL, (histories.tick,), gates(graph, self.warmup), self.dtype.itemsize, KEEPER)
+
+
+class Window(Derived):
+    """The last `n` values of an expression, on a new first axis. Its gate is the same window of ticks."""
+
+    replayable = False
+
+    def __init__(self, argument: Expression, n: int, hop: int, gate: "Window | None") -> None:
+        super().__init__([argument])
+        self._argument, self._n, self._hop, self._gate = argument, n, hop, gate or self
+        self.edges, self.dtype = ((0, n), *argument.edges), argument.dtype
+        self.static, self.places = False, (None, *argument.places)
+        inner = self._inner = self.warmup
+        span = (n - 1) * inner.period
+        self.warmup = replace(
+            inner,
+            gates=(Gate(self._gate, 0),),
+            first=inner.first + span,
+            period=inner.period * hop,
+            stretch=inner.stretch + span,
+            windowed=True,
+        )
+
+    def enclosing(self, region: Region, lag: int) -> Region:
+        return (range(self._n), *region[1:])
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        nbytes = count(region) * self.dtype.itemsize
+        if self._is_leased(graph):
+            steps = [compute(graph, self._argument, region[1:], age) for age in reversed(range(self._n))]
+            return graph.add(CALL, (histories.stack,), [*gates(graph, self.warmup), *steps], nbytes)
+        value = compute(graph, self._argument, region[1:], 0)
+        before = graph.carry(
+            (LITERAL, None),
+            (),
+            lambda: after,
+            gates=gates(graph, self._inner),
+            nbytes=nbytes,
+            chunked=self.chunked,
+            past_of=Past("window", self, region[1:]),
+        )
+        details = (histories.extend, self._n, graph.stride * self._inner.period)
+        after: Task = graph.add(
+            CALL, details, [before, graph.step_numbers(0), value], nbytes, before.fixed_home
+        )
+        return graph.add(CALL, (histories.when_due, self._n, self._hop), [after], nbytes)
+
+    def _is_leased(self, graph: Graph) -> bool:
+        """Whether its values are most of the pieces anyway, and too many bytes to copy on every step."""
+        x = self._argument
+        return (
+            isinstance(x, Selection)
+            and isinstance(x.field, Source)
+            and self._n + x.lag <= LONGEST_LEASED_WINDOW
+            and self._n * x.nbytes > SMALL_BYTES
+            and 2 * x.nbytes >= graph.read_bytes
+        )
+
+
+def window(x: Expression, n: int, hop: int) -> Expression:
+    for name, value in ("n", n), ("hop", hop):
+        if not isinstance(value, Integral) or isinstance(value, bool) or value < 1:
+            raise ValueError(f"a window's {name} must be a whole number of steps, 1 or more, not {value!r}")
+    gate = Window(Ticks([x]).view(), int(n), int(hop), None)
+    return Window(x, int(n), int(hop), gate).view()
+
+
+def longest_leased_lag(graph: Graph, expressions: Sequence[Expression]) -> int:
+    """How far back pieces must be kept, for the lagged values that are too large to carry."""
+    longest = graph.leased_lag
+    stack = [(view, 0) for x in expressions for view in x.views]
+    seen: set[tuple[Field, int]] = set()
+    while stack:
+        view, lag = stack.pop()
+        field, lag = view.field, lag + view.lag
+        if field.static or field.keeps_own_past or view.is_carried(graph, lag):
+            lag = 0
+        if isinstance(field, Source):
+            longest = max(longest, lag)
+        elif isinstance(field, Derived) and (field, lag) not in seen:
+            seen.add((field, lag))
+            stack += [(inner, lag) for x in field.arguments for inner in x.views]
+    return longest

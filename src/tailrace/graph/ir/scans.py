@@ -1,0 +1,223 @@
+"""State that is carried from step to step, one slot for each chunk."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field, replace
+from itertools import count, product
+from typing import Any
+
+import dask.array as da
+import numpy as np
+from dask.delayed import Delayed, delayed
+
+from tailrace.executor import nested
+from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula
+from tailrace.graph.compile.subexpressions import fields_behind
+from tailrace.graph.compile.tasks import Graph, Task
+from tailrace.graph.dask.chunks import map_chunks
+from tailrace.graph.dask.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
+from tailrace.graph.ir.expressions import Expression, Region, cells
+from tailrace.graph.ir.history import Ticks, earlier_output, gates
+from tailrace.graph.ir.warmup import Gate, Warmup
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.control.jobs import StateMap, StateSlot
+
+MOST_TRACES = 4
+
+
+class State(Shaped):
+    """One array or object of a scan's state, as it is before the step."""
+
+    stateful = True
+    updates: Trace
+
+    def __init__(self, initials: Trace, number: int, warmup: Warmup) -> None:
+        self._initials, self._number, self.warmup = initials, number, warmup
+        self.shape_like(initials.collections[number])
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        position = self.locate(region)
+        first = self._initials.task(graph, self._number, position, 0)
+        formula = _deferred(first, {})
+        return graph.carry(
+            formula or (INPUT, 0),
+            () if formula else [first],
+            lambda: self.updates.task(graph, self._number, position, 0),
+            gates=gates(graph, self.warmup),
+            nbytes=self.nbytes(region),
+            chunked=self.chunked,
+        )
+
+
+def _deferred(task: Task, done: dict[Task, Formula | None]) -> Formula | None:
+    """A value that needs no data as one formula, so that it is computed on the first step alone."""
+    if task not in done:
+        inputs = [_deferred(source, done) for source in task.inputs] if task.kind == CALL else [None]
+        constants = [(LITERAL, constant) for constant in task.details[1:]]
+        done[task] = (APPLY, task.details[0], [*constants, *inputs], {}) if all(inputs) else None
+    return done[task]
+
+
+@dataclass(eq=False)
+class Scan:
+    """One call of `scan`."""
+
+    arguments: Sequence[Expression]
+    states: Sequence[State]
+    order: int = field(default_factory=count().__next__)
+    """Later calls have higher numbers."""
+    optional: dict[State, str] = field(default_factory=dict)
+    """The states that `mark_optional` has named."""
+
+
+class Scanned(Traced):
+    """An output of a scan. Its past cannot be computed again, so a lag carries it along.
+
+    After a window there is not an output for each step, so there a lag counts steps, as that of time does.
+    """
+
+    def __init__(self, scan: Scan, ticks: Ticks, trace: Trace, number: int) -> None:
+        super().__init__(ticks.arguments, trace, number)
+        self.scan = scan
+        self.static, self.stateful, self._ticks = False, True, ticks
+        if self.warmup.windowed:
+            self.replayable = False
+        else:
+            self.keeps_own_past, self.warmup = True, replace(self.warmup, gates=(Gate(ticks, 0),))
+
+    def enclosing(self, region: Region, lag: int) -> Region:
+        return region if lag else super().enclosing(region, 0)
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        if not lag:
+            return super().build(graph, region, 0)
+        return earlier_output(graph, self, self._ticks.warmup, region, lag)
+
+
+def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
+    """Traces a scan's function, and returns its outputs as expressions.
+
+    It traces again while the state widens, as it does from `0` to an array of floats.
+    """
+    _, arguments = nested.split(value, Expression)
+    ticks = Ticks(arguments)
+    with tracing(arguments):
+        if callable(initial) and not isinstance(initial, Delayed):
+            initial = initial(stand_in(value))
+        start = nested.apply(_lazy, initial)
+        for _ in range(MOST_TRACES):
+            skeleton, firsts = nested.split(start, LAZY)
+            initials = Trace(firsts)
+            states = [State(initials, number, ticks.warmup) for number in range(len(firsts))]
+            before = nested.fill(skeleton, *(state.view() for state in states))
+            returned = f(stand_in(before), stand_in(value))
+            if not isinstance(returned, tuple) or len(returned) != 2:
+                raise TypeError("the function given to scan must return a pair: (new_state, output)")
+            updates: list[Any] = []
+            start = _reconcile(start, returned[0], updates)
+            if list(map(id, nested.split(start, LAZY)[1])) == list(map(id, firsts)):
+                break
+        else:
+            raise ValueError("the state of a scan must keep its shape and type, but changes on every step")
+    skeleton, outputs = lazy_leaves(returned[1], "scan")
+    trace = Trace([*updates, *outputs])
+    for state in states:
+        state.updates = trace
+    numbers = range(len(updates), len(trace.collections))
+    scan = Scan(arguments, states)
+    return nested.fill(skeleton, *(Scanned(scan, ticks, trace, number).view() for number in numbers))
+
+
+def scans_behind(expressions: Sequence[Expression]) -> list[Scan]:
+    """Returns the scans that the expressions depend on, in the order in which they were written."""
+    found = {each.scan for each in fields_behind(expressions) if isinstance(each, Scanned)}
+    return sorted(found, key=lambda scan: scan.order)
+
+
+def mark_optional(outputs: Any, name: str, first: int = 0) -> None:
+    """Takes a scan's arrays, from number `first` on, out of the identity of the analysis' state.
+
+    They go on only from an earlier state that has them under this name, in the same shapes and types.
+    Otherwise they start from their initial values, while the rest goes on.
+    """
+    scanned = nested.split(outputs, Expression)[1][0].views[0].field
+    assert isinstance(scanned, Scanned)
+    scanned.scan.optional = dict.fromkeys(scanned.scan.states[first:], name)
+
+
+def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
+    """Names each array of state by the number of its scan and its own, and finds its chunks' slots.
+
+    A scan whose arrays are all optional shares the number of the one before it.
+    """
+    slots: list[StateSlot] = []
+    optional_scans: list[str] = []
+    arrays, is_complete, scan_number = {}, True, -1
+    for scan in scans_behind(expressions):
+        if scan.optional and len(scan.optional) == len(scan.states):
+            optional_scans.append(scan.optional[scan.states[0]])
+        else:
+            scan_number += 1
+        optional: list[StateSlot | None] = []
+        for number, state in enumerate(scan.states):
+            name, shape = f"{scan_number}.{number}", tuple(edges[-1] for edges in state.edges)
+            kind = "an object" if state.opaque else describe(shape, state.dtype)
+            if state in scan.optional:
+                optional += _slots(graph, state, f"{name} of {scan.optional[state]}: {kind}")
+                continue
+            arrays[name], own = kind, _slots(graph, state, name)
+            slots += filter(None, own)
+            is_complete &= None not in own
+        if None not in optional:  # A part of them would not fit the initial values of the others.
+            slots += filter(None, optional)
+    return StateMap(arrays, slots, is_complete, optional=" and ".join(optional_scans))
+
+
+def _slots(graph: Graph, state: State, name: str) -> list[StateSlot | None]:
+    """The slot of each chunk, or None if that is not carried."""
+    slots: list[StateSlot | None] = []
+    for region in product(*map(cells, state.edges)):
+        recall = graph.known.get((state, region, 0))
+        if recall is None or recall.home is None:
+            slots.append(None)
+        else:
+            slots.append(StateSlot(recall.details[0], recall.home, name, tuple(map(boxes.span, region))))
+    return slots
+
+
+def describe(shape: Sequence[int], dtype: Any) -> str:
+    return f"{np.dtype(dtype)}{list(shape)}"
+
+
+def _lazy(value: Any) -> Any:
+    if isinstance(value, np.ndarray | np.generic | int | float | complex):
+        return da.from_array(np.array(value), chunks=-1)
+    return value if isinstance(value, LAZY) else delayed(value, traverse=False)
+
+
+def _reconcile(old: Any, new: Any, updates: list[Any]) -> Any:
+    """`old`, widened to hold `new`. Appends the new value of each of its leaves to `updates`."""
+    olds, news = nested.children(old), nested.children(new)
+    if olds and news is not None:
+        if olds.keys() != news.keys():
+            raise ValueError(f"the state of a scan starts with the items {[*olds]}, but becomes {[*news]}")
+        return nested.rebuild(old, {key: _reconcile(olds[key], news[key], updates) for key in olds})
+    if news is None:
+        new = _lazy(new)
+    if not (is_sized(old) and is_sized(new)):
+        updates.append(delayed(new))
+        return old if isinstance(old, Delayed) else delayed(old)
+    dtype = np.result_type(old.dtype, new.dtype)
+    if old.shape == new.shape:
+        updates.append(new.astype(dtype).rechunk(old.chunks))
+        return old if dtype == old.dtype else old.astype(dtype)
+    if old.ndim:
+        raise ValueError(
+            f"the state of a scan must keep its shape, but goes from {old.shape} to {new.shape}: "
+            "start it in its final shape, for instance with initial=da.zeros_like"
+        )
+    shapes = product(*new.chunks)
+    return map_chunks(_filled, delayed(old.astype(dtype)), chunks=new.chunks, dtype=dtype, labels=shapes)
+
+
+def _filled(value: Any, shape: tuple[int, ...]) -> Any:
+    return np.broadcast_to(value, shape)

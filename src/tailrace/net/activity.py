@@ -1,0 +1,123 @@
+"""Shared words between a store and an executor: what it is working on, what that costs, and its demotion.
+
+An ordinary user may make a thread nicer, but never less nice again. On Linux niceness belongs to a thread,
+so an executor runs its tasks in a thread that it can replace: a new one starts as nice as the main thread.
+"""
+
+import mmap
+import os
+import threading
+import weakref
+from collections import deque
+from contextlib import suppress
+
+from tailrace.net.system.memfd import memfd
+
+IDLE = -1
+LOADING = -2
+SETTLED_STEPS = 3
+COSTED_STEPS = 12
+"""Steps that overlap are charged each other's time, so only the mean of several tells their cost."""
+NICEST = 19
+MOST_DEMOTION = 24
+"""Beyond the highest niceness lies SCHED_IDLE, which weighs about as much as a niceness of 26 would."""
+
+# The executor writes the first eight words, and the store the last two.
+_STEP_CHANGES, _STEP, _BATCHES, _COST_NS, _THREAD, _BASE_NICENESS, _BUSY_NS, _FINISHED = range(8)
+_DEMOTION, _PROMOTIONS = range(8, 10)
+_SIZE_BYTES = 10 * 8
+
+
+def _scheduled_ns() -> int:
+    """For how long this thread has had a core or waited for one. It stays 0 if the kernel keeps no count."""
+    with suppress(OSError), open("/proc/thread-self/schedstat", "rb", buffering=0) as counts:
+        return sum(map(int, counts.read(64).split()[:2]))
+    return 0
+
+
+class Progress:
+    def __init__(self, fd: int | None = None) -> None:
+        """Maps the shared words of `fd`. Without one, it creates them, as the store does."""
+        self.fd = memfd("tailrace-progress") if fd is None else fd
+        weakref.finalize(self, os.close, self.fd)
+        os.ftruncate(self.fd, _SIZE_BYTES)
+        self._words = memoryview(mmap.mmap(self.fd, _SIZE_BYTES)).cast("q")
+        self._recent: deque[int] = deque(maxlen=COSTED_STEPS)
+        self._promotions = self._scheduled_ns = 0
+        if fd is None:
+            self.mark(LOADING)
+
+    # The executor's side.
+
+    def mark(self, step: int) -> None:
+        """Notes the step whose tasks run next, or LOADING or IDLE. Call it before each batch of tasks."""
+        self._words[_BATCHES] += 1
+        if step != self._words[_STEP]:
+            self._words[_STEP_CHANGES] += 1
+            self._words[_STEP] = step
+
+    def charge(self, cpu_ns: int) -> None:
+        """Takes note of a finished step's CPU time."""
+        before_ns, self._scheduled_ns = self._scheduled_ns, _scheduled_ns()
+        self._words[_BUSY_NS] += self._scheduled_ns - before_ns
+        self._words[_FINISHED] += 1
+        self._recent.append(cpu_ns)
+        if len(self._recent) >= SETTLED_STEPS:
+            self._words[_COST_NS] = sum(self._recent) // len(self._recent)
+
+    def take_over(self) -> None:
+        """Makes the calling thread, which must be new, the one that runs the tasks."""
+        self._promotions, self._scheduled_ns = self._words[_PROMOTIONS], _scheduled_ns()
+        self._words[_BASE_NICENESS] = os.getpriority(os.PRIO_PROCESS, 0)
+        self._words[_THREAD] = threading.get_native_id()
+        self._apply_demotion()
+
+    def is_promoted(self) -> bool:
+        """Whether the thread may be nicer than it should be, so that a new one must take over."""
+        return self._promotions != self._words[_PROMOTIONS]
+
+    def step_down(self) -> None:
+        """The thread is about to end, and its number may soon be another's."""
+        self._words[_THREAD] = 0
+
+    # The store's side.
+
+    def read(self) -> tuple[int, int]:
+        """How often the step has changed, and the step."""
+        return self._words[_STEP_CHANGES], self._words[_STEP]
+
+    def batches(self) -> int:
+        """How often `mark` has been called. The count stands still for as long as a task runs."""
+        return self._words[_BATCHES]
+
+    def cost_s(self) -> float:
+        return self._words[_COST_NS] / 1e9
+
+    def worked(self) -> tuple[float, int]:
+        """For how many seconds its finished steps have had a core or waited for one, and their number."""
+        return self._words[_BUSY_NS] / 1e9, self._words[_FINISHED]
+
+    def thread(self) -> int:
+        """The kernel's number for the thread that runs the tasks, or 0."""
+        return self._words[_THREAD]
+
+    def demotion(self) -> int:
+        return self._words[_DEMOTION]
+
+    def demote(self, demotion: int) -> None:
+        """Sets the demotion. A greater one holds at once, and a smaller one from the next batch of tasks."""
+        before, self._words[_DEMOTION] = self._words[_DEMOTION], demotion
+        if demotion < before:
+            self._words[_PROMOTIONS] += 1
+        elif demotion > before:
+            self._apply_demotion()
+
+    def _apply_demotion(self) -> None:
+        thread, demotion = self.thread(), self._words[_DEMOTION]
+        if thread and demotion:
+            niceness = self._words[_BASE_NICENESS] + demotion
+            # A batch thread does not take the core from the store that wakes it.
+            policy = os.SCHED_IDLE if niceness > NICEST + 2 else os.SCHED_BATCH
+            with suppress(OSError):  # The thread has ended, or is nicer still and about to be replaced.
+                os.setpriority(os.PRIO_PROCESS, thread, min(NICEST, niceness))
+                os.sched_setscheduler(thread, policy, os.sched_param(0))

@@ -1,0 +1,1 @@
+"""What a process asks of its host: memory, limits and addresses."""

@@ -1,0 +1,41 @@
+"""Buffers that are used again, because a fresh page costs several times more than filling it."""
+
+import weakref
+from collections import deque
+from collections.abc import Callable
+from typing import TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.net.system import pages
+
+Buffer: TypeAlias = NDArray[np.uint8]
+
+
+class Pool:
+    """Buffers of one size. One comes back when its last view dies, so no queued write is overwritten."""
+
+    def __init__(self, size_bytes: int, make: Callable[[int], Buffer]) -> None:
+        self.size_bytes = size_bytes
+        self.idle: deque[Buffer] = deque()
+        self._make = make
+        self._lent: dict[int, tuple[object, Buffer]] = {}
+
+    def __len__(self) -> int:
+        return len(self.idle) + len(self._lent)
+
+    def grow(self) -> None:
+        self.idle.appendleft(self._make(self.size_bytes))
+
+    def take(self, size_bytes: int) -> memoryview:
+        buffer = self.idle.pop() if self.idle else self._make(self.size_bytes)
+        lease = buffer[:size_bytes]
+        watcher = weakref.ref(lease, self._give_back)
+        self._lent[id(watcher)] = (watcher, buffer)
+        return lease.data
+
+    def _give_back(self, watcher: object) -> None:
+        _, buffer = self._lent.pop(id(watcher))
+        if not ((mapping := pages.behind(buffer)) and mapping.is_retired):
+            self.idle.append(buffer)

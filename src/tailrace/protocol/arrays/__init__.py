@@ -1,0 +1,1 @@
+"""The simulation's arrays, and the parts of them that ranks send."""

@@ -1,0 +1,161 @@
+"""Which of the reductions that the lanes ask of a rank it really makes.
+
+A lane's program runs on whatever comes: the summary or the narrowed elements that it asked for, or else the
+plain elements, which the worker then reduces. So the choice can follow the other jobs, and never changes a
+result. The rank and the scheduler's plan of memory both make it here.
+"""
+
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
+from itertools import groupby
+from operator import attrgetter
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays.boxes import Box
+from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.control.jobs import AnalysisSpec, Read
+from tailrace.protocol.wire import documents
+
+MOST_PASSES = 3
+"""The different summaries of an array cover no more than this many times a rank's elements of it."""
+
+
+class Holding(NamedTuple):
+    """What one rank holds of an array."""
+
+    dtype: str
+    blocks: list[Box]
+
+
+class LaneReads(NamedTuple):
+    """What one lane asks of one rank."""
+
+    lane: int
+    priority: int
+    reads: list[Read]
+
+
+def choose(
+    requests: Sequence[LaneReads], held: Mapping[str, Holding], lent: Container[str]
+) -> dict[int, list[Read]]:
+    """By lane: what the rank sends for it.
+
+    The `lent` arrays are computed straight into the rank's buffers. Nothing passes over those anyway, so a
+    summary is left to the workers if its elements go there for a lane of its own priority or a higher one.
+    """
+    ordered = sorted(requests, key=lambda request: (-request.priority, request.lane))
+    asked = dict.fromkeys(read for request in ordered for read in request.reads)
+    sent = dict(zip(asked, _within_passes(asked, held), strict=True))
+    widened = _not_worth_narrowing(sent.values(), held)
+    for read, form in sent.items():
+        if form.array in widened and not form.summary:
+            sent[read] = Read(form.array, form.box)
+    chosen = {}
+    anyway: set[Read] = set()
+    for _, level in groupby(ordered, attrgetter("priority")):
+        lanes = list(level)
+        anyway.update(sent[read] for each in lanes for read in each.reads if not sent[read].summary)
+        for lane, _, reads in lanes:
+            forms = [in_place_of(sent[read], anyway) if read.array in lent else sent[read] for read in reads]
+            chosen[lane] = reads if forms == reads else documents.union(forms)
+    return chosen
+
+
+def in_place_of(read: Read, others: Collection[Read]) -> Read:
+    """For a summary whose elements the other reads have: those elements. Otherwise `read`."""
+    for narrowed in dict.fromkeys((read.narrowed, "")) if read.summary else ():
+        if _are_among(elements := Read(read.array, read.box, narrowed), others):
+            return elements
+    return read
+
+
+def distinct(reads: Iterable[Read]) -> list[Read]:
+    """Each element once, with a summary only where its elements stay on the rank. Sizes are counted by it."""
+    found = list(dict.fromkeys(reads))
+    elements = [read for read in found if not read.summary]
+    counted = [read for read in found if in_place_of(read, elements) is read]
+    return documents.union(
+        read for read in counted if not (read.narrowed and _are_among(Read(read.array, read.box), elements))
+    )
+
+
+def planned(
+    lanes: Sequence[tuple[int, int, AnalysisSpec]],
+    layouts: Mapping[str, Layout],
+    ranks: Iterable[int],
+    *,
+    all_lent: bool = True,
+) -> list[AnalysisSpec]:
+    """For each lane, priority and spec: the spec with what these ranks send for it.
+
+    They send the most if all arrays are lent.
+    """
+    changed: dict[int, dict[int, list[Read]]] = {lane: {} for lane, _, _ in lanes}
+    for rank in ranks:
+        requests = [
+            LaneReads(n, priority, spec.reads[rank]) for n, priority, spec in lanes if rank in spec.reads
+        ]
+        reduced = {read.array for each in requests for read in each.reads if read.summary or read.narrowed}
+        if reduced:
+            held = {name: Holding(layouts[name].dtype, layouts[name].boxes_of(rank)) for name in reduced}
+            chosen = choose(requests, held, reduced if all_lent else ())
+            for lane, _, reads in requests:
+                if chosen[lane] is not reads:
+                    changed[lane][rank] = chosen[lane]
+    return [replace(spec, reads=spec.reads | changed[n]) if changed[n] else spec for n, _, spec in lanes]
+
+
+def on_their_own(specs: Sequence[AnalysisSpec], layouts: Mapping[str, Layout]) -> list[AnalysisSpec]:
+    """One job's lanes, with what the ranks send for them while no other job runs."""
+    ranks = {rank for spec in specs for rank in spec.reads}
+    return planned([(n, 0, spec) for n, spec in enumerate(specs)], layouts, ranks, all_lent=False)
+
+
+def unreduced(spec: AnalysisSpec) -> AnalysisSpec:
+    """The same lane, with every reduction left to the workers."""
+    plain = {
+        rank: documents.union(Read(read.array, read.box) for read in reads)
+        for rank, reads in spec.reads.items()
+        if any(read.summary or read.narrowed for read in reads)
+    }
+    return replace(spec, reads=spec.reads | plain) if plain else spec
+
+
+def _are_among(elements: Read, others: Collection[Read]) -> bool:
+    if elements in others:
+        return True
+    found = documents.by_form(others).get((elements.array, elements.narrowed, None), ())
+    return sum(map(boxes.size, boxes.disjoint(boxes.within(found, elements.box)))) == boxes.size(elements.box)
+
+
+def _within_passes(reads: Iterable[Read], held: Mapping[str, Holding]) -> list[Read]:
+    """The same reads, but with elements in place of the summaries that come after `MOST_PASSES`."""
+    room = {array: MOST_PASSES * sum(map(boxes.size, holding.blocks)) for array, holding in held.items()}
+    forms = []
+    for read in reads:
+        if read.summary:
+            room[read.array] -= boxes.size(read.box)
+        forms.append(replace(read, summary=None) if read.summary and room[read.array] < 0 else read)
+    return forms
+
+
+def _not_worth_narrowing(reads: Iterable[Read], held: Mapping[str, Holding]) -> set[str]:
+    """The arrays whose narrowed and plain elements together would be no smaller than the plain ones alone."""
+    elements = [read for read in reads if not read.summary]
+    widened = set()
+    for array in {read.array for read in elements if read.narrowed}:
+        (dtype, blocks), own = held[array], [read for read in elements if read.array == array]
+        apart_bytes = sum(
+            documents.most_elements({read.box for read in own if read.narrowed == narrowed}, blocks)
+            * np.dtype(narrowed or dtype).itemsize
+            for narrowed in {read.narrowed for read in own}
+        )
+        if (
+            apart_bytes
+            >= documents.most_elements({read.box for read in own}, blocks) * np.dtype(dtype).itemsize
+        ):
+            widened.add(array)
+    return widened

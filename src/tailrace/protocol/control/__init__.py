@@ -1,0 +1,1 @@
+"""What the scheduler decides, and what the workers report to it."""

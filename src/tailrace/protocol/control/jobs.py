@@ -1,0 +1,235 @@
+"""A compiled job as the cluster sees it. Only executors look inside its programs."""
+
+import hashlib
+import sys
+from collections.abc import Iterable
+from typing import Literal, TypeAlias
+
+from msgspec import Struct, msgpack
+from msgspec.structs import asdict, replace
+
+from tailrace.protocol.arrays.boxes import Box
+from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.arrays.summaries import SummarySpec
+from tailrace.protocol.state.captures import Portions
+
+FOREVER = sys.maxsize
+KEEPER = -1
+"""The home of an analysis' final task. Every other home is a rank: its tasks run on its primary."""
+MAX_RESULT_BYTES = 64 << 20
+
+ResultStatus: TypeAlias = Literal["ok", "skipped", "warmup", "failed", "lost"]
+SharedOutcome: TypeAlias = tuple[ResultStatus, str, bytes]
+"""An analysis' status, reason and pickled value. A shared lane's value is a list of these."""
+
+
+class Steps(Struct, frozen=True, array_like=True):
+    """The simulation steps that an analysis asks for."""
+
+    start: int = 0
+    stop: int = FOREVER
+    stride: int = 1
+
+    def __contains__(self, step: int) -> bool:
+        return self.start <= step < self.stop and (step - self.start) % self.stride == 0
+
+    def between(self, low: int, high: int = FOREVER) -> range:
+        low = max(low, self.start)
+        return range(low + (self.start - low) % self.stride, min(high, self.stop), self.stride)
+
+
+class Read(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
+    """Elements of one rank's block, in the global array's indices."""
+
+    array: str
+    box: Box
+    narrowed: str = ""
+    """The narrower type that they are converted to, if any."""
+    summary: SummarySpec | None = None
+    """The summary that is then made of them and sent in their place, if any."""
+
+
+class Program(Struct, frozen=True):
+    """An analysis' tasks as pickles, which can be divided among the workers without being opened."""
+
+    tasks: dict[int, bytes]
+    """By home."""
+    uses: dict[int, list[int]]
+    """By home: the numbers of the shared pickles that its tasks refer to."""
+    shared: dict[int, bytes]
+    """By number: each function, and each part of a constant."""
+
+    def share(self, homes: Iterable[int]) -> "Program":
+        """What an executor needs to run the tasks of these homes alone."""
+        uses = {home: self.uses[home] for home in homes if home in self.tasks}
+        shared = {number: self.shared[number] for numbers in uses.values() for number in numbers}
+        return Program({home: self.tasks[home] for home in uses}, uses, shared)
+
+    @property
+    def nbytes(self) -> int:
+        return sum(map(len, [*self.tasks.values(), *self.shared.values()]))
+
+    def pack(self) -> bytes:
+        """The payload of `tasks.Load`."""
+        return msgpack.encode(self)
+
+
+class Manifest(Struct, frozen=True):
+    """Stands for a program that is too large for its job's document, and lies in fragments at the keepers."""
+
+    count: int
+    nbytes: int
+    needs: dict[int, list[int]]
+    """By home: the numbers of the fragments that hold its tasks and what those use."""
+
+
+class Sharer(Struct, frozen=True):
+    """One of several analyses that share a lane. `AnalysisSpec` explains the fields."""
+
+    name: str
+    labels: dict[str, Labels]
+    origin: tuple[tuple[int, int, int, int] | None, ...]
+    definition: str = ""
+
+
+class StateSlot(Struct, frozen=True, array_like=True, gc=False):
+    """One chunk of an array that an analysis carries. Any other object is one chunk with no axes."""
+
+    number: int
+    home: int
+    array: str
+    box: Box
+    kind: Literal["value", "lag", "window"] = "value"
+    length: int = 0
+    """For a lag or a window: how many steps of the chunk it holds."""
+
+
+class Signature(Struct, frozen=True):
+    """The identity of an analysis' state, whatever the decomposition."""
+
+    scans: str
+    """A digest of the definitions of its scans. It is empty in format 1, whose digests are of no use."""
+    grid: str
+    """The types and shapes of the simulation's arrays behind the scans, in words."""
+    shapes: str
+    """The types and shapes of the scans' arrays, in words. It is empty if there are only lags and windows."""
+    labels: str = ""
+    """A digest of the coordinates and units of the simulation's arrays."""
+    whole: str = ""
+    """A digest of the definition of the whole analysis."""
+    coverage: str = ""
+    """As `StateMap.coverage`, or PADDED."""
+    history: str = ""
+    """A digest of the definitions of its lags and windows, if those go with a checkpoint."""
+    doubt: str = ""
+    """Why `scans` is not the same on another cluster, if it is not."""
+    optional: str = ""
+    """As `StateMap.optional`."""
+
+
+PADDED = "padded"
+"""The coverage of a partial state that was cut into other chunks. Those have zeros where it had nothing."""
+
+
+class StateMap(Struct, frozen=True):
+    """What an analysis carries from step to step, as named arrays in global indices."""
+
+    arrays: dict[str, str] = {}
+    """The type and shape of each array of its scans, in words."""
+    slots: list[StateSlot] = []
+    """The chunks of those."""
+    is_complete: bool = True
+    """False if the result needs only some of the chunks, so that the others are not carried."""
+    history: list[StateSlot] = []
+    """The chunks of its lags and windows, if those go with a checkpoint."""
+    history_feeds_scans: bool = False
+    """Whether those all lie before its scans, so that the scans' definitions are theirs too."""
+    signature: Signature | None = None
+    """Only a recipe's analyses have one."""
+    optional: str = ""
+    """In words, what those scans hold that may start afresh while the others go on."""
+
+    @property
+    def coverage(self) -> str:
+        """A digest of which chunks are carried. It is empty if all are."""
+        if self.is_complete:
+            return ""
+        chunks = sorted((slot.array, slot.box) for slot in self.slots)
+        return hashlib.sha256(repr(chunks).encode()).hexdigest()[:32]
+
+
+class Loan(Struct, frozen=True, array_like=True):
+    """The state of a running analysis, which a peek starts each step from."""
+
+    lane: int
+    homes: list[int]
+
+
+class AnalysisSpec(Struct, frozen=True):
+    """What one lane runs. If that is several analyses, it has the name and the labels of the first."""
+
+    name: str
+    steps: Steps
+    depth: int
+    """How many earlier used steps the tasks read pieces of."""
+    reads: dict[int, list[Read]]
+    """By rank. The tasks that read a rank's pieces have that rank as their home."""
+    homes: list[int]
+    """Every home that has a task, KEEPER included."""
+    state_bytes: dict[int, int]
+    """Every home that carries state, with its estimated size."""
+    scratch_bytes: dict[int, int]
+    """By home: an estimate of the intermediate values that wait there during one step."""
+    program: Program
+    stretch: int = 1
+    """How many of its steps in a row must be accepted before its longest window is full."""
+    labels: dict[str, Labels] = {}
+    """For each labelled array in the value, by its key: "" for the value itself, and "a.b" if nested."""
+    origin: tuple[tuple[int, int, int, int] | None, ...] = ()
+    """For each axis of a published slice: the simulation array's axis, and the `range` of indices on it."""
+    sharers: list[Sharer] = []
+    """All of its analyses, if there are several."""
+    steers: str = ""
+    """The name under which its latest value goes to the simulation, if it does."""
+    portions: Portions | None = None
+    """What it captures whenever its value turns true, if it does."""
+    loan: Loan | None = None
+    manifest: Manifest | None = None
+    """Describes a program that is too large for the job's document. If it is set, `program` is empty."""
+    states: StateMap = StateMap()
+    snapshots: int = 0
+    """How many more versions of its state are retained, for later runs."""
+    renewed_bytes: dict[int, int] = {}
+    """By home: how much of its state an average step replaces. Empty if each step may replace all of it."""
+    definition: str = ""
+    """For a recipe's analysis: a digest of what it computes, whatever the decomposition."""
+
+
+class JobSpec(Struct, frozen=True):
+    name: str
+    run: str
+    deadline_s: float | None
+    analyses: list[AnalysisSpec]
+    read_bytes: int
+    """The bytes that ranks send on one step for all the analyses, with each element counted once."""
+    order: list[str] = []
+    """The analyses' names as they were submitted, if some share a lane."""
+
+    def by_name(self) -> dict[str, AnalysisSpec]:
+        """Each analysis' lane, with the analysis' own name and labels."""
+        found = {lane.name: lane for lane in self.analyses} | {
+            each.name: replace(lane, **asdict(each)) for lane in self.analyses for each in lane.sharers
+        }
+        return {name: found[name] for name in self.order or found}
+
+
+class Part(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
+    """A contiguous stretch of a piece. A piece's parts cover every job's reads."""
+
+    array: str
+    box: Box
+    offset: int
+    order: Literal["C", "F"]
+    narrowed: str = ""
+    summary: SummarySpec | None = None
+    """These two are as in `Read`."""

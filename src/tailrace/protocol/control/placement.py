@@ -1,0 +1,331 @@
+"""Who does what during one epoch. Every worker holds a copy, so the scheduler can get it back."""
+
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tailrace.protocol.control.jobs import KEEPER, Steps
+from tailrace.protocol.state.captures import Room, Shelf
+from tailrace.protocol.state.snapshots import History, Lineage, Snapshot, Times
+from tailrace.protocol.wire import pythons
+from tailrace.protocol.wire.tasks import Stamped
+
+ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
+"""A worker's environment. Workers are the unit of parallelism, so BLAS must not add its own."""
+
+
+class Member(Struct, frozen=True):
+    """One worker, as the scheduler and the other workers know it."""
+
+    id: str
+    """Names one process: a worker that restarts at the same address is another member."""
+    address: str
+    machine: str
+    machine_bytes: int
+    memory_limit_bytes: int | None = None
+    """None takes an equal share of the machine, and of each of its ceilings."""
+    ceilings: dict[str, int] = {}
+    """Its other limits on memory in bytes, such as control groups. All that name one share it."""
+    python: str = pythons.VERSION
+
+    @property
+    def most_bytes(self) -> int:
+        """The memory that it could use if it were alone."""
+        return min([self.machine_bytes, *self.ceilings.values()])
+
+    @property
+    def name(self) -> str:
+        """As operators see it."""
+        return f"{self.machine}:{self.address.rpartition(':')[2]}"
+
+
+PEEK_PRIORITY = -(1 << 31)
+"""The priority of a peek, which is below every priority that an analyst can give a job."""
+FORFEIT = -1
+"""The base of an analysis whose state must not be built on. No worker holds it."""
+RESUMED = -2
+"""The base of an analysis that goes on from `Lineage.origin`, until its first step has changed that state."""
+
+AFTER_NEW_CLOCK = "starts afresh, since the simulation's time went back and stayed there"
+
+
+class Checkpoint(NamedTuple):
+    """An analysis' state where the simulation can restart. `Head` explains the other fields."""
+
+    step: int
+    """The step that a restart would begin with."""
+    base: int
+    since: int | None
+    remark: str
+    times: Times
+
+
+class Head(Struct, frozen=True, array_like=True):
+    """Where an analysis stands: the steps before `step` are settled, and it carries `base`'s state."""
+
+    step: int = 0
+    base: int | None = None
+    shelf: Shelf | None = None
+    """Its captures, if it makes any."""
+    checkpoints: tuple[Checkpoint, ...] = ()
+    """Its last checkpoints, oldest first."""
+    since: int | None = None
+    """The first step that its scans have taken in, in this run or an earlier one."""
+    remark: str = ""
+    """What its next value has to say: that the state began afresh, or left steps out."""
+    clock_is_behind: bool = False
+    """Whether a step has failed, since the last value, because its time lay before the state's.
+
+    A failed step cannot change the state, so this is remembered here.
+    """
+    times: Times = Times()
+    """Those of its scans' state. They have a meaning only while `since` has one."""
+
+    def after_value(self, reason: str) -> tuple["Head", str]:
+        """The head once a value has been published, and that value's reason with the remark."""
+        reason = "; ".join(filter(None, [reason, self.remark and f"the analysis {self.remark}"]))
+        return replace(self, remark="", clock_is_behind=False), reason
+
+    def after_time_went_back(self) -> "Head":
+        """One such time is taken for a stray, and a second for a new clock, which needs a new state."""
+        if self.clock_is_behind:
+            return replace(self, base=None, since=None, remark=AFTER_NEW_CLOCK, clock_is_behind=False)
+        return replace(self, clock_is_behind=True)
+
+    @property
+    def bases(self) -> set[int]:
+        """The bases of the states that the analysis still needs."""
+        return {base for base in (self.base, *(each.base for each in self.checkpoints)) if base is not None}
+
+
+class Leftover(Struct, frozen=True):
+    """What a lane still needs to know of its run, once another run has taken that one's place."""
+
+    end: int
+    unknown_before: int
+    """As in the run's last notice."""
+    size_bytes: int
+    """The size of one copy of the steps and the state that the lane holds."""
+    stamps: list[Stamped] = []
+
+
+class Lane(Struct, frozen=True):
+    """One analysis of one job, or several that share their work."""
+
+    id: int
+    name: str
+    steps: Steps
+    depth: int
+    sharers: list[str] = []
+    """The names of all its analyses, if there are several."""
+    keepers: list[int] = []
+    """The worker that decides and publishes its results, and then the one with the second copy."""
+    resume: Head = Head()
+    fences: list[tuple[int, int]] = []
+    """Recent epochs and the steps they resumed at. Work past a fence, done before it, is void."""
+    at_once: int = 1
+    """How many steps may be under way, given the room for their intermediate values and states."""
+    forfeited: int = 0
+    """Both keepers were lost, and may have published steps up to this one. State restarts only past it."""
+    span: tuple[int, int] | None = None
+    """Its first step and its end, once its job is over."""
+    stretch: int = 1
+    """How many of its steps in a row it needs for a value."""
+    error: str = ""
+    """Why no worker can load its program any more, so that its steps fail."""
+    room: Room | None = None
+    """The room that was granted for its captures, if it makes any."""
+    past: Lineage | None = None
+    leftover: Leftover | None = None
+    lender: int | None = None
+    """The lane whose state it borrows. It has the same keepers, since some of that state lies there."""
+
+    @property
+    def waits_for_commits(self) -> bool:
+        """Whether it has room for so few steps that a late word of its commit would leave it idle."""
+        return self.at_once < 3
+
+
+class JobEntry(Struct, frozen=True):
+    """A job as the placement lists it. Its programs and reads are in its document, a `JobSpec`."""
+
+    id: int
+    name: str
+    run: str
+    state: Literal["running", "cancelling", "finished", "cancelled"]
+    contract_bytes: int
+    contract_share: float
+    lanes: list[Lane]
+    priority: int = 0
+    revision: int = 0
+    """The revision of the placement that last changed its state."""
+    replaces: int | None = None
+    """The job that ends where this one starts."""
+    aborted: str = ""
+    """Why its run was aborted, once the job is over."""
+    order: list[str] = []
+    """As in `JobSpec`."""
+    campaign: int = 0
+    """The recipe that it was compiled from, if any."""
+    holds_states: bool = False
+    """Its lanes' states outlive it, and have yet to pass into the campaign's history."""
+    due_from: int | None = None
+    """For a recipe that came before its run's first put: that step. Those that it misses are `skipped`."""
+
+    def by_name(self) -> dict[str, Lane]:
+        """Each analysis' lane, under the analysis' own name."""
+        found = {name: lane for lane in self.lanes for name in lane.sharers or [lane.name]}
+        return {name: replace(found[name], name=name) for name in self.order or found}
+
+    @property
+    def is_over(self) -> bool:
+        return self.state in ("finished", "cancelled")
+
+    @property
+    def is_peek(self) -> bool:
+        """Whether it serves one call of a client, and is forgotten after that."""
+        return self.priority == PEEK_PRIORITY
+
+    @property
+    def document(self) -> str:
+        return str(self.id)
+
+    @property
+    def static_step(self) -> int:
+        """The job's static arrays travel once, as the piece of a step that no simulation has."""
+        return -self.id
+
+
+class Attempt(Struct, frozen=True):
+    """What came of a recipe in one run."""
+
+    run: str
+    job: int
+    error: str = ""
+    """Why there is no such job."""
+    compiler: str = ""
+    """The worker that compiled it, and so has its large programs until their keepers do."""
+
+
+class Campaign(Struct, frozen=True):
+    """A submitted recipe, which gives a job for each run."""
+
+    id: int
+    name: str
+    priority: int
+    deadline_s: float | None
+    saved: str
+    """The directory that its states were last saved in, or resumed from."""
+    cluster: int = 0
+    """The id of the first recipe in its line of replacements, which no recipe on another cluster has."""
+    joined: str = ""
+    """The run that had already begun when it was submitted."""
+    state: Literal["standing", "replaced", "cancelled"] = "standing"
+    revision: int = 0
+    attempts: list[Attempt] = []
+    history: History = History()
+    """Its earlier runs and their states. The states of running jobs are not included."""
+
+    @property
+    def document(self) -> str:
+        return str(self.id)
+
+    def awaits(self, run: str) -> bool:
+        """Whether it has yet to be compiled for the run."""
+        return self.state == "standing" and all(attempt.run != run for attempt in self.attempts)
+
+
+class Placement(Struct, frozen=True):
+    epoch: int = 0
+    members: list[Member] = []
+    """Workers are named by their place here. Each has its memory limit filled in."""
+    benched: list[Member] = []
+    """Alive, but given no work. They hand over what they hold."""
+    run: str = ""
+    primaries: list[int] = []
+    """By rank."""
+    standbys: list[int] = []
+    """By worker: who holds its second copies. A lone worker is its own standby."""
+    jobs: list[JobEntry] = []
+    rank_timeout_ticks: int = 0
+    patience: int = 1
+    """The factor by which the timeouts for a silent worker are lengthened."""
+    closing: bool = False
+    """Every worker wants to leave, and none is expected back, so there is nobody to hand over to."""
+    revision: int = 0
+    """Counts the changes of `jobs`, which need no new epoch."""
+    weights: list[float] = []
+    """By worker: its share of the ranks' bytes, where an ordinary worker's is 1."""
+    speeds: list[float] = []
+    """By worker: how much of an ordinary share its link and its cores have been measured to manage."""
+    absent: list[Member] = []
+    """Former workers that are silent, and not known to be dead."""
+    custodians: list[tuple[str, str]] = []
+    """Pairs of workers, by id, that may hold the only two copies of something from an earlier epoch."""
+    campaigns: list[Campaign] = []
+
+    @property
+    def version(self) -> tuple[int, int]:
+        return (self.epoch, self.revision)
+
+    @property
+    def root(self) -> int:
+        """The root of the relay tree. It is rank 0's primary, so that time labels travel only downwards."""
+        return self.primaries[0] if self.primaries else 0
+
+    def running(self) -> list[JobEntry]:
+        return [job for job in self.jobs if job.state == "running"]
+
+    def fed(self) -> list[JobEntry]:
+        """The running jobs that get this run's steps. The others are left over from earlier runs."""
+        return [job for job in self.running() if job.run == self.run]
+
+    def listed(self) -> list[JobEntry | Campaign]:
+        """What analysts have submitted. Those that have stopped come first, so the last of a name counts."""
+        jobs = [job for job in self.jobs if not job.campaign]
+        stopped: list[JobEntry | Campaign] = [job for job in jobs if job.is_over]
+        stopped += [each for each in self.campaigns if each.state != "standing"]
+        standing = [each for each in self.campaigns if each.state == "standing"]
+        return [
+            *sorted(stopped, key=lambda each: each.revision),
+            *(job for job in jobs if not job.is_over),
+            *standing,
+        ]
+
+    def lanes(self) -> dict[int, Lane]:
+        return {lane.id: lane for job in self.jobs for lane in job.lanes}
+
+    def documents(self) -> set[str]:
+        named = {self.run, *(name for job in self.jobs for name in (job.run, job.document))}
+        return (named - {""}) | {each.document for each in self.campaigns if each.state == "standing"}
+
+    def snapshots(self) -> list[Snapshot]:
+        """The states of earlier jobs that stay in memory, for a later run or for a job that resumes them."""
+        lanes = [lane for job in self.jobs if not job.is_over for lane in job.lanes]
+        origins = [lane.past.origin for lane in lanes if lane.past and lane.past.origin]
+        kept = [each for campaign in self.campaigns for each in campaign.history.snapshots]
+        return [each for each in (*origins, *kept) if each.held]
+
+    def holders(self, home: int, lane: Lane | None = None) -> list[int]:
+        """The one or two workers that hold a home's data, the primary first.
+
+        What an earlier run has left of a rank lies with this run's rank of that number, counting round.
+        """
+        if home == KEEPER:
+            assert lane is not None
+            return lane.keepers
+        return self.pair(self.primaries[home % len(self.primaries)])
+
+    def portion_holders(self, home: int, lane: Lane) -> list[int]:
+        """Returns the workers that hold a home's portions of a capture.
+
+        Captures outlive their run, so under a run of another size the homes are spread over the workers.
+        """
+        if home == KEEPER or lane.leftover or (lane.room and lane.room.ranks == len(self.primaries)):
+            return self.holders(home, lane)
+        working = [worker for worker, weight in enumerate(self.weights) if weight > 0]
+        return self.pair(working[home % len(working)] if working else home % len(self.members))
+
+    def pair(self, worker: int) -> list[int]:
+        return list(dict.fromkeys((worker, self.standbys[worker])))

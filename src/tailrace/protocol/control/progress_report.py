@@ -1,0 +1,136 @@
+"""The workers' answer to the ledger, which is merged on its way up the relay tree."""
+
+from msgspec import Struct
+
+from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.control.placement import Head
+from tailrace.protocol.control.steering import Setting
+from tailrace.protocol.control.step_timings import Efforts
+from tailrace.protocol.state_machine import Message
+
+NO_REVISION = -1
+"""In place of a revision: a rank has taken up no contract in this epoch."""
+NAMED_RANKS = 8
+"""A tally names no more ranks than this, so that its size is bounded."""
+
+
+class Attendance(Struct, frozen=True, array_like=True):
+    """Where some ranks are in their lives. The default stands for no rank at all."""
+
+    putting: bool = False
+    """Some rank may put more steps."""
+    active: bool = False
+    """Some rank has yet to leave, though it may be closing."""
+    left: bool = False
+    """Some rank has left, or has waited long enough to, so no more steps are admitted."""
+    severed: frozenset[int] = frozenset()
+    """Some of the ranks whose machines have closed their lifelines without a farewell."""
+    gone: frozenset[int] = frozenset()
+    """Some of the ranks that are known to be dead, or were given up."""
+    failure: str = ""
+    """What a rank said as it closed because of an error."""
+
+    def merge(self, other: "Attendance") -> "Attendance":
+        return Attendance(
+            putting=self.putting or other.putting,
+            active=self.active or other.active,
+            left=self.left or other.left,
+            severed=some_ranks(self.severed | other.severed),
+            gone=some_ranks(self.gone | other.gone),
+            failure=self.failure or other.failure,
+        )
+
+
+class Tally(Message):
+    """What a subtree of workers knows of its ranks and lanes. The default stands for nothing."""
+
+    epoch: int = 0
+    serial: int = 0
+    """The serial of the sender's latest ledger, which shows the scheduler that it is being heard."""
+    reached: int = 0
+    low: int = FOREVER
+    """Every rank has put the steps before this one, and has heard their verdicts."""
+    yes: frozenset[int] | None = None
+    """The offers that every rank voted for. None where there is no rank."""
+    no: frozenset[int] = frozenset()
+    admitted: frozenset[int] = frozenset()
+    """The offers that an earlier scheduler is known to have admitted."""
+    revision: int = FOREVER
+    """The latest revision of the placement that every worker has."""
+    answered: int = FOREVER
+    """The latest revision whose contract every rank has taken up, leaving out those that are silent."""
+    adopted: int = FOREVER
+    """The latest revision whose contract every rank has taken up, leaving out those that have left."""
+    since: int = 0
+    """The step from which the ranks cut by those contracts."""
+    ranks: Attendance = Attendance()
+    heads: dict[int, Head] = {}
+    loading: frozenset[int] = frozenset()
+    """The lanes whose program some executor has yet to load."""
+    stuck: frozenset[int] = frozenset()
+    """The lanes with a task that has gone on for so long that they may be suspended."""
+    stopped: frozenset[int] = frozenset()
+    """The lanes of cancelled jobs whose keepers will publish nothing beyond their heads."""
+    settled: bool = True
+    """Whether every copy that had to move in this epoch has reached its holders."""
+    stall_s: float = 0.0
+    efforts: Efforts = Efforts()
+    """The workers' measured step times. The root leaves them out while they are unchanged."""
+    settings: dict[int, Setting] = {}
+    """By lane: the latest committed steering value, until the ledger has it."""
+
+    @property
+    def present(self) -> bool:
+        """Whether every rank has either been heard in this epoch or left."""
+        return self.adopted != NO_REVISION
+
+    def merge(self, other: "Tally") -> "Tally":
+        if self.yes is None or other.yes is None:
+            yes = other.yes if self.yes is None else self.yes
+        else:
+            yes = self.yes & other.yes
+        return Tally(
+            epoch=self.epoch,
+            serial=self.serial,
+            reached=max(self.reached, other.reached),
+            low=min(self.low, other.low),
+            yes=yes,
+            no=self.no | other.no,
+            admitted=self.admitted | other.admitted,
+            revision=min(self.revision, other.revision),
+            answered=min(self.answered, other.answered),
+            adopted=min(self.adopted, other.adopted),
+            since=max(self.since, other.since),
+            ranks=self.ranks if self.ranks == other.ranks else self.ranks.merge(other.ranks),
+            heads=self.heads | other.heads,
+            loading=self.loading | other.loading,
+            stuck=self.stuck | other.stuck,
+            stopped=self.stopped | other.stopped,
+            settled=self.settled and other.settled,
+            stall_s=max(self.stall_s, other.stall_s),
+            efforts=self.efforts.merge(other.efforts),
+            settings=self.settings | other.settings,
+        )
+
+    def adds_to(self, sent: "Tally") -> bool:
+        """Whether this is worth a message of its own, leaving aside how far the lanes have come."""
+        new_votes: frozenset[int] = (self.yes or frozenset()) - (sent.yes or frozenset()) or self.no - sent.no
+        steers = any(sent.settings.get(lane) != setting for lane, setting in self.settings.items())
+        return bool(new_votes) or steers or self._news() != sent._news()
+
+    def _news(self) -> tuple[object, ...]:
+        ranks = (self.reached, self.answered, self.adopted, self.ranks)
+        return (
+            *ranks,
+            self.admitted,
+            self.revision,
+            self.heads.keys(),
+            self.loading,
+            self.stuck,
+            self.stopped,
+            self.settled,
+        )
+
+
+def some_ranks(ranks: frozenset[int] | set[int]) -> frozenset[int]:
+    return frozenset(sorted(ranks)[:NAMED_RANKS])

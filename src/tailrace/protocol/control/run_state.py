@@ -1,0 +1,208 @@
+"""The state of a run as the scheduler sends it down the relay tree.
+
+A ledger is a whole snapshot, so the latest one makes up for any that were lost. Its size depends on the
+analyses and their backlog, and not on the number of ranks or workers.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.control.placement import Head, Lane
+from tailrace.protocol.control.steering import Numbers
+from tailrace.protocol.state_machine import Message
+
+RECENT_STEPS = 10
+"""The cluster counts as overloaded until this many steps have passed without a skip."""
+LATE_OFFER = "late offer: a rank reached the step before it had reserved a buffer for it"
+
+
+class Skip(NamedTuple):
+    """The reason for whichever steps were skipped from `start` up to `stop`."""
+
+    start: int
+    stop: int
+    reason: str
+
+
+class Track(Struct, frozen=True, array_like=True):
+    """A lane that has started."""
+
+    first: int
+    head: Head
+    """How far it has committed."""
+    leased: list[int] = []
+    """The admitted steps whose pieces it needs: those it has yet to commit, and those it lags to."""
+    end: int = FOREVER
+    """The step from which another job replaces its own."""
+    skips: list[Skip] = []
+    """Why steps that were offered to other lanes were withheld from this one."""
+    suspended: bool = False
+    held: list[int] = []
+    """The bases of states that stay for a moment longer, because a save has begun."""
+    is_leftover: bool = False
+    """Its steps are those of an earlier run."""
+    since: int = 0
+    """The first step that it can be given, where that is later than `first`."""
+
+    def uncommitted(self, head: Head | None = None) -> list[int]:
+        """The leased steps from its head on, or from a newer head that the ledger has yet to show."""
+        start = (head or self.head).step
+        return [step for step in self.leased if step >= start]
+
+
+class Notice(Message):
+    """The ledger as far as ranks need it. A step before `reached` that is not listed is skipped."""
+
+    epoch: int = 0
+    serial: int = 0
+    reached: int = 0
+    """The next step of the fastest rank."""
+    offers: list[int] = []
+    admitted: list[int] = []
+    """The admitted steps. Each is listed until every rank has heard its verdict and no lane leases it."""
+    withheld: dict[int, list[int]] = {}
+    """For some offered and admitted steps: the lanes that ask for the step, and will not get it."""
+    leased: list[int] = []
+    """The admitted steps whose pieces some lane needs."""
+    uncommitted: list[int] = []
+    """The admitted steps that some lane has yet to commit."""
+    stalled: list[int] = []
+    """Those of them that only suspended lanes have yet to commit."""
+    kept: list[int] = []
+    """The leased steps that will soon be spent. A rank keeps their second copy, to save the traffic."""
+    unreplicated: list[int] = []
+    """The offered and leased steps whose second copy must stay on the ranks, for want of workers' memory."""
+    aborted: str = ""
+    """Which rank failed first, and how."""
+    unknown_before: int = 0
+    """The verdicts before this step were lost with the workers that knew them.
+
+    A step there that is not listed may therefore have been admitted.
+    """
+    steering: dict[str, Numbers] = {}
+    """The run's latest steering values. Of the ranks, only the first is sent them."""
+    preparing: bool = False
+    """A recipe is not ready for the first step yet, so `wait_for_analysis` waits a moment longer."""
+
+    @property
+    def version(self) -> tuple[int, int]:
+        return (self.epoch, self.serial)
+
+    @property
+    def decided(self) -> int:
+        """Every step before this one has its verdict."""
+        step = self.reached
+        while step in self.admitted:
+            step += 1
+        return min([step, *self.offers])
+
+    def for_rank(self, rank: int) -> "Notice":
+        return replace(self, steering={}) if rank and self.steering else self
+
+    def is_past(self, step: int) -> bool:
+        """Whether the step has been reached and has its verdict, so that no lane can still be given it."""
+        return step < self.reached and step not in self.offers
+
+    def is_spent(self, step: int) -> bool:
+        """Whether nobody will ever read the step's pieces."""
+        return self.is_past(step) and step not in self.leased
+
+
+class Ledger(Message):
+    notice: Notice = field(default_factory=Notice)
+    revision: int = 0
+    """Every serving worker knows the jobs of this revision of the placement."""
+    tracks: dict[int, Track] = {}
+    refused: dict[int, int] = {}
+    """For some offered and admitted steps: the highest priority that had no room for the step."""
+    skips: list[Skip] = []
+    latest_skip: Skip | None = None
+    """The latest skip of any running lane, which the status shows."""
+    accepted: int = 0
+    """How many steps before `reached` were admitted."""
+    skipped: int = 0
+    end: int = FOREVER
+    """The step at which the run ends.
+
+    It is set as soon as no rank will put any more, so that the last steps are not kept as lags for a step
+    that never comes.
+    """
+    vacated: bool = False
+    """Every rank has left too, so another run may take this one's place."""
+    complete: bool = False
+    """Every copy that still exists is in its place, so a missing one is lost."""
+    rerouted: int = FOREVER
+    """Every rank had reached its primary of this epoch before this step.
+
+    No lost worker can therefore have published this step or a later one.
+    """
+    forsaken: bool = False
+    """Silent ranks are no longer waited for: another simulation is ready to run, or an operator said so."""
+    is_covered: bool = True
+    """The running jobs would still fit in the workers' memory after the loss of one more worker."""
+
+    @property
+    def is_open(self) -> bool:
+        """Whether the run has neither ended nor been aborted."""
+        return self.end == FOREVER and not self.notice.aborted
+
+    @property
+    def bottleneck(self) -> str:
+        """The reason for the latest skip, while that is recent."""
+        skip = self.latest_skip
+        is_recent = skip and self.end == FOREVER and self.notice.reached - skip.stop < RECENT_STEPS
+        return skip.reason if skip and is_recent else ""
+
+    def asks(self, lane: Lane, step: int) -> bool:
+        """Whether the lane has started, and owes its readers a result for the step."""
+        track = self.tracks.get(lane.id)
+        return track is not None and track.first <= step < track.end and step in lane.steps
+
+    def gives(self, lane: Lane, step: int) -> bool:
+        """Whether the lane gets the step if that is admitted. Credits, leases and verdicts follow from it."""
+        return (
+            self.asks(lane, step)
+            and step >= self.tracks[lane.id].since
+            and lane.id not in self.notice.withheld.get(step, ())
+        )
+
+    def why_skipped(self, step: int, lane: int) -> tuple[str, int]:
+        """The reason, and the step up to which it holds.
+
+        A lane's later entries go first, because a step may be offered after the steps on both sides of it.
+        """
+        until = FOREVER
+        for skip in (*reversed(self.tracks[lane].skips), *self.skips):
+            if skip.start <= step < skip.stop:
+                return skip.reason, min(until, skip.stop)
+            if step < skip.start:
+                until = min(until, skip.start)
+        return LATE_OFFER, until
+
+    def end_of(self, lane: Lane) -> int:
+        """The step at which the lane's results end, as far as that is known."""
+        if lane.span:
+            return lane.span[1]
+        if lane.leftover:
+            return lane.leftover.end
+        track = self.tracks.get(lane.id)
+        return min(self.end, lane.steps.stop, track.end if track else FOREVER)
+
+    def seen_by(self, lane: Lane) -> "Ledger":
+        """Returns the ledger as the lane should read it.
+
+        A lane that is left over from an earlier run sees that run, standing still at its end.
+        """
+        if (leftover := lane.leftover) is None:
+            return self
+        notice = Notice(reached=leftover.end, unknown_before=leftover.unknown_before)
+        return Ledger(notice, self.revision, self.tracks, complete=self.complete)
+
+    def is_needed(self, step: int, lanes: Iterable[int]) -> bool:
+        """Whether any of these lanes may still read the step's pieces. Once false, it stays false."""
+        tracks = filter(None, map(self.tracks.get, lanes))
+        return not self.notice.is_past(step) or any(step in track.leased for track in tracks)

@@ -1,0 +1,115 @@
+"""What `client.status()` shows. Its figures come from the workers, at no cost to the scheduler."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from tailrace.protocol.control.jobs import Steps
+
+
+class WorkerStatus(Struct, frozen=True):
+    name: str
+    address: str
+    machine: str
+    state: Literal["serving", "benched", "unreachable"]
+    ranks: int = 0
+    memory_bytes: int = 0
+    """The store, its pieces and its executors together."""
+    memory_limit_bytes: int = 0
+    received_bytes: int = 0
+    """The bytes of pieces that the worker has received since it started."""
+    cpu_s: float = 0.0
+    """The CPU time of the store and its executors since the worker started."""
+
+
+class AnalysisStatus(Struct, frozen=True):
+    name: str
+    steps: Steps
+    committed: int
+    """Every step before this one is published."""
+    suspended: bool = False
+    """It hangs, and is given no new steps so that the others can go on."""
+    resumed: str = ""
+    """For a recipe's analysis with state: where that came from in this run, in words."""
+
+
+class JobStatus(Struct, frozen=True):
+    name: str
+    run: str
+    state: Literal["waiting", "refused", "starting", "running", "finished", "cancelled"]
+    """A recipe is waiting while it has no run, and refused while it has one that it cannot serve."""
+    first_step: int | None
+    contract_bytes: int
+    """Read on a step that every analysis of the job asks for."""
+    contract_share: float
+    """Those bytes over the bytes of all declared arrays."""
+    analyses: list[AnalysisStatus]
+    priority: int = 0
+    id: int = 0
+    reason: str = ""
+    """Why it was refused."""
+
+
+class ArrayStatus(Struct, frozen=True):
+    name: str
+    shape: tuple[int, ...]
+    dtype: str
+
+
+class RunStatus(Struct, frozen=True):
+    id: str
+    state: Literal["running", "ended", "aborted"]
+    ranks: int
+    arrays: list[ArrayStatus]
+    step: int
+    """The step that the fastest rank puts next."""
+    accepted: int
+    skipped: int
+    stall_s: float
+    """The slowest rank's time in its latest put that was not skipped."""
+    reason: str = ""
+    """Why the run was aborted."""
+    first_step: int = 0
+    started: float = 0.0
+    """In Unix time."""
+
+    @property
+    def steps_put(self) -> int:
+        """How many steps the fastest rank has put in this run."""
+        return self.step - self.first_step
+
+
+class Silence(Struct, frozen=True):
+    """A worker or a rank that has not been heard lately. A rank may only be busy, with the GIL held."""
+
+    role: Literal["worker", "rank"]
+    name: str
+    """A worker's name, or a rank's number."""
+    seconds: float
+
+
+class Status(Struct, frozen=True):
+    state: Literal["healthy", "overloaded", "degraded", "recovering"]
+    """Overloaded: steps are being skipped. Degraded: the loss of one more worker would stop the jobs."""
+    epoch: int
+    waiting_for: str
+    """What must happen before steps can flow, in words. Empty while they can."""
+    run: RunStatus | None
+    jobs: list[JobStatus]
+    workers: list[WorkerStatus]
+    bottleneck: str = ""
+    """Why steps are being skipped, if they are."""
+    silent: list[Silence] = []
+    degradation: str = ""
+    """Why the cluster could not go on after the loss of one more worker, if it could not."""
+
+
+class SchedulerStatistics(Struct, frozen=True):
+    """Totals since the scheduler started. Messages and bytes are counted at its sockets."""
+
+    messages_in: int
+    messages_out: int
+    bytes_in: int
+    bytes_out: int
+    epochs: int
+    evictions: int

@@ -1,0 +1,1 @@
+"""What outlives a step: the states of a campaign, captures, and stored formats."""

@@ -1,0 +1,107 @@
+"""Captures: the steps around an event, kept on the workers at full resolution.
+
+An analysis that captures gives the store a *portion* for each home on every step: that home's part of the
+array. A portion is on two workers before its step is committed. The analysis' *shelf* lists the steps whose
+portions are still needed, and is their lease. It is part of the analysis' head, so it is committed with each
+result, reaches every worker in the ledger, and stays in the placement once the job is over.
+"""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tailrace.protocol.arrays.labels import Labels
+
+MAX_STEPS = 1024
+MAX_EVENTS = 16
+"""Every record and every ledger carries the shelf, so it lists no more steps and events than these."""
+
+
+class Portions(Struct, frozen=True):
+    """What an analysis captures."""
+
+    before: int
+    after: int
+    shape: tuple[int, ...]
+    dtype: str
+    labels: Labels
+    cell: tuple[int, ...]
+    """The shape of the array's largest chunk."""
+    size_bytes: dict[int, int]
+    """By home: the size of its portion."""
+
+    @property
+    def length(self) -> int:
+        """How many steps a whole capture has."""
+        return self.before + 1 + self.after
+
+
+class Room(Struct, frozen=True, array_like=True):
+    """What the scheduler has granted an analysis that captures."""
+
+    quota: int
+    """How many steps its captures may have together."""
+    at_once: int
+    """How many steps may be under way, each with its portions."""
+    ranks: int
+    """The size of the run that its homes belong to."""
+
+
+class Event(Struct, frozen=True, array_like=True):
+    """One capture."""
+
+    step: int
+    """The step at which the condition turned true."""
+    steps: tuple[int, ...]
+    owed: int
+    """How many later steps it is still to get."""
+    dropped: tuple[int, ...] = ()
+    """The `step` of each earlier event that had to make room for it."""
+
+
+class Shelf(Struct, frozen=True, array_like=True):
+    recent: tuple[int, ...] = ()
+    """The latest steps, which the next event would begin with."""
+    was_true: bool = False
+    events: tuple[Event, ...] = ()
+    """Oldest first."""
+
+    def event_at(self, step: int) -> Event | None:
+        return next((event for event in self.events if event.step == step), None)
+
+    def has_captured(self, step: int) -> bool:
+        return any(event.steps[0] <= step <= event.steps[-1] and step in event.steps for event in self.events)
+
+    def advanced(self, step: int, is_true: bool, portions: Portions) -> "Shelf":
+        """The shelf after a step that has portions, given the condition's value on that step."""
+        events = [
+            replace(event, steps=(*event.steps, step), owed=event.owed - 1) if event.owed else event
+            for event in self.events
+        ]
+        recent = (*self.recent, step)
+        if is_true and not self.was_true:
+            events.append(Event(step, recent, portions.after))
+        return Shelf(recent[max(0, len(recent) - portions.before) :], is_true, tuple(events))
+
+    def within(self, quota: int) -> "Shelf":
+        """Drops the oldest events until the newest has room for all of its steps, and notes that in it."""
+        events, dropped = list(self.events), []
+        while len(events) > MAX_EVENTS or (len(events) > 1 and count_steps(events) + events[-1].owed > quota):
+            dropped.append(events.pop(0).step)
+        if not dropped:
+            return self
+        return replace(self, events=(*events[:-1], replace(events[-1], dropped=tuple(dropped))))
+
+
+def count_steps(events: Iterable[Event]) -> int:
+    """Counts the distinct steps of the events, since events that overlap share their portions."""
+    return len({step for event in events for step in event.steps})
+
+
+def explain_drops(event: Event, quota: int) -> str:
+    """The reason that goes with an event's result."""
+    if not event.dropped:
+        return ""
+    which = f"capture{'s' * (len(event.dropped) > 1)} of step {', '.join(map(str, event.dropped))}"
+    return f"dropped the {which} to make room: the quota is {quota} steps, in {MAX_EVENTS} captures at most"

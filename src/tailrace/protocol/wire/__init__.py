@@ -1,0 +1,1 @@
+"""The messages, and the forms in which large values travel."""

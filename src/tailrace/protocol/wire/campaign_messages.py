@@ -1,0 +1,165 @@
+"""The messages of campaigns: about recipes, and about states that outlive their run.
+
+An errand is a process, forked as an executor is, that does one thing which may run an analyst's code or touch
+a disk: it compiles a recipe, cuts an earlier state into a new run's chunks, or writes states to files.
+"""
+
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta
+
+from tailrace.protocol.state.snapshots import History, Snapshot
+from tailrace.protocol.state_machine import Message
+
+ERRAND = "errand"
+"""An address that a worker's shell resolves to a new errand process."""
+
+# An analyst and the scheduler.
+
+
+class Propose(Message):
+    """Submits a recipe. Payload: `recipes.pack` of it. Sending it again does no harm."""
+
+    campaign: Annotated[int, Meta(gt=0, le=1 << 61)]
+    name: str
+    priority: Annotated[int, Meta(ge=-(1 << 31), lt=1 << 31)] = 0
+    replace: bool = False
+    deadline_s: float | None = None
+    resume: str = ""
+
+
+class Pin(Message):
+    """Has the workers keep a campaign's present states for a moment, so that all can save the same ones."""
+
+    campaign: int
+    saved: str = ""
+    """If set, nothing is pinned: a save has ended, and later runs can find states in this directory."""
+
+
+class Pinned(Message):
+    history: History
+    refusal: str = ""
+
+
+# An analyst and a worker, which passes the order on to an errand.
+
+
+class Write(Message):
+    """Saves the worker's share of each state in its folder. It is asked again until `Written.is_done`."""
+
+    attempt: str
+    snapshots: list[Snapshot]
+
+
+class Written(Message):
+    is_done: bool
+    homes: list[list[int]] = []
+    """For each state: the homes that are in this worker's file."""
+    file: str = ""
+    error: str = ""
+    complete_in: int = 0
+    """The epoch in which it looked for the states, if every copy was in its place then."""
+
+
+# A store and its errand, which gets one order. The store answers each of its questions.
+
+
+class Compile(Message):
+    campaign: int
+    name: str
+    run: str
+    deadline_s: float | None
+    saved: str
+    room_bytes: int
+    """What all workers together have for the job's checkpoint states."""
+    cluster: int
+    """As in `Campaign`."""
+    earlier: list[Snapshot] = []
+    """The campaign's states in the workers' memory, oldest first."""
+
+
+class Fragment(Message):
+    """Payload: the next fragment of a large program. The store passes it on once the job has keepers."""
+
+    analysis: int
+    """Its place in the job."""
+
+
+class Compiled(Message):
+    """From the errand, and on to the scheduler. Payload: the job's document."""
+
+    campaign: int
+    run: str
+    saved: History = History()
+    error: str = ""
+
+
+class Resume(Message):
+    job: int
+    lane: int
+    homes: list[int]
+    origin: Snapshot
+    with_history: bool = False
+
+
+class Unreadable(Message):
+    """To the scheduler: a lane cannot start, since its saved state cannot be read."""
+
+    lane: int
+    error: str
+
+
+class Dump(Message):
+    """The order behind a `Write`."""
+
+    snapshots: list[Snapshot]
+    homes: list[list[int]]
+    file: str
+
+
+class AskState(Message):
+    """Asks for a home's part of a snapshot. A store that lacks it passes this on to its holder."""
+
+    lane: int
+    base: int
+    home: int
+    asker: int = 0
+    """The worker whose errand is asking."""
+    errand: int = 0
+    """The errand's link on that worker."""
+    part: int = 0
+    """0 for the state's parcel, and from 1 on for its blobs."""
+
+
+class GiveState(Message):
+    """Payload: that part of the state, or nothing if no copy is left."""
+
+    errand: int
+
+
+class Seed(Message):
+    """Payload: the state that a home of a resumed analysis starts from."""
+
+    home: int
+
+
+class Done(Message):
+    error: str = ""
+
+
+Order: TypeAlias = Compile | Resume | Dump
+Wire: TypeAlias = (
+    Propose
+    | Pin
+    | Pinned
+    | Write
+    | Written
+    | Order
+    | Fragment
+    | Compiled
+    | Unreadable
+    | AskState
+    | GiveState
+    | Seed
+    | Done
+)

@@ -1,0 +1,120 @@
+"""Large values that never change. They travel once, compressed, and every worker keeps them."""
+
+import zlib
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import TypeVar
+
+import numpy as np
+from msgspec import Struct, msgpack
+
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.summaries import SUMMARY, SummarySpec
+from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, Read
+from tailrace.protocol.state_machine import Payload
+
+MOST_STEPS = 64
+"""No rank holds more steps than this, and no priority level has more credits."""
+LEAST_SLOTS = 4
+"""By default a rank has room for this many pieces: two offers, the current step and one lag."""
+COPY_BYTES_PER_S = 1e9
+"""A cautious rate for a rank's copy, which has to fit inside `put_timeout`."""
+
+
+class Run(Struct, frozen=True):
+    """One simulation, from the moment when all of its ranks had joined."""
+
+    id: str
+    layouts: dict[str, Layout]
+    instances: list[str]
+    """By rank: names its bridge, so that a restarted rank is never taken for the old one."""
+    buffer_bytes: list[int | None]
+    put_timeout_s: float
+    machines: list[str] = []
+    """By rank."""
+    first_step: int = 0
+    started: float = 0.0
+    """In Unix time."""
+    is_sequel: bool = False
+    """Its ranks have come from another run without a restart, so they may be well past `first_step`."""
+
+    @property
+    def size(self) -> int:
+        return len(self.instances)
+
+
+Document = TypeVar("Document", Run, JobSpec)
+
+
+def pack(document: Run | JobSpec) -> bytes:
+    return zlib.compress(msgpack.encode(document), 1)
+
+
+def unpack(packed: Payload, kind: type[Document]) -> Document:
+    return msgpack.decode(zlib.decompress(packed), type=kind)
+
+
+def union(reads: Iterable[Read]) -> list[Read]:
+    """The same elements, each once in each type, and each summary once."""
+    return [
+        Read(array, box, narrowed, summary)
+        for (array, narrowed, summary), found in by_form(reads).items()
+        for box in (sorted(found) if summary else boxes.disjoint(found))
+    ]
+
+
+def sent_bytes(read: Read, dtype: str) -> int:
+    """The size of what a rank sends for a read of an array of this type."""
+    return SUMMARY.size if read.summary else boxes.size(read.box) * np.dtype(read.narrowed or dtype).itemsize
+
+
+def most_elements(found: Collection[boxes.Box], blocks: Sequence[boxes.Box]) -> int:
+    """A quick bound on how many elements some reads take from one rank's blocks.
+
+    It is exact for reads that are apart, or inside one of them.
+    """
+    if len(blocks) > 1:  # The hull of all the reads would span other ranks' blocks.
+        return sum(most_elements(boxes.within(found, block), [block]) for block in blocks)
+    apart = sum(map(boxes.size, found))
+    return apart if len(found) < 2 else min(apart, boxes.size(boxes.hull(found)))
+
+
+def bytes_by_rank(
+    analyses: Sequence[AnalysisSpec],
+    layouts: Mapping[str, Layout],
+    ranks: Iterable[int],
+    *,
+    as_read: bool = False,
+) -> list[int]:
+    """At most what each of the ranks sends on a step that all of the analyses ask for.
+
+    It is only a bound, since thousands of exact unions would take seconds. Summaries are too small to count.
+    With `as_read` it is the bytes that the ranks pass over, before any are summarised or narrowed.
+    """
+
+    def total(rank: int) -> int:
+        reads = (read for each in analyses for read in each.reads.get(rank, ()))
+        own = by_form((Read(read.array, read.box) for read in reads) if as_read else reads)
+        return sum(
+            most_elements(found, layouts[array].boxes_of(rank))
+            * np.dtype(narrowed or layouts[array].dtype).itemsize
+            for (array, narrowed, summary), found in own.items()
+            if not summary
+        )
+
+    return list(map(total, ranks))
+
+
+def by_form(reads: Iterable[Read]) -> dict[tuple[str, str, SummarySpec | None], set[boxes.Box]]:
+    """The reads' boxes, by their array, narrower type and summary."""
+    found: dict[tuple[str, str, SummarySpec | None], set[boxes.Box]] = {}
+    for read in reads:
+        found.setdefault((read.array, read.narrowed, read.summary), set()).add(read.box)
+    return found
+
+
+def buffer_slots(piece_bytes: int, buffer_bytes: int | None) -> int:
+    """How many pieces a rank holds at most."""
+    if buffer_bytes is None:
+        buffer_bytes = max(LEAST_SLOTS * piece_bytes, 32 << 20)
+    return min(MOST_STEPS, buffer_bytes // max(1, piece_bytes))

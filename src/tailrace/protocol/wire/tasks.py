@@ -1,0 +1,132 @@
+"""Between a store and the executor of one analysis.
+
+A message may come with a payload of bytes, which the store never looks into. After `Load`, inputs
+come in any order: a piece, stamp, value or carry may precede its step's `Begin`, and may come twice.
+The first one counts. Only a state's blobs have a fixed place: right before its `Carry` or `Carried`.
+"""
+
+from typing import Literal, TypeAlias
+
+from tailrace.protocol.control.jobs import Part
+from tailrace.protocol.control.steering import Numbers
+from tailrace.protocol.state_machine import Message
+from tailrace.protocol.wire.blobs import Blob, BlobId
+
+
+class Load(Message):
+    """Forget all steps and inputs, and take on the tasks of some homes. Payload: the program."""
+
+    epoch: int
+    worker: int
+    primaries: list[int]
+    """The worker of each home, with KEEPER's last, so that `primaries[home]` always works."""
+    static_step: int
+    """The step number under which the pieces of static arrays arrive."""
+
+
+class Begin(Message):
+    """Run a step. `window` has the earlier used steps, latest first: fewer than `depth` in warm-up."""
+
+    step: int
+    window: list[int]
+
+
+class Arrived(Message):
+    """One tile of a rank's piece. Payload: its bytes, read-only, and valid until `Retain` drops the step."""
+
+    step: int
+    rank: int
+    parts: list[Part]
+    tile: int = 0
+    """Tells the tiles of one rank's step apart. Those that one analysis is given never overlap."""
+    tiles: int = 1
+    """How many of them this analysis needs."""
+
+
+class Stamped(Message):
+    """The simulation time of a step."""
+
+    step: int
+    time: float
+    checkpoints: tuple[int, ...] = ()
+    """As in `StampCopy`."""
+
+
+class Carry(Message):
+    """The state that a home starts `step` from. Payload: a `Carried` one, or none for the initial state."""
+
+    step: int
+    home: int
+    again: bool = False
+    """In place of the payload: it is the one that this executor emitted for the latest step."""
+    blobs: list[BlobId] = []
+    """All of them have been sent. They are read-only, and valid until `Retain` drops the step."""
+
+
+class Retain(Message):
+    """Steps before `first` are settled: abandon them. Of their pieces and stamps keep only `lagged`."""
+
+    first: int
+    lagged: list[int]
+
+
+class Value(Message):
+    """Payload: intermediate results. One executor emits it, and that of `worker` receives it."""
+
+    epoch: int
+    step: int
+    worker: int
+
+
+class Loaded(Message):
+    """Answers `Load`. An error (a missing module, say) means that this executor can run nothing."""
+
+    epoch: int
+    error: str = ""
+
+
+class Carried(Message):
+    """Payload: a home's state after `step`. Each home with state emits one on each step, warm-up too."""
+
+    epoch: int
+    step: int
+    home: int
+    blobs: list[BlobId] = []
+    """Those that this step has added have been sent. The others came with its `Carry`."""
+
+
+class Portioned(Message):
+    """Payload: a home's portion of a captured array. Each such home emits one before the step can be "ok"."""
+
+    epoch: int
+    step: int
+    home: int
+    time: float
+    parts: list[Part]
+
+
+class Outcome(Message):
+    """How a step ended. Any executor may report a failure; the rest come from the KEEPER's.
+
+    "ok" and "warmup" mean that every home has made its `Carried`. Payload: the pickled value, if ok.
+    """
+
+    epoch: int
+    step: int
+    status: Literal["ok", "warmup", "failed"]
+    reason: str = ""
+    numbers: Numbers | None = None
+    """The value once more, for a store that has to act on it."""
+    clock_is_behind: bool = False
+    """It failed because its time lies before one that the carried state has taken in."""
+
+
+class Finished(Message):
+    """This executor has emitted all that it will for the step."""
+
+    epoch: int
+    step: int
+
+
+Input: TypeAlias = Load | Begin | Arrived | Stamped | Blob | Carry | Retain | Value
+Output: TypeAlias = Loaded | Value | Blob | Carried | Portioned | Outcome | Finished

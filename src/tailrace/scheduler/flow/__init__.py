@@ -1,0 +1,1 @@
+"""Flow control: which steps are offered to which analyses, and which are admitted."""

@@ -1,0 +1,364 @@
+"""The credit windows: which lanes a step may be offered to.
+
+Each priority level has a window of the steps that its lanes were offered, and have yet to commit.
+A step goes to the levels from the top down, as far as the first whose window or memory is full. So lanes of
+one priority share their verdicts, and a lower level can hold only the memory that the higher ones can spare.
+
+Ranks keep the steps of the top level, so their slots are its window. Levels that are sent only summaries take
+no slots, and so the top level is the first that is sent elements.
+
+Under a lean budget the top level's steps are charged for one copy. A lower level's are charged for two, since
+the ranks must be rid of them as soon as the top level is done.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Mapping, Sequence, Set
+from enum import Enum, auto
+from typing import NamedTuple
+
+from tailrace.protocol.control.placement import JobEntry, Lane
+from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.wire.documents import LEAST_SLOTS
+from tailrace.scheduler.placement.memory_plan import MAX_CREDITS, Budget
+
+
+class Cause(Enum):
+    """Why a lane does not get a step that it asks for."""
+
+    SLOW_ANALYSIS = auto()
+    SLOW_RANK = auto()
+    MEMORY = auto()
+    SUSPENDED = auto()
+    UNREADY = auto()
+
+
+class Refusal(NamedTuple):
+    cause: Cause
+    reason: str
+    """The same in words, for the result of the skipped step."""
+
+
+SUSPENDED = Refusal(
+    Cause.SUSPENDED,
+    "suspended: one of its tasks has gone on for so long that other analyses would have to skip",
+)
+UNREADY = Refusal(
+    Cause.UNREADY,
+    "late offer: the simulation began before the recipe was ready. "
+    "wait_for_analysis waits for the recipes of the highest priority.",
+)
+ROUNDING = 1e-9
+RESTART_WINDOWS, RESTART_SHARE = 2, 3 / 4
+"""After a skip, a level with a time window waits for the credits to fill that window this many times.
+
+It makes do with this share of all its credits, as long as those fill the window once.
+"""
+
+
+class Grant(NamedTuple):
+    """Who gets one step."""
+
+    lanes: list[int]
+    """The lanes that get it. One that is still loading is not listed, since it may never start in time."""
+    withheld: dict[int, Refusal]
+    """The other lanes that ask for the step, or will once they have loaded."""
+    replaced: list[int]
+    """The lanes whose terms still cover the step, though other jobs have taken over from theirs."""
+    refused: int | None
+    """The highest priority that had no room for it."""
+
+    @property
+    def is_offered(self) -> bool:
+        """Ranks may be told `accepted` only if some lane gets the step, or if none is left without it."""
+        return bool(self.lanes) or not self.withheld
+
+
+class Level(NamedTuple):
+    priority: int
+    lanes: list[Lane]
+    """The lanes of this priority that are neither suspended nor at their end."""
+    window: set[int]
+    limit: int
+    """The most steps in the window."""
+    room: float
+    """The most memory that this level and the lower ones may hold together, in whole steps."""
+
+
+def kept_lags(lanes: Sequence[Lane], budget: Budget) -> int:
+    """How many committed steps a rank keeps for these lanes' lags, rather than having them forwarded."""
+    return min(budget.slots // 4, max((lane.depth for lane in lanes), default=0))
+
+
+def active_lanes(ledger: Ledger, jobs: Sequence[JobEntry]) -> dict[int, list[Lane]]:
+    """By priority, highest first: the lanes that are neither suspended nor at their end."""
+    levels: dict[int, list[Lane]] = defaultdict(list)
+    for job in sorted(jobs, key=lambda job: -job.priority):
+        for lane in job.lanes:
+            track = ledger.tracks.get(lane.id)
+            if track is None or not (track.suspended or track.head.step >= ledger.end_of(lane)):
+                levels[job.priority].append(lane)
+    return dict(levels)
+
+
+def top_lanes(active: Mapping[int, list[Lane]], budget: Budget) -> list[Lane]:
+    """The level whose steps the ranks keep. If all are sent only summaries, it is the highest."""
+    bulky = (lanes for lanes in active.values() if any(lane.id not in budget.summarised for lane in lanes))
+    return next(bulky, None) or next(iter(active.values()), [])
+
+
+def _spare_steps(room: float, lanes: list[Lane]) -> int:
+    """A lone lane with room for just two steps needs both, to receive one while it analyses the other."""
+    return max(1, int(room) // 4) if room >= (2 if len(lanes) > 1 else 3) else 0
+
+
+class Credit:
+    def __init__(
+        self,
+        ledger: Ledger,
+        jobs: Sequence[JobEntry],
+        budget: Budget,
+        most_steps: int,
+        earlier: Mapping[int, Budget] | None = None,
+    ) -> None:
+        """`most_steps` limits a window whatever the memory, so that results stay live.
+
+        `earlier` has the budgets of the steps that were cut into tiles for other jobs than these.
+        """
+        self._earlier = earlier or {}
+        self.full: set[int] = set()
+        """The priorities whose own windows or memory have kept a step from them."""
+        self._ledger, self._budget = ledger, budget
+        self._jobs = {lane.id: job for job in jobs for lane in job.lanes}
+        self._lanes = [lane for job in jobs for lane in job.lanes]
+        self._held = {lane.id: set(self._open_steps(lane)) for lane in self._lanes}
+        self._unreplicated = set(ledger.notice.unreplicated)
+        self._levels: list[Level] = []
+        room, active = budget.room, active_lanes(ledger, jobs)
+        self._top = {lane.id for lane in top_lanes(active, budget)}
+        self._active = {lane.id for lanes in active.values() for lane in lanes}
+        for lane in self._lanes:
+            self._held[lane.id].update(self._unreserved_lags(lane, active))
+        for priority, lanes in active.items():
+            limit = min(MAX_CREDITS, most_steps)
+            if lanes[0].id in self._top:
+                limit = min(limit, self._free_slots())
+            if (stretch := max(lane.stretch for lane in lanes)) > 1:
+                limit = max(limit, stretch + budget.ahead)
+            window = set().union(*(self._held[lane.id] for lane in lanes))
+            reserve = self._reserve(room, priority, lanes)
+            self._levels.append(Level(priority, lanes, window, limit, room - reserve))
+            room -= (budget.ahead + 1) * self._step_cost(lanes) + (0 if budget.is_lean else 1)
+
+    def grant(self, step: int, slowest_rank: int | None) -> Grant:
+        """Takes the credits of the lanes that get the step.
+
+        `slowest_rank` is that rank's next step, or None while some rank has yet to say where it is.
+        """
+        ledger, tracks = self._ledger, self._ledger.tracks
+        asking = {lane.id for lane in self._lanes if self._asks(lane, step)}
+        withheld = {n: SUSPENDED for n in asking & tracks.keys() if tracks[n].suspended}
+        withheld |= {n: UNREADY for n in asking & tracks.keys() if step < tracks[n].since}
+        if self._budget.is_lean:
+            self._unreplicated.add(step)
+        granted: list[int] = []
+        refused, refusal = None, None
+        for level in self._levels:
+            lanes = [lane for lane in level.lanes if lane.id in asking and lane.id not in withheld]
+            if lanes and refusal is None and not self._has_room(level, lanes, step):
+                self.full.add(level.priority)
+                refused, refusal = level.priority, self._explain(level, slowest_rank)
+            for lane in lanes:
+                if refusal:
+                    withheld[lane.id] = refusal
+                else:
+                    level.window.add(step)
+                    self._held[lane.id].add(step)
+                    if ledger.gives(lane, step):
+                        granted.append(lane.id)
+        replaced = [
+            n.id for n in self._lanes if n.id in tracks and step in n.steps and step >= tracks[n.id].end
+        ]
+        return Grant(granted, withheld, replaced, refused)
+
+    def is_top_starved(self) -> bool:
+        """Whether the top level has been refused a step although it holds none."""
+        return any(
+            n.priority in self.full and not n.window for n in self._levels if n.lanes[0].id in self._top
+        )
+
+    def admit_copies(self, *, is_ending: bool) -> list[int]:
+        """Takes the room for the second copies that are needed and fit. Returns the steps still without.
+
+        A copy is needed once the ranks should no longer keep the step. The oldest go first, because a later
+        step is not safe without them.
+        """
+        notice, budget = self._ledger.notice, self._budget
+        if not budget.is_lean:  # Each step is charged for both copies, but a loss may have shrunk the room.
+            fits = self._in_use(self._held) <= budget.room + ROUNDING
+            return sorted(self._unreplicated.difference(notice.leased if fits else ()))
+        for step in sorted(self._unreplicated.intersection(notice.leased)):
+            if is_ending or step not in notice.kept:
+                before = self._in_use(self._held)
+                self._unreplicated.remove(step)
+                is_free = self._in_use(self._held) <= before + ROUNDING
+                if not is_free and self._needed_with_copy(step, is_ending) > budget.room:
+                    self._unreplicated.add(step)
+        return sorted(self._unreplicated)
+
+    def _needed_with_copy(self, step: int, is_ending: bool) -> float:
+        """The memory that a second copy calls for: what is in use with it, and what it must leave free.
+
+        A copy cannot be taken back, and that of a hung analysis stays for good. So it must leave room for the
+        steps that follow, including those of a later job or of the next run.
+        """
+        in_use, free_slots = self._in_use(self._held), self._free_slots()
+        below_top = self._in_use({lane: steps for lane, steps in self._held.items() if lane not in self._top})
+        is_lower = any(step in self._held[lane] for lane in self._active - self._top)
+        if is_ending and not is_lower:
+            return in_use + 1
+        if is_lower or (self._top and free_slots <= 1):  # The top level cannot go on without this buffer.
+            return max(in_use, below_top + self._budget.cost(self._top))
+        # A further buffer is of use only while the workers have room for a step in each.
+        return max(in_use, below_top + max(1, free_slots))
+
+    def _free_slots(self) -> int:
+        """How many of the top level's steps the ranks can keep, beside lags and steps that lack a copy."""
+        notice, budget = self._ledger.notice, self._budget
+        top = [lane for lane in self._lanes if lane.id in self._top]
+        stranded = self._unreplicated.intersection(notice.leased).difference(notice.kept)
+        free = budget.slots - kept_lags(top, budget) - len(stranded)
+        return min(free, LEAST_SLOTS) if budget.is_lean else free
+
+    def _reserve(self, room: float, priority: int, lanes: list[Lane]) -> float:
+        """The memory that a level leaves unused, so that others can go on if one of its lanes hangs."""
+        own = {lane.id for level in self._levels for lane in level.lanes} | {lane.id for lane in lanes}
+        others = {lane: steps for lane, steps in self._held.items() if lane not in own}
+        if not self._budget.is_lean:
+            return _spare_steps(room - self._cost_of(others), lanes)
+        if lanes[0].id not in self._top:
+            both = 1 + self._budget.copy_cost
+            return both * _spare_steps((room - self._cost_of(others)) / both, lanes)
+        # Lower levels live on the top level's reserve, since a lean budget has no other room for them.
+        lower = self._cost_of({n: steps for n, steps in others.items() if self._jobs[n].priority < priority})
+        left = room - (self._cost_of(others) - lower)
+        forwarding = self._budget.forwarding_room(left)
+        return max(0.0, forwarding + _spare_steps(left - forwarding, lanes) - lower)
+
+    def _asks(self, lane: Lane, step: int) -> bool:
+        """A lane that is still loading needs its credits too, because it may start before the step comes."""
+        return self._ledger.asks(lane, step) if lane.id in self._ledger.tracks else step in lane.steps
+
+    def _open_steps(self, lane: Lane) -> list[int]:
+        ledger, notice = self._ledger, self._ledger.notice
+        if track := ledger.tracks.get(lane.id):
+            return [step for step in notice.offers if ledger.gives(lane, step)] + track.uncommitted()
+        # A lane that has yet to start will get the promised steps that no rank has put.
+        coming = (step for step in notice.offers + notice.admitted if step >= notice.reached)
+        return [
+            step for step in coming if step in lane.steps and lane.id not in notice.withheld.get(step, ())
+        ]
+
+    def _unreserved_lags(self, lane: Lane, active: Mapping[int, list[Lane]]) -> list[int]:
+        """Lanes of one priority share the room for their lags, but a suspended one lags to other steps."""
+        if (track := self._ledger.tracks.get(lane.id)) is None or not track.suspended:
+            return []
+        depth = max((equal.depth for equal in active.get(self._jobs[lane.id].priority, ())), default=0)
+        return [step for step in reversed(track.leased) if step < track.head.step][:depth]
+
+    def _has_room(self, level: Level, asking: list[Lane], step: int) -> bool:
+        # Lanes of fewer steps each have a credit kept for them, or skips could hit all of theirs.
+        rarest = max(lane.steps.stride for lane in asking)
+        rarer = len({lane.steps.stride for lane in level.lanes if lane.steps.stride > rarest})
+        needed = 1 + max(0, min(rarer, level.limit - 1, self._budget.credits - 1))
+        if level.window and (stretch := self._stretch_to_begin(level, asking, step)):
+            needed = max(needed, stretch, min(RESTART_WINDOWS * stretch, int(RESTART_SHARE * level.limit)))
+        cost = self._step_cost(asking)
+        if asking[0].id in self._top and not level.window and self._budget.is_lean:
+            # A level that has just been displaced from the top is owed more copies than may ever fit.
+            return self._in_use(self._held) + needed * cost <= level.room and needed <= level.limit
+        is_lower = any(self._jobs[lane].priority > level.priority for lane in self._top)
+        return (
+            len(level.window) + needed <= level.limit
+            and self._memory(level.priority) + needed * cost <= level.room
+            and (not is_lower or self._memory(None, but=step) + max(1, cost) <= self._budget.room)
+        )
+
+    def _stretch_to_begin(self, level: Level, asking: list[Lane], step: int) -> int:
+        """The longest time window that would begin to fill again with this step, or 0 if none would.
+
+        Evenly spread skips would never let it fill. It is the whole level's backlog that has to shrink first,
+        since the window's own lane may be the quickest there.
+        """
+        ledger = self._ledger
+        return max(
+            (
+                lane.stretch
+                for lane in asking
+                if lane.stretch > 1 and ledger.asks(lane, before := step - lane.steps.stride)
+                if before not in level.window and not self._was_given(lane, before)
+            ),
+            default=0,
+        )
+
+    def _was_given(self, lane: Lane, step: int) -> bool:
+        return step in self._ledger.notice.admitted and self._ledger.gives(lane, step)
+
+    def _memory(self, priority: int | None, but: int | None = None) -> float:
+        """What the lanes of this priority and below hold, with the suspended ones. None stands for all."""
+        return self._cost_of(
+            {
+                lane: steps - {but}
+                for lane, steps in self._held.items()
+                if priority is None or self._jobs[lane].priority <= priority or lane not in self._active
+            }
+        )
+
+    def _step_cost(self, lanes: list[Lane]) -> float:
+        """What one more step takes for these lanes of one level."""
+        copies = 1 if lanes[0].id in self._top else 1 + self._budget.copy_cost
+        return copies * self._budget.cost([lane.id for lane in lanes])
+
+    def _cost_of(self, held: Mapping[int, Set[int]]) -> float:
+        """What these lanes' steps take, with the second copies that the lower levels are still owed."""
+        return self._in_use(held, owed=self._active - self._top)
+
+    def _in_use(self, held: Mapping[int, Set[int]], owed: Set[int] = frozenset()) -> float:
+        """What these lanes' steps take, with the second copies that have been admitted or are `owed`."""
+        holders: dict[int, list[int]] = defaultdict(list)
+        for lane, steps in held.items():
+            for step in steps:
+                holders[step].append(lane)
+        if not self._budget.is_lean:
+            return sum(self._first_copy(step, lanes) for step, lanes in holders.items())
+        copied = defaultdict(set, {step: set(lanes) for step, lanes in holders.items()})
+        for lane in self._budget.lagging & held.keys() & self._ledger.tracks.keys():
+            track = self._ledger.tracks[lane]
+            for step in [step for step in track.leased if step < track.head.step][-1:]:
+                copied[step].add(lane)
+        total, copy_cost = 0.0, self._budget.copy_cost
+        for step, lanes in copied.items():
+            first = self._first_copy(step, holders[step])
+            if step in self._unreplicated:
+                lower = [lane for lane in holders[step] if lane in owed]
+                total += max(first, (1 + copy_cost) * self._first_copy(step, lower))
+            else:
+                total += first + copy_cost * self._first_copy(step, lanes)
+        return total
+
+    def _first_copy(self, step: int, lanes: Collection[int]) -> float:
+        then = self._earlier.get(step, self._budget)
+        return then.cost(lanes) * then.step_bytes / self._budget.step_bytes
+
+    def _explain(self, level: Level, slowest_rank: int | None) -> Refusal:
+        reached = self._ledger.notice.reached
+        backlogs = {lane.id: [step for step in self._held[lane.id] if step < reached] for lane in level.lanes}
+        behind = max(level.lanes, key=lambda lane: len(backlogs[lane.id]))
+        if not backlogs[behind.id]:
+            return Refusal(Cause.MEMORY, "overload: the workers' memory is taken up by other steps")
+        # Ranks that keep together are one step apart while they put.
+        if slowest_rank is not None and slowest_rank <= min(*backlogs[behind.id], reached - 2):
+            return Refusal(Cause.SLOW_RANK, f"overload: the slowest rank is only at step {slowest_rank}")
+        job = self._jobs[behind.id]
+        return Refusal(
+            Cause.SLOW_ANALYSIS, f"overload: analysis {behind.name!r} of job {job.name!r} is behind"
+        )

@@ -1,0 +1,1 @@
+"""Taking on jobs and recipes, and ending them."""

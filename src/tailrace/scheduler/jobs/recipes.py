@@ -1,0 +1,342 @@
+"""Recipes: each gives a job for every run, whose analyses go on from the states of earlier runs.
+
+A worker's errand compiles the recipe. All that is known here is in the placement, so a new scheduler has it.
+"""
+
+import hashlib
+from collections.abc import Iterator, Set
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.jobs import FOREVER, JobSpec
+from tailrace.protocol.control.placement import (
+    RESUMED,
+    Attempt,
+    Campaign,
+    Head,
+    JobEntry,
+    Lane,
+    Placement,
+)
+from tailrace.protocol.state import snapshots
+from tailrace.protocol.state.snapshots import History, Lineage
+from tailrace.protocol.state_machine import Payload
+from tailrace.protocol.wire import documents
+from tailrace.protocol.wire.campaign_messages import Compiled, Pin, Pinned, Propose
+from tailrace.protocol.wire.messages import Submit
+from tailrace.scheduler.jobs import restore_sources
+from tailrace.scheduler.jobs.registry import Catalogue
+from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
+
+RETAINED_CAMPAIGNS = 32
+RETAINED_ATTEMPTS = 32
+PIN_TICKS = 50
+"""A save has this long to reach the workers, before the states that it has named may be dropped."""
+PATIENCE_TICKS = 300
+"""The longest that a run's first step waits for a recipe to be compiled."""
+
+
+class _Offer(NamedTuple):
+    """A compiled recipe. Its worker offers it again in each epoch."""
+
+    compiled: Compiled
+    packed: Payload
+    worker: str
+    epoch: int
+
+    def is_for(self, run: str, epoch: int) -> bool:
+        return (self.compiled.run, self.epoch) == (run, epoch)
+
+
+class Campaigns:
+    def __init__(self, catalogue: Catalogue) -> None:
+        self._catalogue = catalogue
+        self._offers: dict[int, _Offer] = {}
+        self._held_until: dict[int, int] = {}
+        """By lane: the tick at which the states that were held for a save are let go."""
+        self._wanted_since: dict[str, int] = {}
+        """By run id, the tick at which the run first needed a recipe. Only the present run has an entry."""
+
+    @property
+    def _table(self) -> JobTable:
+        return self._catalogue.table
+
+    def propose(self, request: Propose, recipe: Payload) -> str:
+        """Takes a recipe on, or returns why not."""
+        catalogue, old = self._catalogue, self._table.standing(request.name)
+        if str(request.campaign) in catalogue.documents:
+            return NUMBER_TAKEN
+        if (old or self._catalogue.running(request.name)) and not request.replace:
+            return NAME_TAKEN
+        new = Campaign(
+            request.campaign,
+            request.name,
+            request.priority,
+            request.deadline_s,
+            request.resume,
+            request.campaign,
+        )
+        if catalogue.run and catalogue.admission.ledger.notice.reached > catalogue.run.first_step:
+            new = replace(new, joined=catalogue.run.id)
+        if old:
+            new = replace(new, history=old.history, saved=new.saved or old.saved, cluster=old.cluster)
+            self._table.retire_campaign(old.name, "replaced")
+        self._table.put_campaign(new)
+        catalogue.documents[new.document] = recipe
+        return ""
+
+    def cancel(self, campaign_id: int) -> int:
+        """Returns the job whose end the analyst should wait for."""
+        if (campaign := self._table.campaigns.get(campaign_id)) is None:
+            return campaign_id
+        ids = [attempt.job for attempt in campaign.attempts]
+        if campaign.state == "standing":
+            self._table.retire_campaign(campaign.name, "cancelled")
+            ids += [job.id for job in self._catalogue.running(campaign.name)]
+        for job_id in ids:
+            self._catalogue.cancel(job_id)
+        return ids[-1] if ids else campaign_id
+
+    def note_compiled(self, compiled: Compiled, packed: Payload, worker: str, epoch: int) -> None:
+        self._offers[compiled.campaign] = _Offer(compiled, packed, worker, epoch)
+
+    def fail(self, job: JobEntry, reason: str) -> None:
+        if campaign := self._table.campaigns.get(job.campaign):
+            attempts = [replace(a, error=reason) if a.job == job.id else a for a in campaign.attempts]
+            self._table.put_campaign(replace(campaign, attempts=attempts))
+
+    def note_unreadable(self, lane_id: int, error: str) -> None:
+        """Has a lane start afresh, whose job cannot start because the lane's saved state is damaged."""
+        catalogue = self._catalogue
+        for job in (each for each in catalogue.unfinished() if not catalogue.has_started(each)):
+            for place, lane in enumerate(job.lanes):
+                if lane.id == lane_id and lane.past and lane.past.origin:
+                    analysis = documents.unpack(catalogue.documents[str(job.id)], JobSpec).analyses[place]
+                    fresh = replace(
+                        lane, past=restore_sources.without_state(lane.id, analysis, error), resume=Head()
+                    )
+                    lanes = [fresh if each is lane else each for each in job.lanes]
+                    self._table.put(replace(job, lanes=lanes), is_new=True)
+
+    def pin(self, request: Pin, ticks: int) -> Pinned:
+        self._review()
+        campaign = self._table.campaigns.get(request.campaign)
+        if campaign is None or campaign.state != "standing":
+            return Pinned(History(), "it was cancelled or replaced, which lets go of its states")
+        if request.saved:
+            self._table.put_campaign(replace(campaign, saved=request.saved))
+            return Pinned(History())
+        self._pin_states(campaign, ticks)
+        return Pinned(self._with_live_states(campaign, self._catalogue.admission.ledger.notice.reached))
+
+    def _pin_states(self, campaign: Campaign, ticks: int) -> None:
+        """Keeps the present states of the campaign's running lanes for a short time, even if the lanes move
+        on.
+        """
+        lanes = [lane.id for _, lane in self._live_lanes(campaign)]
+        self._catalogue.admission.hold_states(lanes)
+        self._held_until |= dict.fromkeys(lanes, ticks + PIN_TICKS)
+
+    def serve(self, placement: Placement, ticks: int) -> None:
+        """Turns compiled recipes into jobs, and lets go of what is no longer needed."""
+        catalogue, admission = self._catalogue, self._catalogue.admission
+        self._review()  # A job that has just ended may have the state that the next one needs.
+        if not self._table.campaigns or catalogue.run is None or catalogue.run.id != placement.run:
+            return
+        run = catalogue.run.id
+        self._wanted_since = {run: self._wanted_since.get(run, ticks)}
+        is_patient = ticks - self._wanted_since[run] < PATIENCE_TICKS
+        for offer in list(self._offers.values()):
+            campaign = self._table.campaigns.get(offer.compiled.campaign)
+            if (
+                campaign
+                and campaign.awaits(run)
+                and catalogue.open_run
+                and offer.is_for(run, placement.epoch)
+            ):
+                if self._first_step() is None:
+                    continue
+                self._pin_states(campaign, ticks)
+                self._start(campaign, offer, placement)
+            del self._offers[offer.compiled.campaign]
+        self._drop_orphans(placement)
+        self._held_until = {lane: until for lane, until in self._held_until.items() if ticks < until}
+        admission.release_states(keep=self._held_until.keys())
+        admission.await_recipes(self._unready_priorities() if is_patient else ())
+
+    def _review(self) -> None:
+        """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
+        catalogue = self._catalogue
+        for job in [job for job in catalogue.jobs.values() if job.campaign]:
+            for lane in job.lanes:
+                self._settle_origin(job.id, lane)
+        for job in [job for job in catalogue.jobs.values() if job.holds_states and job.is_over]:
+            if any(lane.past and lane.past.awaits for lane in job.lanes):
+                continue  # It took no step, and so has ended before the job that it replaces.
+            campaign = self._table.standing(job.name) if self._is_inherited(job) else None
+            self._table.put(replace(job, holds_states=False))
+            if campaign:
+                ended = [
+                    each for lane in job.lanes for each in restore_sources.states_of(job, lane, lane.resume)
+                ]
+                history = History(campaign.history.legs, [*campaign.history.snapshots, *ended])
+                self._table.put_campaign(replace(campaign, history=history))
+        for campaign in [each for each in self._table.campaigns.values() if each.state == "standing"]:
+            self._table.put_campaign(replace(campaign, history=self._pruned(campaign)))
+        in_use = {job.campaign for job in catalogue.unfinished()}
+        retired = [
+            c.id for c in self._table.campaigns.values() if c.state != "standing" and c.id not in in_use
+        ]
+        for campaign_id in retired[:-RETAINED_CAMPAIGNS]:
+            self._table.remove_campaign(campaign_id)
+
+    def _drop_orphans(self, placement: Placement) -> None:
+        """A job is compiled again if the only worker that has its large programs is gone."""
+        for campaign in list(self._table.campaigns.values()):
+            for attempt in campaign.attempts[-1:]:
+                if self._catalogue.awaits_upload(attempt.job) and all(
+                    each.id != attempt.compiler for each in placement.members
+                ):
+                    self._catalogue.discard(attempt.job)
+                    self._table.put_campaign(replace(campaign, attempts=campaign.attempts[:-1]))
+
+    def _first_step(self) -> int | None:
+        """Returns the step from which the present run supersedes earlier runs.
+
+        For a run with `is_sequel`, it returns None until the ranks have reported their positions.
+        """
+        run, admission = self._catalogue.run, self._catalogue.admission
+        if run and not run.is_sequel:
+            return run.first_step
+        return admission.ledger.notice.reached if admission.tally and admission.tally.present else None
+
+    def _is_inherited(self, job: JobEntry) -> bool:
+        """Whether its states belong to the standing recipe of its name: its own, or one that replaced it."""
+        own = self._table.campaigns.get(job.campaign)
+        return own is not None and own.state != "cancelled"
+
+    def _live_lanes(self, campaign: Campaign) -> Iterator[tuple[JobEntry, Lane]]:
+        for job in self._catalogue.unfinished():
+            if job.name == campaign.name and self._is_inherited(job):
+                yield from ((job, lane) for lane in job.lanes if lane.past)
+
+    def _stuck(self) -> Set[int]:
+        tally = self._catalogue.admission.tally
+        return tally.stuck if tally else frozenset()
+
+    def _head(self, lane: Lane) -> Head:
+        track = self._catalogue.admission.ledger.tracks.get(lane.id)
+        return track.head if track and not lane.span else lane.resume
+
+    def _with_live_states(self, campaign: Campaign, reached: int) -> History:
+        """The campaign's history with its running lanes' states, as if the run were at step `reached`."""
+        run, history = self._catalogue.run, campaign.history
+        lanes = self._live_lanes(campaign)
+        live = [
+            each for job, lane in lanes for each in restore_sources.states_of(job, lane, self._head(lane))
+        ]
+        states = [*history.snapshots, *live]
+        # Noting each checkpoint as it comes would change the placement, which all workers must then be sent.
+        marked = [each for each in (states if reached else history.snapshots) if each.is_checkpoint]
+        legs = [
+            replace(leg, end=max(leg.end, reached)) if run and leg.run == run.id else leg
+            for leg in history.legs
+        ]
+        legs = [leg.with_checkpoints(each.step for each in marked if each.run == leg.run) for leg in legs]
+        return History(legs, states)
+
+    def _pruned(self, campaign: Campaign) -> History:
+        ledger = self._catalogue.admission.ledger
+        whole = self._with_live_states(campaign, 0 if ledger.end == FOREVER else ledger.end)
+        jobs = [self._catalogue.jobs.get(attempt.job) for attempt in campaign.attempts]
+        latest = [job for job in jobs if job and (job.is_over or self._catalogue.has_started(job))][-1:]
+        kept = campaign.history.snapshots
+        for job in latest:
+            pasts = {lane.name: lane.past for lane in job.lanes if lane.past}
+            worthy = [
+                s for n, past in pasts.items() for s in snapshots.worth_keeping(whole, n, past.checkpoints)
+            ]
+            kept = [each for each in dict.fromkeys(kept) if each in worthy]
+        return History(whole.legs, kept)
+
+    def _settle_origin(self, job_id: int, lane: Lane) -> None:
+        """Gives a replacement its origin, once the lane that it replaces has ended or hangs.
+
+        It takes the origin away again once the lane has states of its own in place of that.
+        """
+        past = lane.past
+        if past is None or not (past.awaits or (past.origin and RESUMED not in self._head(lane).bases)):
+            return
+        catalogue, settled = self._catalogue, replace(past, origin=None, awaits=0)
+        for job in catalogue.jobs.values():
+            for old in (each for each in job.lanes if each.id == past.awaits):
+                head = self._head(old)
+                is_behind = head.step < catalogue.admission.ledger.end_of(old)
+                if (old.past and old.past.awaits) or (is_behind and old.id not in self._stuck()):
+                    return
+                settled = restore_sources.taking_over(past, job, old, head, is_behind)
+        lanes = catalogue.jobs[job_id].lanes
+        self._table.put_lanes(job_id, [replace(n, past=settled) if n.id == lane.id else n for n in lanes])
+
+    def _unready_priorities(self) -> list[int]:
+        """Until the run has begun: the priority of each recipe whose job has yet to start."""
+        catalogue, run = self._catalogue, self._catalogue.run
+        if run is None or catalogue.admission.ledger.notice.reached > run.first_step:
+            return []
+        starting = [job for job in catalogue.unfinished() if job.campaign and not catalogue.has_started(job)]
+        compiling = [c for c in self._table.campaigns.values() if c.awaits(run.id)]
+        return [job.priority for job in starting] + [campaign.priority for campaign in compiling]
+
+    def _start(self, campaign: Campaign, offer: _Offer, placement: Placement) -> None:
+        catalogue, run, first_step = self._catalogue, self._catalogue.run, self._first_step()
+        assert run
+        assert first_step is not None
+        known = restore_sources.with_saved(self._with_live_states(campaign, 0), offer.compiled.saved)
+        history = snapshots.with_run(known, run.id, first_step)
+        digest = hashlib.sha256(f"{campaign.id} {run.id}".encode()).digest()
+        job_id, kept = (int.from_bytes(digest[:8]) >> 4) + 1, campaign.history.snapshots
+        error = offer.compiled.error
+        pasts = [] if error else self._lineages(campaign, job_id, offer.packed, history)
+        request = Submit(job_id, campaign.priority, replace=True)
+        error = error or catalogue.submit(request, offer.packed, placement, campaign.id)
+        if not error:
+            job = catalogue.jobs[job_id]
+            lanes = [
+                replace(
+                    lane,
+                    past=past,
+                    resume=Head(0, RESUMED if past and (past.origin or past.awaits) else None),
+                )
+                for lane, past in zip(job.lanes, pasts, strict=True)
+            ]
+            due_from = None if campaign.joined == run.id else first_step
+            self._table.put(replace(job, lanes=lanes, holds_states=True, due_from=due_from))
+            # The simulation has shown that it can restart here, and it may have to again.
+            origins = [past.origin for past in pasts if past and past.origin and past.origin.run != run.id]
+            kept = kept + [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins]
+        attempts = [*campaign.attempts, Attempt(run.id, job_id, error, offer.worker)][-RETAINED_ATTEMPTS:]
+        self._table.put_campaign(replace(campaign, attempts=attempts, history=History(history.legs, kept)))
+
+    def _lineages(
+        self, campaign: Campaign, job_id: int, packed: Payload, history: History
+    ) -> list[Lineage | None]:
+        """Where each lane of the campaign's new job takes its state from."""
+        admission, leg = self._catalogue.admission, history.legs[-1]
+        replaced = {  # A lane that is stuck is not waited for, so its present state has to do.
+            lane.name: lane
+            for job, lane in self._live_lanes(campaign)
+            if job.state == "running"
+            and self._catalogue.has_started(job)
+            and not lane.leftover
+            and lane.id not in self._stuck()
+        }
+        notice, first_step = admission.ledger.notice, leg.first_step
+        if any(map(self._catalogue.has_started, self._catalogue.running(campaign.name))):
+            first_step = max([notice.reached, *(step + 1 for step in notice.offers + notice.admitted)])
+        elif campaign.joined == leg.run:
+            first_step = notice.reached
+        return [
+            restore_sources.lineage_of(lane, analysis, history, replaced.get(analysis.name), first_step)
+            for lane, analysis in enumerate(documents.unpack(packed, JobSpec).analyses, job_id)
+        ]

@@ -1,0 +1,418 @@
+"""The run and its jobs: taking jobs on, ending them, and the placement that they call for."""
+
+from collections.abc import Iterable, Mapping, Sequence, Set
+from typing import Literal, NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from tailrace.protocol.control import steering
+from tailrace.protocol.control.jobs import FOREVER, JobSpec
+from tailrace.protocol.control.placement import PEEK_PRIORITY, Head, JobEntry, Lane, Member, Placement
+from tailrace.protocol.control.run_state import Ledger, Notice
+from tailrace.protocol.state.captures import Room
+from tailrace.protocol.state_machine import Payload
+from tailrace.protocol.wire import documents
+from tailrace.protocol.wire.documents import Run
+from tailrace.protocol.wire.messages import Report, Submit
+from tailrace.scheduler.flow.admission import Admission
+from tailrace.scheduler.jobs import drain, validation
+from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
+from tailrace.scheduler.placement import assignment, memory_plan, quotas
+from tailrace.scheduler.placement.demand import Bytes, Claim
+from tailrace.scheduler.recovery import resumption
+
+RETAINED_JOBS = 32
+RETAINED_FENCES = 16
+WORTHWHILE_BYTES = 4 << 20
+WORTHWHILE_SHARE = 0.2
+"""Moving ranks costs the running jobs their work in progress. A new job may cause that only if it takes both
+this many bytes, and this share, off the busiest worker's step."""
+
+
+class _Plan(NamedTuple):
+    """What taking a job on would come to."""
+
+    first_step: int
+    rooms: dict[int, Room]
+    """By lane: the room for its captures."""
+    emptied: list[JobEntry]
+    """Jobs that are over, as they will be once their captures have made way."""
+
+
+class Catalogue:
+    def __init__(self) -> None:
+        self.run: Run | None = None
+        self.table = JobTable(Placement())
+        self.documents: dict[str, Payload] = {}
+        self.admission = Admission(Ledger())
+        self._specs: dict[int, JobSpec] = {}
+        """By job id, the specification of each running job that receives this run's steps."""
+        self._barred: Mapping[str, Set[int]] = {}
+        self._latest_demand: quotas.DemandWithCaptures | None = None
+        self._quotas = quotas.Quotas()
+
+    @property
+    def jobs(self) -> Mapping[int, JobEntry]:
+        return self.table.jobs
+
+    @property
+    def open_run(self) -> Run | None:
+        """The run, unless it has ended or was aborted."""
+        return self.run if self.admission.ledger.is_open else None
+
+    @property
+    def ended(self) -> bool:
+        return self.admission.ledger.end != FOREVER
+
+    def unfinished(self) -> list[JobEntry]:
+        return [job for job in self.jobs.values() if not job.is_over]
+
+    def has_started(self, job: JobEntry) -> bool:
+        return job.lanes[0].id in self.admission.ledger.tracks
+
+    def awaits_upload(self, job_id: int) -> bool:
+        spec = self._specs.get(job_id)
+        uploads = spec is not None and any(analysis.manifest for analysis in spec.analyses)
+        return (
+            uploads
+            and not self.has_started(self.jobs[job_id])
+            and not self.admission.has_loaded(self.jobs[job_id])
+        )
+
+    def restore(self, placement: Placement, ledger: Ledger) -> None:
+        """Takes over from an earlier scheduler. The documents must be here already."""
+        self.run = documents.unpack(self.documents[placement.run], Run) if placement.run else None
+        self.table = JobTable(placement)
+        self._specs = {
+            job.id: documents.unpack(self.documents[job.document], JobSpec) for job in placement.fed()
+        }
+        self.admission = Admission(ledger)
+
+    def may_make_way(self) -> bool:
+        """Whether another run may take this one's place."""
+        ledger, own = self.admission.ledger, self._own()
+        return self.run is None or (
+            ledger.vacated and (not own or drain.are_all_stuck(own, ledger, self.admission.tally))
+        )
+
+    def open(self, run: Run) -> None:
+        """Starts a new run.
+
+        Unfinished jobs of the old run become leftovers, or end if they are peeks or cancelled.
+        """
+        ledger = self.admission.ledger
+        tracks = {lane: track for lane, track in ledger.tracks.items() if track.is_leftover}
+        for job in self._own():
+            if job.is_peek or job.state == "cancelling":
+                self._end(job, "cancelled", [ledger.tracks[lane.id].head for lane in job.lanes])
+            else:
+                leftover, its_tracks = drain.leave_over(job, ledger, self._demand())
+                self.table.put(leftover)
+                tracks |= its_tracks
+        self._specs = {}
+        self.run, self.admission = run, Admission(Ledger(Notice(reached=run.first_step), tracks=tracks))
+        self.documents[run.id] = documents.pack(run)
+
+    def submit(self, request: Submit, packed: Payload, placement: Placement, campaign: int = 0) -> str:
+        """Takes a job on, or returns why not. `campaign` is the recipe that it was compiled from."""
+        if isinstance(spec := self._validate(request, packed), str):
+            return spec
+        if isinstance(plan := self._plan(request, spec, placement, campaign), str):
+            return plan
+        self._apply(request, spec, plan, placement.epoch, campaign)
+        self.documents[str(request.job)] = packed
+        return ""
+
+    def _validate(self, request: Submit, packed: Payload) -> JobSpec | str:
+        """The job, or why it cannot run beside the others however much room there is."""
+        if isinstance(spec := validation.open_job(packed, self.open_run), str):
+            return spec
+        ids = range(request.job, request.job + len(spec.analyses))
+        lanes = (lane for job in self.jobs.values() for lane in job.lanes)
+        if str(request.job) in self.documents or any(lane.id in ids for lane in lanes):
+            return NUMBER_TAKEN
+        if (self.running(spec.name) or self.table.standing(spec.name)) and not request.replace:
+            return NAME_TAKEN
+        return self.why_not_steer([each.steers for each in spec.analyses]) or spec
+
+    def _plan(self, request: Submit, spec: JobSpec, placement: Placement, campaign: int) -> _Plan | str:
+        """Finds room and a first step for a job, or returns why there is none. It changes no job."""
+        assert self.run
+        claims = [Claim(lane, request.priority, each) for lane, each in enumerate(spec.analyses, request.job)]
+        rooms, plan, emptied = self._make_room(claims, placement)
+        # A recipe that has had a job was admitted then, so it too goes on after the loss of a worker.
+        has_run = campaign and any(not attempt.error for attempt in self.table.campaigns[campaign].attempts)
+        if plan.shortfall and not (has_run and plan.fits):
+            return ("together with the running jobs, " if self._specs else "") + plan.shortfall
+        if refusal := self._why_unfair(claims, plan, placement, emptied):
+            return refusal
+        first = self.admission.first_step_within(plan)
+        past = [each.name for each in spec.analyses if not each.steps.between(first)]
+        if past and not campaign:
+            return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
+        if campaign and first == self.admission.ledger.notice.reached:
+            first = self.run.first_step  # No promised step is in the way, so none is cut off.
+        return _Plan(first, rooms, emptied)
+
+    def _apply(self, request: Submit, spec: JobSpec, plan: _Plan, epoch: int, campaign: int) -> None:
+        assert self.run
+        lanes = [
+            Lane(
+                lane,
+                each.name,
+                replace(each.steps, start=each.steps.between(plan.first_step).start),
+                each.depth,
+                [sharer.name for sharer in each.sharers],
+                fences=[(epoch, 0)],
+                stretch=each.stretch,
+                room=plan.rooms.get(lane),
+                lender=each.loan.lane if each.loan else None,
+            )
+            for lane, each in enumerate(spec.analyses, request.job)
+        ]
+        replaces = None
+        for old in self.running(spec.name)[-1:]:
+            replaces = old.id
+            if not self.has_started(old):  # The new job takes its place in line.
+                replaces = old.replaces
+                self.cancel(old.id)
+        if not campaign:
+            self.table.retire_campaign(spec.name, "replaced")
+        for job in plan.emptied:
+            self.table.put(job)
+        whole = sum(each.nbytes for each in self.run.layouts.values())
+        self._specs[request.job] = spec
+        self.table.put(
+            JobEntry(
+                request.job,
+                spec.name,
+                self.run.id,
+                "running",
+                spec.read_bytes,
+                spec.read_bytes / max(1, whole),
+                lanes,
+                request.priority,
+                replaces=replaces,
+                order=spec.order,
+                campaign=campaign,
+            )
+        )
+
+    def running(self, name: str) -> list[JobEntry]:
+        """The present run's running jobs of that name. While one replaces another, the newer comes last."""
+        return [job for job in self._own() if job.state == "running" and job.name == name]
+
+    def why_not_steer(self, names: Sequence[str]) -> str:
+        """Why the run cannot take these steering names too. Nothing if it can."""
+        taken = [each.steers for spec in self._specs.values() for each in spec.analyses]
+        return steering.why_too_many({*names, *taken, *self.admission.ledger.notice.steering} - {""})
+
+    def cancel(self, job_id: int) -> None:
+        """Begins to cancel a job. It ends once its keepers have reported where its results stop."""
+        self._specs.pop(job_id, None)
+        if job_id in self.jobs and self.jobs[job_id].state == "running":
+            self.table.put(replace(self.jobs[job_id], state="cancelling"))
+
+    def discard(self, job_id: int) -> None:
+        """Forgets a job that has not started, or is over."""
+        self.table.remove(job_id)
+        self._specs.pop(job_id, None)
+
+    def end_jobs(self) -> None:
+        """Ends the jobs whose results are all committed, and the cancelled jobs that have stopped."""
+        ledger, tally = self.admission.ledger, self.admission.tally
+        for job in self.unfinished():
+            tracks = [ledger.tracks.get(lane.id) for lane in job.lanes]
+            heads = [track.head if track else Head() for track in tracks]
+            if job.state == "cancelling":
+                stopped = (
+                    tally and tally.revision >= job.revision and all(n.id in tally.stopped for n in job.lanes)
+                )
+                if stopped or not self.has_started(job):
+                    self._end(job, "cancelled", heads)
+            elif all(tracks) and all(
+                h.step >= ledger.end_of(n) for h, n in zip(heads, job.lanes, strict=True)
+            ):
+                self._end(job, "finished", heads)
+
+    def needs_new_epoch(self, placement: Placement) -> bool:
+        """Whether a new job makes it worth moving ranks, which an amendment cannot do."""
+        new = [self.jobs[job_id] for job_id in self._specs.keys() - {job.id for job in placement.jobs}]
+        if not new or (self.admission.ledger.tracks and all(job.is_peek for job in new)):
+            return False
+        demand = self._demand()
+        better = assignment.arrange(placement, placement.members, demand, self._barred)
+        if (better.primaries, better.standbys) == (placement.primaries, placement.standbys):
+            return False
+        now, then = memory_plan.plan(placement, demand), memory_plan.plan(better, demand)
+        if not self.admission.ledger.tracks or now.shortfall or 2 * now.credits < then.credits:
+            return True
+        most, least = (np.bincount(each.primaries, demand.piece).max() for each in (placement, better))
+        return bool(most - least >= max(WORTHWHILE_BYTES, WORTHWHILE_SHARE * most))
+
+    def preview(self, placement: Placement) -> tuple[Placement, memory_plan.Budget]:
+        """Where a new epoch with the same workers would put the ranks, and the room that would leave."""
+        better = assignment.arrange(placement, placement.members, self._demand(), self._barred)
+        return better, memory_plan.plan(better, self._demand())
+
+    def amend(self, before: Placement) -> Placement:
+        """The same placement with the present jobs."""
+        placement = self._with_jobs(before, list(range(len(before.members))))
+        if self.run:
+            self.admission.amend(placement, memory_plan.plan(placement, self._demand()))
+        return placement
+
+    def place(
+        self,
+        before: Placement,
+        epoch: int,
+        workers: tuple[Sequence[Member], Sequence[Member]],
+        reports: Mapping[str, Report],
+        barred: Mapping[str, Set[int]],
+    ) -> Placement:
+        """The placement of a new epoch. `workers` has those that serve, and those on the bench."""
+        serving, self._barred = len(workers[0]), barred
+        everyone = assignment.with_limits([*workers[0], *workers[1]])
+        placement = assignment.arrange(
+            before, everyone[:serving], self._demand() if self.run else None, barred
+        )
+        placement = replace(placement, epoch=epoch, benched=everyone[serving:])
+        ledger, verdicts_unknown = self.admission.ledger, self.admission.verdicts_unknown
+        for job in list(self.jobs.values()):
+            if job.run == before.run and job.lanes[0].leftover:
+                job = drain.with_stamps(job, reports)
+            lanes = [
+                resumption.resumed(lane, before, reports, ledger, verdicts_unknown) for lane in job.lanes
+            ]
+            lanes = [replace(n, fences=[*n.fences, (epoch, n.resume.step)][-RETAINED_FENCES:]) for n in lanes]
+            self.table.put(job := replace(job, lanes=lanes))
+            if job.state == "cancelling":
+                self._end(job, "cancelled", [lane.resume for lane in lanes])
+        return self._with_jobs(placement, assignment.new_places(before, placement.members))
+
+    def install(self, placement: Placement) -> Ledger:
+        return self.admission.install(
+            placement, memory_plan.plan(placement, self._demand()) if self.run else memory_plan.Budget()
+        )
+
+    def set_errors(self, errors: Mapping[int, str]) -> None:
+        """By lane: why its steps are to fail."""
+        for job in self.unfinished():
+            self.table.put_lanes(job.id, [replace(n, error=errors.get(n.id, "")) for n in job.lanes])
+
+    def _own(self) -> list[JobEntry]:
+        """The unfinished jobs of the present run."""
+        return [job for job in self.unfinished() if not job.lanes[0].leftover]
+
+    def _end(self, job: JobEntry, state: Literal["finished", "cancelled"], heads: Sequence[Head]) -> None:
+        ledger, lanes = self.admission.ledger, []
+        for lane, head in zip(job.lanes, heads, strict=True):
+            track = ledger.tracks.get(lane.id)
+            lanes.append(replace(lane, resume=head, span=(track.first if track else head.step, head.step)))
+        self._specs.pop(job.id, None)
+        aborted = ledger.notice.aborted if state == "finished" and self.ended else ""
+        aborted = job.aborted if job.lanes[0].leftover else aborted
+        self.table.put(replace(job, state=state, lanes=lanes, aborted=aborted))
+
+    def _with_jobs(self, placement: Placement, moved: Sequence[int | None]) -> Placement:
+        """Gives each lane its keepers. `moved` has the new place of each worker that the lanes name."""
+        placement = replace(placement, jobs=self.unfinished(), campaigns=[*self.table.campaigns.values()])
+        over = [job.id for job in self.jobs.values() if job.is_over and not job.is_peek][:-RETAINED_JOBS]
+        for job_id in set(over) - {snapshot.job for snapshot in placement.snapshots()}:
+            if not self.jobs[job_id].holds_states:
+                self.table.remove(job_id)
+        lanes = [lane for job in self.jobs.values() for lane in job.lanes]
+        before = [[moved[k] for k in lane.keepers] for lane in lanes]
+        chosen = assignment.keepers(before, [lane.span is None for lane in lanes], placement)
+        keepers = {lane.id: keeper for lane, keeper in zip(lanes, chosen, strict=True)}
+        keepers |= {lane.id: keepers[lane.lender] for lane in lanes if lane.lender in keepers}
+        at_once = memory_plan.steps_at_once(placement, self._demand()) if self._specs else {}
+        at_once |= {n.id: min(n.room.at_once, at_once.get(n.id, 1)) for n in lanes if n.room}
+        for job in list(self.jobs.values()):
+            placed = [
+                replace(lane, keepers=placement.pair(keepers[lane.id]), at_once=at_once.get(lane.id, 1))
+                for lane in job.lanes
+            ]
+            self.table.put_lanes(job.id, placed)
+        jobs = sorted(
+            self.jobs.values(), key=lambda job: not job.is_over
+        )  # The last of a name is the latest.
+        placement = replace(placement, revision=self.table.revision, jobs=jobs)
+        self.documents = {name: self.documents[name] for name in placement.documents()}
+        return placement
+
+    def _make_room(
+        self, claims: Sequence[Claim], placement: Placement
+    ) -> tuple[dict[int, Room], memory_plan.Budget, list[JobEntry]]:
+        """The new lanes' room for captures, the budget with them, and the jobs whose captures have to go."""
+        assert self.run
+        run, demand, is_peek = self.run, self._demand(claims), claims[0].priority == PEEK_PRIORITY
+        # A peek moves no rank while other jobs run.
+        if not (is_peek and self.admission.ledger.tracks):
+            placement = assignment.arrange(placement, placement.members, demand, self._barred)
+
+        def grant(jobs: Iterable[JobEntry]) -> tuple[dict[int, Room], memory_plan.Budget]:
+            reserved = self._reserved(run, jobs)
+
+            def plan_with(more: Bytes) -> memory_plan.Budget:
+                demand.captured = reserved + more
+                return memory_plan.plan(placement, demand)
+
+            return quotas.grant(claims, run, plan_with)
+
+        granted, emptied = grant(self.jobs.values()), {}
+        for job in [] if is_peek else quotas.emptied(self.jobs.values()):
+            if quotas.is_cramped(granted[1], ideal=grant(self.unfinished())[1]):
+                emptied[job.id] = job
+                granted = grant({**self.jobs, **emptied}.values())
+        return *granted, list(emptied.values())
+
+    def _why_unfair(
+        self,
+        claims: Sequence[Claim],
+        plan: memory_plan.Budget,
+        placement: Placement,
+        emptied: Sequence[JobEntry],
+    ) -> str:
+        """Why some jobs would leave one of a higher priority too little room, whichever came first."""
+        assert self.run
+        if min(plan.slots, plan.credits) >= documents.LEAST_SLOTS:
+            return ""
+        demand = self._demand(claims)
+        demand.captured = self._reserved(
+            self.run, ({**self.jobs} | {job.id: job for job in emptied}).values()
+        )
+        levels = sorted({claim.priority for claim in demand.claims})
+        for level in (each for each in levels[1:] if each >= claims[0].priority):
+            higher = quotas.DemandWithCaptures(
+                self.run, [c for c in demand.claims if c.priority >= level], demand
+            )
+            higher.captured = demand.captured
+            arranged = assignment.arrange(placement, placement.members, higher, self._barred)
+            if refusal := memory_plan.why_too_tight(plan, memory_plan.plan(arranged, higher)):
+                lower = ", ".join(repr(job.name) for job in self._own() if job.priority < level)
+                return f"{refusal} Or cancel {lower}." if lower else refusal
+        return ""
+
+    def _demand(self, more: Sequence[Claim] = ()) -> quotas.DemandWithCaptures:
+        """Returns the memory demand of the running lanes and of `more`.
+
+        It is cached, because adding it up for thousands of ranks would delay a failover.
+        """
+        assert self.run
+        claims = [
+            Claim(lane.id, self.jobs[job_id].priority, analysis)
+            for job_id, spec in self._specs.items()
+            for lane, analysis in zip(self.jobs[job_id].lanes, spec.analyses, strict=True)
+        ]
+        claims, latest = [*claims, *more], self._latest_demand
+        if latest is None or latest.run is not self.run or not latest.is_of(claims):
+            latest = self._latest_demand = quotas.DemandWithCaptures(self.run, claims, latest)
+        latest.captured = self._reserved(self.run, self.jobs.values())
+        return latest
+
+    def _reserved(self, run: Run, jobs: Iterable[JobEntry]) -> Bytes:
+        """By rank: the room of these jobs' captures, and of what earlier runs have left over."""
+        left_bytes = drain.held_bytes(self.unfinished())
+        return self._quotas.reserved(run, jobs, self.documents) + left_bytes / run.size

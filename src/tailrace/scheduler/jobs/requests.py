@@ -1,0 +1,145 @@
+"""Analysts' requests to submit and cancel jobs, and to steer. Each is answered once it has taken effect."""
+
+from typing import TypeAlias
+
+from tailrace.protocol.control.placement import JobEntry, Placement
+from tailrace.protocol.control.progress_report import Tally
+from tailrace.protocol.state_machine import Link, Machine, Payload
+from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.campaign_messages import Pin, Pinned, Propose
+from tailrace.scheduler.flow import steering
+from tailrace.scheduler.jobs.peeks import Peeks
+from tailrace.scheduler.jobs.recipes import Campaigns
+from tailrace.scheduler.jobs.registry import Catalogue
+
+REMEMBERED_REFUSALS = 64
+
+Request: TypeAlias = m.Submit | Propose | Pin | m.Cancel | m.Hold | m.Steer
+
+
+class Desk:
+    def __init__(self, machine: Machine, catalogue: Catalogue, campaigns: Campaigns) -> None:
+        self._machine, self._catalogue, self._campaigns = machine, catalogue, campaigns
+        self._peeks = Peeks(machine, catalogue)
+        self._requests: dict[Link, tuple[Request, Payload]] = {}
+        self.revision = 0
+        """The latest revision of the placement that every serving worker knows."""
+        self._steered: dict[Link, tuple[int, int]] = {}
+        """For each steering request: the epoch and the serial of the first ledger that has its value."""
+        self._refusals: dict[int, str] = {}
+        """The jobs that were taken on, and then failed to load."""
+
+    def enter(self, link: Link, request: Request, payload: Payload) -> None:
+        self.leave(link)
+        self._requests[link] = (request, payload)
+        if isinstance(request, m.Hold):
+            self._peeks.hold(request)
+
+    def leave(self, link: Link) -> None:
+        """Forgets a link's request.
+
+        If it submitted a job whose program has yet to be uploaded, that job could never start and is
+        discarded.
+        """
+        self._steered.pop(link, None)
+        request, _ = self._requests.pop(link, (None, b""))
+        asked = {other.job for other, _ in self._requests.values() if isinstance(other, m.Submit)}
+        if (
+            isinstance(request, m.Submit)
+            and request.job not in asked
+            and self._catalogue.awaits_upload(request.job)
+        ):
+            self._catalogue.discard(request.job)
+
+    def is_pending(self, job_id: int) -> bool:
+        """Whether an analyst can still be told that the job is refused, as a recipe's always can."""
+        job = self._catalogue.jobs[job_id]
+        asked = any(isinstance(each, m.Submit) and each.job == job_id for each, _ in self._requests.values())
+        return (asked or bool(job.campaign)) and job.state == "running"
+
+    def refuse(self, job: JobEntry, reason: str) -> None:
+        self._catalogue.discard(job.id)
+        self._campaigns.fail(job, reason)
+        self._refusals = dict([*self._refusals.items(), (job.id, reason)][-REMEMBERED_REFUSALS:])
+
+    def serve(self, placement: Placement) -> None:
+        """Acts on each open request, and answers those that have taken effect."""
+        self._peeks.sweep()
+        for link, (request, packed) in list(self._requests.items()):
+            answer: m.Answer | Pinned | None
+            match request:
+                case m.Submit():
+                    answer = self._submit(request, packed, placement)
+                case Propose():
+                    answer = self._propose(request, packed)
+                case Pin():
+                    answer = self._campaigns.pin(request, self._machine.ticks)
+                case m.Cancel():
+                    answer = self._cancel(request)
+                case m.Hold(job, keep):
+                    entry = self._catalogue.jobs.get(job)
+                    answer = None if entry and entry.is_peek and not keep else m.Answer()
+                case m.Steer():
+                    answer = self._steer(link, request)
+            if answer:
+                self.leave(link)
+                self._machine.send(link, answer)
+
+    def _submit(self, request: m.Submit, packed: Payload, placement: Placement) -> m.Answer | None:
+        catalogue = self._catalogue
+        if request.job in self._refusals:
+            return m.Answer(self._refusals.pop(request.job))
+        if (job := catalogue.jobs.get(request.job)) is None:
+            refusal = catalogue.submit(request, packed, placement)
+            return m.Answer(refusal) if refusal else None
+        if (tally := self._tally_since(job)) is None:
+            return None
+        ids = {lane.id for lane in job.lanes}
+        if job.state != "running" or ids <= tally.heads.keys():
+            return m.Answer()
+        # A silent rank delays the job's first step, but need not keep the analyst waiting.
+        return m.Answer() if ids.isdisjoint(tally.loading) and not catalogue.has_started(job) else None
+
+    def _propose(self, request: Propose, recipe: Payload) -> m.Answer | None:
+        if (campaign := self._catalogue.table.campaigns.get(request.campaign)) is None:
+            refusal = self._campaigns.propose(request, recipe)
+            return m.Answer(refusal) if refusal else None
+        return m.Answer() if self.revision >= campaign.revision else None
+
+    def _cancel(self, request: m.Cancel) -> m.Answer | None:
+        catalogue = self._catalogue
+        job_id = self._campaigns.cancel(request.job)
+        catalogue.cancel(job_id)
+        if (campaign := catalogue.table.campaigns.get(request.job)) and self.revision < campaign.revision:
+            return None
+        if (job := catalogue.jobs.get(job_id)) is None:
+            return m.Answer()
+        if not job.is_over or (tally := self._tally_since(job)) is None:
+            return None
+        if catalogue.run is None or job.run != catalogue.run.id:
+            return m.Answer()
+        notice = catalogue.admission.ledger.notice
+        # A silent rank keeps the old contract for the steps that it has voted for. And a verdict is final,
+        # so a step that was withheld from other jobs may count as accepted for this one's sake alone.
+        promised = list(notice.withheld) if tally.adopted >= job.revision else notice.offers + notice.admitted
+        last_step = max([notice.reached - 1, tally.since - 1, *promised])
+        return m.Answer(last_step=last_step if last_step >= catalogue.run.first_step else None)
+
+    def _steer(self, link: Link, request: m.Steer) -> m.Answer | None:
+        catalogue, admission = self._catalogue, self._catalogue.admission
+        if catalogue.run is None or catalogue.run.id != request.run:
+            return m.Answer(steering.NO_RUN)
+        if link not in self._steered:
+            if refusal := steering.why_refused(request, admission.ledger) or catalogue.why_not_steer(
+                [request.name]
+            ):
+                return m.Answer(refusal)
+            admission.steer(request.name, request.numbers)
+            self._steered[link] = (admission.ledger.notice.epoch, admission.serial + admission.has_news)
+        tally = admission.tally
+        return m.Answer() if tally and (tally.epoch, tally.serial) >= self._steered[link] else None
+
+    def _tally_since(self, job: JobEntry) -> Tally | None:
+        """The latest tally, if every worker and every rank that answers knows the job's present state."""
+        tally = self._catalogue.admission.tally
+        return tally if tally and tally.answered >= job.revision else None

@@ -1,0 +1,162 @@
+"""Which earlier state a recipe's analysis goes on from. These functions change nothing."""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.jobs import PADDED, AnalysisSpec, Signature
+from tailrace.protocol.control.placement import RESUMED, Checkpoint, Head, JobEntry, Lane
+from tailrace.protocol.state import snapshots
+from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, History, Lineage, Snapshot
+
+AMBIGUOUS = (
+    "in the latest run that counted from 0, although an earlier run has a checkpoint there too: "
+    "if first_step was forgotten in that latest run, this state has the wrong steps in it"
+)
+
+
+def states_of(job: JobEntry, lane: Lane, head: Head) -> Iterator[Snapshot]:
+    """A lane's states at its checkpoints, and its latest."""
+    if (past := lane.past) is None:
+        return
+    moments: list[Checkpoint | Head] = [*head.checkpoints, head]
+    for each in moments:
+        step, base, is_checkpoint = each.step, each.base, each is not head
+        if base == RESUMED and past.origin and (step > past.origin.base or not is_checkpoint):
+            step = max(step, past.origin.base + 1)
+            # That the state stayed the same up to here is true of this run, and maybe not of the origin's.
+            run = job.run if is_checkpoint or step > past.origin.step else past.origin.run
+            yield replace(past.origin, run=run, step=step, is_checkpoint=is_checkpoint, remark=past.remark)
+        elif base is not None and base >= 0:
+            owner = lane.name, past.signature, past.line, job.run, job.id, lane.id
+            yield Snapshot(*owner, base, step, is_checkpoint, each.since, each.remark, each.times)
+
+
+def with_saved(history: History, saved: History) -> History:
+    """A state that is both in memory and in a file is taken from memory, with the file as its second copy."""
+    folders = {each.id: each.folder for each in saved.snapshots}
+    # One that was only ever in a file may since have been thinned out.
+    own = [
+        replace(s, folder=folders.get(s.id, s.folder)) for s in history.snapshots if s.held or s.id in folders
+    ]
+    held = {each.id for each in own if each.held}
+    others = [replace(each, held=each.id in held) for each in saved.snapshots]
+    return History(snapshots.merged_legs(saved.legs, history.legs), others + own)
+
+
+def lineage_of(
+    lane: int, analysis: AnalysisSpec, history: History, replaced: Lane | None, first_step: int
+) -> Lineage | None:
+    """`replaced` is the running lane that it takes over from, and `first_step` is where it will begin."""
+    if (signature := analysis.states.signature) is None:
+        return None
+    fresh = _fresh(lane, analysis)
+    past = replaced.past if replaced else None
+    if replaced and past and not _change(past.signature, signature):
+        note = "goes on from the job that it replaces"
+        return replace(_going_on(fresh, past.signature, past.line, note), awaits=replaced.id)
+    own = [each for each in history.snapshots if each.analysis == analysis.name]
+    usable = _with_definitions(snapshots.usable(history, analysis.name), own)
+    if fitting := [each for each in usable if not _change(each.signature, signature)]:
+        resumed = _resumed(fresh, origin := fitting[-1], analysis, first_step)
+        is_restart = origin.run != history.legs[-1].run
+        if is_restart and resumed.is_whole and snapshots.is_ambiguous(history.legs, origin.run, first_step):
+            return replace(resumed, note=f"{resumed.note} {AMBIGUOUS}", is_whole=not signature.shapes)
+        return resumed
+    if before := past or next(reversed(usable), None):
+        return _afresh(fresh, _change(before.signature, signature))
+    if own:
+        latest = max(each.base for each in own)
+        cause = f"it has no state from before step {first_step}; its latest is from after step {latest}"
+        return _afresh(fresh, cause)
+    leg = history.legs[-1]
+    return _afresh(fresh, f"it has no state from before step {leg.first_step}") if leg.first_step else fresh
+
+
+def taking_over(past: Lineage, job: JobEntry, old: Lane, head: Head, hangs: bool) -> Lineage:
+    """The lineage of a replacement, once the lane that it replaces has ended or hangs at `head`."""
+    origin = next((each for each in states_of(job, old, head) if not each.is_checkpoint), None)
+    if hangs:
+        note = f"leaves out the steps from {head.step} on, at which the job that it replaces hangs"
+        past = replace(past, note=note, is_whole=not past.signature.shapes, with_history=False)
+    elif origin is None and old.past and (remark := head.remark or old.past.remark):
+        past = replace(past, note=remark, is_whole=False)
+    return replace(past, origin=origin, awaits=0)
+
+
+def without_state(lane: int, analysis: AnalysisSpec, cause: str) -> Lineage:
+    return _afresh(_fresh(lane, analysis), cause)
+
+
+def _fresh(lane: int, analysis: AnalysisSpec) -> Lineage:
+    assert analysis.states.signature
+    checkpoints = KEPT_CHECKPOINTS if analysis.snapshots > 1 else 1
+    return Lineage(analysis.states.signature, lane, checkpoints, "starts afresh")
+
+
+def _afresh(fresh: Lineage, cause: str) -> Lineage:
+    """An analysis that has only lags and windows lacks nothing, as its results say that it warms up."""
+    return replace(fresh, note=f"starts afresh, since {cause}", is_whole=not fresh.signature.shapes)
+
+
+def _going_on(fresh: Lineage, old: Signature, line: int, note: str) -> Lineage:
+    new = fresh.signature
+    is_whole = not old.scans or new.optional in ("", old.optional)
+    is_padded = old.coverage not in ("", new.coverage)
+    return replace(
+        fresh,
+        signature=replace(new, coverage=PADDED) if is_padded else new,
+        line=line,
+        note=note if is_whole else f"fits its {new.optional} to the steps from here on, and {note}",
+        is_whole=is_whole,
+        with_history=bool(new.history) and old.history == new.history,
+    )
+
+
+def _resumed(fresh: Lineage, origin: Snapshot, analysis: AnalysisSpec, first_step: int) -> Lineage:
+    past = _going_on(fresh, origin.signature, origin.line, f"goes on from its state after step {origin.base}")
+    note = past.note
+    if analysis.steps.between(origin.step, first_step):
+        if not fresh.signature.shapes:
+            return _afresh(fresh, f"it has no state after step {first_step - 1}")
+        note += f", since it has none after step {first_step - 1}: the steps between are left out"
+        past = replace(past, is_whole=False, with_history=False)
+    if not origin.signature.scans:
+        note += ". That was saved in format 1, and is taken up by its name, shape and type alone"
+        note += ", with an estimate of its first step"
+        origin = replace(
+            origin, signature=replace(fresh.signature, coverage=origin.signature.coverage, history="")
+        )
+        past = replace(past, is_whole=False)
+    return replace(past, note=note, origin=origin)
+
+
+def _with_definitions(usable: list[Snapshot], own: list[Snapshot]) -> list[Snapshot]:
+    """A state of format 1 has the definition that first took it up. Only the latest line is taken up."""
+    known = {each.line: each.signature for each in reversed(own) if each.signature.scans}
+    signed = []
+    for each in usable:
+        if not each.signature.scans and each.line in known:
+            adopted = replace(known[each.line], coverage=each.signature.coverage, history="")
+            signed.append(replace(each, signature=adopted))
+        elif each.signature.scans or each.line == usable[-1].line:
+            signed.append(each)
+    return signed
+
+
+def _change(old: Signature, new: Signature) -> str:
+    """Why a state that was made under one signature does not serve the other. Empty if it does."""
+    if old.grid != new.grid:
+        return f"its state was made from {old.grid}, and the run has {new.grid}"
+    if old.scans and old.labels != new.labels:
+        return "the coordinates or the units of its input have changed"
+    if old.scans not in ("", new.scans):
+        if doubt := new.doubt or old.doubt:
+            return f"{doubt}, so it may have changed: version= lets such an analysis go on"
+        return "its definition has changed"
+    if old.shapes != new.shapes:
+        return f"its state had the shape {old.shapes}, and now has {new.shapes}"
+    # The very same analysis reads nothing that a partial state lacks, however that is cut.
+    if old.coverage not in ("", new.coverage) and old.whole != new.whole:
+        return "only a part of its state was kept, and it may now need other parts"
+    return ""

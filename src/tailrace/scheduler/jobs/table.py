@@ -1,0 +1,74 @@
+"""The jobs and the recipes that the placement lists."""
+
+from collections.abc import Mapping
+from typing import Literal
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.placement import Campaign, JobEntry, Lane, Placement
+from tailrace.protocol.state.snapshots import History
+
+NUMBER_TAKEN = "its number is taken. Submit it again."
+NAME_TAKEN = "a job of that name is running. Cancel it, choose another name, or pass replace=True."
+"""The refusals that recipes and plain jobs have in common."""
+
+
+class JobTable:
+    """Every change goes through this class, which counts it. So none can stay unknown to the workers."""
+
+    def __init__(self, placement: Placement) -> None:
+        self._jobs = {job.id: job for job in placement.jobs}
+        self._campaigns = {campaign.id: campaign for campaign in placement.campaigns}
+        self._revision = placement.revision
+
+    @property
+    def jobs(self) -> Mapping[int, JobEntry]:
+        """A job moves to the end when it stops, so that the longest stopped is forgotten first."""
+        return self._jobs
+
+    @property
+    def campaigns(self) -> Mapping[int, Campaign]:
+        return self._campaigns
+
+    @property
+    def revision(self) -> int:
+        return self._revision
+
+    def standing(self, name: str) -> Campaign | None:
+        return next((c for c in self._campaigns.values() if c.name == name and c.state == "standing"), None)
+
+    def put(self, job: JobEntry, is_new: bool = False) -> None:
+        """Adds or changes a job. One that is new, or has another state, is marked with the new revision.
+
+        So is one that is to count as new, which then starts only once every worker has heard of the change.
+        """
+        old = self._jobs.get(job.id)
+        if job == old:
+            return
+        self._revision += 1
+        if is_new or old is None or old.state != job.state:
+            job = replace(job, revision=self._revision)
+            if job.is_over:
+                del self._jobs[job.id]
+        self._jobs[job.id] = job
+
+    def put_lanes(self, job_id: int, lanes: list[Lane]) -> None:
+        self.put(replace(self._jobs[job_id], lanes=lanes))
+
+    def remove(self, job_id: int) -> None:
+        del self._jobs[job_id]
+        self._revision += 1
+
+    def put_campaign(self, campaign: Campaign) -> None:
+        if campaign != self._campaigns.get(campaign.id):
+            self._revision += 1
+            self._campaigns[campaign.id] = replace(campaign, revision=self._revision)
+
+    def retire_campaign(self, name: str, state: Literal["replaced", "cancelled"]) -> None:
+        """The recipe of that name serves no more runs. Its running job is left as it is."""
+        if old := self.standing(name):
+            self.put_campaign(replace(old, state=state, history=History(old.history.legs)))
+
+    def remove_campaign(self, campaign_id: int) -> None:
+        del self._campaigns[campaign_id]
+        self._revision += 1

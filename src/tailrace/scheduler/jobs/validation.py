@@ -1,0 +1,102 @@
+"""Checking a submitted job against the run, so that no document can upset the scheduler or a store."""
+
+import zlib
+
+import msgspec
+
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.summaries import LEVELS, NARROWER, SUMMARISED
+from tailrace.protocol.control.jobs import FOREVER, KEEPER, AnalysisSpec, JobSpec, Read
+from tailrace.protocol.state.captures import MAX_STEPS
+from tailrace.protocol.state_machine import Payload
+from tailrace.protocol.wire import documents
+from tailrace.protocol.wire.documents import Run
+
+MAX_ANALYSES = 1024
+MAX_FRAGMENTS = 1 << 17
+MAX_FIGURE = 1 << 60
+
+
+def open_job(packed: Payload, run: Run | None) -> JobSpec | str:
+    """The job, or why it cannot be one of this run's."""
+    try:
+        spec = documents.unpack(packed, JobSpec)
+    except (zlib.error, msgspec.DecodeError, UnicodeDecodeError) as error:
+        return f"its document cannot be read: {error}"
+    if run is None or spec.run != run.id:
+        return "its arrays belong to a run that has ended. Get them again with client.array()."
+    names = [name for lane in spec.analyses for name in [x.name for x in lane.sharers] or [lane.name]]
+    if spec.order and sorted(spec.order) != sorted(names):
+        return "its document lists other analyses than it has."
+    if not 0 < len(names) <= MAX_ANALYSES:
+        return f"it has {len(names):,} analyses, and a job takes from 1 to {MAX_ANALYSES:,}."
+    if not 0 <= spec.read_bytes < MAX_FIGURE or not all(_fits(each, run) for each in spec.analyses):
+        return "its document does not fit the run's arrays."
+    return spec
+
+
+def _fits(analysis: AnalysisSpec, run: Run) -> bool:
+    steps, program = analysis.steps, analysis.program
+    figures = [steps.start, steps.stride - 1, analysis.depth, analysis.stretch - 1]
+    by_home = [analysis.state_bytes, analysis.scratch_bytes, analysis.renewed_bytes]
+    figures += [analysis.snapshots, *(size_bytes for sizes in by_home for size_bytes in sizes.values())]
+    if portions := analysis.portions:
+        figures += [
+            portions.before,
+            portions.after,
+            MAX_STEPS - portions.length,
+            len(portions.size_bytes) - 1,
+        ]
+        figures += [size_bytes - 1 for size_bytes in portions.size_bytes.values()]
+        by_home.append(portions.size_bytes)
+    if manifest := analysis.manifest:
+        figures += [manifest.nbytes, MAX_FRAGMENTS - manifest.count, manifest.count]
+        figures += [min(n, manifest.count - 1 - n) for numbers in manifest.needs.values() for n in numbers]
+    homes = {*analysis.homes, *(home for sizes in by_home for home in sizes)}
+    homes.update(analysis.loan.homes if analysis.loan else ())
+    return (
+        all(0 <= figure < MAX_FIGURE for figure in figures)
+        and 0 <= steps.stop <= FOREVER
+        and all(KEEPER <= home < run.size for home in homes)
+        and program.tasks.keys() == program.uses.keys()
+        and program.shared.keys() >= {number for numbers in program.uses.values() for number in numbers}
+        and all(
+            _is_inside(read, run.layouts.get(read.array), rank)
+            and _can_reduce(read, run.layouts[read.array], rank)
+            for rank, reads in analysis.reads.items()
+            for read in reads
+        )
+        and all(0 <= rank < run.size for rank in analysis.reads)
+    )
+
+
+def _is_inside(read: Read, layout: Layout | None, rank: int) -> bool:
+    """Whether the rank holds all of the read, which may span several of its blocks."""
+    held = layout.boxes_of(rank) if layout else []
+    if any(_lies_in(read.box, block) for block in held):
+        return True
+    return (
+        len(held) > 1
+        and _lies_in(read.box, boxes.hull(held))
+        and sum(map(boxes.size, boxes.within(held, read.box))) == boxes.size(read.box)
+    )
+
+
+def _can_reduce(read: Read, layout: Layout, rank: int) -> bool:
+    """Whether a rank has the loops for the read's reductions, if it has any."""
+    if read.narrowed and (layout.static or read.narrowed not in NARROWER.get(layout.dtype, ())):
+        return False
+    return read.summary is None or (
+        not layout.static
+        and (read.narrowed or layout.dtype) in SUMMARISED
+        and len(read.summary.levels) == LEVELS.size
+        and any(_lies_in(read.box, block) for block in layout.boxes_of(rank))
+    )
+
+
+def _lies_in(box: boxes.Box, outer: boxes.Box) -> bool:
+    return len(outer) == len(box) and all(
+        low <= start < stop <= high and 0 < stride < MAX_FIGURE
+        for (start, stop, stride), (low, high, _) in zip(box, outer, strict=True)
+    )

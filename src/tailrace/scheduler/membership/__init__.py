@@ -1,0 +1,1 @@
+"""Which workers and ranks there are, and which of them are fit to serve."""

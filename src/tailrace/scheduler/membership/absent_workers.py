@@ -1,0 +1,112 @@
+"""Which workers may still hold the last copy of something, and whether those are alive.
+
+Everything that is safe lies on a primary and its standby. While both of such a pair are away, nothing may be
+declared lost. Silence never ends that wait. A refusal from the worker's machine does, or an operator's word.
+"""
+
+from collections.abc import Callable, Iterable, Set
+
+from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.control.status import Silence
+from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire import messages as m
+
+REMEMBERED = 64
+"""Absent workers that nobody waits for are still named in the status, up to this many."""
+
+
+class Custody:
+    def __init__(self, machine: Machine, lost_timeout_ticks: int | None, epoch: Callable[[], int]) -> None:
+        """If `lost_timeout_ticks` is set, a worker that is absent for that long is given up."""
+        self.pairs: set[tuple[str, str]] = set()
+        """The pairs of primary and standby of every epoch since all copies were last in their places."""
+        self.dead: set[str] = set()
+        """Members of the present placement that are known to be dead, or were given up."""
+        self._machine, self._lost_timeout_ticks, self._epoch = machine, lost_timeout_ticks, epoch
+        self._absent: dict[str, tuple[Member, int]] = {}
+        """By member id, each absent worker and the tick at which it was first missed."""
+        self._probes: dict[Link, str] = {}
+
+    @property
+    def absent(self) -> list[Member]:
+        return [member for member, _ in self._absent.values()]
+
+    def silences(self) -> list[Silence]:
+        ticks = self._machine.ticks
+        return [Silence("worker", member.name, (ticks - at) * TICK_S) for member, at in self._absent.values()]
+
+    def inherit(self, placement: Placement) -> None:
+        self.pairs = set(placement.custodians)
+        self.miss(placement.absent)
+
+    def miss(self, members: Iterable[Member]) -> None:
+        for member in members:
+            if member.id not in self._absent and member.id not in self.dead:
+                self._absent[member.id] = (member, self._machine.ticks)
+                self._probe(member)
+
+    def give_up(self, member_id: str) -> None:
+        if self._absent.pop(member_id, None):
+            self.dead.add(member_id)
+
+    def drained(self, member_id: str) -> None:
+        """Forgets the pairs of a worker that has handed over all of its data."""
+        self.pairs = {pair for pair in self.pairs if member_id not in pair}
+
+    def regroup(self, before: Placement, present: Set[str]) -> None:
+        """Records the old placement's pairs, and which of its workers are missing from the new one."""
+        if before.jobs:
+            ids = [member.id for member in before.members]
+            self.pairs |= {(ids[worker], ids[standby]) for worker, standby in enumerate(before.standbys)}
+        self.miss(member for member in before.members + before.benched if member.id not in present)
+        paired = {name for pair in self.pairs for name in pair}
+        for name in [*present, *[name for name in self._absent if name not in paired][:-REMEMBERED]]:
+            self._absent.pop(name, None)
+        self.dead.clear()
+
+    def awaited(self, placement: Placement) -> list[Member]:
+        """The living workers of the pairs of which neither serves."""
+        serving = {member.id for member in placement.members}
+        needed = {name for pair in self.pairs if serving.isdisjoint(pair) for name in pair}
+        return [member for member in self.absent + placement.benched if member.id in needed]
+
+    def settle(self, placement: Placement) -> None:
+        """Forgets the pairs that are no longer waited for.
+
+        Call it once the serving workers have moved all of their data to its new holders.
+        """
+        awaited = {member.id for member in self.awaited(placement)}
+        serving = {member.id for member in placement.members}
+        self.pairs = {
+            pair for pair in self.pairs if serving.isdisjoint(pair) and not awaited.isdisjoint(pair)
+        }
+
+    def owns(self, link: Link) -> bool:
+        return link in self._probes
+
+    def answered(self, link: Link, message: Message) -> None:
+        self._machine.hangup(link)
+        member_id = self._probes.pop(link)
+        if isinstance(message, m.Vitals) and message.member != member_id:  # Another process has its port.
+            self.give_up(member_id)
+
+    def closed(self, link: Link, ending: Ending) -> None:
+        member_id = self._probes.pop(link)
+        if ending is Ending.REFUSED:
+            self.give_up(member_id)
+
+    def watch(self) -> None:
+        ticks, limit = self._machine.ticks, self._lost_timeout_ticks
+        for member, since in list(self._absent.values()):
+            if limit is not None and ticks - since >= limit:
+                self.give_up(member.id)
+            elif (
+                ticks - since
+            ) % TIMEOUTS.uneasy == TIMEOUTS.retry and member.id not in self._probes.values():
+                self._probe(member)
+
+    def _probe(self, member: Member) -> None:
+        link = self._machine.dial(member.address)
+        self._probes[link] = member.id
+        self._machine.send(link, m.Probe(self._epoch()))

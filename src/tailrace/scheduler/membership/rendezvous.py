@@ -1,0 +1,85 @@
+"""Ranks that wait for their fellows. They stay connected, so a dead one drops out by itself."""
+
+from collections import defaultdict
+
+from tailrace.protocol.arrays import declaration
+from tailrace.protocol.arrays.declaration import name_ranks
+from tailrace.protocol.state_machine import Link, Machine
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.documents import Run
+from tailrace.protocol.wire.messages import Join, Wait
+
+
+class Lobby:
+    def __init__(self, machine: Machine) -> None:
+        self.joins: dict[Link, Join] = {}
+        self.state = Wait("a simulation")
+        self._waiting: list[Run] = []
+        """The whole simulations that are waiting."""
+        self._machine = machine
+        self._told: dict[Link, tuple[bool, int]] = {}
+        self._judged: dict[str, tuple[list[Link], Run | Wait]] = {}
+
+    def has_rival(self, run: Run | None) -> bool:
+        """Whether another whole simulation is waiting. The run's own ranks come here too, if lost."""
+        return any(run is None or each.instances != run.instances for each in self._waiting)
+
+    def enter(self, link: Link, join: Join) -> None:
+        self.joins[link] = join
+
+    def leave(self, link: Link) -> None:
+        self.joins.pop(link, None)
+        self._told.pop(link, None)
+
+    def muster(self, run_id: str, obstacle: str) -> Run | None:
+        """Forms a run if one is complete and there is no obstacle. Tells the others why they wait."""
+        cohorts: dict[str, list[Link]] = defaultdict(list)
+        for link, join in self.joins.items():
+            cohorts[join.cohort].append(link)
+        judged, self._judged = self._judged, {}
+        self.state, self._waiting = Wait("a simulation"), []
+        for cohort, links in sorted(cohorts.items(), reverse=True):
+            known, verdict = judged.get(cohort, (None, self.state))
+            if known != links or (isinstance(verdict, Run) and not obstacle):
+                verdict = _judge(run_id, [self.joins[link] for link in links])
+            self._judged[cohort] = (links, verdict)
+            if isinstance(verdict, Run) and not obstacle:
+                return verdict
+            if isinstance(verdict, Run):
+                self._waiting.append(verdict)
+            self.state = Wait(obstacle) if isinstance(verdict, Run) else verdict
+            for link in links:
+                fatal, told_at = self._told.get(link, (None, 0))
+                if fatal != self.state.fatal or self._machine.ticks - told_at >= TIMEOUTS.failover:
+                    self._told[link] = (self.state.fatal, self._machine.ticks)
+                    self._machine.send(link, self.state)
+        return None
+
+
+def _judge(run_id: str, joins: list[Join]) -> Run | Wait:
+    """Returns the run that these ranks form, or why they form none yet."""
+    by_rank: dict[int, Join] = {}
+    for join in joins:
+        if by_rank.setdefault(join.rank, join).instance != join.instance:
+            return Wait(
+                f"two processes claim to be rank {join.rank}: is another simulation running?", fatal=True
+            )
+    for field, words in (("size", "their number"), ("first_step", "first_step")):
+        opinions: dict[int, list[int]] = defaultdict(list)
+        for join in joins:
+            opinions[getattr(join, field)].append(join.rank)
+        if len(opinions) > 1:
+            sides = "; ".join(f"{value} on {name_ranks(ranks)}" for value, ranks in opinions.items())
+            return Wait(f"the ranks disagree on {words}: {sides}", fatal=True)
+    if max(by_rank) >= joins[0].size:
+        return Wait(f"rank {max(by_rank)} is not one of {joins[0].size} ranks", fatal=True)
+    if len(by_rank) < joins[0].size:
+        return Wait(f"{name_ranks(rank for rank in range(joins[0].size) if rank not in by_rank)} to join")
+    ordered = [join for _, join in sorted(by_rank.items())]
+    try:
+        layouts = declaration.assemble([join.blocks for join in ordered])
+    except ValueError as error:
+        return Wait(str(error), fatal=True)
+    budgets, timeout_s = [join.buffer_bytes for join in ordered], min(join.put_timeout_s for join in ordered)
+    instances, machines = [join.instance for join in ordered], [join.machine for join in ordered]
+    return Run(run_id, layouts, instances, budgets, timeout_s, machines, joins[0].first_step)

@@ -1,0 +1,183 @@
+"""Spreading ranks, standbys and keepers over the workers, moving as little as possible."""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence, Set
+from statistics import median
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.placement import Member, Placement
+from tailrace.scheduler.placement import memory_plan
+from tailrace.scheduler.placement.demand import Demand
+
+MACHINE_SHARE = 0.8
+LEAST_SHARE = 0.5
+"""Whatever the others claim, a worker without a limit gets this much of an equal share."""
+STANDBY_WEIGHT = 0.25
+"""A worker with a lower weight than this is not made a standby, because its small memory would limit the
+worker that it stands by for.
+"""
+TOLERANCE = 0.05
+"""Loads that differ by less than this share of the mean are even enough."""
+
+
+def with_limits(members: Sequence[Member]) -> list[Member]:
+    """Workers with no limit of their own split what the others leave of their machine and their ceilings."""
+
+    def pools(member: Member) -> dict[tuple[str, str], int]:
+        sizes = {"machine": member.machine_bytes, **member.ceilings}
+        return {(member.machine, name): size_bytes for name, size_bytes in sizes.items()}
+
+    everybody = Counter(pool for member in members for pool in pools(member))
+    sharing = Counter(pool for member in members if not member.memory_limit_bytes for pool in pools(member))
+    claimed: Counter[tuple[str, str]] = Counter()
+    for member in members:
+        claimed.update(dict.fromkeys(pools(member), min(member.memory_limit_bytes or 0, member.most_bytes)))
+
+    def share_of(pool: tuple[str, str], size_bytes: int) -> int:
+        usable_bytes = int(MACHINE_SHARE * size_bytes)
+        least_bytes = int(LEAST_SHARE * usable_bytes / everybody[pool])
+        return max(1, least_bytes, (usable_bytes - claimed[pool]) // sharing[pool])
+
+    def share(member: Member) -> int:
+        return min(share_of(pool, size_bytes) for pool, size_bytes in pools(member).items())
+
+    return [
+        replace(member, memory_limit_bytes=member.memory_limit_bytes or share(member)) for member in members
+    ]
+
+
+def new_places(before: Placement, members: Sequence[Member]) -> list[int | None]:
+    """For each worker of a placement: its place among the members of the next, if it has one."""
+    places = {member.id: place for place, member in enumerate(members)}
+    return [places.get(member.id) for member in before.members]
+
+
+def arrange(
+    before: Placement, members: Sequence[Member], demand: Demand | None, barred: Mapping[str, Set[int]]
+) -> Placement:
+    """Spreads the ranks and the standbys. `barred` has the workers that each machine's ranks must avoid."""
+    moved = new_places(before, members)
+    weights = memory_plan.memory_weights(members, demand) if demand else [1.0] * len(members)
+    roomiest = sorted(range(len(members)), key=lambda worker: -weights[worker])
+    able = {w for w in roomiest if weights[w] >= 1} | {
+        w for w in roomiest[:2] if weights[w] >= STANDBY_WEIGHT
+    }
+    old_standbys = dict(zip(moved, (moved[standby] for standby in before.standbys), strict=True))
+    chosen = standbys([old_standbys.get(w) for w in range(len(members))], [m.machine for m in members], able)
+    known = dict(zip(moved, before.speeds, strict=False))
+    speeds = [known.get(worker, 1.0) for worker in range(len(members))]
+    speeds = [speed / max(speeds) for speed in speeds]
+    weights = list(map(min, weights, speeds))
+    placement = Placement(before.epoch, list(members), standbys=chosen, weights=weights, speeds=speeds)
+    if demand is None:
+        return placement
+    run = demand.run
+    old = [moved[worker] for worker in before.primaries] if before.run == run.id else [None] * run.size
+    avoided = {rank: barred[machine] for rank, machine in enumerate(run.machines) if machine in barred}
+    return replace(placement, run=run.id, primaries=primaries(old, demand.piece.tolist(), weights, avoided))
+
+
+def primaries(
+    before: Sequence[int | None],
+    piece_bytes: Sequence[float],
+    weights: Sequence[float],
+    avoided: Mapping[int, Set[int]] = {},
+) -> list[int]:
+    """Evens out the bytes by weight, and keeps neighbouring ranks together, as they exchange the most."""
+    floor = 1 + sum(piece_bytes) // (16 * max(1, len(piece_bytes)))  # A rank with no data still votes.
+    sizes = [size + floor for size in piece_bytes]
+    workers = [worker for worker, weight in enumerate(weights) if weight > 0]
+    mean = sum(sizes) / sum(weights)
+    held: dict[int, list[int]] = {worker: [] for worker in workers}
+    loads = dict.fromkeys(workers, 0.0)
+    """By worker, the bytes of its ranks divided by its weight."""
+
+    def give(rank: int, worker: int) -> None:
+        held[worker].append(rank)
+        loads[worker] += sizes[rank] / weights[worker]
+
+    def allowed(rank: int) -> list[int]:
+        return [w for w in workers if w not in avoided[rank]] or workers if rank in avoided else workers
+
+    homeless = []
+    for rank, old in enumerate(before):
+        if old in held and (rank not in avoided or old in allowed(rank)):
+            give(rank, old)
+        else:
+            homeless.append(rank)
+    worker = min(workers, key=loads.__getitem__)
+    for rank in sorted(homeless, key=lambda rank: -sizes[rank]):
+        if loads[worker] + sizes[rank] / weights[worker] > mean or worker in avoided.get(rank, ()):
+            worker = min(allowed(rank), key=lambda w: loads[w] + sizes[rank] / weights[w])
+        give(rank, worker)
+
+    # A worker that some ranks cannot reach may be out of reach for others too, so it is not filled up again.
+    givers, takers = set(workers), set(workers).difference(*avoided.values())
+    while givers and takers:
+        heavy, light = max(givers, key=loads.__getitem__), min(takers, key=loads.__getitem__)
+        gap = loads[heavy] - loads[light]
+        if gap <= TOLERANCE * mean:
+            break
+        if movable := [rank for rank in held[heavy] if sizes[rank] / weights[light] < gap]:
+            centre = median(held[heavy])
+            rank = min(movable, key=lambda r: (abs(2 * sizes[r] / weights[light] - gap), -abs(r - centre)))
+            held[heavy].remove(rank)
+            loads[heavy] -= sizes[rank] / weights[heavy]
+            give(rank, light)
+        elif weights[light] < weights[heavy]:
+            takers.remove(light)
+        else:
+            givers.remove(heavy)
+    owner = {rank: worker for worker, ranks in held.items() for rank in ranks}
+    return [owner[rank] for rank in range(len(sizes))]
+
+
+def standbys(
+    before: Sequence[int | None], machines: Sequence[str], able: Set[int] | None = None
+) -> list[int]:
+    """Gives each worker an `able` one to hold its second copies, on another machine if there is one."""
+    count = len(machines)
+    able = set(range(count)) if able is None else able
+    places: Sequence[object] = machines if len({machines[worker] for worker in able}) > 1 else range(count)
+    chosen: dict[int, int] = {}
+    wards = [0] * count
+    for worker, old in enumerate(before):
+        if old is not None and old in able and places[old] != places[worker] and not wards[old]:
+            chosen[worker] = old
+            wards[old] += 1
+    for worker in range(count):
+        if worker not in chosen:
+            ring = (*range(worker + 1, count), *range(worker))
+            apart = (other for other in ring if other in able and places[other] != places[worker])
+            chosen[worker] = min(apart, key=wards.__getitem__, default=worker)
+            wards[chosen[worker]] += 1
+    # A worker that joins would otherwise stand by for nobody, while one ends up in every pair.
+    for idle in (worker for worker in sorted(able) if not wards[worker]):
+        movable = (w for w in range(count) if wards[chosen[w]] > 1 and places[w] != places[idle])
+        if (worker := next(movable, idle)) != idle:
+            wards[chosen[worker]] -= 1
+            chosen[worker], wards[idle] = idle, 1
+    return [chosen[worker] for worker in range(count)]
+
+
+def keepers(
+    before: Sequence[Sequence[int | None]], running: Sequence[bool], placement: Placement
+) -> list[int]:
+    """A lane stays with a worker that has its results. A new one goes to the pair with the fewest running."""
+    kept = [next((worker for worker in pair if worker is not None), None) for pair in before]
+    counts = Counter(kept)
+    first = Counter(worker for worker, runs in zip(kept, running, strict=True) if runs and worker is not None)
+    either = Counter(each for worker in first.elements() for each in placement.pair(worker))
+    able = [
+        worker for worker, weight in enumerate(placement.weights) if weight >= min(1, max(placement.weights))
+    ]
+    chosen, standbys = [], placement.standbys
+    for worker, runs in zip(kept, running, strict=True):
+        if worker is None:
+            worker = min(reversed(able), key=lambda w: (first[w], either[w] + either[standbys[w]], counts[w]))
+            counts[worker] += 1
+            first[worker] += runs
+            either.update(placement.pair(worker) * runs)
+        chosen.append(worker)
+    return chosen

@@ -1,0 +1,115 @@
+"""What the running lanes ask of memory, by rank. It does not depend on the placement."""
+
+from collections.abc import Hashable, Mapping, Sequence
+from itertools import pairwise
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.protocol.arrays import pushdown, tiles
+from tailrace.protocol.arrays.boxes import Box
+from tailrace.protocol.control.jobs import KEEPER, AnalysisSpec, Read, Steps
+from tailrace.protocol.wire import documents
+from tailrace.protocol.wire.documents import Run
+
+Bytes: TypeAlias = NDArray[np.float64]
+
+
+class Claim(NamedTuple):
+    lane: int
+    priority: int
+    spec: AnalysisSpec
+
+
+class Demand:
+    def __init__(self, run: Run, claims: Sequence[Claim], earlier: "Demand | None" = None) -> None:
+        """An `earlier` demand in the same run saves finding out again which ranks are alike to each lane."""
+        self.run, self.claims = run, claims
+        known = earlier._kinds if earlier and earlier.run is run else {}
+        self._kinds: dict[int, list[int]] = {
+            id(spec): known.get(id(spec)) or _kinds_of_rank(spec, run) for _, _, spec in claims
+        }
+        # Most ranks are like many others, so sizes are worked out for one rank of each kind.
+        kinds = np.array([[0] * run.size, *self._kinds.values()])
+        _, firsts, kind_of = np.unique(kinds, axis=1, return_index=True, return_inverse=True)
+        samples: list[int] = firsts.tolist()
+
+        def sizes(specs: Sequence[AnalysisSpec], as_read: bool = False) -> Bytes:
+            found = documents.bytes_by_rank(specs, run.layouts, samples, as_read=as_read)
+            return np.array(found, np.float64)[kind_of.ravel()]
+
+        sent = pushdown.planned(claims, run.layouts, samples)
+        self._read = {claim.lane: sizes([spec]) for claim, spec in zip(claims, sent, strict=True)}
+        self.passed: Bytes = sizes([claim.spec for claim in claims], as_read=True)
+        """What each rank's `put` reads, which may be far more than it sends."""
+        self.piece: Bytes = sizes(sent)
+        """What each rank sends on a step that all lanes ask for, with each element counted once."""
+        self.whole: Bytes = self.piece.copy()
+        """By rank, `piece` plus the separate copies that some lanes get."""
+        self.pinned: dict[int, Bytes] = {}
+        """By lane: the tiles of a step that stay alive while that lane alone leases it."""
+        largest = np.max([np.zeros(run.size), *self._read.values()], axis=0)
+        for lane, priority, spec in claims:
+            own = self._read[lane]
+            apart = own <= tiles.own_copy_share(spec.depth) * largest
+            shared = sum(self._read[other.lane] for other in claims if other.priority >= priority)
+            self.pinned[lane] = np.where(apart, own, np.minimum(self.piece, shared))
+            self.whole += np.where(apart, own, 0)
+
+    def is_of(self, claims: Sequence[Claim]) -> bool:
+        return [(n, p, id(spec)) for n, p, spec in claims] == [(n, p, id(spec)) for n, p, spec in self.claims]
+
+    def by_rank(self, by_home: Mapping[int, int]) -> Bytes:
+        """Turns sizes by home into an array by rank, leaving out the keeper's."""
+        sizes = np.zeros(self.run.size)
+        for home, size_bytes in by_home.items():
+            if home != KEEPER:
+                sizes[home] = size_bytes
+        return sizes
+
+    def lagged(self) -> Bytes:
+        """The earlier steps that lags keep. Lanes of one priority and the same steps lag to the same ones."""
+        groups: dict[tuple[int, Steps], list[Claim]] = {}
+        for claim in self.claims:
+            groups.setdefault((claim.priority, claim.spec.steps), []).append(claim)
+        total = np.zeros(self.run.size)
+        for group in groups.values():
+            depths = sorted({0, *(claim.spec.depth for claim in group)})
+            for shallower, depth in pairwise(depths):
+                total += (depth - shallower) * self.pinned_by([c for c in group if c.spec.depth >= depth])
+        return total
+
+    def top(self) -> list[Claim]:
+        """The claims of the highest priority at which ranks send more than summaries."""
+        highest = max((claim.priority for claim in self.claims if self._read[claim.lane].any()), default=0)
+        return [claim for claim in self.claims if claim.priority == highest]
+
+    def pinned_by(self, claims: Sequence[Claim]) -> Bytes:
+        """The tiles of a step that stay alive while only these lanes lease it."""
+        return np.minimum(self.whole, sum(self.pinned[claim.lane] for claim in claims))
+
+
+def _kinds_of_rank(spec: AnalysisSpec, run: Run) -> list[int]:
+    """By rank: a number that is the same where the reads and the blocks differ only by a shift."""
+
+    def shifted(box: Box, origin: Box) -> Box:
+        return tuple(
+            [
+                (start - at, stop - at, stride)
+                for (start, stop, stride), (at, _, _) in zip(box, origin, strict=True)
+            ]
+        )
+
+    def outline(read: Read, rank: int) -> Hashable:
+        blocks = run.layouts[read.array].boxes_of(rank)
+        return (
+            read.array,
+            read.narrowed,
+            read.summary,
+            *[shifted(box, blocks[0]) for box in (read.box, *blocks)],
+        )
+
+    numbers: dict[Hashable, int] = {}
+    outlines = (tuple([outline(read, rank) for read in spec.reads.get(rank, ())]) for rank in range(run.size))
+    return [numbers.setdefault(each, len(numbers)) for each in outlines]

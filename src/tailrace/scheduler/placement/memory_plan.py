@@ -1,0 +1,300 @@
+"""How many steps the workers and the ranks have room for.
+
+Each worker has its own memory. A step's cost is the largest share that it takes of any worker's room, now or
+after the loss of another worker.
+
+Where memory is ample, each step has room for its second copy from the start. Otherwise the budget is lean:
+the steps of the highest priority are charged for one copy, since the ranks hold the other, and a second copy
+on the workers is admitted like a step, when there is room for it.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from statistics import median_high
+
+import numpy as np
+
+from tailrace.protocol.control import memory
+from tailrace.protocol.control.jobs import KEEPER, AnalysisSpec
+from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.wire.documents import COPY_BYTES_PER_S, LEAST_SLOTS, MOST_STEPS, buffer_slots
+from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
+
+MAX_CREDITS = MOST_STEPS
+AMPLE_CREDITS = 8
+"""A worker with room for this many steps of an equal share gets an equal share, whatever the others have."""
+ALIKE = 0.95
+"""Machines of one kind differ a little in their memory. A worker with this share of the usual is ordinary."""
+RUN_AHEAD_SHARE = 1 / 32
+"""The fraction of a worker's data memory that may hold the states of steps in progress.
+
+Each such step makes a new version of the state, so only analyses with a small state run several steps at
+once.
+"""
+MAX_LAG = 512
+WAY_OUT = "Add workers, raise their --memory-limit, or read less."
+
+
+@dataclass(frozen=True)
+class Budget:
+    credits: int = MAX_CREDITS
+    """How many whole steps may be offered or in progress at once. Lags and state are reserved apart."""
+    slots: int = 1
+    """How many steps the tightest rank can hold."""
+    ahead: int = 1
+    """How many future steps may be offered at once."""
+    room: float = float(MAX_CREDITS)
+    """The workers' room for steps, in units of one whole step."""
+    costs: dict[int, float] = field(default_factory=dict)
+    """By lane: what a step takes while that lane alone leases it, in the same units."""
+    shortfall: str = ""
+    """Why these analyses should not be taken on, with the figures."""
+    step_bytes: float = 1.0
+    """The bytes that all ranks together send for one whole step."""
+    copy_cost: float = 0.0
+    """What a second copy adds to a step's cost, as a share of that. It is 0 where the cost includes it."""
+    lagging: frozenset[int] = frozenset()
+    """The lanes whose latest lagged step has no room reserved for its second copy."""
+    is_covered: bool = True
+    """Whether all of this would still fit after the loss of a worker."""
+    fits: bool = True
+    """Whether the analyses can run on the present workers, with cover or without."""
+    summarised: frozenset[int] = frozenset()
+    """The lanes that ranks send no elements for. A step that only they get takes no slot."""
+    without_cover: "Budget | None" = None
+    """What to fall back on if suspended lanes leave no room for a step. It is None where memory is ample."""
+
+    @property
+    def is_lean(self) -> bool:
+        return self.copy_cost > 0
+
+    def forwarding_room(self, room: float) -> float:
+        """How much of `room` is kept back to take one step off the ranks, if an analysis hangs.
+
+        It is needed only where there is room for enough steps to fill the ranks' buffers.
+        """
+        return min(self.copy_cost, max(0.0, room - (LEAST_SLOTS - 1)))
+
+    def cost(self, lanes: Collection[int]) -> float:
+        return min(1.0, sum(self.costs.get(lane, 0.0) for lane in lanes))
+
+
+class _Loads:
+    """Turns bytes by home into bytes by worker."""
+
+    def __init__(self, placement: Placement, demand: Demand, *, with_cover: bool = True) -> None:
+        self.with_cover, self._count = with_cover, len(placement.members)
+        self._demand, count = demand, self._count
+        self._primaries = np.array(placement.primaries)
+        self._standbys = np.array(placement.standbys)[self._primaries]
+        self._weights = np.array(placement.weights or [1.0] * count)
+        self._stands_by = np.isin(np.arange(count), placement.standbys)
+        self.limits = np.array([member.memory_limit_bytes or 0 for member in placement.members])
+        shares = [memory.divide(limit) for limit in self.limits.tolist()]
+        self.data: Bytes = np.array([share.data_bytes for share in shares], np.float64)
+        self.tasks: Bytes = np.array([share.task_bytes for share in shares], np.float64)
+        self.common: Bytes = np.array([share.common_bytes for share in shares], np.float64)
+        self.working = (self._weights > 0) | self._stands_by
+
+    def of_ranks(self, sizes: Bytes, copies: int) -> Bytes:
+        """The most that each worker holds now and, with cover, after the loss of another."""
+        count, weights = len(self._weights), self._weights
+        now = np.bincount(self._primaries, sizes, count)
+        if copies > 1:
+            now = now + np.bincount(self._standbys, sizes, count)
+        survivors = max(weights.sum() - weights.max(), weights.max())
+        after_loss = (sizes.sum() * weights / survivors + sizes.max()) * (weights > 0) * self.with_cover
+        after_loss *= np.where(self._stands_by, copies, 1)
+        loads: Bytes = np.minimum(sizes.sum(), np.maximum(now, after_loss))
+        return loads
+
+    def of_homes(self, by_home: Mapping[int, int], copies: int) -> Bytes:
+        at_keeper = by_home.get(KEEPER, 0) * (self._stands_by | (self._weights >= 1))
+        loads: Bytes = self.of_ranks(self._demand.by_rank(by_home), copies) + at_keeper
+        return loads
+
+    def renewed(self, spec: AnalysisSpec, copies: int) -> Bytes:
+        """The state that one step replaces. Homes that take turns may exceed their average by one of them."""
+        whole = self.of_homes(spec.state_bytes, copies)
+        if not spec.renewed_bytes:
+            return whole
+        one_more = copies * max(spec.state_bytes.values(), default=0)
+        return np.minimum(whole, self.of_homes(spec.renewed_bytes, copies) + one_more)
+
+    def steps_at_once(self, spec: AnalysisSpec) -> int:
+        """Returns how many steps of an analysis may be in progress at once.
+
+        An intermediate value counts three times: in the store, in transit, and in the executor.
+        """
+        lanes = max(1, len(self._demand.claims))
+        by_scratch = self.tasks / lanes / (3 * self.of_homes(spec.scratch_bytes, copies=1) + 1)
+        by_state = RUN_AHEAD_SHARE * self.data / lanes / (self.of_homes(spec.state_bytes, copies=2) + 1)
+        return max(1, int(min(MAX_CREDITS, np.minimum(by_scratch, by_state)[self.working].min())))
+
+    def fixed(self) -> tuple[Bytes, Bytes]:
+        """What the analyses take whatever their backlog: as state in the store, and in the executors."""
+        state, tasks, scratch = (np.zeros(self._count) for _ in range(3))
+        for _, _, spec in self._demand.claims:
+            state += (1 + spec.snapshots) * self.of_homes(spec.state_bytes, copies=2)
+            state += self.steps_at_once(spec) * self.renewed(spec, copies=2)
+            # An executor keeps what it renews, and has two more versions of the state that it is updating.
+            tasks += memory.EXECUTOR_BASE_BYTES + 2 * max(spec.state_bytes.values(), default=0)
+            tasks += self.renewed(spec, copies=1)
+            if spec.manifest:  # The keepers hold the whole program, and each executor unpacks its own share.
+                state += self.of_homes({KEEPER: round(spec.manifest.nbytes, -6)}, copies=2)
+                tasks += 3 * spec.manifest.nbytes / max(1, self._count - 1)
+            scratch = np.maximum(scratch, self.of_homes(spec.scratch_bytes, copies=1))
+        return state, tasks + scratch
+
+    def second_copy(self, sizes: Bytes) -> Bytes:
+        return self.of_ranks(sizes, copies=2) - self.of_ranks(sizes, copies=1)
+
+    def steps_in(self, room_bytes: Bytes, step: Bytes) -> Bytes:
+        return np.where(self.working, room_bytes / np.maximum(1, step), np.inf)
+
+
+def steps_at_once(placement: Placement, demand: Demand) -> dict[int, int]:
+    """By lane: how many steps its executors may have under way."""
+    loads = _Loads(placement, demand)
+    return {lane: loads.steps_at_once(spec) for lane, _, spec in demand.claims}
+
+
+def plan(placement: Placement, demand: Demand) -> Budget:
+    """Works out how many steps fit in the workers' memory and the ranks' buffers.
+
+    If the analyses should not be taken on, the budget's `shortfall` says why. Those that are already running
+    then go on without cover for a lost worker, if they can.
+    """
+    covered = _plan(_Loads(placement, demand), demand)
+    if not covered.shortfall and covered.credits == MAX_CREDITS:
+        return covered
+    loads = _Loads(placement, demand, with_cover=False)
+    if not covered.shortfall:
+        return replace(covered, without_cover=_plan(loads, demand, is_tight=covered.is_lean))
+    uncovered = _plan(loads, demand)
+    return replace(uncovered, shortfall=covered.shortfall, fits=not uncovered.shortfall)
+
+
+def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
+    """`is_tight` asks for a lean budget even if there is room for the second copies of four steps."""
+    run, specs, pieces = demand.run, [claim.spec for claim in demand.claims], [int(n) for n in demand.whole]
+    slots, rank = min((buffer_slots(size, run.buffer_bytes[rank]), rank) for rank, size in enumerate(pieces))
+    state, tasks = loads.fixed()
+    data = np.minimum(loads.data, loads.common - np.minimum(tasks, loads.tasks))
+    step, lagged = loads.of_ranks(demand.whole, copies=2), loads.of_ranks(demand.lagged(), copies=2)
+
+    second, copy_cost, lagging = loads.second_copy(demand.whole), 0.0, []
+    is_tight = is_tight or loads.steps_in(data - state - lagged, step).min() < LEAST_SLOTS
+    # The backlog that fills a time window would not fit in the ranks' buffers.
+    if is_tight and second.any() and all(claim.spec.stretch == 1 for claim in demand.top()):
+        step = np.maximum(step - second, second)  # One worker may stand by for several.
+        copy_cost = float((second / np.maximum(1, step)).max())
+        on_ranks = _lagging_on_ranks(demand, slots)
+        lighter = lagged - loads.second_copy(demand.pinned_by(on_ranks))
+        # Only the next step frees a lagged one, so that must fit even if the lag has been copied after all.
+        # A job that would otherwise stop, such as a recipe's beside an earlier run's steps, takes that risk.
+        if loads.steps_in(data - state - lighter, step).min() >= 1 + copy_cost * loads.with_cover:
+            lagging, lagged = on_ranks, lighter
+    rooms = loads.steps_in(data - state - lagged, step)
+    if not copy_cost:
+        # No plan knows an analysis' temporary values, so a long backlog stays out of the executors' share.
+        beside_tasks = np.minimum(data, loads.common - loads.tasks)
+        rooms = np.minimum(rooms, loads.steps_in(beside_tasks - state - lagged, step).clip(LEAST_SLOTS))
+    room, tight = max(0.0, float(rooms.min())), int(rooms.argmin())
+    cramped = int(np.where(loads.working, loads.tasks - tasks, np.inf).argmin())
+    depth = max((spec.depth for spec in specs), default=0)
+
+    shortfall = ""
+    if room < 1:
+        needed_bytes = memory.limit_for((step + lagged + state)[tight], tasks[tight])
+        shortfall = (
+            f"a worker would need a memory limit of {_mb(needed_bytes)} and has {_mb(loads.limits[tight])}: "
+            f"a step of {_mb(step[tight])} (with cover for a lost worker), "
+            f"{_mb(lagged[tight])} of earlier steps and {_mb(state[tight])} of state "
+            f"must fit in {_mb(data[tight])} of it. {WAY_OUT}"
+        )
+    elif tasks[cramped] > loads.tasks[cramped]:
+        shortfall = (
+            f"a worker's {len(specs)} executors would need {_mb(tasks[cramped])}, and its memory limit "
+            f"of {_mb(loads.limits[cramped])} leaves them {_mb(loads.tasks[cramped])}. {WAY_OUT}"
+        )
+    elif depth > MAX_LAG:
+        shortfall = f"it lags by {depth} steps, and the limit is {MAX_LAG}. Use a scan."
+    elif slots < 1:
+        shortfall = (
+            f"rank {rank} would send {_mb(pieces[rank])} a step, and its buffer_bytes is "
+            f"{run.buffer_bytes[rank]}. Raise that, or read less."
+        )
+    elif (passed_bytes := max(*pieces, demand.passed.max())) > COPY_BYTES_PER_S * run.put_timeout_s:
+        shortfall = (
+            f"a rank would copy {_mb(passed_bytes)} a step, which may not fit in its put_timeout of "
+            f"{run.put_timeout_s:g} s. Make that {passed_bytes / COPY_BYTES_PER_S:.3g} s, or read less."
+        )
+
+    def cost_of(pinned: Bytes) -> float:
+        first, both = loads.of_ranks(pinned, copies=1), loads.of_ranks(pinned, copies=2)
+        taken = np.maximum(first, both / (1 + copy_cost))
+        return float((taken / np.maximum(1, step)).max())
+
+    budget = Budget(
+        slots=slots,
+        room=room,
+        costs={lane: cost_of(pinned) for lane, pinned in demand.pinned.items()},
+        shortfall=shortfall,
+        step_bytes=max(1.0, sum(pieces)),
+        copy_cost=copy_cost,
+        is_covered=loads.with_cover,
+        lagging=frozenset(claim.lane for claim in lagging),
+        summarised=frozenset(lane for lane, pinned in demand.pinned.items() if not pinned.any()),
+    )
+    credits = int(min(LEAST_SLOTS if budget.is_lean else MAX_CREDITS, room - budget.forwarding_room(room)))
+    # Lower priorities get only what the top one leaves, so its offers must not take up all of the room.
+    parts = 2 if len({claim.priority for claim in demand.claims}) < 2 else 3
+    # Reductions put the offers no further ahead, or a job for the plain elements would have to start later.
+    plain_slots = min(map(buffer_slots, map(int, demand.passed), run.buffer_bytes))
+    # A rank whose thread runs only inside `put` needs to see two offers: its vote goes out a step early.
+    ahead = max(1, min(2, slots, credits), min(slots // 2, plain_slots // 2, (credits + 1) // parts))
+    return replace(budget, credits=credits, ahead=ahead)
+
+
+def _lagging_on_ranks(demand: Demand, slots: int) -> list[Claim]:
+    """The claims whose latest lagged step the ranks keep. They have a buffer for one such step."""
+    lagging = [claim for claim in demand.top() if claim.spec.depth]
+    return lagging if slots >= LEAST_SLOTS and len({claim.spec.steps for claim in lagging}) == 1 else []
+
+
+def why_too_tight(plan: Budget, alone: Budget) -> str:
+    """Why `plan` is too little for the jobs of a higher priority, which by themselves would have `alone`."""
+    if plan.slots < min(LEAST_SLOTS, alone.slots):
+        room, way_out = f"a rank's buffer_bytes would hold only {plan.slots}", "Raise that, or read less."
+    elif plan.credits < min(LEAST_SLOTS, alone.credits):
+        room, way_out = f"the workers would have room for only {plan.credits}", WAY_OUT
+    else:
+        return ""
+    return f"{room} of the {LEAST_SLOTS} steps that keep a job of a higher priority from skipping. {way_out}"
+
+
+def memory_weights(members: Sequence[Member], demand: Demand) -> list[float]:
+    """By worker: how much of an ordinary worker's share it has the memory for, from 0 to 1."""
+    limits = [member.memory_limit_bytes or 0 for member in members]
+    ordinary, others = memory.divide(median_high(limits)), max(1, len(members) - 1)
+    states = [demand.by_rank(claim.spec.state_bytes) for claim in demand.claims]
+    scratch = max((demand.by_rank(claim.spec.scratch_bytes).sum() for claim in demand.claims), default=0)
+    held = 2 * (AMPLE_CREDITS * demand.whole + demand.lagged() + 2 * sum(states))
+    base_bytes = len(demand.claims) * memory.EXECUTOR_BASE_BYTES
+    data_bytes = min(ordinary.data_bytes, held.sum() / others + 2 * held.max())
+    task_bytes = min(ordinary.task_bytes, base_bytes + 3 * (sum(map(np.sum, states)) + scratch) / others)
+    # Ranks come whole, so a worker may end up with one more than its share.
+    one_rank = held.max() * others / max(1, held.sum())
+
+    def weight(own: memory.Shares) -> float:
+        if own.data_bytes >= ALIKE * data_bytes and own.task_bytes >= ALIKE * task_bytes:
+            return 1.0
+        by_tasks = (own.task_bytes - base_bytes) / max(1, task_bytes - base_bytes)
+        return float(max(0, min(own.data_bytes / max(1, data_bytes), by_tasks, 1) - one_rank / 2))
+
+    return [weight(memory.divide(limit)) for limit in limits]
+
+
+def _mb(size_bytes: float) -> str:
+    return f"{size_bytes / 1e6:,.1f} MB"

@@ -1,0 +1,116 @@
+"""The memory that captures have. It is reserved apart from the steps, as that of lags is.
+
+A job is taken on only if one whole capture fits. Its quota is larger if the workers can spare the room.
+A job that is over keeps its captures until a new job cannot do without their room.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from tailrace.protocol.control.jobs import KEEPER, JobSpec
+from tailrace.protocol.control.placement import PEEK_PRIORITY, JobEntry, Lane
+from tailrace.protocol.state.captures import MAX_EVENTS, MAX_STEPS, Portions, Room, count_steps
+from tailrace.protocol.state_machine import Payload
+from tailrace.protocol.wire import documents
+from tailrace.protocol.wire.documents import Run
+from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
+from tailrace.scheduler.placement.memory_plan import AMPLE_CREDITS, Budget
+
+SPARED_SHARE = 1 / 3
+"""The largest fraction of the workers' free memory that a job gets for captures beyond its first."""
+RUN_AHEAD_BYTES = 8 << 20
+"""Several steps may be under way while their portions take no more than this together."""
+NEEDED_CREDITS = 3
+"""With room for fewer steps than this, a job skips although the workers keep up."""
+
+
+class DemandWithCaptures(Demand):
+    captured: Bytes
+    """By rank."""
+
+    def lagged(self) -> Bytes:
+        return super().lagged() + self.captured
+
+
+class Quotas:
+    def __init__(self) -> None:
+        self._portions: dict[int, tuple[str, Portions | None]] = {}
+        """By lane, the name of its job's document and what it captures.
+
+        It is cached, as documents are slow to open.
+        """
+
+    def reserved(self, run: Run, jobs: Iterable[JobEntry], packed: Mapping[str, Payload]) -> Bytes:
+        """By rank: the room of the running jobs' quotas, and of what the other jobs have captured."""
+        known, total = self._portions, np.zeros(run.size)
+        for forgotten in [lane for lane, (document, _) in known.items() if document not in packed]:
+            del known[forgotten]
+        for job in jobs:
+            if any(lane.room and lane.id not in known for lane in job.lanes):
+                spec = documents.unpack(packed[job.document], JobSpec)
+                known |= {job.id + n: (job.document, each.portions) for n, each in enumerate(spec.analyses)}
+            for lane in job.lanes:
+                if lane.room and (portions := known[lane.id][1]):
+                    steps = _captured_steps(lane) if job.is_over else _most_steps(portions, lane.room)
+                    total += steps * _by_rank(portions, lane.room, run)
+        return total
+
+
+def grant(
+    claims: Sequence[Claim], run: Run, plan_with: Callable[[Bytes], Budget]
+) -> tuple[dict[int, Room], Budget]:
+    """The room of each new lane that captures, and the budget that is left beside more bytes by rank."""
+    wanted = {lane: spec.portions for lane, _, spec in claims if spec.portions}
+
+    def attempt(captures: int) -> tuple[dict[int, Room], Budget]:
+        rooms = {lane: _room(portions, captures, run) for lane, portions in wanted.items()}
+        sizes = (_most_steps(wanted[n], room) * _by_rank(wanted[n], room, run) for n, room in rooms.items())
+        return rooms, plan_with(sum(sizes, np.zeros(run.size)))
+
+    granted = attempt(1)
+    least, captures = granted[1], 2
+    most = 1 if claims[0].priority == PEEK_PRIORITY or least.shortfall or not wanted else MAX_EVENTS
+    while captures <= most:
+        rooms, plan = attempt(captures)
+        if plan.shortfall or plan.is_lean != least.is_lean:
+            break
+        if plan.room < (1 - SPARED_SHARE) * least.room or plan.credits < min(least.credits, AMPLE_CREDITS):
+            break
+        granted, captures = (rooms, plan), 2 * captures
+    return granted
+
+
+def is_cramped(plan: Budget, ideal: Budget) -> bool:
+    """Whether the captures of jobs that are over should give way. `ideal` is the budget without them."""
+    return not ideal.shortfall and (bool(plan.shortfall) or plan.credits < min(ideal.credits, NEEDED_CREDITS))
+
+
+def emptied(jobs: Iterable[JobEntry]) -> Iterator[JobEntry]:
+    """Each job that is over and has captures, as it is without them."""
+    for job in jobs:
+        if job.is_over and any(map(_captured_steps, job.lanes)):
+            yield replace(job, lanes=[replace(n, resume=replace(n.resume, shelf=None)) for n in job.lanes])
+
+
+def _room(portions: Portions, captures: int, run: Run) -> Room:
+    at_once = min(AMPLE_CREDITS, max(1, RUN_AHEAD_BYTES // sum(portions.size_bytes.values())))
+    return Room(min(MAX_STEPS, captures * portions.length), at_once, run.size)
+
+
+def _most_steps(portions: Portions, room: Room) -> int:
+    return room.quota + portions.before + room.at_once
+
+
+def _captured_steps(lane: Lane) -> int:
+    return count_steps(lane.resume.shelf.events) if lane.resume.shelf else 0
+
+
+def _by_rank(portions: Portions, room: Room, run: Run) -> Bytes:
+    """One step's portions. The keeper's count as the first rank's, and another run's are spread evenly."""
+    if room.ranks != run.size:
+        return np.full(run.size, sum(portions.size_bytes.values()) / run.size)
+    homes = [0 if home == KEEPER else home for home in portions.size_bytes]
+    sizes: Bytes = np.bincount(homes, list(portions.size_bytes.values()), run.size).astype(np.float64)
+    return sizes

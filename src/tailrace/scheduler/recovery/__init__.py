@@ -1,0 +1,1 @@
+"""Working out from the workers' reports where the next epoch resumes."""

@@ -1,0 +1,129 @@
+"""A worker's links to other workers, and its suspicions of them.
+
+A link belongs to one epoch, and nothing is ever resent within an epoch: a link that breaks or a
+peer that goes silent is a suspicion, and the next epoch repeats whatever was lost. Large payloads use a
+second link, so that no heartbeat or small message waits behind one, or shares its TCP back-off.
+"""
+
+from collections.abc import Iterator, Set
+
+from tailrace.protocol.state_machine import Link, Machine, Message, Payload
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Beat, Hello
+from tailrace.worker.view import View
+
+BULK_BYTES = 256 << 10
+
+
+class Peers:
+    def __init__(self, machine: Machine) -> None:
+        self.workers: dict[Link, int] = {}
+        self._machine = machine
+        self._view: View | None = None
+        self._links: dict[tuple[int, bool], Link] = {}
+        self._silent: dict[Link, int] = {}
+        self._unheard: dict[str, int] = {}
+        """By member: the ticks since any link to it was heard. Frequent epochs must not hide a cut."""
+        self._dialling: set[str] = set()
+        """Members that were heard until this epoch began, and not since. A lost SYN may be all that is wrong,
+        so their silence is borne for `TIMEOUTS.uneasy` longer."""
+        self._broken: set[int] = set()
+        self._early: dict[Link, tuple[int, list[tuple[Message, Payload]]]] = {}
+
+    def seal(self) -> None:
+        for link in self.workers:
+            self._machine.hangup(link)
+        self._view = None
+        self.workers, self._links, self._silent, self._broken = {}, {}, {}, set()
+
+    def install(self, view: View, before: View) -> None:
+        self._view = view
+        earlier = {member.id for member in before.placement.members if before.serving}
+        staying = earlier & {member.id for member in view.placement.members}
+        if view.placement.members != before.placement.members:  # One eviction must not set off the next.
+            self._unheard, self._dialling = {}, set()
+        lately = {name for name in staying if self._unheard.get(name, 0) <= TIMEOUTS.beat}
+        self._dialling = (self._dialling & staying) | lately
+        self._unheard = {name: self._unheard.get(name, 0) for name in staying}
+        for name, ticks in self._unheard.items():  # Each gets a few ticks to show up on its new link.
+            self._unheard[name] = min(ticks, TIMEOUTS.uneasy + self._grace_ticks(name))
+
+    def early(self) -> Iterator[tuple[Link, Message, Payload]]:
+        """Returns and forgets the messages that arrived before this worker had their epoch's placement."""
+        early, self._early = self._early, {}
+        return ((link, *each) for link, (_, held) in early.items() for each in held)
+
+    def link(self, worker: int, payload: Payload = b"") -> Link:
+        """Returns the link to a worker, dialling it if need be. A large payload gets the bulk link."""
+        if (worker, bulk := len(payload) >= BULK_BYTES) not in self._links:
+            assert self._view
+            if bulk:
+                self.link(worker)
+            link = self._machine.dial(self._view.workers[worker].address)
+            self._machine.send(link, Hello(self._view.epoch, self._view.me, bulk))
+            self._add(link, worker, bulk)
+        return self._links[worker, bulk]
+
+    def greet(self, link: Link, hello: Hello, sealed: int) -> None:
+        if self._view and hello.epoch == self._view.epoch:
+            self._add(link, hello.worker, hello.bulk)
+        elif hello.epoch >= sealed:
+            self._early[link] = (self._machine.ticks, [(hello, b"")])
+        else:
+            self._machine.hangup(link)
+
+    def holds_back(self, link: Link, message: Message, payload: Payload) -> bool:
+        if link in self._early:
+            self._early[link][1].append((message, payload))
+        return link in self._early
+
+    def closed(self, link: Link) -> None:
+        self._early.pop(link, None)
+        if link in self.workers:
+            self._broken.add(self.workers.pop(link))
+            del self._silent[link]
+
+    def watch(self, heard: Set[Link]) -> list[Link]:
+        """Returns the silent links of benched workers, for which nobody should wait."""
+        ticks = self._machine.ticks
+        for link in self._silent:
+            self._silent[link] = 0 if link in heard else self._silent[link] + 1
+        alive = {self._name(self.workers[link]) for link in self.workers.keys() & heard}
+        for name in map(self._name, set(self.workers.values())):
+            self._unheard[name] = 0 if name in alive else self._unheard.get(name, 0) + 1
+        self._dialling -= alive
+        if ticks % TIMEOUTS.beat == 0:
+            recent = [link for link, (at, _) in self._early.items() if ticks - at < TIMEOUTS.install]
+            for link in (*self.workers, *recent):
+                self._machine.send(link, Beat())
+        return [link for link in self._silent_for(TIMEOUTS.suspect) if not self._serves(self.workers[link])]
+
+    def suspects(self, silent_ticks: int = TIMEOUTS.suspect, *, broken: bool = True) -> list[str]:
+        if self._view is None:
+            return []
+        found = {self.workers[link] for link in self._silent_for(TIMEOUTS.stall)}
+        silent_ticks *= self._view.placement.patience
+        for worker in self.workers.values():
+            name = self._name(worker)
+            if self._unheard.get(name, 0) >= silent_ticks + self._grace_ticks(name):
+                found.add(worker)
+        found |= self._broken if broken else set()
+        return [self._name(worker) for worker in sorted(found) if self._serves(worker)]
+
+    def _grace_ticks(self, name: str) -> int:
+        return TIMEOUTS.uneasy if name in self._dialling else 0
+
+    def _silent_for(self, ticks: int) -> list[Link]:
+        ticks *= self._view.placement.patience if self._view else 1
+        return [link for link, count in self._silent.items() if count >= ticks]
+
+    def _name(self, worker: int) -> str:
+        assert self._view
+        return self._view.workers[worker].id
+
+    def _serves(self, worker: int) -> bool:
+        return self._view is not None and worker < len(self._view.placement.members)
+
+    def _add(self, link: Link, worker: int, bulk: bool) -> None:
+        self._links.setdefault((worker, bulk), link)
+        self.workers[link], self._silent[link] = worker, 0

@@ -1,0 +1,61 @@
+"""A worker's link to the scheduler."""
+
+from tailrace.protocol.state_machine import SCHEDULER, Link, Machine, Message, Payload, Use
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Accuse, Enlist
+
+
+class Uplink:
+    def __init__(self, machine: Machine) -> None:
+        self.link: Link | None = None
+        self.adrift_ticks = 0
+        """The ticks since the worker last ran an epoch with a scheduler that had answered it."""
+        self._machine = machine
+        self._answered = False
+        self._dial_at = self._missed_in = 0
+        self._told: list[Message] = []
+        self._ignored_ticks = 0
+        """The ticks since it sent an accusation, which a scheduler answers at once with a seal."""
+
+    def dial_if_due(self, enlist: Enlist) -> None:
+        if self.link is None and self._machine.ticks >= self._dial_at:
+            self.link = self._machine.dial(SCHEDULER, Use.UPLINK)
+            self.tell(enlist)
+
+    def heard(self) -> None:
+        self._answered = True
+
+    def closed(self) -> None:
+        self.link, self._answered, self._told = None, False, []
+        self._dial_at = self._machine.ticks + TIMEOUTS.retry
+
+    def note_missed(self, epoch: int) -> bool:
+        """Notes that a scheduler misses this worker in an epoch. Returns whether to give up the link.
+
+        After a cut, TCP may take many seconds to try the old connection again, while a new one opens at once.
+        """
+        is_news, self._missed_in = epoch > self._missed_in, max(epoch, self._missed_in)
+        return is_news and self._answered
+
+    @property
+    def is_dead(self) -> bool:
+        """Whether the scheduler may have gone with its machine, which closes no link."""
+        return self._answered and self._ignored_ticks > TIMEOUTS.stall
+
+    def watch(self, running: bool) -> None:
+        self.adrift_ticks = 0 if running and self._answered else self.adrift_ticks + 1
+        has_accused = any(isinstance(message, Accuse) for message in self._told)
+        self._ignored_ticks = self._ignored_ticks + 1 if has_accused and self._answered else 0
+
+    def tell(self, message: Message, payload: Payload = b"") -> None:
+        if self.link is not None:
+            self._machine.send(self.link, message, payload)
+
+    def tell_once(self, message: Message) -> None:
+        """Sends the message unless it has gone out on this link, in this epoch."""
+        if self.link is not None and message not in self._told:
+            self._told.append(message)
+            self.tell(message)
+
+    def forget_told(self) -> None:
+        self._told = []

@@ -1,0 +1,1 @@
+"""Starting executors and helper processes, and giving them their inputs."""

@@ -1,0 +1,57 @@
+"""Which of a worker's executors gets the core: the highest priority, and within it the cheapest analyses.
+
+The answer is a demotion for each, in steps of niceness. Each step leaves a thread a fifth less of a core
+that it competes for, and a demoted thread still has all of a core that nobody else wants.
+"""
+
+from collections.abc import Sequence
+from itertools import pairwise
+from math import inf
+from typing import NamedTuple
+
+from tailrace.net.activity import MOST_DEMOTION
+from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.timeouts import TIMEOUTS
+
+COSTLY_FACTOR = 1.25
+"""An analysis is costly if a step takes this many times the CPU of the cheapest at its priority."""
+STILL_COSTLY_FACTOR = 1.05
+"""Replaces `COSTLY_FACTOR` for a demoted analysis, which looks cheaper as it gets its pieces in batches."""
+COSTLY_DEMOTION = 10
+"""The most by which costly analyses stand behind cheap ones. They keep a tenth of the core."""
+LEVEL_GAPS = 3
+"""The gap between two priorities is this many times that between cheap and costly."""
+HUNG_S = TIMEOUTS.stuck * TICK_S
+
+
+class Contender(NamedTuple):
+    priority: int
+    cost_s: float
+    """The CPU time of a step, or 0 until it is known."""
+    stuck_s: float
+    is_demoted: bool = False
+
+
+def demotions(claims: Sequence[Contender]) -> list[int]:
+    """Returns each executor's demotion.
+
+    One that seems to hang goes last whatever its priority, or it would starve all below it.
+    """
+    moving = [claim for claim in claims if claim.stuck_s < HUNG_S]
+    cheapest_s: dict[int, float] = {}
+    for claim in moving:
+        cheapest_s[claim.priority] = min(claim.cost_s or inf, cheapest_s.get(claim.priority, inf))
+
+    def class_of(claim: Contender) -> tuple[int, bool]:
+        factor = STILL_COSTLY_FACTOR if claim.is_demoted else COSTLY_FACTOR
+        return -claim.priority, max(claim.cost_s, claim.stuck_s) > factor * cheapest_s[claim.priority]
+
+    classes = {claim: class_of(claim) for claim in moving}
+    order = sorted(set(classes.values()))
+    gaps_above = dict.fromkeys(order[:1], 0)
+    for upper, lower in pairwise(order):
+        gaps_above[lower] = gaps_above[upper] + (1 if upper[0] == lower[0] else LEVEL_GAPS)
+    gap = min(COSTLY_DEMOTION, MOST_DEMOTION / max([1, *gaps_above.values()]))
+    return [
+        round(gap * gaps_above[classes[claim]]) if claim in classes else MOST_DEMOTION for claim in claims
+    ]

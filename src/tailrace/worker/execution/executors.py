@@ -1,0 +1,215 @@
+"""Starting, watching and ending executor processes. Each is forked from one that has Dask loaded."""
+
+import asyncio
+import multiprocessing
+import os
+import signal
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from importlib import import_module
+from multiprocessing.connection import Connection
+
+import psutil
+
+from tailrace.errors import ClusterError
+from tailrace.net.activity import IDLE, LOADING, Progress
+from tailrace.protocol.control.memory import EXECUTOR_BASE_BYTES
+from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.wire.messages import Died
+
+CHECK_TICKS = 5
+"""The interval at which a long task is checked for being stopped or stuck."""
+EXIT_TICKS = 3
+"""How long an executor's exit status is waited for, once its socket has closed."""
+LOAD_DEADLINE_S = 120.0
+"""The least that a job with a deadline is given to load."""
+KEEP_FREED_MEMORY = {
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(64 << 20),
+    "MALLOC_ARENA_MAX": "1",
+}
+"""Settings that make glibc keep freed memory.
+
+Without them it returns each task's temporaries to the system, and faulting them in again takes most of the
+task's time.
+"""
+SIGNALS = {each.value: each.name for each in signal.Signals}
+MODULE = "tailrace.executor.process"
+"""The executor's module. It is given by name, because importing it would load Dask into the store."""
+ERRAND_MODULE = "tailrace.campaign.process"
+PRELOADED = ["tailrace.analyses.alerts", "tailrace.analyses.derivatives", "tailrace.analyses.pca.api"]
+
+_context = multiprocessing.get_context("forkserver")
+_starter = ThreadPoolExecutor(1, "tailrace-starter")
+"""The fork server starts one process at a time, so more threads would only take the GIL from the store."""
+
+
+def prepare() -> None:
+    """Returns once executors can be forked without delay."""
+    os.environ.update(KEEP_FREED_MEMORY)
+    _context.set_forkserver_preload(
+        ["tailrace.worker.execution.forkserver", MODULE, ERRAND_MODULE, *PRELOADED, __name__]
+    )
+    first = _context.Process(target=int)
+    try:
+        first.start()
+    except OSError as error:  # The fork server listens on a socket there, whose path has 107 bytes at most.
+        raise ClusterError(
+            f"executors cannot start: {error}. If TMPDIR is long, set it to a short path such as /tmp"
+        ) from None
+    first.join()
+
+
+def wake_fork_server() -> None:
+    """Resumes the fork server in case a signal has stopped it, since no executor can start without it."""
+    for helper in psutil.Process().children():
+        with suppress(psutil.Error):
+            helper.resume()
+
+
+def _main(
+    module: str, store: socket.socket, arena: Connection, progress: Connection, limit_bytes: int
+) -> None:
+    import_module(module).main(store, arena.fileno(), progress.fileno(), limit_bytes)
+
+
+class Executor:
+    def __init__(
+        self, arena_fd: int, limit_bytes: int, deadline_s: float | None, module: str = MODULE
+    ) -> None:
+        """`module` has the process' `main`."""
+        self.socket, theirs = socket.socketpair()
+        self._progress = Progress()
+        self._deadline_s = deadline_s
+        # Wrapped like this, plain descriptors are passed on to the child.
+        self._passed = (theirs, Connection(os.dup(arena_fd)), Connection(os.dup(self._progress.fd)))
+        self._process = _context.Process(target=_main, args=(module, *self._passed, limit_bytes))
+        self._gauge: psutil.Process | None = None
+        self._seen, self._ticks = self._progress.read(), 0
+        self._batch, self._batch_ticks = 0, 0
+        """The batch of tasks that was last seen running, and for how many ticks it has been."""
+        self._stuck_s = 0.0
+        self._last_cpu_s: float | None = None
+        self._disconnected_ticks: int | None = None
+        self._inherited_bytes = 0
+        self._death: Died | None = None
+
+    async def start(self) -> None:
+        """Starts the process from a thread, since that takes a second if the fork server must restart."""
+        with suppress(OSError, EOFError, psutil.Error):  # Its socket closes, which reports the death.
+            await asyncio.wrap_future(_starter.submit(self._process.start))
+            self._gauge = psutil.Process(self._process.pid)
+            self._inherited_bytes = self._anonymous_bytes()
+        for passed in self._passed:
+            passed.close()
+        if self._death:
+            self.kill()
+
+    @property
+    def is_starting(self) -> bool:
+        return self._gauge is None
+
+    @property
+    def is_dead(self) -> bool:
+        """Whether the process has ended.
+
+        The socket alone cannot tell, because a child of the analysis may keep it open.
+        """
+        if (self._disconnected_ticks or 0) >= EXIT_TICKS:
+            return True
+        return self._gauge is not None and self._process.exitcode is not None
+
+    def own_bytes(self) -> int:
+        """Memory that it shares neither with the store nor with the process it was forked from."""
+        return EXECUTOR_BASE_BYTES + max(0, self._anonymous_bytes() - self._inherited_bytes)
+
+    def cost_s(self) -> float:
+        """Its CPU time for a step, or 0 until it has finished a few."""
+        return self._progress.cost_s()
+
+    def worked(self) -> tuple[float, int]:
+        return self._progress.worked()
+
+    def cpu_s(self) -> float:
+        with suppress(psutil.Error):
+            return sum(self._gauge.cpu_times()[:2]) if self._gauge else 0.0
+        return 0.0
+
+    def stuck_s(self) -> float:
+        """For how long its present task has had a core, slept or been stopped, to the nearest second.
+
+        Waiting for a core does not count, and nor does time in which the store itself did not run.
+        """
+        return self._stuck_s if self._progress.batches() == self._batch else 0.0
+
+    @property
+    def is_demoted(self) -> bool:
+        return self._progress.demotion() > 0
+
+    def demote(self, demotion: int) -> None:
+        """Sets by how many steps of niceness it stands behind the worker's most urgent executors."""
+        self._progress.demote(demotion)
+
+    def disconnect(self) -> None:
+        """Its socket has closed. It counts as dead once its exit status has come, or is overdue."""
+        self._disconnected_ticks = 0
+
+    def watch(self) -> None:
+        """Watches for a stuck task, and kills the process if it overruns its deadline. Runs on each tick."""
+        if self._disconnected_ticks is not None:
+            self._disconnected_ticks += 1
+            return
+        if (batch := self._progress.batches()) != self._batch:
+            self._batch, self._batch_ticks, self._stuck_s, self._last_cpu_s = batch, 0, 0.0, None
+        self._batch_ticks += 1
+        if self._batch_ticks % CHECK_TICKS == 0:
+            with suppress(psutil.Error):
+                self._check()
+        mark = self._progress.read()
+        self._ticks = self._ticks + 1 if mark == self._seen else 0
+        self._seen, step = mark, mark[1]
+        if self._deadline_s is not None and step != IDLE:
+            deadline_s = max(self._deadline_s, LOAD_DEADLINE_S) if step == LOADING else self._deadline_s
+            if self._ticks * TICK_S > deadline_s:
+                self.kill(f"overran its deadline of {deadline_s:g} s", final=True)
+
+    def kill(self, cause: str = "", *, final: bool = False) -> Died:
+        step = self._progress.read()[1]
+        self._death = self._death or Died(None if step in (IDLE, LOADING) else step, cause, final)
+        if self._gauge:
+            with suppress(psutil.Error):
+                # Itself first: it would take a child's death for the child's answer, and finish the step.
+                for process in (self._gauge, *(self._gauge.children(recursive=True) if cause else ())):
+                    with suppress(psutil.NoSuchProcess):
+                        process.kill()
+        return self._death
+
+    def death(self) -> Died:
+        """Returns the cause of death, and kills whatever is left of the process."""
+        code = self._process.exitcode if self._gauge else None
+        if code and code < 0:
+            return self.kill(f"was killed by {SIGNALS.get(-code, 'a signal')} ({signal.strsignal(-code)})")
+        return self.kill("ended its process" if code is None else f"exited with status {code}")
+
+    def _check(self) -> None:
+        """Looks at an executor that has not moved on since the last check."""
+        if not self._gauge:
+            return
+        status = psutil.Process(self._progress.thread() or self._gauge.pid).status()
+        if status == psutil.STATUS_STOPPED:
+            self._gauge.resume()  # A debugger's stop has another status, and is left alone.
+        elif self._progress.read()[1] == IDLE and status != psutil.STATUS_TRACING_STOP:
+            self._stuck_s = 0.0
+        else:
+            cpu_s, period_s = self.cpu_s(), CHECK_TICKS * TICK_S
+            ran_s = 0.0 if self._last_cpu_s is None else min(period_s, cpu_s - self._last_cpu_s)
+            self._stuck_s += ran_s if status == psutil.STATUS_RUNNING else period_s
+            self._last_cpu_s = cpu_s
+
+    def _anonymous_bytes(self) -> int:
+        with suppress(psutil.Error):
+            if self._gauge:
+                memory = self._gauge.memory_info()
+                return memory.rss - memory.shared
+        return 0

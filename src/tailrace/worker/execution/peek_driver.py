@@ -1,0 +1,29 @@
+"""The feeder of a peek that needs the state of a running analysis, its *lender*.
+
+Each of its steps starts from the very state that the lender starts that step from, and saves none. It holds
+no lease on that state, so the lender never waits for it. If it comes too late for a step, it tries the next.
+"""
+
+from tailrace.protocol.wire import messages as m
+from tailrace.worker.execution.task_driver import Feeder
+
+
+class Borrower(Feeder):
+    def _due(self) -> int | None:
+        """Returns the step that may start now, and ends the steps whose starting state is gone."""
+        lender, ledger = self.state_lane, self._view.ledger
+        if (track := ledger.tracks.get(lender)) and track.head.step > self._turn.step:
+            self._turn = track.head
+        for step in sorted(self._windows.keys() - self._finished) if self._state_homes else ():
+            if self._carried is not None and step <= self._carried:
+                continue
+            if lender not in self._view.analyses:
+                self._end(step, "failed", "the job whose state it needs has ended")
+            elif step < self._turn.step:
+                self._finished.add(step)
+                ended = m.Ended(self._lane.id, step, "lost", "the job whose state it needs had moved on")
+                self._tell(self._lane.keepers[0], ended, b"")
+            else:
+                is_next = track and all(other >= step for other in track.uncommitted(self._turn))
+                return step if is_next else None
+        return None

@@ -1,0 +1,369 @@
+"""One analysis on one worker: gives its executor the inputs, and passes on what comes out.
+
+The executor holds nothing that the store does not, so a new one can always take over.
+"""
+
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Callable, Iterator, Set
+from functools import cache, partial
+from itertools import cycle, islice, zip_longest
+from typing import NamedTuple
+
+from tailrace.protocol.control.jobs import ResultStatus
+from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.control.steering import Numbers
+from tailrace.protocol.state_machine import EXECUTOR, Link, Machine, Message, Payload
+from tailrace.protocol.wire import blobs, tasks
+from tailrace.protocol.wire import messages as m
+from tailrace.worker.execution.helpers import Errands
+from tailrace.worker.ingest.ranks import Ranks
+from tailrace.worker.ingest.timestamps import Stamps
+from tailrace.worker.storage.programs import Programs
+from tailrace.worker.storage.replicas import Item, Replicas
+from tailrace.worker.view import Analysis, View
+
+TRIES = 2
+
+
+class Surroundings(NamedTuple):
+    machine: Machine
+    replicas: Replicas
+    ranks: Ranks
+    programs: Programs
+    errands: Errands
+    stamps: Stamps
+    tell: Callable[[int, Message, Payload], None]
+    """Sends to a worker, which may be this one."""
+
+
+class Feeder:
+    _first: int | None
+    """The analysis' first step, once the ledger has it."""
+    _windows: dict[int, list[int]]
+    """The steps that have begun, each with its lagged steps."""
+    _retained: tasks.Retain
+    _carried: int | None
+    """The latest step whose starting state the executor was given."""
+    _unchanged: set[int]
+    """The homes whose state after that step the executor still has, just as it is stored."""
+    _in_use: dict[int, list[Item | None]]
+    """By step: the states that it starts from. The executor reads their blobs in this process' memory."""
+
+    def __init__(self, around: Surroundings, view: View, analysis: Analysis) -> None:
+        self._machine, self._replicas, self._ranks = around.machine, around.replicas, around.ranks
+        self._programs, self._errands = around.programs, around.errands
+        self._all_stamps, self._tell = around.stamps, around.tell
+        self.link: Link = self._machine.dial(EXECUTOR)
+        self.loaded = False
+        self.error = ""
+        """Why this worker cannot load the program."""
+        self.fetching = False
+        """Whether it waits for fragments of the program."""
+        self.stuck = False
+        self._incoming = blobs.Incoming()
+        self._crashes: Counter[int | None] = Counter()
+        self.install(view, analysis)
+
+    @property
+    def is_unfit(self) -> bool:
+        """Whether this worker has never managed to load the program, so that it should get no work.
+
+        If it has loaded it before, a later failure fails the steps instead.
+        """
+        return bool(self.error) and not self.loaded
+
+    @property
+    def _ledger(self) -> Ledger:
+        return self._view.ledger.seen_by(self._lane)
+
+    def install(self, view: View, analysis: Analysis) -> None:
+        if self.error and self.loaded:  # The new epoch may give it less to load.
+            self.link, self.error = self._machine.dial(EXECUTOR), ""
+        self._view, self.analysis, lane = view, analysis, analysis.lane
+        self._lane = lane
+        reads = analysis.spec.reads
+        self._reads = {rank: reads[rank] for rank in view.ranks_of(lane) if rank in reads}
+        self._stamps = self._all_stamps.of(lane)
+        loan = analysis.spec.loan
+        self.state_lane = loan.lane if loan else lane.id
+        """The lane whose state its steps start from."""
+        homes = loan.homes if loan else analysis.spec.state_bytes
+        self._state_homes = [home for home in homes if view.primary(home, lane) == view.me]
+        self._turn = view.lanes.get(self.state_lane, lane).resume
+        self._finished: set[int] = set()
+        self._values: dict[int, list[Payload]] = {}
+        self._load()
+
+    def amend(self, analysis: Analysis) -> None:
+        """Another job has come or gone, which changes how many steps this one may have under way."""
+        self.analysis, self._lane = analysis, analysis.lane
+
+    def follow_ledger(self) -> None:
+        """Tells the executor which steps it may drop, and begins those that the ledger has admitted."""
+        ledger, lane = self._ledger, self._lane
+        if self.fetching or (track := ledger.tracks.get(lane.id)) is None:
+            return
+        if self._first is None:
+            self._first = track.first
+            for stamp in self._stamps.values():
+                self.stamped(stamp)
+            for item in self._replicas.items.values():
+                self.added(item)
+        start = max(track.head.step, lane.resume.step)
+        used = track.leased
+        retain = tasks.Retain(start, [step for step in used if step < start][::-1][: lane.depth])
+        if retain != self._retained:
+            self._retained = retain
+            self._machine.send(self.link, retain)
+            self._windows = {step: window for step, window in self._windows.items() if step >= start}
+            self._values = {step: values for step, values in self._values.items() if step >= start}
+            self._in_use = {step: items for step, items in self._in_use.items() if step >= start}
+            self._finished = {step for step in self._finished if step >= start}
+        decided = ledger.notice.decided
+        done = bisect_left(used, start)
+        for place, step in enumerate(used[done : done + lane.at_once], done):
+            if step < decided and step not in self._windows:
+                self._windows[step] = used[max(0, place - lane.depth) : place][::-1]
+                if self.error and self.loaded:
+                    self._end(step, "failed", self.error)
+                elif step not in self._finished:
+                    self._machine.send(self.link, tasks.Begin(step, self._windows[step]))
+        self._carry()
+
+    def added(self, item: Item) -> None:
+        key = item.copy.key
+        if isinstance(item.copy, m.TileCopy) and key.home in self._reads:
+            copy, lane = item.copy, self._lane.id
+            if key.step == self.analysis.static_step:
+                self._machine.send(self.link, tasks.Arrived(key.step, key.home, copy.parts), item.payload)
+            elif lane in key.readers and self._uses(key.step):
+                tiles = copy.counts[key.readers.index(lane)]
+                arrived = tasks.Arrived(key.step, key.home, copy.parts, copy.tile, tiles)
+                self._machine.send(self.link, arrived, item.payload)
+        elif key.kind is m.Kind.STATE and key.lane == self.state_lane:
+            self._carry()
+
+    def stamped(self, stamp: tasks.Stamped) -> None:
+        if self._stamps.get(stamp.step) is stamp and self._uses(stamp.step):  # It may be another run's.
+            self._machine.send(self.link, stamp)
+
+    def value(self, step: int, payload: Payload) -> None:
+        if step >= self._retained.first and step not in self._finished:
+            self._values.setdefault(step, []).append(payload)
+            self._machine.send(self.link, tasks.Value(self._view.epoch, step, self._view.me), payload)
+
+    def secured(self) -> None:
+        """Tries to start the next step, now that some state has reached its second worker."""
+        self._carry()
+
+    def turn(self, turn: m.Turn) -> None:
+        self._turn = max(self._turn, turn.head, key=lambda head: head.step)
+        self._carry()
+        self._report_lost_state()
+
+    def receive(self, message: tasks.Output, payload: Payload) -> None:
+        match message:
+            case tasks.Loaded():
+                self.loaded = self.loaded or not message.error
+                self._break(message.error)
+            case blobs.Blob():
+                self._incoming.add(message, payload)
+            case _ if message.epoch != self._view.epoch:
+                pass
+            case tasks.Value():
+                self._tell(message.worker, m.Routed(self._lane.id, message.step), payload)
+            case tasks.Carried():
+                self._save(message, payload)
+            case tasks.Portioned():
+                key = m.Key(m.Kind.PORTION, message.step, message.home, self._lane.id)
+                self._replicas.add(
+                    m.PortionCopy(key, message.parts, message.time), payload, shared=True, fresh=True
+                )
+            case tasks.Outcome():
+                self._end(
+                    message.step,
+                    message.status,
+                    message.reason,
+                    payload,
+                    message.numbers,
+                    message.clock_is_behind,
+                )
+            case tasks.Finished():
+                self._finished.add(message.step)
+                self._values.pop(message.step, None)
+                self._crashes.pop(message.step, None)
+                self._crashes.pop(None, None)
+
+    def died(self, death: m.Died) -> None:
+        """Handles the executor's death. A step gets a second try, in case the cause lay elsewhere."""
+        self._crashes[death.step] += 1
+        between_tasks = death.step is None and self.loaded
+        if not death.final and self._crashes[death.step] < TRIES + between_tasks:
+            return
+        del self._crashes[death.step]
+        if not self.loaded:
+            self._break(f"loading the analysis {death.cause}")
+            return
+        # One that keeps dying between tasks is choking on its inputs, and the earliest are to blame.
+        reached = self._ledger.notice.reached
+        open_steps = [step for step in self._windows if step < reached and step not in self._finished]
+        for step in open_steps[:1] if death.step is None else [death.step]:
+            self._values.pop(step, None)
+            self._end(step, "failed", f"the analysis {death.cause}")
+
+    def restart(self) -> None:
+        self.link, self.stuck = self._machine.dial(EXECUTOR), False
+        self._load()
+
+    def load_if_fetched(self) -> None:
+        if self.fetching:
+            self._load()
+
+    def report_losses(self) -> None:
+        """Ends each step for which an input will never come."""
+        ledger, pieces = self._ledger, cache(partial(self._replicas.pieces_coming, self._lane.id))
+        why_missing = cache(partial(self._why_missing, pieces))
+        for step in self._windows:
+            if step < ledger.notice.reached:
+                reasons = map(why_missing, self._inputs(step))
+                if reason := next(filter(None, reasons), ""):
+                    self._end(step, "lost", reason)
+        self._report_lost_state()
+
+    def _report_lost_state(self) -> None:
+        ledger, due = self._ledger, self._due()
+        if (
+            ledger.complete
+            and due is not None
+            and not self._errands.is_resuming(self.state_lane)
+            and due < ledger.notice.reached
+            and not all(map(self._replicas.is_coming, self._states()))
+        ):
+            reason = "no copy is left of the carried state, which starts again after this step"
+            self._tell(self._lane.keepers[0], m.Ended(self._lane.id, due, "lost", reason, restart=True), b"")
+
+    def _why_missing(self, pieces: Callable[[], Set[tuple[int, int]]], key: m.Key) -> str:
+        """Why an input will never come. Nothing if it is here, or may yet come."""
+        reason = f"no copy is left of rank {key.home}'s data for the step"
+        if self._lane.leftover:
+            if key.kind is m.Kind.STAMP:
+                return "" if key.step in self._stamps else reason
+            if not self._ledger.complete:
+                return ""
+        elif self._ranks.never_put(key.home, key.step):
+            reason = f"rank {key.home} closed before it put the step"
+        elif not (self._ledger.complete and self._ranks.cannot_supply(key.home, key.step)):
+            return ""
+        if key.kind is m.Kind.PIECE and key.step >= 0:
+            return "" if (key.step, key.home) in pieces() else reason
+        return "" if self._replicas.is_coming(key) else reason
+
+    def _inputs(self, step: int) -> Iterator[m.Key]:
+        layouts, steps = self._view.run_of(self._lane).layouts, (step, *self._windows[step])
+        if self._view.me == self._view.placement.root:
+            yield from (m.Key(m.Kind.STAMP, each, 0) for each in steps)
+        for rank, reads in self._reads.items():
+            static = {layouts[read.array].static for read in reads}
+            if False in static:
+                yield from (m.Key(m.Kind.PIECE, each, rank) for each in steps)
+            if True in static:
+                yield m.Key(m.Kind.PIECE, self.analysis.static_step, rank)
+
+    def _load(self) -> None:
+        """Sends the program to the executor, and then everything that it needs for the steps in progress."""
+        view, analysis = self._view, self.analysis
+        self._first, self._windows = None, {}
+        self._retained = tasks.Retain(0, [])
+        self._carried, self._unchanged, self._in_use = None, set(), {}
+        if not self.error:
+            program = self._programs.share_of(analysis)
+            self.fetching = program is None
+            if program is None:
+                return
+            ranks = islice(cycle(view.placement.primaries), view.run_of(self._lane).size)
+            primaries = [*ranks, self._lane.keepers[0]]
+            self._machine.send(
+                self.link, tasks.Load(view.epoch, view.me, primaries, analysis.static_step), program
+            )
+        for step, values in self._values.items():
+            for payload in values:
+                self._machine.send(self.link, tasks.Value(view.epoch, step, view.me), payload)
+        self.follow_ledger()
+
+    def _break(self, error: str) -> None:
+        """Stops the executor for good after an error in loading, and fails the steps that have begun."""
+        if error and not self.error:
+            self.error = error
+            self._machine.hangup(self.link)
+            for step in self._windows if self.loaded else ():
+                self._end(step, "failed", error)
+
+    def _uses(self, step: int) -> bool:
+        withheld = self._ledger.notice.withheld.get(step, ())
+        started = self._first is not None and step >= self._first
+        return started and step in self._lane.steps and self._lane.id not in withheld
+
+    def _due(self) -> int | None:
+        """Returns the next step whose starting state is known.
+
+        That news comes from the ledger or from the keeper's `Turn`, whichever arrives first.
+        """
+        track = self._ledger.tracks.get(self._lane.id)
+        if track and track.head.step > self._turn.step:
+            self._turn = track.head
+        return min((step for step in self._windows if step >= self._turn.step), default=None)
+
+    def _states(self) -> list[m.Key]:
+        base = self._turn.base
+        return (
+            [] if base is None else [m.Key(m.Kind.STATE, base, h, self.state_lane) for h in self._state_homes]
+        )
+
+    def _carry(self) -> None:
+        """Gives the executor the state that the next step starts from, once all of it is here."""
+        step = self._due() if self._state_homes else None
+        if step is None or step == self._carried or step in self._finished:
+            return
+        if all(map(self._can_build_on, keys := self._states())):
+            unchanged = self._unchanged if self._carried == self._turn.base else set()
+            self._carried, self._unchanged = step, set()
+            self._in_use[step] = [*map(self._replicas.get, keys)]
+            for home, item in zip_longest(self._state_homes, self._in_use[step]):
+                again, parts = home in unchanged, item.blobs if item else {}
+                for message, blob in blobs.messages(parts):
+                    self._machine.send(self.link, message, blob)
+                parcel = item.payload if item and not again else b""
+                self._machine.send(self.link, tasks.Carry(step, home, again, [*parts]), parcel)
+
+    def _can_build_on(self, key: m.Key) -> bool:
+        """Whether a step may start from this state.
+
+        A state with blobs must be on both of its workers first, because the next state is sent without the
+        blobs that the two share.
+        """
+        item = self._replicas.get(key)
+        return item is not None and (not item.blobs or self._replicas.is_secure(key))
+
+    def _save(self, carried: tasks.Carried, parcel: Payload) -> None:
+        key = m.Key(m.Kind.STATE, carried.step, carried.home, self._lane.id)
+        parts = self._incoming.claim(carried.blobs, self._replicas.blobs_beside(key))
+        if parts is None:  # The state that it builds on is obsolete, so its step has been settled without it.
+            return
+        if carried.step == self._carried and not self._replicas.get(key):
+            self._unchanged.add(carried.home)
+        self._replicas.add(m.StateCopy(key, carried.blobs), parcel, shared=True, fresh=True, blobs=parts)
+
+    def _end(
+        self,
+        step: int,
+        status: ResultStatus,
+        reason: str,
+        payload: Payload = b"",
+        numbers: Numbers | None = None,
+        clock_is_behind: bool = False,
+    ) -> None:
+        if status == "failed":
+            self._finished.add(step)
+        ended = m.Ended(self._lane.id, step, status, reason, numbers=numbers, clock_is_behind=clock_is_behind)
+        self._tell(self._lane.keepers[0], ended, payload)

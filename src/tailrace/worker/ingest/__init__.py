@@ -1,0 +1,1 @@
+"""Receiving the ranks' pieces and votes."""

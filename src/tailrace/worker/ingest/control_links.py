@@ -1,0 +1,145 @@
+"""The ranks' lifelines to this worker, whichever worker is their primary, and what those show.
+
+A rank never closes a lifeline, so a close from its machine is evidence of its death. Each worker that has
+seen one tells the rank's primary. A standby also tells its ranks where a new primary is, and gathers their
+complaints about the old one, so that the scheduler hears one message and not one from each rank.
+"""
+
+from collections import Counter, defaultdict
+
+from tailrace.protocol.state_machine import Ending, Link, Machine
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire import messages as m
+from tailrace.worker.cluster.peers import Peers
+from tailrace.worker.view import View
+
+
+class Lifelines:
+    def __init__(self, machine: Machine, peers: Peers, view: View) -> None:
+        self.attached: dict[Link, m.Attach] = {}
+        self._machine, self._peers, self._view = machine, peers, view
+        self._latest: dict[tuple[str, int], Link] = {}
+        """By run and rank, the rank's latest lifeline."""
+        self._closed: set[tuple[str, int]] = set()
+        self._complaints: dict[int, tuple[int, m.Complaint]] = {}
+        """By rank: its latest complaint, and the tick at which that came."""
+        self._told: dict[int, m.Sightings] = {}
+        """By primary, the sightings that were last sent to it."""
+        self._changed = False
+
+    def of(self, rank: int) -> Link | None:
+        return self._latest.get((self._view.placement.run, rank))
+
+    def was_closed(self, rank: int) -> bool:
+        """Whether the rank's machine closed its latest lifeline."""
+        return (self._view.placement.run, rank) in self._closed
+
+    def open(self) -> dict[int, Link]:
+        """The latest lifeline of each rank of the present run that has one."""
+        return {rank: link for (run, rank), link in self._latest.items() if run == self._view.placement.run}
+
+    def closed_ranks(self) -> frozenset[int]:
+        return frozenset(rank for run, rank in self._closed if run == self._view.placement.run)
+
+    def install(self, view: View) -> None:
+        self._view, self._told, self._changed = view, {}, True
+        self._closed = {(run, rank) for run, rank in self._closed if run == view.placement.run}
+
+    def attach(self, link: Link, attach: m.Attach) -> Link:
+        """Returns the rank's latest lifeline. Two dials may overtake each other, so it need not be this."""
+        self.attached[link], who = attach, (attach.run, attach.rank)
+        if who in self._latest:
+            older, link = sorted((self._latest[who], link))
+            self.detach(older)
+        self._latest[who], self._changed = link, True
+        self._closed.discard(who)
+        return link
+
+    def detach(self, link: Link) -> None:
+        self._machine.hangup(link)
+        self.closed(link, Ending.UNKNOWN)
+
+    def closed(self, link: Link, ending: Ending) -> None:
+        attach = self.attached.pop(link)
+        if self._latest.get(who := (attach.run, attach.rank)) == link:
+            del self._latest[who]
+            self._changed = True
+            if ending is Ending.CLOSED:
+                self._closed.add(who)
+
+    def refute(self, witness: int, ranks: frozenset[int]) -> None:
+        self._machine.send(self._peers.link(witness), m.Alive(ranks))
+
+    def forget_closed(self, ranks: frozenset[int]) -> None:
+        """Forgets that these ranks' lifelines closed.
+
+        Their primary has heard them since, so the cause was a connection reset.
+        """
+        self._closed -= {(self._view.placement.run, rank) for rank in ranks}
+        self._changed = True
+
+    def route(self, link: Link) -> bool:
+        """Tells a rank where its holders are. Returns whether this worker is its primary."""
+        view, attach = self._view, self.attached[link]
+        if attach.epoch > view.epoch:
+            return False
+        if attach.run != view.placement.run or attach.rank >= len(view.placement.primaries):
+            replaced = view.placement.run not in ("", attach.run)
+            self._machine.send(link, m.Route(view.epoch, None, replaced))
+            return False
+        holders = view.placement.holders(attach.rank)
+        self._machine.send(link, m.Route(view.epoch, [view.workers[worker].address for worker in holders]))
+        return holders[0] == view.me
+
+    def complain(self, link: Link, complaint: m.Complaint) -> None:
+        if self.of(rank := self.attached[link].rank) == link:
+            self._complaints[rank] = (self._machine.ticks, complaint)
+
+    def upheld_complaints(self) -> list[m.Unreachable]:
+        """Returns the ranks' complaints about their primaries that the scheduler should hear.
+
+        Unless a complaint is firm, most of a machine's ranks must agree, because a single TCP flow on a full
+        link can back off for seconds.
+        """
+        view, ticks = self._view, self._machine.ticks
+        primaries = view.placement.primaries
+        self._complaints = {
+            rank: (at, complaint)
+            for rank, (at, complaint) in self._complaints.items()
+            if ticks - at <= 2 * TIMEOUTS.beat
+            and rank < len(primaries)
+            and view.workers[primaries[rank]].address == complaint.primary
+        }
+        if not self._complaints or view.run is None:
+            return []
+        places = list(zip(primaries, view.run.machines, strict=True))
+        ranks, complaining = Counter(places), Counter(places[rank] for rank in self._complaints)
+        firm = {places[rank] for rank, (_, complaint) in self._complaints.items() if complaint.firm}
+        suspects = self._peers.suspects(TIMEOUTS.uneasy)  # Those are accused, and not merely avoided.
+        machines: dict[int, list[str]] = defaultdict(list)
+        for place, count in sorted(complaining.items()):
+            agreed = 2 * count > ranks[place] and view.placement.patience == 1
+            if (agreed or place in firm) and view.workers[place[0]].id not in suspects:
+                machines[place[0]].append(place[1])
+        return [m.Unreachable(view.epoch, primary, names) for primary, names in machines.items()]
+
+    def report_sightings(self) -> None:
+        """Tells each primary which of its ranks have lifelines here.
+
+        A standby reports even if there are none, so that its primary knows when no worker has a rank's
+        lifeline.
+        """
+        if not self._changed:
+            return
+        self._changed, view = False, self._view
+        run, primaries = view.placement.run, view.placement.primaries
+        seen: dict[int, tuple[set[int], set[int]]] = defaultdict(lambda: (set(), set()))
+        for side, found in enumerate((self._latest, self._closed)):
+            for rank in (rank for its_run, rank in found if its_run == run and rank < len(primaries)):
+                seen[primaries[rank]][side].add(rank)
+        wards = {primary for primary in primaries if view.placement.standbys[primary] == view.me}
+        for primary in sorted((wards | seen.keys() | self._told.keys()) - {view.me}):
+            sightings = m.Sightings(*map(frozenset, seen[primary]))
+            if sightings != self._told.get(primary):
+                self._told[primary] = sightings
+                self._machine.send(self._peers.link(primary), sightings)

@@ -1,0 +1,38 @@
+"""A sealed worker asking its ranks, for a new scheduler, whether they have worked under a later placement.
+
+The worker gathers the answers, so that the scheduler's messages do not grow with the ranks.
+"""
+
+from tailrace.protocol.state_machine import Link, Machine
+from tailrace.protocol.wire.messages import CheckedRanks, CheckEpoch, EpochChecked
+from tailrace.worker.ingest.control_links import Lifelines
+
+
+class EpochCheck:
+    def __init__(self, machine: Machine, lifelines: Lifelines, check: CheckEpoch) -> None:
+        self._machine, self._lifelines, self._check = machine, lifelines, check
+        self._asked: dict[Link, int] = {}
+        """The lifelines on which the question has gone out, each with its rank."""
+        self._answers: dict[int, bool] = {}
+        """By rank: whether it has stayed."""
+        self._told: tuple[bool, bool] | None = None
+
+    def answered(self, link: Link, answer: EpochChecked) -> None:
+        if link in self._asked and answer.check == self._check:
+            self._answers[self._asked[link]] = answer.stayed
+
+    def advance(self) -> CheckedRanks | None:
+        """Asks on any new lifeline. Returns the answers at the start, after the first and after the last."""
+        lifelines = self._lifelines.open()
+        for rank, link in lifelines.items():
+            if link not in self._asked:
+                self._asked[link] = rank
+                self._machine.send(link, self._check)
+        stayed = frozenset(rank for rank, has_stayed in self._answers.items() if has_stayed)
+        silent = frozenset(lifelines.keys() - self._answers.keys())
+        if self._told == (news := (bool(stayed), bool(silent))):
+            return None
+        self._told = news
+        return CheckedRanks(
+            self._check, stayed, self._lifelines.closed_ranks() - self._answers.keys(), silent
+        )

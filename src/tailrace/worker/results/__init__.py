@@ -1,0 +1,1 @@
+"""Committing each step's result, retaining it, and serving it to analysts."""

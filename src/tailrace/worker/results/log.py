@@ -1,0 +1,157 @@
+"""The results that one worker retains of one analysis.
+
+A record on its own costs about a kilobyte of Python objects, and a place in the exchange that follows each
+failover. So the keeper packs small, committed records into pages. A page is an item like any other: it goes
+to the second keeper, and on both it takes the place of the records that it holds.
+"""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
+from itertools import pairwise
+
+from msgspec import msgpack
+
+from tailrace.protocol.control.jobs import KEEPER
+from tailrace.protocol.control.placement import Head, Lane
+from tailrace.protocol.state_machine import Payload
+from tailrace.protocol.wire import messages as m
+from tailrace.worker.storage.replicas import Item, Replicas
+
+ITEM_BYTES = 1400
+"""The memory that an item takes beyond its payload and its reason."""
+PAGE_RECORDS = 128
+PAGE_BYTES = 1 << 20
+"""Records whose values add up to more than this stay on their own."""
+
+_decode_page = msgpack.Decoder(list[tuple[m.Record, memoryview]]).decode
+
+
+class ResultLog:
+    def __init__(self, replicas: Replicas) -> None:
+        self.size_bytes = 0
+        self.oldest = 0
+        """The results of earlier steps have been dropped."""
+        self._replicas = replicas
+        self._items: list[Item] = []
+        """Records and pages in step order. There are gaps while copies are on their way."""
+        self._packed_until = 0
+
+    @property
+    def head(self) -> Head | None:
+        return _record(self._items[-1]).head if self._items else None
+
+    def add(self, item: Item) -> None:
+        record = _record(item)
+        self.oldest = max(self.oldest, record.oldest)
+        place = bisect_right(self._items, record.start, key=_start)
+        before = self._items[place - 1] if place else None
+        if before and before.copy.key.page and record.head.step <= _record(before).head.step:
+            self._replicas.drop(item.copy.key)
+            return
+        if item.copy.key.page:
+            place = self._place(record.start)
+            for _ in range(self._place(record.head.step) - place):
+                self._drop(place)
+        self._items.insert(place, item)
+        self.size_bytes += _size_bytes(item)
+
+    def forget_voided(self) -> None:
+        """Leaves out the items that a new epoch has taken away."""
+        self._items = [item for item in self._items if self._replicas.get(item.copy.key) is item]
+        self.size_bytes = sum(map(_size_bytes, self._items))
+
+    def read(self, step: int) -> Iterator[tuple[m.Record, Payload]]:
+        """The records from the one that covers `step`, up to the first that is missing or has one copy."""
+        while (item := self._covering(step)) and self._replicas.is_secure(item.copy.key):
+            if item.copy.key.page:
+                yield from (each for each in _decode_page(item.payload) if step < each[0].head.step)
+            else:
+                yield _record(item), item.payload
+            step = _record(item).head.step
+
+    def gap_at(self, step: int, limit: int) -> range:
+        """The steps around `step`, and before `limit`, that no record covers. Empty if one covers `step`."""
+        if step >= limit or self._covering(step):
+            return range(0)
+        place = bisect_right(self._items, step, key=_start)
+        start = _record(self._items[place - 1]).head.step if place else self.oldest
+        return range(start, min([limit, *map(_start, self._items[place : place + 1])]))
+
+    def drop_oldest(self, keep_step: int) -> bool:
+        """Drops the first item, unless it reaches `keep_step` or another worker may yet ask for it."""
+        if not self._items or not self._replicas.is_secure(self._items[0].copy.key):
+            return False
+        if (stop := _record(self._items[0]).head.step) > keep_step:
+            return False
+        self.oldest = max(self.oldest, stop)
+        self._drop(0)
+        return True
+
+    def pack(self, lane: Lane, first: int, committed: int) -> None:
+        """Makes the next page, if its records are committed. `first` is the analysis' first step.
+
+        Pages begin at fixed steps, so that two keepers who make a page with one key give it the same records.
+        """
+        width = PAGE_RECORDS * lane.steps.stride
+        while (low := self._place(self._packed_until)) < len(self._items):
+            border = (_start(self._items[low]) // width + 1) * width
+            high = self._place(border)
+            if high == len(self._items) or _start(self._items[high]) >= committed:
+                return
+            items = self._items[low:high]
+            if not all(self._replicas.is_secure(item.copy.key) for item in items):
+                return
+            self._packed_until = border
+            follows = _record(self._items[low - 1]).head.step if low else max(first, self.oldest)
+            if _start(items[0]) <= follows and _make_a_page(items, self._items[high]):
+                self._add_page(lane, items)
+                return
+
+    def _add_page(self, lane: Lane, items: list[Item]) -> None:
+        """The key has the step of the last record, so the page is void if any of its records is."""
+        key = m.Key(m.Kind.RESULT, _start(items[-1]), KEEPER, lane.id, page=True)
+        extent = m.Record(_start(items[0]), _record(items[-1]).head, None, oldest=self.oldest)
+        encoded = msgpack.encode([(_record(item), item.payload) for item in items])
+        self._replicas.add(m.ResultCopy(key, extent), encoded, shared=True, fresh=True)
+
+    def _covering(self, step: int) -> Item | None:
+        place = bisect_right(self._items, step, key=_start)
+        return self._items[place - 1] if place and step < _record(self._items[place - 1]).head.step else None
+
+    def _place(self, step: int) -> int:
+        """The index of the first item that starts at `step` or later."""
+        return bisect_left(self._items, step, key=_start)
+
+    def _drop(self, place: int) -> None:
+        item = self._items.pop(place)
+        self.size_bytes -= _size_bytes(item)
+        self._replicas.drop(item.copy.key)
+
+
+def _make_a_page(items: list[Item], following: Item) -> bool:
+    """Whether these are several small records with no gap between them or after them."""
+    return (
+        len(items) > 1
+        and not any(item.copy.key.page for item in items)
+        and sum(len(item.payload) for item in items) <= PAGE_BYTES
+        and all(_record(one).head.step == _start(other) for one, other in pairwise([*items, following]))
+    )
+
+
+def _record(item: Item) -> m.Record:
+    assert isinstance(item.copy, m.ResultCopy)
+    return item.copy.record
+
+
+def _start(item: Item) -> int:
+    return _record(item).start
+
+
+def _size_bytes(item: Item) -> int:
+    record = _record(item)
+    return (
+        ITEM_BYTES
+        + len(item.payload)
+        + len(record.reason)
+        + len(record.numbers.data if record.numbers else b"")
+    )

@@ -1,0 +1,143 @@
+"""The shared memory that pieces are received into, and that executors read without a copy."""
+
+import asyncio
+import mmap
+import os
+from bisect import bisect_left
+from collections import Counter
+from ctypes import addressof, c_char
+
+import numpy as np
+
+from tailrace.errors import ClusterError
+from tailrace.net.frames import INLINE
+from tailrace.net.system.memfd import memfd
+from tailrace.net.system.pool import Buffer, Pool
+
+IDLE_TICKS = 300
+RELEASE_BYTES = 64 << 20
+"""About the most that one tick gives back. A gigabyte would hold the event loop up for half a second."""
+RESERVE_STEPS = 6
+RESERVE_BYTES = 96 << 20
+"""Bounds on the spare buffers that are faulted in ahead of need.
+
+When steps are short, a piece stays for several steps after its analysis, until the ledger releases it. A
+store that had to fault in fresh pages meanwhile would fall behind, and then need still more. At least one
+step is kept in reserve, however large the pieces are.
+"""
+
+
+async def fault_in(buffer: memoryview) -> None:
+    """Reading a page of shared memory makes it resident, and keeps what has been received into it."""
+    await asyncio.to_thread(np.frombuffer(buffer, np.uint8)[:: mmap.PAGESIZE].max)
+
+
+class Arena:
+    def __init__(self, span_bytes: int) -> None:
+        """The span is address space only. A page costs memory from when it is written until it is given back.
+
+        Buffers that no longer fit in the span come from the heap, and executors are sent a copy of those.
+        """
+        self.fd = memfd("tailrace-pieces")
+        try:
+            os.ftruncate(self.fd, span_bytes)
+            self._map = mmap.mmap(self.fd, span_bytes)
+        except (OSError, ValueError):
+            raise ClusterError(
+                f"a worker cannot reserve {span_bytes >> 20} MiB of address space for shared memory. "
+                "Raise `ulimit -v` and `ulimit -f`"
+            ) from None
+        self._all = np.frombuffer(self._map, np.uint8)
+        self._origin: int = self._all.ctypes.data
+        self._unused = [(0, span_bytes)]
+        """The stretches of the span that no buffer has, as sorted starts and ends."""
+        self._pools: dict[int, Pool] = {}
+        self._spare: dict[int, int] = {}
+        """By buffer size, the lowest recent number of idle buffers. That many were never needed."""
+        self._wanted: Counter[Pool] = Counter()
+        self._needless: Counter[Pool] = Counter()
+        """How many idle buffers are still to be given back."""
+        self._ticks = 0
+
+    @property
+    def resident_bytes(self) -> int:
+        return os.fstat(self.fd).st_blocks * 512
+
+    @property
+    def idle_bytes(self) -> int:
+        return sum(size_bytes * len(pool.idle) for size_bytes, pool in self._pools.items())
+
+    def has_idle(self, size_bytes: int) -> bool:
+        """Whether `take` would return a buffer that has been used before."""
+        return bool(self._pool(size_bytes).idle)
+
+    def take(self, size_bytes: int) -> memoryview:
+        pool = self._pool(size_bytes)
+        taken = pool.take(size_bytes)
+        self._spare[pool.size_bytes] = min(self._spare.get(pool.size_bytes, 0), len(pool.idle))
+        return taken
+
+    async def prepare(self, sizes: list[int], steps: int, budget_bytes: int) -> None:
+        """Faults in buffers for these steps and a reserve: a fresh page takes four times as long to fill."""
+        steps += max(1, min(RESERVE_STEPS, RESERVE_BYTES // max(1, sum(sizes))))
+        self._wanted = Counter([*map(self._pool, sizes)] * steps)
+        for pool in list(self._wanted):
+            while len(pool) < self._wanted[pool] and self._has_room(pool.size_bytes, budget_bytes):
+                buffer = self._make(pool.size_bytes)
+                await asyncio.to_thread(buffer.fill, 0)
+                pool.idle.appendleft(buffer)
+
+    def offset(self, piece: memoryview) -> int:
+        """Returns the piece's offset in the shared memory, or INLINE if it lies elsewhere."""
+        offset = 0 if piece.readonly or not piece else addressof(c_char.from_buffer(piece))
+        offset -= self._origin
+        return offset if 0 <= offset < len(self._all) else INLINE
+
+    def tick(self, budget_bytes: int) -> None:
+        """Gives idle buffers back to the system: those not needed or wanted, and all if over budget."""
+        self._ticks += 1
+        if self._ticks % IDLE_TICKS == 0:
+            for size_bytes, pool in self._pools.items():
+                self._needless[pool] = min(self._spare.get(size_bytes, 0), len(pool) - self._wanted[pool])
+                self._spare[size_bytes] = len(pool.idle)
+        over, released_bytes = self.resident_bytes > budget_bytes, 0
+        for size_bytes, pool in self._pools.items():
+            while pool.idle and (over or self._needless[pool] > 0) and released_bytes < RELEASE_BYTES:
+                self._needless[pool] -= 1
+                released_bytes += size_bytes
+                if (offset := self.offset(pool.idle.popleft().data)) != INLINE:
+                    self._map.madvise(mmap.MADV_REMOVE, offset, size_bytes)
+                    self._free(offset, size_bytes)
+                self._spare[size_bytes] = min(self._spare.get(size_bytes, 0), len(pool.idle))
+            self._needless[pool] = min(self._needless[pool], len(pool.idle))
+
+    def _pool(self, size_bytes: int) -> Pool:
+        """Sizes are rounded up by a sixteenth at most, so that uneven pieces share buffers."""
+        unit = max(mmap.PAGESIZE, 1 << max(0, size_bytes.bit_length() - 5))
+        size_bytes += -size_bytes % unit
+        if size_bytes not in self._pools:
+            self._pools[size_bytes] = Pool(size_bytes, self._make)
+        return self._pools[size_bytes]
+
+    def _has_room(self, size_bytes: int, budget_bytes: int) -> bool:
+        return self.resident_bytes + size_bytes <= budget_bytes and self._find(size_bytes) is not None
+
+    def _find(self, size_bytes: int) -> int | None:
+        return next((n for n, (start, end) in enumerate(self._unused) if end - start >= size_bytes), None)
+
+    def _make(self, size_bytes: int) -> Buffer:
+        if (place := self._find(size_bytes)) is None:
+            return np.empty(size_bytes, np.uint8)
+        start, end = self._unused[place]
+        self._unused[place : place + 1] = [(start + size_bytes, end)] if start + size_bytes < end else []
+        return self._all[start : start + size_bytes]
+
+    def _free(self, start: int, size_bytes: int) -> None:
+        """Joins the stretch to unused neighbours, so that buffers of any size can have it."""
+        end, unused = start + size_bytes, self._unused
+        place = bisect_left(unused, (start, end))
+        if place < len(unused) and unused[place][0] == end:
+            end = unused.pop(place)[1]
+        if place and unused[place - 1][1] == start:
+            start = unused.pop(place := place - 1)[0]
+        unused.insert(place, (start, end))

@@ -1,0 +1,30 @@
+"""The seeded faults again, with readers who ask either keeper, and with pages of a few records."""
+
+from unittest import mock
+
+import pytest
+
+from tailrace.worker.results import log
+from tests.simulated import scenario
+from tests.simulated.users import Reader
+
+
+def _ask_either_keeper(reader, ask_the_keeper=Reader.question):
+    if (question := ask_the_keeper(reader)) is None:
+        return None
+    placement = reader.overview.placement
+    keeper = reader.world.rng.choice(placement.lanes()[reader.lane].keepers)
+    return placement.members[keeper].address, *question[1:]
+
+
+def violations(seeds):
+    with (
+        mock.patch.object(Reader, "question", _ask_either_keeper),
+        mock.patch.object(log, "PAGE_RECORDS", 3),
+    ):
+        return {seed: found for seed in seeds if (found := scenario.run(seed))}
+
+
+@pytest.mark.parametrize("first", [0, 20])
+def test_the_promises_hold(first):
+    assert violations(range(first, first + 20)) == {}
