@@ -1,7 +1,7 @@
 """What readers and retained results cost a cluster: `python -m benchmarks.results readers|day`.
 
 `readers` puts an alert beside a 62 MB result with 0, 30 and 90 readers. `day` retains 17,280 numbers for
-each of 30 analyses, and then kills a keeper. Both use a local cluster of workers with 2 GB each.
+each of 30 analyses, and then kills a coordinator. Both use a local cluster of workers with 2 GB each.
 """
 
 import argparse
@@ -36,7 +36,7 @@ def one_rank(workers):
 
 
 def play(bridge, steps, period_s):
-    """Each step's time label is the clock's reading at its put."""
+    """Each step's timestamp is the clock's reading at its put."""
     assert bridge.wait_for_analysis(60)
     began = time.monotonic()
     for step in range(steps):

@@ -139,8 +139,10 @@ class Run:
 def reducing_on_workers(is_wanted: bool) -> Iterator[None]:
     """Jobs that are compiled meanwhile ask the ranks for no reduction, if that is wanted."""
     compiler = import_module("tailrace.graph.compile.compiler")
-    compile_lane = compiler._compile
-    patch = mock.patch.object(compiler, "_compile", lambda *given: pushdown.unreduced(compile_lane(*given)))
+    compile_pipeline = compiler._compile
+    patch = mock.patch.object(
+        compiler, "_compile", lambda *given: pushdown.unreduced(compile_pipeline(*given))
+    )
     with patch if is_wanted else nullcontext():
         yield
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from numpy.typing import ArrayLike, NDArray
 
 from tailrace.client import Result
-from tailrace.client.captures.handle import HeldPortions
+from tailrace.client.captures.handle import HeldShards
 from tailrace.executor.packing import PackedState
 from tailrace.executor.runner import Emitted, Runner
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
@@ -142,21 +142,21 @@ def _times(given: Any, steps: int) -> NDArray[np.float64]:
     return times.astype(np.float64)
 
 
-def carry(step: int, home: int, state: PackedState) -> list[tuple[tasks.Input, Payload]]:
-    """The messages, in order, that give a runner the state that a home starts from."""
-    return [*blobs.messages(state.blobs), (tasks.Carry(step, home, blobs=[*state.blobs]), state.parcel)]
+def carry(step: int, partition: int, state: PackedState) -> list[tuple[tasks.Input, Payload]]:
+    """The messages, in order, that give a runner the state that a partition starts from."""
+    return [*blobs.messages(state.blobs), (tasks.Carry(step, partition, blobs=[*state.blobs]), state.packed)]
 
 
 def saved_states(emitted: Emitted, before: dict[int, PackedState]) -> dict[int, PackedState]:
-    """By home: copies of the states in what a runner has emitted."""
+    """By partition: copies of the states in what a runner has emitted."""
     incoming, states = blobs.Incoming(), {}
     for message, payload in emitted:
         if isinstance(message, blobs.Blob):
             incoming.add(message, bytes(payload))
         elif isinstance(message, tasks.Carried):
-            parts = incoming.claim(message.blobs, [before[message.home].blobs])
+            parts = incoming.claim(message.blobs, [before[message.partition].blobs])
             assert parts is not None
-            states[message.home] = PackedState(bytes(payload), parts)
+            states[message.partition] = PackedState(bytes(payload), parts)
     return states
 
 
@@ -172,16 +172,16 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
     states = empty = dict.fromkeys(spec.state_bytes, PackedState(b"", {}))
     earlier: list[int] = []
     head = Head()
-    held = spec.portions and HeldPortions(spec.portions)
+    held = spec.shards and HeldShards(spec.shards)
     for step in spec.steps.between(0, len(recording.times)):
         time = float(recording.times[step])
         runner.receive(tasks.Retain(step, earlier))
         runner.receive(tasks.Begin(step, earlier))
-        runner.receive(tasks.Stamped(step, time))
+        runner.receive(tasks.Timestamp(step, time))
         for arrived, payload in recording.piece(spec, step):
             runner.receive(arrived, payload)
-        for home, state in states.items():
-            for message, payload in carry(step, home, state):
+        for partition, state in states.items():
+            for message, payload in carry(step, partition, state):
                 runner.receive(message, payload)
         emitted = []
         while runner.next_step() is not None:
@@ -198,8 +198,8 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
             head, reason = head.after_value(reason)
         published = pickle.loads(value) if value else None
         if held and outcome.status == "ok":
-            portioned = [(each, bytes(load)) for each, load in emitted if isinstance(each, tasks.Portioned)]
-            published = held.add(step, bool(published), portioned)
+            sharded = [(each, bytes(load)) for each, load in emitted if isinstance(each, tasks.ShardMade)]
+            published = held.add(step, bool(published), sharded)
         covers = head.since if outcome.status == "ok" and spec.states.slots else None
         yield Result(step, time, outcome.status, published, reason, since=covers)
         earlier = [step, *earlier][: spec.depth]

@@ -58,7 +58,7 @@ def test_a_value_that_comes_in_slices_is_whole(cluster, client):
     assert_array_equal([each.value for each in job.results("all") if each.status == "ok"], expected)
 
 
-def test_a_reader_that_cannot_reach_the_keeper_reads_from_the_second(cluster, client, monkeypatch):
+def test_a_reader_that_cannot_reach_the_coordinator_reads_from_the_second(cluster, client, monkeypatch):
     with one_rank(cluster.address) as put:
         job = client.submit({"top": client.array("phi").max(axis=(1, 2))})
         results = (each.value for each in job.results("top", timeout=60) if each.status == "ok")

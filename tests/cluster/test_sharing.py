@@ -1,4 +1,4 @@
-"""Analyses that share a lane, on real processes."""
+"""Analyses that share a pipeline, on real processes."""
 
 import numpy as np
 from numpy.testing import assert_allclose

@@ -37,7 +37,8 @@ def is_whole(status, workers: int) -> bool:
 
 
 def _with_missed_as_lost(reading: Reading, record: Record) -> Reading:
-    """A live reader may miss what lost keepers could have published. Its later values must still be right.
+    """A live reader may miss what lost coordinators could have published. Its later values must still be
+    right.
 
     The steps that it missed must lead up to one that is `lost`, which says that the state starts again.
     """

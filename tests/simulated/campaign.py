@@ -22,7 +22,7 @@ import numpy as np
 import tailrace
 from tailrace.bridge.state_machine import Rank
 from tailrace.campaign import files, recipes
-from tailrace.campaign.helper_tasks import Errand
+from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.client import saving
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Machine
 from tailrace.protocol.wire import campaign_messages, documents, fragments
@@ -76,12 +76,12 @@ def expected(name, weights, edition):
     return total * int((PLACES**2).sum()) * (edition.gain if name == "changed" else 1)
 
 
-class ErrandProcess(Machine):
-    """The production errand, taking a while over each answer."""
+class HelperProcess(Machine):
+    """The production helper process, taking a while over each answer."""
 
     def __init__(self, world, node):
         super().__init__()
-        self.world, self.node, self.errand = world, node, Errand()
+        self.world, self.node, self.helper = world, node, HelperTask()
         self.runner = self
 
     def next_step(self):
@@ -91,7 +91,7 @@ class ErrandProcess(Machine):
         self.world.after(self.world.rng.expovariate(20), self._answer, message, payload)
 
     def _answer(self, message, payload):
-        for output in self.errand.receive(message, payload) if self.node.alive else ():
+        for output in self.helper.receive(message, payload) if self.node.alive else ():
             self.send(1, *output)
         self.world.flush(self.node)
 
@@ -105,11 +105,11 @@ class ErrandProcess(Machine):
         pass
 
 
-class WorldWithErrands(World):
+class WorldWithHelpers(World):
     def _dial(self, node, link, address, use):
-        super()._dial(node, link, EXECUTOR if address == campaign_messages.ERRAND else address, use)
-        if address == campaign_messages.ERRAND:
-            node.executors[-1].machine = ErrandProcess(self, node.executors[-1])
+        super()._dial(node, link, EXECUTOR if address == campaign_messages.HELPER else address, use)
+        if address == campaign_messages.HELPER:
+            node.executors[-1].machine = HelperProcess(self, node.executors[-1])
 
 
 class Proposer(Submitter):
@@ -225,7 +225,7 @@ class Campaign:
     def __init__(self, seed, trace=None):
         self.rng = rng = random.Random(seed)
         self.note = trace or (lambda *_: None)
-        self.world = WorldWithErrands(rng, rng.choice([0.0005, 0.01]), rng.choice([0.001, 0.02, 0.3]))
+        self.world = WorldWithHelpers(rng, rng.choice([0.0005, 0.01]), rng.choice([0.001, 0.02, 0.3]))
         self.cluster = Cluster(self.world, rng.randint(2, 4))
         self.counted = {name: {} for name in NAMES}
         """By analysis and step of the history that has survived: the weights that the state then holds."""
@@ -269,7 +269,7 @@ class Campaign:
             self._maybe_fault(run)
         self.world.run(5)
         states = [key for node in self.cluster.live_workers() for key in node.machine._replicas.items]
-        versions = {(key.lane, key.step) for key in states if key.kind is m.Kind.STATE}
+        versions = {(key.pipeline, key.step) for key in states if key.kind is m.Kind.STATE}
         assert len(versions) <= 6 * len(NAMES), f"{len(versions)} states stay in memory"
 
     def _run(self, name, first_step, counted, disturbed, forgotten=0):
@@ -342,7 +342,7 @@ class Campaign:
             ordered = sorted(jobs, key=lambda job: job.by_name()[name].span)
             readers = [HeadReader(self.world, job.by_name()[name].id, name) for job in ordered]
             for reader in readers:
-                self.world.start(f"reader{reader.lane}", reader)
+                self.world.start(f"reader{reader.pipeline}", reader)
             assert self.world.run(60, partial(lambda all_of: all(each.done for each in all_of), readers))
             steps = [got.step for reader in readers for got in reader.reading.results]
             assert name == "rare" or steps == [*range(first_step, steps[-1] + 1)]

@@ -53,7 +53,7 @@ class _Crowd:
         self.faults = Faults(self.cluster, self.simulation)
         self.numbers = count(100, 10)
         self.readers, self.kinds, self.hung = [], {}, set()
-        """Each reading is named after its lane, and `kinds` has the analysis that the lane runs."""
+        """Each reading is named after its pipeline, and `kinds` has the analysis that the pipeline runs."""
 
     def run(self):
         return self._run() + self.invariants.violations
@@ -73,7 +73,7 @@ class _Crowd:
             self.note(world.now, None, f"kill {(victim := rng.choice(self.cluster.live_workers()))}")
             world.kill(victim)
         world.run(10 * simulation.period_s)
-        world.lane_task_s.clear()
+        world.pipeline_task_s.clear()
         since = simulation.position + 10
         if not world.run(120, lambda: not world.hung and self._has_result_after(since)):
             return [Violation("progress", None, f"no result after step {since}")]
@@ -103,7 +103,7 @@ class _Crowd:
         self.note(self.world.now, None, f"job {job}, {names} at {priority}: {submitter.refusal or 'taken'}")
         if submitter.refusal:
             return False
-        labels = [str(lane) for lane in range(job, job + len(names))]
+        labels = [str(pipeline) for pipeline in range(job, job + len(names))]
         self.kinds |= dict(zip(labels, names, strict=True))
         for reader in self.cluster.read(job, labels):
             reader.reading.priority = priority
@@ -118,7 +118,7 @@ class _Crowd:
     def _draw_job(self):
         """A new job's number and analysis. It may be slow to load."""
         job = next(self.numbers)
-        self.world.lane_load_s[job] = self.rng.choice([0, self.rng.uniform(0.5, 6)])
+        self.world.pipeline_load_s[job] = self.rng.choice([0, self.rng.uniform(0.5, 6)])
         return job, (self.rng.choice(ANALYSES),)
 
     def _visit(self, first_job):
@@ -129,9 +129,9 @@ class _Crowd:
             self.world.after(HANG_S, self.world.hung.remove, job)
 
     def _slow_down(self, first_job):
-        lane = self.rng.choice(self.readers).lane
-        self.note(self.world.now, None, f"slow down {lane}")
-        self.world.lane_task_s[lane] = self.rng.uniform(0.5, 3) * self.simulation.period_s
+        pipeline = self.rng.choice(self.readers).pipeline
+        self.note(self.world.now, None, f"slow down {pipeline}")
+        self.world.pipeline_task_s[pipeline] = self.rng.uniform(0.5, 3) * self.simulation.period_s
         self.world.run(self.rng.uniform(0, 40) * self.simulation.period_s)
 
     def _replace(self, first_job):

@@ -17,7 +17,7 @@ class Invariants:
         self._holders = defaultdict(set)
         """By step and rank: the workers that have ever held a tile of it, twice if one had no standby."""
         self._committed = {}
-        """By lane: the furthest that any keeper has committed."""
+        """By pipeline: the furthest that any coordinator has committed."""
         self._judged = [0] * simulation.size
         self._heads, self._cancelled = {}, set()
         self._checks = {Rank: self._check_rank, Store: self._check_store, Scheduler: self._check_scheduler}
@@ -50,7 +50,7 @@ class Invariants:
         receipts = self._simulation.receipts[rank]
         while self._judged[rank] < len(receipts):
             receipt, _ = receipts[self._judged[rank]]
-            if receipt.status == "pending" and receipt.step in machine.outbox.parcels:
+            if receipt.status == "pending" and receipt.step in machine.outbox.entries:
                 break
             self._judged[rank] += 1
             if receipt.status == "accepted" and receipt.nbytes:
@@ -58,18 +58,18 @@ class Invariants:
 
     def _check_accepted(self, step, rank):
         """It no longer needs its rank: two workers have had it, or the lasting job has committed it."""
-        lanes = self._cluster.scheduler.machine.placement.lanes()
+        pipelines = self._cluster.scheduler.machine.placement.pipelines()
         waiting = [
-            lane
-            for lane, (head, reads) in self._committed.items()
-            if lane < 200 and lane in lanes and lane not in self._cancelled and head <= step
-            if step in lanes[lane].steps and rank in reads and len(self._holders[step, rank]) < 2
+            pipeline
+            for pipeline, (head, reads) in self._committed.items()
+            if pipeline < 200 and pipeline in pipelines and pipeline not in self._cancelled and head <= step
+            if step in pipelines[pipeline].steps and rank in reads and len(self._holders[step, rank]) < 2
         ]
         self._require(
             self._storm or not waiting,
             "saved",
             step,
-            f"rank {rank} was told accepted before lanes {waiting} were safe",
+            f"rank {rank} was told accepted before pipelines {waiting} were safe",
         )
 
     def _check_store(self, store):
@@ -78,13 +78,13 @@ class Invariants:
             if key.kind is Kind.PIECE and key.step >= 0:
                 # The plan of memory leaves summaries out, as it does the items' own bookkeeping.
                 size_bytes += len(item.payload) * any(not part.summary for part in item.copy.parts)
-                self._holders[key.step, key.home].add(store.member.id)
+                self._holders[key.step, key.partition].add(store.member.id)
                 if view.serving and view.placement.standbys[view.me] == view.me:
-                    self._holders[key.step, key.home].add("alone")
-        for lane, keeper in store._keepers.items():
-            if keeper.committed and lane in view.analyses:
-                head = max(keeper.committed.step, self._committed.get(lane, (0,))[0])
-                self._committed[lane] = (head, view.analyses[lane].spec.reads)
+                    self._holders[key.step, key.partition].add("alone")
+        for pipeline, coordinator in store._coordinators.items():
+            if coordinator.committed and pipeline in view.analyses:
+                head = max(coordinator.committed.step, self._committed.get(pipeline, (0,))[0])
+                self._committed[pipeline] = (head, view.analyses[pipeline].spec.reads)
         # The plan of memory covers the loss of one worker, and a partition may cut off several.
         is_planned = not self._storm and len(view.placement.benched) < 2
         if store.running and view.serving and view.ledger.complete and is_planned:
@@ -103,11 +103,13 @@ class Invariants:
             set(notice.leased) <= set(notice.admitted), "saved", None, "a leased step is not admitted"
         )
         self._cancelled.update(
-            n.id for job in scheduler.placement.jobs if job.state != "running" for n in job.lanes
+            n.id for job in scheduler.placement.jobs if job.state != "running" for n in job.pipelines
         )
         if not scheduler.epochs:  # It is still learning from the workers.
             return
-        for lane, track in ledger.tracks.items():
-            before = self._heads.get((scheduler, lane), 0)
-            self._require(self._storm or track.head.step >= before, "whole", before, f"lane {lane} went back")
-            self._heads[scheduler, lane] = track.head.step
+        for pipeline, track in ledger.tracks.items():
+            before = self._heads.get((scheduler, pipeline), 0)
+            self._require(
+                self._storm or track.head.step >= before, "whole", before, f"pipeline {pipeline} went back"
+            )
+            self._heads[scheduler, pipeline] = track.head.step

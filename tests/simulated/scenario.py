@@ -203,7 +203,7 @@ def run(seed, trace=None):
         if rng.random() < 0.3:  # The workers have room for only a few steps.
             data_bytes = rng.choice([1500, 2500])
             patches.enter_context(mock.patch.object(memory, "DATA_SHARE", data_bytes / MACHINE_BYTES))
-        if rng.random() < 0.2:  # Every program is large enough to go to its keepers in fragments.
+        if rng.random() < 0.2:  # Every program is large enough to go to its coordinators in fragments.
             patches.enter_context(mock.patch.multiple(fragments, INLINE_BYTES=0, FRAGMENT_BYTES=300))
         if seed >= SUMMARISED:
             patches.enter_context(users.in_floats())
@@ -274,7 +274,7 @@ class _Scenario:
             )
 
         def program_lost():
-            """Both of its keepers have died, and the analyst is told to submit it again."""
+            """Both of its coordinators have died, and the analyst is told to submit it again."""
             return self.storm and any(
                 got.reason == programs.LOST for r in readers for got in r.reading.results[-8:]
             )
@@ -287,11 +287,11 @@ class _Scenario:
         world.run(200, lambda: all(r.done for r in readers) and not any(n.alive for n in simulation.nodes))
         if hanging := [node for node in simulation.nodes if node.alive]:
             return [Violation("progress", None, f"{hanging} never finished closing")]
-        lanes = cluster.scheduler.machine.placement.lanes().values()
-        # With both keepers gone, nobody knows what the last of their results said.
+        pipelines = cluster.scheduler.machine.placement.pipelines().values()
+        # With both coordinators gone, nobody knows what the last of their results said.
         late = (
             []
-            if self.storm and any(lane.forfeited for lane in lanes)
+            if self.storm and any(pipeline.forfeited for pipeline in pipelines)
             else cluster.read(100, self.names, "late")
         )
         world.run(60, lambda: all(reader.done for reader in late))
@@ -396,7 +396,9 @@ class _Scenario:
         world.run(60, lambda: all(reader.done for reader in late))
         for first, second in zip(readers, late, strict=True):
             first.reading.stop = second.reading.stop = first.step
-        forfeited = any(lane.forfeited for lane in self.cluster.scheduler.machine.placement.lanes().values())
+        forfeited = any(
+            pipeline.forfeited for pipeline in self.cluster.scheduler.machine.placement.pipelines().values()
+        )
         return self._judge(readers, [] if self.storm and forfeited else late) + self._recover_from_nothing()
 
     def _recover_from_nothing(self):

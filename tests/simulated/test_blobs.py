@@ -29,7 +29,7 @@ def _frozen(array):
 def _keep(held, piece):
     """A running sum as a frozen total and the steps since, each salted anew whenever it is computed.
 
-    The salts are in the parcel, so a parcel that met the blobs of another attempt would give a wrong sum.
+    The salts are in the entry, so an entry that met the blobs of another attempt would give a wrong sum.
     """
     salt = users.draws.randrange(1 << 30)
     entries = list(held or [])

@@ -9,7 +9,7 @@ from tailrace.campaign import retention
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.protocol.state import snapshots
 from tailrace.scheduler.jobs import restore_sources
-from tailrace.worker.results.coordinator import Keeper
+from tailrace.worker.results.coordinator import Coordinator
 from tests.simulated.campaign import Campaign, Run
 
 SEEDS = [0, 1, 266, 269, 518, 1011, 7053]
@@ -25,14 +25,14 @@ def test_every_surviving_step_counts_once(seed):
     Campaign(seed).play()
 
 
-def _without_history(self, original, old, new, homes, with_history):
-    original(self, old, new, homes)
+def _without_history(self, original, old, new, partitions, with_history):
+    original(self, old, new, partitions)
 
 
 @pytest.mark.parametrize(
     ("owner", "name", "bug"),
     [
-        (Keeper, "_noting_checkpoints", lambda self, head, step: head),
+        (Coordinator, "_noting_checkpoints", lambda self, head, step: head),
         (snapshots, "surviving", lambda legs: {leg.run: 1 << 60 for leg in legs}),
         (restore_sources, "_change", lambda old, new: ""),
         (
@@ -67,7 +67,7 @@ def test_an_analysis_that_hangs_before_its_checkpoint_delays_neither_the_next_ru
     second = Run(world, "second", 8, 1.0)
     assert world.run(5, second.is_admitted)
     (job,) = campaign.placement.fed()
-    assert {lane.name: lane.past.origin.base for lane in job.lanes} == {
+    assert {pipeline.name: pipeline.past.origin.base for pipeline in job.pipelines} == {
         "chunked": 3,
         "total": 7,
         "rare": 6,
@@ -75,7 +75,7 @@ def test_an_analysis_that_hangs_before_its_checkpoint_delays_neither_the_next_ru
         "sliced": 7,
         "changed": 7,
     }
-    assert [lane.name for lane in job.lanes if not lane.past.is_whole] == ["chunked"]
+    assert [pipeline.name for pipeline in job.pipelines if not pipeline.past.is_whole] == ["chunked"]
 
 
 def test_a_replacement_stops_waiting_for_an_analysis_that_turns_out_to_hang():
@@ -90,7 +90,7 @@ def test_a_replacement_stops_waiting_for_an_analysis_that_turns_out_to_hang():
     world.run(2)
     campaign.propose()
     world.run(35)
-    lanes = campaign.placement.fed()[-1].by_name()
+    pipelines = campaign.placement.fed()[-1].by_name()
     tracks = campaign.cluster.scheduler.machine.catalogue.admission.ledger.tracks
-    assert all(tracks[lanes[name].id].head.base >= run.position - 2 for name in ("chunked", "total"))
-    assert lanes["chunked"].past.note.startswith("leaves out the steps from 4 on")
+    assert all(tracks[pipelines[name].id].head.base >= run.position - 2 for name in ("chunked", "total"))
+    assert pipelines["chunked"].past.note.startswith("leaves out the steps from 4 on")

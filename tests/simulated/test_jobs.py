@@ -44,7 +44,7 @@ def test_a_lower_job_never_costs_a_higher_one_a_step(trouble):
     if trouble == "hangs":
         story.world.hung.add(200)
     else:
-        story.world.lane_task_s[200] = 0.5
+        story.world.pipeline_task_s[200] = 0.5
     lower = story.submit(200, "total", priority=-1)
     story.world.run(40)
     story.world.hung.clear()
@@ -61,7 +61,7 @@ def test_a_lower_job_never_costs_a_higher_one_a_step(trouble):
 
 def test_jobs_of_one_priority_share_their_verdicts():
     story = Story(workers=3)
-    story.world.lane_task_s[200] = 0.5
+    story.world.pipeline_task_s[200] = 0.5
     slow = story.submit(200, "total")
     story.world.run(60)
     (first, *_, last), fast = used(slow), used(story.reader)
@@ -113,7 +113,7 @@ def test_jobs_that_come_and_go_void_no_work():
 
     def count_loads(executor, link, message, payload):
         receive(executor, link, message, payload)
-        loads.extend([executor.lane] * isinstance(message, tasks.Load))
+        loads.extend([executor.pipeline] * isinstance(message, tasks.Load))
 
     with mock.patch.object(Executor, "receive", count_loads):
         for job in range(200, 260, 10):
@@ -137,7 +137,7 @@ def test_no_tile_of_a_cancelled_job_is_sent_after_the_step_that_cancel_names():
 
 def test_a_replacement_starts_at_the_step_where_the_old_job_ends():
     story = Story()
-    story.world.lane_task_s[100] = 0.1
+    story.world.pipeline_task_s[100] = 0.1
     new = story.submit(200, "corner", replaces=100)
     assert story.world.run(30, lambda: story.reader.done and used(new))
     assert all(later == earlier + 1 for earlier, later in pairwise(used(story.reader) + used(new)))

@@ -82,7 +82,7 @@ def test_the_others_go_on_beside_a_suspended_equal_and_close_does_not_wait_for_i
 
 def test_ranks_that_close_with_a_backlog_hand_over_what_fits_and_wait_for_the_rest():
     with tight_story(5.2) as story:
-        story.world.lane_task_s[100] = 1.5
+        story.world.pipeline_task_s[100] = 1.5
         story.world.run(30)
         assert story.finish() == []
         assert "skipped" in statuses(story.reader)
@@ -96,7 +96,7 @@ def test_a_higher_job_gets_its_steps_beside_the_backlog_of_the_job_that_it_displ
         if trouble == "hangs":
             story.world.hung.add(200)
         else:
-            story.world.lane_task_s[200] = 3
+            story.world.pipeline_task_s[200] = 3
         story.world.run(8)
         higher = story.submit(300, "total", priority=1)
         story.world.run(30)

@@ -35,10 +35,10 @@ def test_the_others_have_room_however_many_analyses_hang(size_bytes):
     with data_room(size_bytes):
         story = Story()
         story.submit(200, "total"), story.submit(300, "total")
-        for lane in (200, 300)[: 1 + (size_bytes > 500)]:
-            story.world.hung.add(lane)
+        for pipeline in (200, 300)[: 1 + (size_bytes > 500)]:
+            story.world.hung.add(pipeline)
             story.world.run(STUCK_S + 15)
-            assert story.tracks[lane].suspended
+            assert story.tracks[pipeline].suspended
         since = story.simulation.position
         story.world.run(STUCK_S)
     assert used(story.reader, since)
@@ -73,7 +73,7 @@ def test_a_reset_lifeline_and_a_planned_move_do_not_end_a_rank_that_holds_the_gi
 def test_a_lower_job_that_most_workers_cannot_load_does_not_bench_them():
     story = Story(workers=8)
     story.submit(200, "corner", priority=-1)
-    story.world.unfit |= {(n.name, 200) for n in story.cluster.workers if 200 not in n.machine.feeders}
+    story.world.unfit |= {(n.name, 200) for n in story.cluster.workers if 200 not in n.machine.drivers}
     story.world.kill(story.primary(0))
     story.world.run(20)
     assert len(story.scheduler.placement.members) >= 6, story.scheduler.epochs
@@ -92,7 +92,7 @@ def test_a_job_whose_submit_has_returned_outlives_an_unfit_worker_that_joins():
 
 def alert_story(buffer_bytes):
     story = Story(workers=3, analysis="corner", buffer_bytes=buffer_bytes, holds_gil=True, period_s=1.0)
-    story.world.lane_task_s[100] = 0.1
+    story.world.pipeline_task_s[100] = 0.1
     story.world.run(5)
     return story
 
@@ -140,5 +140,5 @@ def test_looking_for_losses_goes_through_a_backlog_once():
     with mock.patch.object(
         Replicas, "pieces_coming", autospec=True, side_effect=Replicas.pieces_coming
     ) as scan:
-        store.feeders[200].report_losses()
+        store.drivers[200].report_losses()
     assert scan.call_count == 1

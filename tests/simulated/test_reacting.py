@@ -102,17 +102,17 @@ def test_rank_0_is_steered_by_published_values_alone_in_their_order(seed):
     assert seen[-1]["salted"] == run.results[-1].value
 
 
-def test_a_job_with_a_finished_analysis_can_be_cancelled_after_losing_its_keepers():
+def test_a_job_with_a_finished_analysis_can_be_cancelled_after_losing_its_coordinators():
     run = Run(1, {"always": X.sum(axis=1), "early": X[:3, 0]})
     run.cluster.add_worker()
     run.flow(4)
     placement = run.cluster.scheduler.machine.placement
-    for keeper in placement.lanes()[JOB + 1].keepers:
-        run.world.kill(run.world.nodes[placement.members[keeper].address])
+    for coordinator in placement.pipelines()[JOB + 1].coordinators:
+        run.world.kill(run.world.nodes[placement.members[coordinator].address])
     run.world.kill(run.cluster.scheduler)
     run.cluster.restart_scheduler()
     run.flow(1)
-    assert run.cluster.scheduler.machine.placement.lanes()[JOB + 1].forfeited
+    assert run.cluster.scheduler.machine.placement.pipelines()[JOB + 1].forfeited
     run.ask("canceller", users.Canceller(run.world, JOB, None))
 
 
@@ -120,13 +120,13 @@ def whole_step(step):
     return np.concatenate([np.full(users.length(rank), users.cell(rank, step)) for rank in range(SIZE)])
 
 
-def portions_held(run):
-    """By step and home: the copies of each portion."""
+def shards_held(run):
+    """By step and partition: the copies of each shard."""
     held = {}
     for node in run.cluster.live_workers():
         for key, item in node.machine._replicas.items.items():
-            if key.kind is m.Kind.PORTION:
-                held.setdefault((key.step, key.home), []).append(item)
+            if key.kind is m.Kind.SHARD:
+                held.setdefault((key.step, key.partition), []).append(item)
     return held
 
 
@@ -147,11 +147,11 @@ def test_the_workers_end_up_with_two_copies_of_each_capture_and_nothing_else(see
     assert {got.status for got in run.reader.reading.results} <= {"ok", "skipped"}
     rises = [n for n, step in enumerate(used) if step % period == 0 and (n == 0 or used[n - 1] % period)]
     expected = [(used[n], tuple(used[max(0, n - 2) : n + 3])) for n in rises]
-    events = run.cluster.scheduler.machine.placement.lanes()[JOB].resume.shelf.events
+    events = run.cluster.scheduler.machine.placement.pipelines()[JOB].resume.capture_index.events
     assert [(event.step, event.steps) for event in events] == expected[-16:]
     assert sum("dropped" in got.reason for got in run.results) == len(expected[:-16])
 
-    held, steps = portions_held(run), sorted({step for event in events for step in event.steps})
+    held, steps = shards_held(run), sorted({step for event in events for step in event.steps})
     assert held.keys() == {(step, rank) for step in steps for rank in range(SIZE)}
     assert {len(copies) for copies in held.values()} == {2}
     for which in (0, 1):
@@ -166,21 +166,21 @@ def test_a_peek_that_nobody_holds_leaves_nothing_behind_whatever_fails_meanwhile
     run = Run(seed, {"total": X.sum(axis=1)})
     spec = compile_job("", {"peek": tailrace.capture(X, when=X.time >= 0)}, None)
     run.ask("peeker", Submitter(run.world, 200, spec, PEEK_PRIORITY))
-    assert run.world.run(HOLD_TICKS * TICK_S - 0.5, lambda: portions_held(run))
+    assert run.world.run(HOLD_TICKS * TICK_S - 0.5, lambda: shards_held(run))
     run.world.run(run.rng.uniform(0, 3))
     run.suffer(2)
     run.world.run(2 * HOLD_TICKS * TICK_S)
     assert [job.id for job in run.cluster.scheduler.machine.placement.jobs] == [JOB]
     for store in (node.machine for node in run.cluster.live_workers()):
-        assert {key.lane for key in (*store._replicas.items, *store._replicas.results)} <= {0, JOB}
-        assert store.feeders.keys() <= {JOB}
+        assert {key.pipeline for key in (*store._replicas.items, *store._replicas.results)} <= {0, JOB}
+        assert store.drivers.keys() <= {JOB}
     run.flow(3)
     assert all(got.value == users.total(SIZE, got.step) for got in run.results)
 
 
 def test_a_stopped_jobs_captures_give_way_only_to_a_job_that_needs_their_room():
     def captured():
-        return {step for step, _ in portions_held(run)}
+        return {step for step, _ in shards_held(run)}
 
     with mock.patch.object(memory, "DATA_SHARE", 4000 / MACHINE_BYTES):
         run = Run(3, {"event": tailrace.capture(X, when=X.time > 1, after=19)})
@@ -198,13 +198,13 @@ def test_a_stopped_jobs_captures_give_way_only_to_a_job_that_needs_their_room():
 
 
 def running_sums():
-    """One carried in chunks, and one at the keeper."""
+    """One carried in chunks, and one at the coordinator."""
     chunked = tailrace.scan(users._accumulate, lambda step: 0 * step, X)
     return chunked, tailrace.scan(users._accumulate, np.int64(0), X.sum(axis=1))
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_a_lane_that_borrows_state_gives_its_lenders_values_or_none(seed):
+def test_a_pipeline_that_borrows_state_gives_its_lenders_values_or_none(seed):
     lent = {"sum": sum(reversed(running_sums()))}
     run = Run(seed, lent)
     run.flow(3)

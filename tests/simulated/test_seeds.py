@@ -50,7 +50,9 @@ PLANTED = {
     "silent workers are not waited for": mock.patch.object(Custody, "miss", lambda *_: None),
     "a piece on one worker counts as safe": mock.patch.object(Outbox, "confirm", _forget_once_confirmed),
     "state and results have no second copy": mock.patch.object(Placement, "pair", lambda _, worker: [worker]),
-    "an analysis resumes behind its results": mock.patch.object(resumption, "resumed", lambda lane, *_: lane),
+    "an analysis resumes behind its results": mock.patch.object(
+        resumption, "resumed", lambda pipeline, *_: pipeline
+    ),
 }
 
 

@@ -43,7 +43,7 @@ def test_the_small_tiles_of_an_earlier_backlog_are_not_charged_as_a_newcomers_la
 
 def test_a_lower_job_is_refused_if_its_lag_would_take_the_higher_ones_credits():
     story = Story()
-    story.world.lane_task_s[100] = 0.04
+    story.world.pipeline_task_s[100] = 0.04
     submitter = story.cluster.submit(200, 4, ("long lag",), priority=-1)
     assert story.world.run(20, lambda: submitter.done)
     assert "a job of a higher priority" in submitter.refusal

@@ -1,4 +1,4 @@
-"""The seeded faults again, with readers who ask either keeper, and with pages of a few records."""
+"""The seeded faults again, with readers who ask either coordinator, and with pages of a few records."""
 
 from unittest import mock
 
@@ -9,17 +9,17 @@ from tests.simulated import scenario
 from tests.simulated.users import Reader
 
 
-def _ask_either_keeper(reader, ask_the_keeper=Reader.question):
-    if (question := ask_the_keeper(reader)) is None:
+def _ask_either_coordinator(reader, ask_the_coordinator=Reader.question):
+    if (question := ask_the_coordinator(reader)) is None:
         return None
     placement = reader.overview.placement
-    keeper = reader.world.rng.choice(placement.lanes()[reader.lane].keepers)
-    return placement.members[keeper].address, *question[1:]
+    coordinator = reader.world.rng.choice(placement.pipelines()[reader.pipeline].coordinators)
+    return placement.members[coordinator].address, *question[1:]
 
 
 def violations(seeds):
     with (
-        mock.patch.object(Reader, "question", _ask_either_keeper),
+        mock.patch.object(Reader, "question", _ask_either_coordinator),
         mock.patch.object(log, "PAGE_RECORDS", 3),
     ):
         return {seed: found for seed in seeds if (found := scenario.run(seed))}

@@ -16,7 +16,7 @@ from tailrace.scheduler.flow.admission import RECOVERY
 from tailrace.scheduler.flow.rate import Pace
 from tailrace.scheduler.jobs.registry import RETAINED_JOBS
 from tailrace.scheduler.placement import assignment
-from tailrace.worker.results.coordinator import Keeper
+from tailrace.worker.results.coordinator import Coordinator
 from tailrace.worker.storage import fencing
 from tests.checker.judge import judge
 from tests.checker.records import Record
@@ -201,20 +201,25 @@ def test_news_that_comes_in_a_burst_after_a_stall_does_not_send_offers_far_ahead
 
 
 def unpublished_result_returns():
-    """A keeper is cut off with a result that nobody saw, returns, and is then the only worker left."""
+    """A coordinator is cut off with a result that nobody saw, returns, and is then the only worker left."""
     story = Story(analysis="salted")
     world, cluster, placement = story.world, story.cluster, story.scheduler.placement
-    keeper, second = (world.nodes[placement.members[k].address] for k in placement.lanes()[100].keepers)
+    coordinator, second = (
+        world.nodes[placement.members[k].address] for k in placement.pipelines()[100].coordinators
+    )
     cuts = {
-        (keeper, other)[::way] for other in world.nodes.values() if other is not keeper for way in (1, -1)
+        (coordinator, other)[::way]
+        for other in world.nodes.values()
+        if other is not coordinator
+        for way in (1, -1)
     }
-    write = Keeper._write
+    write = Coordinator._write
 
     def write_unheard(self, *record):
         world.cuts |= cuts
         write(self, *record)
 
-    with mock.patch.object(Keeper, "_write", write_unheard):
+    with mock.patch.object(Coordinator, "_write", write_unheard):
         assert world.run(10, lambda: world.cuts)
     seen = len(story.results)
     assert world.run(30, lambda: len(story.results) > seen + 3)
@@ -273,17 +278,17 @@ def test_steps_accepted_everywhere_are_published_though_the_simulation_dies_betw
 
 
 def test_steps_admitted_behind_the_backs_of_workers_without_ranks_are_not_called_skipped():
-    def on_the_last_workers(before, running, placement, usual=assignment.keepers):
-        """The story needs both jobs' keepers on the two workers without ranks."""
+    def on_the_last_workers(before, running, placement, usual=assignment.coordinators):
+        """The story needs both jobs' coordinators on the two workers without ranks."""
         return usual(before, [False] * len(running), placement)
 
-    with mock.patch.object(assignment, "keepers", on_the_last_workers):
+    with mock.patch.object(assignment, "coordinators", on_the_last_workers):
         story = Story(workers=SIZE + 2)
         world, cluster, reader = story.world, story.cluster, story.submit(200, "corner")
     world.run(1)
     primaries = [story.primary(rank) for rank in range(SIZE)]
     placement = story.scheduler.placement
-    assert set(placement.lanes()[200].keepers).isdisjoint(placement.primaries)
+    assert set(placement.pipelines()[200].coordinators).isdisjoint(placement.primaries)
     world.cuts |= set(product(primaries, set(cluster.workers) - set(primaries)))
     world.run(1)
     world.kill(cluster.scheduler)
@@ -300,7 +305,7 @@ def test_steps_admitted_behind_the_backs_of_workers_without_ranks_are_not_called
 def test_a_verdict_that_only_the_root_passed_on_is_not_turned_into_a_skip():
     story = Story(workers=4)
     world, cluster, simulation = story.world, story.cluster, story.simulation
-    readers = [story.submit(job, "total") for job in (200, 300)]  # One has both keepers off the root.
+    readers = [story.submit(job, "total") for job in (200, 300)]  # One has both coordinators off the root.
     world.run(1)
     placement = story.scheduler.placement
     root = world.nodes[placement.members[placement.root].address]
@@ -317,7 +322,7 @@ def test_a_verdict_that_only_the_root_passed_on_is_not_turned_into_a_skip():
     world.trace = cut_as_a_verdict_reaches_the_root
     assert world.run(5, lambda: heard)
     (step,) = heard
-    assert world.run(5, lambda: getattr(simulation.nodes[0].machine.outbox.parcels.get(step), "sent", False))
+    assert world.run(5, lambda: getattr(simulation.nodes[0].machine.outbox.entries.get(step), "sent", False))
     world.kill(root)
     world.kill(simulation.nodes[3])
     cluster.restart_scheduler()
@@ -326,7 +331,7 @@ def test_a_verdict_that_only_the_root_passed_on_is_not_turned_into_a_skip():
     assert step in readers[0].reading.missed or (got and got[0][1] != "skipped")
 
 
-def test_results_published_without_a_scheduler_outlive_it_and_one_keeper():
+def test_results_published_without_a_scheduler_outlive_it_and_one_coordinator():
     story = Story(analysis="salted")
     world, cluster = story.world, story.cluster
     world.run(1)

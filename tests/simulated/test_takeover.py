@@ -114,7 +114,7 @@ def test_the_state_starts_again_if_a_machine_that_went_on_alone_is_given_up(gone
     world.kill(alone)
     world.start("operator", Operator(world, m.GiveUp(alone.machine.member.name)))
     assert flows(story, LONG_S)
-    assert story.cluster.scheduler.machine.placement.lanes()[100].forfeited
+    assert story.cluster.scheduler.machine.placement.pipelines()[100].forfeited
     assert any("starts again" in got.reason for got in story.results)
 
 
@@ -133,7 +133,7 @@ def test_a_lost_machine_and_a_dead_simulation_leave_the_accepted_steps_their_sta
         if all(put.final == "accepted" for put in puts)
     ]
     assert set(accepted) <= {got.step for got in story.results if got.status == "ok"}
-    assert not cluster.scheduler.machine.placement.lanes()[100].forfeited
+    assert not cluster.scheduler.machine.placement.pipelines()[100].forfeited
 
 
 def test_a_new_worker_and_the_ranks_form_no_new_run_while_an_old_worker_has_yet_to_find_the_scheduler():

@@ -327,9 +327,9 @@ class Submitter(Analyst):
             spec = replace(self.spec, run=self.overview.open_run, name=str(self.replaces or self.job))
             spec, apart = fragments.split(spec)
             self._packed = documents.pack(spec)
-            for lane, own in enumerate(apart, self.job):
+            for pipeline, own in enumerate(apart, self.job):
                 if own:
-                    self.world.start(f"uploader{lane}", Uploader(self, lane, own))
+                    self.world.start(f"uploader{pipeline}", Uploader(self, pipeline, own))
         request = m.Submit(self.job, self.priority, bool(self.replaces))
         return (SCHEDULER, request, self._packed) if self._packed else None
 
@@ -340,16 +340,20 @@ class Submitter(Analyst):
 class Uploader(Analyst):
     patience_ticks = TIMEOUTS.suspect
 
-    def __init__(self, submitter, lane, fragments):
+    def __init__(self, submitter, pipeline, fragments):
         super().__init__(submitter.world)
-        self.submitter, self.lane, self.fragments, self.missing = submitter, lane, fragments, []
+        self.submitter, self.pipeline, self.fragments, self.missing = submitter, pipeline, fragments, []
 
     def question(self):
         placement, self.done = self.overview.placement, self.submitter.done
-        if lane := placement.lanes().get(self.lane):
+        if pipeline := placement.pipelines().get(self.pipeline):
             number = self.missing.pop() if self.missing else None
             payload = b"" if number is None else self.fragments[number]
-            return placement.members[lane.keepers[0]].address, m.Upload(self.lane, number), payload
+            return (
+                placement.members[pipeline.coordinators[0]].address,
+                m.Upload(self.pipeline, number),
+                payload,
+            )
         return None
 
     def answered(self, message, payload):
@@ -375,16 +379,16 @@ class Operator(Submitter):
 class Reader(Analyst):
     patience_ticks = TIMEOUTS.suspect
 
-    def __init__(self, world, lane, name):
+    def __init__(self, world, pipeline, name):
         super().__init__(world)
-        self.lane, self.step = lane, 0
+        self.pipeline, self.step = pipeline, 0
         self.reading = Reading(name, ended=False)
 
     def question(self):
         placement = self.overview.placement
-        if lane := placement.lanes().get(self.lane):
-            self.steps, self.reading.stride = lane.steps, lane.steps.stride
-            return placement.members[lane.keepers[0]].address, m.Poll(self.lane, self.step), b""
+        if pipeline := placement.pipelines().get(self.pipeline):
+            self.steps, self.reading.stride = pipeline.steps, pipeline.steps.stride
+            return placement.members[pipeline.coordinators[0]].address, m.Poll(self.pipeline, self.step), b""
         return None
 
     def answered(self, answer, values):

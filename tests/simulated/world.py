@@ -16,7 +16,7 @@ from tailrace.protocol.state_machine import (
     EXECUTOR,
     SCHEDULER,
     TICK_S,
-    Chore,
+    DeferredTask,
     Dial,
     Ending,
     Machine,
@@ -68,17 +68,19 @@ class Executor(Machine):
     def __init__(self, world):
         super().__init__()
         self.world, self.runner, self.busy, self.node = world, Runner(), False, None
-        self.lane, self.loaded_at = None, None
+        self.pipeline, self.loaded_at = None, None
 
     def receive(self, link, message, payload):
         if isinstance(message, tasks.Load):
             (end,) = self.node.ends.values()
-            feeders = self.node.host.machine.feeders.items()
-            self.lane = next((lane for lane, feeder in feeders if feeder.link == end.other.link), None)
-            if (self.node.host.name, self.lane) in self.world.unfit:
+            drivers = self.node.host.machine.drivers.items()
+            self.pipeline = next(
+                (pipeline for pipeline, driver in drivers if driver.link == end.other.link), None
+            )
+            if (self.node.host.name, self.pipeline) in self.world.unfit:
                 self.send(1, tasks.Loaded(message.epoch, "module 'halden' is missing"))
                 return
-            if self.loaded_at is None and (load_s := self.world.lane_load_s.get(self.lane)):
+            if self.loaded_at is None and (load_s := self.world.pipeline_load_s.get(self.pipeline)):
                 self.loaded_at = self.world.now + load_s
                 self.world.after(load_s, self.world.flush, self.node)
         self.runner.receive(message, payload)
@@ -96,13 +98,13 @@ class Executor(Machine):
             self.send(1, *output)
         if not self.busy and self.runner.next_step() is not None:
             self.busy = True
-            task_s = self.world.lane_task_s.get(self.lane, self.world.task_s)
+            task_s = self.world.pipeline_task_s.get(self.pipeline, self.world.task_s)
             self.world.after(self.world.rng.expovariate(1 / task_s), self._work, self.world.now, False)
 
     def _work(self, began, stuck):
         if not self.node.alive:
             return
-        hung = self.lane in self.world.hung
+        hung = self.pipeline in self.world.hung
         is_stuck = hung and self.world.now - began >= TIMEOUTS.stuck * TICK_S
         if is_stuck != stuck:
             self.send(1, Stuck(is_stuck))
@@ -122,10 +124,12 @@ class World:
         self.nodes = {}
         self.cuts = set()
         """Pairs of nodes: nothing gets from the first to the second."""
-        self.lane_task_s, self.hung, self.unfit = {}, set(), set()
-        """Lanes with a pace of their own, lanes that hang, and each worker with a lane it cannot load."""
-        self.lane_load_s = {}
-        """For the lanes that are slow to load, how long each new executor takes over that."""
+        self.pipeline_task_s, self.hung, self.unfit = {}, set(), set()
+        """Pipelines with a pace of their own, pipelines that hang, and each worker with a
+        pipeline it cannot load.
+        """
+        self.pipeline_load_s = {}
+        """For the pipelines that are slow to load, how long each new executor takes over that."""
         self.bulk_s = 0.0
         """How long each tile takes up a rank's bulk link."""
         self.trace = None
@@ -218,7 +222,7 @@ class World:
         for action in node.machine.flush(self.now):
             if type(action) is Dial:
                 self._dial(node, *action)
-            elif type(action) is Chore:
+            elif type(action) is DeferredTask:
                 self.after(self._delay(), self._do, node, action.work)
             elif (end := node.ends.get(action.link)) is None:
                 continue

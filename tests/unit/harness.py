@@ -112,7 +112,7 @@ class Simulation:
         return [result.value for result in results if result.status == "ok"]
 
     def run(self, analysis, *, workers=2, skipped=(), seed=None, fragment=False, primaries=None):
-        """With a seed, homes go to random workers, and inputs come shuffled and sometimes twice."""
+        """With a seed, partitions go to random workers, and inputs come shuffled and sometimes twice."""
         spec = pushdown.unreduced(analysis) if isinstance(analysis, AnalysisSpec) else self.compile(analysis)
         rng = None if seed is None else random.Random(seed)
         if primaries is None:
@@ -133,22 +133,26 @@ class Simulation:
                     )
         for step in used:
             self.last_run.tell_all(
-                tasks.Stamped(step, float(step if self.times is None else self.times[step]))
+                tasks.Timestamp(step, float(step if self.times is None else self.times[step]))
             )
         return self.last_run.finish()
 
 
 class _Run:
-    """`state` has each home's last committed state, and `sent` every Value with its size."""
+    """`state` has each partition's last committed state, and `sent` every Value with its size."""
 
     def __init__(self, spec, primaries, used, rng):
         self.spec, self.primaries, self.used, self.rng = spec, primaries, used, rng
-        self.runners = {worker: Runner() for worker in sorted({primaries[home] for home in spec.homes})}
+        self.runners = {
+            worker: Runner() for worker in sorted({primaries[partition] for partition in spec.partitions})
+        }
         self.queue, self.results, self.sent = [], [], []
         self.carried, self.outcomes = {}, {}
         self.state = dict.fromkeys(spec.state_bytes, PackedState(b"", {}))
         for worker, runner in self.runners.items():
-            share = spec.program.share(home for home in spec.homes if primaries[home] == worker)
+            share = spec.program.share(
+                partition for partition in spec.partitions if primaries[partition] == worker
+            )
             runner.receive(tasks.Load(0, worker, primaries, STATIC_STEP), share.pack())
             assert runner.take() == [(tasks.Loaded(0), b"")]
 
@@ -169,13 +173,13 @@ class _Run:
         for position, step in enumerate(self.used):
             self.tell_all(tasks.Begin(step, self.window(position)))
         for position, step in enumerate(self.used):
-            for home, state in self.state.items():
-                self.post_together(self.primaries[home], offline.carry(step, home, state))
+            for partition, state in self.state.items():
+                self.post_together(self.primaries[partition], offline.carry(step, partition, state))
             while step not in self.outcomes:
                 self.turn()
             outcome, payload = self.outcomes[step]
             if outcome.status != "failed":
-                self.state = {home: self.carried.pop((step, home)) for home in self.state}
+                self.state = {partition: self.carried.pop((step, partition)) for partition in self.state}
             self.results.append(
                 Result(step, outcome.status, pickle.loads(payload) if payload else None, outcome.reason)
             )
@@ -201,6 +205,6 @@ class _Run:
                         self.sent.append((message, len(payload)))
                         self.post(message.worker, message, bytes(payload))
                     case tasks.Carried():
-                        self.carried[message.step, message.home] = states[message.home]
+                        self.carried[message.step, message.partition] = states[message.partition]
                     case tasks.Outcome():
                         self.outcomes.setdefault(message.step, (message, payload))

@@ -6,8 +6,8 @@ from itertools import count
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays.declaration import Block, assemble
-from tailrace.protocol.control.jobs import KEEPER, AnalysisSpec, JobSpec, Program, Read, Steps
-from tailrace.protocol.control.placement import Head, JobEntry, Lane, Member, Placement
+from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, JobSpec, Program, Read, Steps
+from tailrace.protocol.control.placement import Head, JobEntry, Member, Pipeline, Placement
 from tailrace.protocol.control.progress_report import Attendance, Tally
 from tailrace.protocol.control.run_state import Ledger, Notice, Track
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Dial, Hangup, Machine, Send
@@ -28,18 +28,20 @@ def member(name, machine=None):
     return Member(name, name, machine or name, 1 << 40, 1 << 33)
 
 
-def job(number, priority=0, *, state="running", revision=1, replaces=None, **lane_fields):
-    """A job of one lane, which has the job's number too."""
-    lane = Lane(number, f"analysis{number}", Steps(), 0, keepers=[0, 1], fences=[(1, 0)])
-    lanes = [replace(lane, **lane_fields)]
-    return JobEntry(number, f"job{number}", RUN.id, state, 32, 1.0, lanes, priority, revision, replaces)
+def job(number, priority=0, *, state="running", revision=1, replaces=None, **pipeline_fields):
+    """A job of one pipeline, which has the job's number too."""
+    pipeline = Pipeline(number, f"analysis{number}", Steps(), 0, coordinators=[0, 1], fences=[(1, 0)])
+    pipelines = [replace(pipeline, **pipeline_fields)]
+    return JobEntry(number, f"job{number}", RUN.id, state, 32, 1.0, pipelines, priority, revision, replaces)
 
 
 def job_document(name, run=RUN.id, *, stateful=False, depth=0):
-    """Its one analysis reads all of both ranks. A stateful one carries state at rank 0's home."""
+    """Its one analysis reads all of both ranks. A stateful one carries state at rank 0's partition."""
     reads = {rank: [Read("x", blocks["x"].box)] for rank, blocks in enumerate(BLOCKS)}
     state_bytes = {0: 8} if stateful else {}
-    analysis = AnalysisSpec(name, Steps(), depth, reads, [0, 1, KEEPER], state_bytes, {}, Program({}, {}, {}))
+    analysis = AnalysisSpec(
+        name, Steps(), depth, reads, [0, 1, COORDINATOR], state_bytes, {}, Program({}, {}, {})
+    )
     return documents.pack(JobSpec(name, run, None, [analysis], 32))
 
 
@@ -102,7 +104,10 @@ class Driver:
 
 
 class DrivenStore(Driver):
-    """Worker "a" in epoch 1. It is the root, both ranks' primary and job 1's keeper. Its standby is "b"."""
+    """Worker "a" in epoch 1. It is the root, both ranks' primary and job 1's coordinator.
+
+    Its standby is "b".
+    """
 
     def __init__(self, *, stateful=False, depth=0, at_once=4):
         super().__init__(Store(member("a")))
@@ -134,9 +139,11 @@ class DrivenStore(Driver):
     def next_epoch(self, resume=Head(), **changes):  # noqa: B008  # A head is frozen.
         """Job 1 resumes from `resume`, and the ledger stays as it is."""
         epoch, (entry,) = self.placement.epoch + 1, self.placement.jobs
-        (lane,) = entry.lanes
-        lane = replace(lane, resume=resume, fences=[*lane.fences, (epoch, resume.step)])
-        placement = replace(self.placement, epoch=epoch, jobs=[replace(entry, lanes=[lane])], **changes)
+        (pipeline,) = entry.pipelines
+        pipeline = replace(pipeline, resume=resume, fences=[*pipeline.fences, (epoch, resume.step)])
+        placement = replace(
+            self.placement, epoch=epoch, jobs=[replace(entry, pipelines=[pipeline])], **changes
+        )
         self.install(placement, self.machine.view.ledger)
 
     def amend(self, *jobs):
@@ -152,7 +159,7 @@ class DrivenStore(Driver):
 
     def put(self, step):
         """Both ranks send their pieces, and rank 0 the time too."""
-        self.hear("bulk0", m.StampCopy(m.Key(m.Kind.STAMP, step, 0), time=step / 2))
+        self.hear("bulk0", m.TimestampCopy(m.Key(m.Kind.TIMESTAMP, step, 0), time=step / 2))
         for rank in range(2):
             self.hear(f"bulk{rank}", m.TileCopy(piece(step, rank), [], 0, [1]), payload=bytes(16))
 

@@ -17,21 +17,21 @@ from tests.unit.machines import PUTTING, RUN, job
 
 
 def budget(jobs, *, slots=4, room=64):
-    """Every lane reads the whole step."""
+    """Every pipeline reads the whole step."""
     return Budget(room, slots, ahead=2, room=float(room), costs={each.id: 1.0 for each in jobs})
 
 
 def credit(jobs, backlogs, *, suspended=(), most_steps=8, **limits):
-    """The ranks have reached step 100. By lane, `backlogs` has how many steps it has yet to commit."""
+    """The ranks have reached step 100. By pipeline, `backlogs` has how many steps it has yet to commit."""
     tracks = {
-        lane: Track(0, Head(100 - count), list(range(100 - count, 100)), suspended=lane in suspended)
-        for lane, count in backlogs.items()
+        pipeline: Track(0, Head(100 - count), list(range(100 - count, 100)), suspended=pipeline in suspended)
+        for pipeline, count in backlogs.items()
     }
     return Credit(Ledger(Notice(reached=100), tracks=tracks), jobs, budget(jobs, **limits), most_steps)
 
 
 def grants(window, count):
-    return [window.grant(step, 100).lanes for step in range(100, 100 + count)]
+    return [window.grant(step, 100).pipelines for step in range(100, 100 + count)]
 
 
 def test_the_top_levels_window_is_the_ranks_buffers_less_the_lags_that_they_keep():
@@ -39,12 +39,12 @@ def test_the_top_levels_window_is_the_ranks_buffers_less_the_lags_that_they_keep
     assert grants(credit([job(1, depth=1)], {1: 1}), 4) == [[1], [1], [], []]
 
 
-@pytest.mark.parametrize(("depth", "lanes"), [(0, [1]), (1, [1]), (5, [])])
-def test_a_suspended_lane_is_charged_for_its_lag_while_an_equal_uses_the_room_for_lags(depth, lanes):
+@pytest.mark.parametrize(("depth", "pipelines"), [(0, [1]), (1, [1]), (5, [])])
+def test_a_suspended_pipeline_is_charged_for_its_lag_while_an_equal_uses_the_room_for_lags(depth, pipelines):
     jobs = [job(1, depth=depth), job(2, depth=5)]
     tracks = {1: Track(0, Head(100)), 2: Track(0, Head(50), list(range(45, 51)), suspended=True)}
     window = Credit(Ledger(Notice(reached=100), tracks=tracks), jobs, budget(jobs, room=6), 8)
-    assert window.grant(100, 100).lanes == lanes
+    assert window.grant(100, 100).pipelines == pipelines
 
 
 def test_memory_limits_a_window_too():
@@ -52,9 +52,9 @@ def test_memory_limits_a_window_too():
     assert 1 <= granted.count([1]) <= 3
 
 
-def test_lanes_of_one_priority_share_a_refusal_that_names_the_one_behind():
+def test_pipelines_of_one_priority_share_a_refusal_that_names_the_one_behind():
     grant = credit([job(1), job(2)], {1: 0, 2: 4}).grant(100, 100)
-    assert grant.lanes == []
+    assert grant.pipelines == []
     behind = Refusal(Cause.SLOW_ANALYSIS, "overload: analysis 'analysis2' of job 'job2' is behind")
     assert grant.withheld == dict.fromkeys([1, 2], behind)
 
@@ -69,10 +69,10 @@ def test_a_rank_that_is_only_just_behind_the_fastest_is_not_blamed():
     assert credit([job(1)], {1: 1}, room=1).grant(100, 99).withheld[1].cause is Cause.SLOW_ANALYSIS
 
 
-@pytest.mark.parametrize(("backlogs", "lanes"), [({1: 0, 2: 8, 3: 0}, [1]), ({1: 4, 2: 0, 3: 0}, [])])
-def test_a_step_goes_down_the_levels_as_far_as_the_first_that_is_full(backlogs, lanes):
+@pytest.mark.parametrize(("backlogs", "pipelines"), [({1: 0, 2: 8, 3: 0}, [1]), ({1: 4, 2: 0, 3: 0}, [])])
+def test_a_step_goes_down_the_levels_as_far_as_the_first_that_is_full(backlogs, pipelines):
     grant = credit([job(3, -5), job(1, 5), job(2)], backlogs).grant(100, 100)
-    assert (grant.lanes, grant.withheld.keys()) == (lanes, {1, 2, 3} - set(lanes))
+    assert (grant.pipelines, grant.withheld.keys()) == (pipelines, {1, 2, 3} - set(pipelines))
 
 
 def test_a_lower_level_leaves_the_higher_one_the_memory_for_its_offers_and_its_current_step():
@@ -80,12 +80,12 @@ def test_a_lower_level_leaves_the_higher_one_the_memory_for_its_offers_and_its_c
     assert grants(window, 3) == [[1], [1], [1]]
 
 
-def test_a_suspended_lane_gets_no_step_and_fills_no_window():
+def test_a_suspended_pipeline_gets_no_step_and_fills_no_window():
     grant = credit([job(1), job(2)], {1: 0, 2: 4}, suspended=[2]).grant(100, 100)
-    assert (grant.lanes, grant.withheld) == ([1], {2: SUSPENDED})
+    assert (grant.pipelines, grant.withheld) == ([1], {2: SUSPENDED})
 
 
-def test_the_last_credit_is_kept_for_a_lane_that_asks_for_fewer_steps():
+def test_the_last_credit_is_kept_for_a_pipeline_that_asks_for_fewer_steps():
     window = credit([job(1), job(2, steps=Steps(2, stride=10))], {1: 3, 2: 0})
     assert grants(window, 3) == [[], [], [1, 2]]
 
@@ -117,7 +117,7 @@ class Driven:
         return self.admission.publish(self.now)
 
     def step(self, count=1, committing=()):
-        """The ranks vote for every offer and put a step, and these lanes commit it."""
+        """The ranks vote for every offer and put a step, and these pipelines commit it."""
         for _ in range(count):
             reached = self.notice.reached + 1
             heads = dict.fromkeys(committing, Head(reached))
@@ -261,7 +261,7 @@ def test_the_first_step_waits_for_no_recipe_of_a_lower_priority(priority, offers
 @pytest.mark.parametrize("slowdown", [1.5, 2, 5])
 def test_a_window_gets_unbroken_stretches_beside_a_slow_analysis(slowdown):
     windowed = job(1)
-    driven = Driven(replace(windowed, lanes=[replace(windowed.lanes[0], stretch=6)]), job(2))
+    driven = Driven(replace(windowed, pipelines=[replace(windowed.pipelines[0], stretch=6)]), job(2))
     given, work = set(), 0.0
     for reached in range(1, 400):
         backlog = [step for step in driven.ledger.tracks[2].uncommitted() if step < reached - 1]
@@ -277,7 +277,7 @@ def test_a_window_gets_unbroken_stretches_beside_a_slow_analysis(slowdown):
     assert max(later - earlier for earlier, later in pairwise([*full, 400])) < 400 / 3
 
 
-def test_a_stuck_lane_is_suspended_only_once_the_window_is_full_and_only_until_it_moves():
+def test_a_stuck_pipeline_is_suspended_only_once_the_window_is_full_and_only_until_it_moves():
     driven = Driven(job(1), job(2))
     driven.hear(stuck=frozenset([2]))
     driven.step(committing=[1])

@@ -211,8 +211,8 @@ def test_the_basis_stays_with_the_ranks_and_does_not_grow():
         sim.values(incremental_pca(sim["phi"], 2, components=False, spare=2), workers=6)
         sizes.append(
             {
-                home: sum(map(len, [parcel, *blobs.values()]))
-                for home, (parcel, blobs) in sim.last_run.state.items()
+                partition: sum(map(len, [packed, *blobs.values()]))
+                for partition, (packed, blobs) in sim.last_run.state.items()
             }
         )
         sent.append(max(size for _, size in sim.last_run.sent))

@@ -225,7 +225,7 @@ def unread(shape, splits):
 
 
 def state_bytes(analyses):
-    return [sum(lane.state_bytes.values()) for lane in compile_job("job", analyses, None).analyses]
+    return [sum(pipeline.state_bytes.values()) for pipeline in compile_job("job", analyses, None).analyses]
 
 
 def test_the_arrays_of_a_saved_sketch_depend_on_neither_ranks_nor_points():
@@ -273,8 +273,10 @@ def test_a_job_that_reads_whole_modes_has_the_full_method_throughout(monkeypatch
 def test_no_worker_of_256_has_much_more_to_do_than_the_others(splits):
     spec = compile_job("job", {"pod": incremental_pca(unread(HALDEN, splits), 8, thin=64)}, None).analyses[0]
     piece_bytes = 4 * math.prod(HALDEN) / 4096
-    for by_home, most_pieces in (spec.state_bytes, 3), (spec.scratch_bytes, 5):
-        by_worker = np.bincount([home // 16 + 1 for home in by_home], list(by_home.values()))
+    for by_partition, most_pieces in (spec.state_bytes, 3), (spec.scratch_bytes, 5):
+        by_worker = np.bincount(
+            [partition // 16 + 1 for partition in by_partition], list(by_partition.values())
+        )
         assert by_worker.max() < most_pieces * piece_bytes
     assert spec.program.nbytes < 4 << 20
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control import memory
-from tailrace.protocol.control.jobs import KEEPER, AnalysisSpec, Program, Read, Steps
+from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Program, Read, Steps
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.placement import assignment, memory_plan
@@ -19,7 +19,9 @@ RANKS = 24
 
 def reading(piece_bytes=2 * MB, **changes):
     reads = {rank: [Read("x", ((rank, rank + 1, 1), (0, piece_bytes, 1)))] for rank in range(RANKS)}
-    return replace(AnalysisSpec("light", Steps(), 0, reads, [KEEPER], {}, {}, Program({}, {}, {})), **changes)
+    return replace(
+        AnalysisSpec("light", Steps(), 0, reads, [COORDINATOR], {}, {}, Program({}, {}, {})), **changes
+    )
 
 
 def backlog_bytes(limit):
@@ -35,7 +37,7 @@ def rows(ranks, length):
 
 def placed(analyses=None, limits=(1000 * MB,) * 4, buffer_bytes=None):
     run = Run("run", rows(RANKS, 10**9), [""] * RANKS, [buffer_bytes] * RANKS, 0.2)
-    demand = Demand(run, [Claim(lane, 0, spec) for lane, spec in enumerate(analyses or [reading()])])
+    demand = Demand(run, [Claim(pipeline, 0, spec) for pipeline, spec in enumerate(analyses or [reading()])])
     members = [Member(str(number), "", "", 0, limit) for number, limit in enumerate(limits)]
     return assignment.arrange(Placement(), members, demand, {}), demand
 
@@ -103,7 +105,7 @@ def test_a_lag_of_a_few_elements_is_charged_for_those_alone():
 
 
 def test_carried_state_is_reserved_before_steps():
-    assert 0 < plan([reading(state_bytes={KEEPER: 100 * MB})]).credits < plan().credits
+    assert 0 < plan([reading(state_bytes={COORDINATOR: 100 * MB})]).credits < plan().credits
 
 
 def test_offers_leave_a_rank_buffers_for_the_steps_in_flight():
@@ -115,7 +117,7 @@ def test_offers_leave_a_rank_buffers_for_the_steps_in_flight():
     ("options", "words"),
     [
         ({"analyses": [reading(100 * MB)]}, "would need a memory limit of 1,229.9 MB and has 1,000.0 MB"),
-        ({"analyses": [reading(scratch_bytes={KEEPER: 300 * MB})]}, "executors would need 306.3 MB"),
+        ({"analyses": [reading(scratch_bytes={COORDINATOR: 300 * MB})]}, "executors would need 306.3 MB"),
         ({"analyses": [reading()] * 100}, "100 executors would need"),
         ({"analyses": [reading(40, depth=2000)]}, "lags by 2000 steps"),
         ({"buffer_bytes": MB}, "would send 2.0 MB a step, and its buffer_bytes is 1000000"),
@@ -127,7 +129,7 @@ def test_what_cannot_fit_is_refused_with_the_figures(options, words):
 
 
 def test_only_as_many_steps_run_at_once_as_their_values_have_room_for():
-    gathering = reading(scratch_bytes={KEEPER: 20 * MB})
+    gathering = reading(scratch_bytes={COORDINATOR: 20 * MB})
     assert memory_plan.steps_at_once(*placed()) == {0: memory_plan.MAX_CREDITS}
     assert [memory_plan.steps_at_once(*placed([gathering] * count))[0] for count in (1, 2, 20)] == [4, 2, 1]
 
@@ -136,7 +138,7 @@ def test_a_large_state_runs_one_step_at_a_time_and_is_reserved_twice():
     limits = [1000 * MB] * 7
     small, large = (reading(state_bytes=dict.fromkeys(range(RANKS), size)) for size in (100, 25 * MB))
     assert [memory_plan.steps_at_once(*placed([each], limits))[0] for each in (small, large)] == [64, 1]
-    # After a loss a worker has 4 homes and may have a fifth, and as many second copies.
+    # After a loss a worker has 4 partitions and may have a fifth, and as many second copies.
     room_bytes = backlog_bytes(1000 * MB) - 2 * 10 * 25 * MB
     assert plan([large], limits).credits == room_bytes // (10 * 2 * MB)
 

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import files, recipes, retention
-from tailrace.campaign.helper_tasks import Errand
+from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.executor import packing
 from tailrace.protocol.arrays.declaration import assemble
@@ -123,7 +123,7 @@ def test_a_state_that_is_too_large_keeps_one_checkpoint():
 
 
 @pytest.mark.parametrize(("before", "after"), [((2, 2), (5, 3)), ((4, 1), (1, 1)), ((1, 1), (1, 4))])
-def test_a_state_is_cut_anew_from_the_homes_that_overlap(before, after):
+def test_a_state_is_cut_anew_from_the_partitions_that_overlap(before, after):
     old, new = (compiled(decaying(0.9), split).analyses[0].states for split in (before, after))
     whole = np.random.default_rng(0).random(SHAPE)
 
@@ -131,11 +131,11 @@ def test_a_state_is_cut_anew_from_the_homes_that_overlap(before, after):
         return whole[tuple(slice(*span) for span in slot.box)]
 
     for target in new.slots:
-        rechunk = Rechunk(old, new, [target.home])
-        for source in (slot for slot in old.slots if slot.number in rechunk.needs.get(slot.home, ())):
+        rechunk = Rechunk(old, new, [target.partition])
+        for source in (slot for slot in old.slots if slot.number in rechunk.needs.get(slot.partition, ())):
             assert np.isin(chunk(source), chunk(target)).any()
-            rechunk.take(source.home, {source.number: chunk(source)})
-        np.testing.assert_array_equal(dict(rechunk.states())[target.home][target.number], chunk(target))
+            rechunk.take(source.partition, {source.number: chunk(source)})
+        np.testing.assert_array_equal(dict(rechunk.states())[target.partition][target.number], chunk(target))
 
 
 def checkpoint(run, step):
@@ -191,9 +191,9 @@ def test_the_sample_of_format_1_resumes():
         states.signature.grid,
         states.signature.shapes,
     )
-    errand, homes = Errand(), list(job.analyses[0].state_bytes)
-    ((fetch, _),) = errand.receive(campaign_messages.Resume(7, 7, homes, origin), b"")
-    *seeds, (done, _) = errand.receive(fetch, documents.pack(job))
+    helper, partitions = HelperTask(), list(job.analyses[0].state_bytes)
+    ((fetch, _),) = helper.receive(campaign_messages.Resume(7, 7, partitions, origin), b"")
+    *seeds, (done, _) = helper.receive(fetch, documents.pack(job))
     assert done == campaign_messages.Done()
     slots = {number: value for _, state in seeds for number, value in packing.unpack(state).items()}
     mean = np.vstack([slots[slot.number] for slot in states.slots if slot.array == "0.1"])

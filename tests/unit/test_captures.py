@@ -11,7 +11,7 @@ import tailrace
 from tailrace.client.captures import files
 from tailrace.client.captures.files import FORMAT
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.protocol.state.captures import Portions, Shelf
+from tailrace.protocol.state.captures import CaptureIndex, ShardPlan
 
 SAMPLE = Path(__file__).parent / "samples" / f"capture-{FORMAT}"
 PHI = xr.DataArray(
@@ -89,12 +89,15 @@ def test_evaluate_keeps_every_capture():
 
 
 def test_captures_that_overlap_share_their_part_of_the_quota():
-    portions, shelf = Portions(1, 1, (), "int8", Labels(()), (), {0: 1}), Shelf()
+    shards, capture_index = ShardPlan(1, 1, (), "int8", Labels(()), (), {0: 1}), CaptureIndex()
     for step in range(10):
-        shelf = shelf.advanced(step, step in (1, 3, 8), portions)
-        shelf = shelf.within(6) if shelf.event_at(step) else shelf
-        assert step != 7 or [event.steps for event in shelf.events] == [(0, 1, 2), (2, 3, 4)]
-    assert [(event.steps, event.dropped) for event in shelf.events] == [((2, 3, 4), ()), ((7, 8, 9), (1,))]
+        capture_index = capture_index.advanced(step, step in (1, 3, 8), shards)
+        capture_index = capture_index.within(6) if capture_index.event_at(step) else capture_index
+        assert step != 7 or [event.steps for event in capture_index.events] == [(0, 1, 2), (2, 3, 4)]
+    assert [(event.steps, event.dropped) for event in capture_index.events] == [
+        ((2, 3, 4), ()),
+        ((7, 8, 9), (1,)),
+    ]
 
 
 @pytest.mark.parametrize(

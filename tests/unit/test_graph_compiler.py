@@ -213,7 +213,7 @@ def test_a_matrix_does_not_travel_on_each_step():
     assert [message.worker for message, _ in sim.last_run.sent] == [3, 3, 3]
 
 
-def test_a_dask_tree_ends_at_the_keeper():
+def test_a_dask_tree_ends_at_the_coordinator():
     sim = Simulation({"x": np.ones((1, 8))}, (4,))
     total = scan(lambda total, step: (total + step.sum(),) * 2, 0.0, sim["x"])
     assert sim.values(total, workers=4) == [8]
@@ -243,7 +243,7 @@ def test_an_all_to_all_is_spread_over_the_ranks():
     assert max(spec.scratch_bytes.values()) <= 5 << 20
 
 
-def test_only_values_that_wait_for_other_homes_count_as_scratch():
+def test_only_values_that_wait_for_other_partitions_count_as_scratch():
     x = source("run", Layout("x", (4096, 4096), "float32", grid((4096, 4096), (4, 4))))
     analyses = {
         "local": x.map(lambda a: (a * a + a * 2).max() + a.var()),
@@ -310,7 +310,7 @@ def test_what_cannot_work_is_refused_at_once(sim, f, message):
 
 
 @pytest.mark.parametrize("multiply", [np.multiply, lambda x, weights: x.map(lambda step: step * weights)])
-def test_each_home_gets_only_its_own_part_of_a_large_constant(multiply):
+def test_each_partition_gets_only_its_own_part_of_a_large_constant(multiply):
     weights = np.random.default_rng(0).normal(size=(64, 1024))
     sim = Simulation({"x": np.ones((1, 64, 1024))}, (8,))
     analysis = multiply(sim["x"], weights).sum((1, 2))
@@ -334,4 +334,4 @@ def test_a_transform_of_three_axes_cuts_its_pencils_both_ways(transform, monkeyp
     analysis = transform(sim["x"], axes=(1, 2, 3))
     np.testing.assert_allclose(sim.values(analysis, seed=0), transform(steps, axes=(1, 2, 3)), atol=1e-10)
     spec = sim.compile(analysis)
-    assert len(list(program.load(spec.program.pack(), spec.homes))) < 64 * 28
+    assert len(list(program.load(spec.program.pack(), spec.partitions))) < 64 * 28

@@ -11,7 +11,7 @@ import pytest
 
 from tailrace import alert, scan, steer
 from tailrace.executor import packing
-from tailrace.protocol.control.jobs import KEEPER
+from tailrace.protocol.control.jobs import COORDINATOR
 from tests.unit.harness import Simulation
 
 DATA = np.random.default_rng(0).normal(size=(12, 6, 8)).astype("float32")
@@ -113,18 +113,18 @@ def test_the_initial_state_can_be_the_first_step(sim):
     assert_close(run(sim, change), DATA[USED] - DATA[USED[0]])
 
 
-def test_chunks_of_state_live_with_their_data_and_small_state_with_the_keeper(sim):
+def test_chunks_of_state_live_with_their_data_and_small_state_with_the_coordinator(sim):
     def update(state, step):
         count = state["count"] + 1
         mean = state["mean"] * (1 - 1 / count) + (step - step.mean()) / count
         return {"count": count, "mean": mean, "old": state["mean"]}, (mean - state["old"]).max()
 
     analysis = scan(update, {"count": 0, "mean": 0.0, "old": 0.0}, sim["x"])
-    assert sim.compile(analysis).state_bytes == {KEEPER: 8, 0: 144, 1: 240, 2: 144, 3: 240}
+    assert sim.compile(analysis).state_bytes == {COORDINATOR: 8, 0: 144, 1: 240, 2: 144, 3: 240}
     anomalies = DATA[USED] - DATA[USED].mean((1, 2), keepdims=True)
     means = np.concatenate([np.zeros((2, 6, 8)), anomalies.cumsum(0) / np.arange(1, 9)[:, None, None]])
     assert_close(run(sim, analysis), (means[2:] - means[:-2]).max((1, 2)))
-    assert {len(packing.unpack(sim.last_run.state[rank].parcel)) for rank in range(4)} == {2}
+    assert {len(packing.unpack(sim.last_run.state[rank].packed)) for rank in range(4)} == {2}
 
 
 def test_a_scan_sees_the_steps_on_which_the_analysis_warms_up(sim):

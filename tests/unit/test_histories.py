@@ -18,15 +18,15 @@ def value_of(step, size):
 
 
 def carried(advance, size):
-    """Gives each step's state after a trip through a parcel, with the bytes and the blobs that took."""
+    """Gives each step's state after a trip through a packed state, with the bytes and the blobs that took."""
     state, packed = None, packing.PackedState(b"", {})
     for step in range(3 * LENGTH):
         packed = packing.pack_state(
             advance(LENGTH, 1, state, (step, step - 1), value_of(step, size)), packed, step
         )
         fresh_bytes = sum(len(blob) for (saved, _), blob in packed.blobs.items() if saved == step)
-        state = packing.unpack(packed.parcel, packed.blobs.values())
-        yield state, len(packed.parcel) + fresh_bytes, packed.blobs
+        state = packing.unpack(packed.packed, packed.blobs.values())
+        yield state, len(packed.packed) + fresh_bytes, packed.blobs
 
 
 @pytest.mark.parametrize("size", [2, 1000, 16_000, 16_400])

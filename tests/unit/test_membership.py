@@ -61,8 +61,8 @@ def roster():
     return roster
 
 
-def serving(roster, ticks=0, lanes=(1,)):
-    return "".join(worker.member.id for worker in roster.select(ticks, set(lanes))[0])
+def serving(roster, ticks=0, pipelines=(1,)):
+    return "".join(worker.member.id for worker in roster.select(ticks, set(pipelines))[0])
 
 
 def test_a_culprit_is_benched_for_a_term_that_is_longer_the_next_time(roster):
@@ -105,9 +105,9 @@ def test_workers_that_want_to_leave_serve_only_if_all_do(roster):
     assert serving(roster) == "abc"
 
 
-def test_a_worker_that_cannot_load_a_lane_is_benched_while_that_lane_runs(roster):
+def test_a_worker_that_cannot_load_a_pipeline_is_benched_while_that_pipeline_runs(roster):
     roster.disqualify(roster.find("c"), 1, "no module")
-    assert (serving(roster), serving(roster, lanes=[2])) == ("ab", "abc")
+    assert (serving(roster), serving(roster, pipelines=[2])) == ("ab", "abc")
 
 
 class Missing(Driver):

@@ -1,4 +1,6 @@
-"""One analysis inside a store: what its feeder gives the executor, and what its keeper publishes."""
+"""One analysis inside a store: what its task driver gives the executor, and what its coordinator
+publishes.
+"""
 
 import pytest
 
@@ -50,7 +52,7 @@ def test_a_step_does_not_begin_while_an_earlier_one_is_on_offer():
     assert [each.step for each in store.fed(tasks.Begin)] == [0, 1]
 
 
-def test_no_more_steps_are_under_way_than_the_lane_has_room_for():
+def test_no_more_steps_are_under_way_than_the_pipeline_has_room_for():
     store = with_steps(0, 1, 2, at_once=2)
     assert [each.step for each in store.fed(tasks.Begin)] == [0, 1]
     store.follow([1, 2], reached=3, head=Head(1))
@@ -60,8 +62,8 @@ def test_no_more_steps_are_under_way_than_the_lane_has_room_for():
 def test_a_new_executor_is_given_everything_again_and_a_second_crash_fails_the_step():
     store = with_steps(0)
     crash(store, 0)
-    kinds = [type(each) for each in store.fed(tasks.Load | tasks.Stamped | tasks.Arrived | tasks.Begin)]
-    assert kinds == [tasks.Load, tasks.Stamped, tasks.Arrived, tasks.Arrived, tasks.Begin]
+    kinds = [type(each) for each in store.fed(tasks.Load | tasks.Timestamp | tasks.Arrived | tasks.Begin)]
+    assert kinds == [tasks.Load, tasks.Timestamp, tasks.Arrived, tasks.Arrived, tasks.Begin]
     assert published(store) == []
     crash(store, 0)
     assert (published(store), store.fed(tasks.Begin)) == ([(0, 1, "failed")], [])
@@ -82,7 +84,7 @@ def test_a_worker_that_cannot_load_the_program_says_so_and_fails_no_step():
     assert (published(store), store.tally().loading) == ([], {1})
 
 
-def test_a_result_is_shown_and_committed_only_once_the_second_keeper_has_it():
+def test_a_result_is_shown_and_committed_only_once_the_second_coordinator_has_it():
     store = with_steps(0)
     succeed(store, 0)
     assert (store.records(), store.tally().heads) == ([], {1: Head(0)})
@@ -147,7 +149,7 @@ def test_a_living_ranks_missing_piece_is_waited_for():
     assert published(store) == []
 
 
-def test_a_cancelled_lane_has_stopped_once_all_that_it_wrote_is_committed():
+def test_a_cancelled_pipeline_has_stopped_once_all_that_it_wrote_is_committed():
     store = with_steps(0, 1)
     succeed(store, 0)
     store.amend(job(1, state="cancelling", revision=2))

@@ -90,12 +90,12 @@ def test_second_copies_move_to_a_second_machine_when_one_comes():
 
 def test_results_stay_with_a_worker_that_has_them_and_new_ones_go_elsewhere():
     placement = Placement(weights=[1, 1, 1], standbys=[1, 2, 0])
-    assert assignment.keepers([[2, 0], [None, 1], []], [True] * 3, placement) == [2, 1, 0]
+    assert assignment.coordinators([[2, 0], [None, 1], []], [True] * 3, placement) == [2, 1, 0]
 
 
-def test_new_lanes_get_pairs_of_keepers_with_no_worker_in_common_whatever_finished_jobs_have_left():
+def test_new_pipelines_get_pairs_of_coordinators_with_no_worker_in_common_whatever_finished_jobs_have_left():
     placement, finished = Placement(weights=[1] * 4, standbys=[3, 0, 1, 2]), [[1], [2], [3]] * 4
-    *_, one, other = assignment.keepers([*finished, [], []], [False] * 12 + [True] * 2, placement)
+    *_, one, other = assignment.coordinators([*finished, [], []], [False] * 12 + [True] * 2, placement)
     assert set(placement.pair(one)).isdisjoint(placement.pair(other))
 
 

@@ -75,8 +75,8 @@ class Ranks:
 
     def cut(self, specs, rank, lent=frozenset(), priorities=None):
         terms = [
-            Term(lane, -1, spec.steps, spec.reads[rank], (priorities or {}).get(lane, 0), spec.depth)
-            for lane, spec in enumerate(specs)
+            Term(pipeline, -1, spec.steps, spec.reads[rank], (priorities or {}).get(pipeline, 0), spec.depth)
+            for pipeline, spec in enumerate(specs)
             if rank in spec.reads
         ]
         return RankContract(terms, self.declared[rank]).at(0, (), lent)
@@ -93,12 +93,12 @@ class Ranks:
                 with environment():
                     tiles = cut.copy(own, memoryview(bytearray(cut.size_bytes)), step, rank)
                 for copy, payload in tiles:
-                    for lane, count in zip(copy.key.readers, copy.counts, strict=True):
+                    for pipeline, count in zip(copy.key.readers, copy.counts, strict=True):
                         arrived = tasks.Arrived(step, rank, copy.parts, copy.tile, count)
-                        runs[lane].post(runs[lane].primaries[rank], arrived, payload)
+                        runs[pipeline].post(runs[pipeline].primaries[rank], arrived, payload)
         for run in runs:
             for step in range(len(fields)):
-                run.tell_all(tasks.Stamped(step, float(step)))
+                run.tell_all(tasks.Timestamp(step, float(step)))
         return [run.finish() for run in runs]
 
 
@@ -224,7 +224,7 @@ def cut_for(ranks, *analyses, **options):
     return ranks.cut(specs, 0, **options)
 
 
-def test_a_summary_has_a_tile_of_its_own_unless_its_lane_waits_for_the_elements(ranks):
+def test_a_summary_has_a_tile_of_its_own_unless_its_pipeline_waits_for_the_elements(ranks):
     x = ranks.x
     assert forms(cut_for(ranks, x, tailrace.alert(x))) == {(0,): {"plain"}, (1,): {"summary"}}
     assert forms(cut_for(ranks, x.max(axis=ALL), x.min(axis=ALL))) == {(0, 1): {"summary"}}
@@ -257,14 +257,14 @@ def test_the_plan_of_memory_covers_what_a_rank_sends(seed):
     rng = random.Random(seed)
     ranks = Ranks("float64", rng)
     specs = compile_job("", {str(n): some_analysis(rng, ranks.x, n) for n in range(8)}, None).analyses
-    priorities = {lane: rng.randrange(2) for lane in range(len(specs))}
+    priorities = {pipeline: rng.randrange(2) for pipeline in range(len(specs))}
     planned = pushdown.planned([(n, priorities[n], spec) for n, spec in enumerate(specs)], ranks.layouts, [0])
     apart_bytes = [documents.bytes_by_rank([spec], ranks.layouts, [0])[0] for spec in planned]
-    for lane, spec in enumerate(specs):
+    for pipeline, spec in enumerate(specs):
         for lent in frozenset(), frozenset("x"):
             sent = forms(ranks.cut(specs, 0, lent, priorities))
-            if 0 in spec.reads and not apart_bytes[lane]:
-                assert all(kinds == {"summary"} for readers, kinds in sent.items() if lane in readers)
+            if 0 in spec.reads and not apart_bytes[pipeline]:
+                assert all(kinds == {"summary"} for readers, kinds in sent.items() if pipeline in readers)
             assert ranks.cut(specs, 0, lent, priorities).bulk_bytes <= sum(apart_bytes)
 
 

@@ -9,7 +9,7 @@ from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.tiles import Term
 from tailrace.protocol.control.jobs import Read, Steps
 from tailrace.protocol.control.run_state import Notice
-from tailrace.protocol.state_machine import Chore, Dial, Ending, Hangup, Send, Use
+from tailrace.protocol.state_machine import DeferredTask, Dial, Ending, Hangup, Send, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 
@@ -49,11 +49,11 @@ class Driven:
                 message = replace(message, epoch=self.epoch, serial=self.serial)
             self.rank.deliver(self.links[address], message, b"")
 
-    def flush(self, kind=m.Copy, chores=True):
+    def flush(self, kind=m.Copy, deferred_tasks=True):
         actions = latest = self.rank.flush(0.0)
-        while chores and (due := [action for action in latest if isinstance(action, Chore)]):
-            for chore in due:
-                chore.work()
+        while deferred_tasks and (due := [action for action in latest if isinstance(action, DeferredTask)]):
+            for deferred_task in due:
+                deferred_task.work()
             actions = actions + (latest := self.rank.flush(0.0))
         for dial in (action for action in actions if isinstance(action, Dial)):
             self.links[f"{dial.address} bulk" if dial.use is Use.BULK else dial.address] = dial.link
@@ -95,7 +95,7 @@ def test_a_step_admitted_during_its_copy_is_sent_at_once(driven):
     assert bytes(sent.payload) == VALUES.tobytes()
 
 
-def test_a_stamp_names_the_last_two_checkpoints_up_to_its_step_whether_skipped_or_not():
+def test_a_timestamp_names_the_last_two_checkpoints_up_to_its_step_whether_skipped_or_not():
     driven = Driven(offers=[2, 3])
     driven.rank.join.rank = 0
     driven.hear("old", admitted(2, 3))
@@ -137,7 +137,7 @@ def test_a_step_that_sends_only_its_time_label_is_not_accepted_before_the_earlie
     driven.put()
     receipt, _ = driven.rank.begin()
     driven.rank.finish(1, 0.0, [])
-    labels = [m.Key(m.Kind.STAMP, step, 0) for step in (0, 1)]
+    labels = [m.Key(m.Kind.TIMESTAMP, step, 0) for step in (0, 1)]
     for keys, expected in (([labels[1]], "pending"), ([labels[0], piece(0)], "accepted")):
         driven.flush()
         driven.hear("old", m.Secured(keys))
@@ -223,14 +223,14 @@ def test_a_rank_vouches_for_an_epoch_only_once_it_has_its_contract(driven):
 
 def test_a_rank_votes_only_with_a_buffer_in_hand(driven):
     driven.hear("old", Notice(offers=list(range(6))))
-    assert all(5 not in sent.message.yes for sent in driven.flush(m.Standing, chores=False))
+    assert all(5 not in sent.message.yes for sent in driven.flush(m.Standing, deferred_tasks=False))
     assert driven.sent(m.Standing)[-1].yes == set(range(6))
 
 
 def test_a_larger_contract_counts_once_the_promised_steps_have_room_for_it():
     driven = Driven([CORNER])
     driven.hear("old", m.Assignment(1, 2, [CORNER, WHOLE]), Notice(offers=[0, 1]))
-    assert [sent.message.adopted for sent in driven.flush(m.Standing, chores=False)] == [1]
+    assert [sent.message.adopted for sent in driven.flush(m.Standing, deferred_tasks=False)] == [1]
     assert driven.put().nbytes == VALUES.itemsize
     latest = driven.sent(m.Standing)[-1]
     assert (latest.adopted, latest.since) == (2, 1)
@@ -239,7 +239,7 @@ def test_a_larger_contract_counts_once_the_promised_steps_have_room_for_it():
 
 @pytest.mark.parametrize("promise", ["not wanted", "lent"])
 def test_a_wider_contract_starts_after_the_step_that_the_simulation_has_been_promised(promise):
-    other = replace(WHOLE, lane=3, reads=[Read("y", ((0, 1, 1),))])
+    other = replace(WHOLE, pipeline=3, reads=[Read("y", ((0, 1, 1),))])
     driven = Driven([WHOLE], offers=[0, 1])
     driven.rank.join.blocks = driven.rank.enrolment.buffers._blocks = BLOCKS | {
         "y": Block((1,), (0,), (1,), "f4")
@@ -252,7 +252,7 @@ def test_a_wider_contract_starts_after_the_step_that_the_simulation_has_been_pro
     assert driven.rank.wants("y")
 
 
-def test_only_the_lanes_that_a_step_is_offered_to_are_cut_and_the_most_urgent_go_first():
+def test_only_the_pipelines_that_a_step_is_offered_to_are_cut_and_the_most_urgent_go_first():
     driven = Driven([WHOLE, CORNER], offers=[])
     driven.hear("old", Notice(offers=[0, 1], withheld={0: [1]}))
     driven.flush()
@@ -263,7 +263,7 @@ def test_only_the_lanes_that_a_step_is_offered_to_are_cut_and_the_most_urgent_go
     assert tiles == [((2,), corner), ((1, 2), corner), ((1,), rest)]
 
 
-def test_a_vote_does_not_count_for_lanes_that_its_cut_left_out():
+def test_a_vote_does_not_count_for_pipelines_that_its_cut_left_out():
     driven = Driven([WHOLE, CORNER], offers=[])
     driven.hear("old", Notice(offers=[0], withheld={0: [1]}))
     assert driven.sent(m.Standing)[-1].yes == {0}

@@ -12,8 +12,8 @@ from hypothesis import strategies as st
 
 from tailrace.net import frames
 from tailrace.protocol.control import memory
-from tailrace.protocol.control.jobs import KEEPER, Steps
-from tailrace.protocol.control.placement import Head, Lane
+from tailrace.protocol.control.jobs import COORDINATOR, Steps
+from tailrace.protocol.control.placement import Head, Pipeline
 from tailrace.protocol.control.run_state import Ledger, Track
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.results.readers import LARGE_ANSWERS, SLICE_BYTES
@@ -27,13 +27,16 @@ MIB = 1 << 20
 class Worker:
     """Stands for everything around a `ResultStore`. Every item is confirmed at once."""
 
-    def __init__(self, lanes, room_bytes, me=0):
+    def __init__(self, pipelines, room_bytes, me=0):
         self.me, self.ticks, self.sent, self.results = me, 0, [], {}
         limit_bytes = memory.BASE_BYTES + int(room_bytes / memory.RESULT_SHARE)
         self.workers = [SimpleNamespace(memory_limit_bytes=limit_bytes)] * 2
-        self.lanes = {lane: Lane(lane, str(lane), Steps(), 0, keepers=[0, 1]) for lane in lanes}
-        self.analyses = set(lanes)
-        self.ledger = Ledger(tracks={lane: Track(0, Head()) for lane in lanes}, complete=True)
+        self.pipelines = {
+            pipeline: Pipeline(pipeline, str(pipeline), Steps(), 0, coordinators=[0, 1])
+            for pipeline in pipelines
+        }
+        self.analyses = set(pipelines)
+        self.ledger = Ledger(tracks={pipeline: Track(0, Head()) for pipeline in pipelines}, complete=True)
         self.placement = SimpleNamespace(jobs=[])
         self.subject = ResultStore(self, self, self)
         self.subject.install(self)
@@ -55,26 +58,26 @@ class Worker:
         frames.head(message, len(payload))  # Raises if the message cannot be sent.
         self.sent.append((link, message, payload))
 
-    def publish(self, lane, value, count=1, commit=True):
-        first = self.ledger.tracks[lane].head.step
+    def publish(self, pipeline, value, count=1, commit=True):
+        first = self.ledger.tracks[pipeline].head.step
         for step in range(first, first + count):
             record = m.Record(step, Head(step + 1), "ok", "", step / 2)
             payload = frames.allocate(None, len(value))
             payload[:] = value
-            self.add(m.ResultCopy(m.Key(m.Kind.RESULT, step, KEEPER, lane), record=record), payload)
+            self.add(m.ResultCopy(m.Key(m.Kind.RESULT, step, COORDINATOR, pipeline), record=record), payload)
             if commit:
-                self.ledger.tracks[lane] = Track(0, record.head)
+                self.ledger.tracks[pipeline] = Track(0, record.head)
             self.subject.answer(True, False)
 
-    def ask(self, lane, step, offset=0):
-        self.subject.poll(1, m.Poll(lane, step, offset, wait=False))
+    def ask(self, pipeline, step, offset=0):
+        self.subject.poll(1, m.Poll(pipeline, step, offset, wait=False))
         self.subject.answer(True, False)
         return self.sent.pop()[1:]
 
-    def readable(self, lane):
+    def readable(self, pipeline):
         steps = []
-        step = self.ask(lane, 0)[0].oldest
-        while records := self.ask(lane, step)[0].records:
+        step = self.ask(pipeline, 0)[0].oldest
+        while records := self.ask(pipeline, step)[0].records:
             steps += [record.start for record in records]
             step = records[-1].head.step
         return steps
@@ -129,7 +132,7 @@ def test_results_larger_than_the_room_cost_the_other_analyses_nothing():
     assert (worker.readable(1), worker.readable(2)) == (list(range(500)), [2])
 
 
-def test_the_second_keeper_shows_only_what_is_committed():
+def test_the_second_coordinator_shows_only_what_is_committed():
     worker = Worker([1], MIB, me=1)
     worker.publish(1, NUMBER, 3)
     worker.publish(1, NUMBER, 2, commit=False)

@@ -15,7 +15,7 @@ import pytest
 from tailrace import map_chunks, scan, without_copies
 from tailrace.executor import outcomes, packing, pieces
 from tailrace.executor.runner import Runner
-from tailrace.protocol.control.jobs import KEEPER, Read
+from tailrace.protocol.control.jobs import COORDINATOR, Read
 from tailrace.protocol.wire.tasks import (
     Arrived,
     Begin,
@@ -26,7 +26,7 @@ from tailrace.protocol.wire.tasks import (
     Loaded,
     Outcome,
     Retain,
-    Stamped,
+    Timestamp,
     Value,
 )
 from tests.unit.harness import STATIC_STEP, Simulation
@@ -88,16 +88,16 @@ def test_only_tasks_that_use_the_time_wait_for_it():
     driver = Driver((X * X.time).sum(1), worker=1, primaries=(0, 1, 0))
     driver.pieces(0, [1])
     assert driver.tell(Begin(0, [])) == []
-    assert driver.tell(Stamped(0, 2.0)) == [Value(7, 0, 0), Finished(7, 0)]
+    assert driver.tell(Timestamp(0, 2.0)) == [Value(7, 0, 0), Finished(7, 0)]
 
 
 def test_values_are_batched_and_may_precede_their_step_come_twice_or_be_stale():
-    sender, keeper = (Driver(X.sum(1), worker, primaries=(1, 1, 0)) for worker in (1, 0))
+    sender, coordinator = (Driver(X.sum(1), worker, primaries=(1, 1, 0)) for worker in (1, 0))
     sender.pieces(0)
     assert sender.tell(Begin(0, [])) == [Value(7, 0, 0), Finished(7, 0)]
     for message in (Value(6, 1, 0), Value(7, 0, 0), Value(7, 0, 0)):
-        keeper.runner.receive(message, sender.payloads[0])
-    assert keeper.tell(Begin(0, []), Begin(1, [])) == done(0)
+        coordinator.runner.receive(message, sender.payloads[0])
+    assert coordinator.tell(Begin(0, []), Begin(1, [])) == done(0)
 
 
 def test_a_worker_with_no_tasks_finishes_each_step():
@@ -114,15 +114,18 @@ def test_only_tasks_that_read_state_wait_for_it_and_the_outcome_follows_the_stat
     driver.pieces(0)
     driver.pieces(1)
     assert driver.tell(Begin(0, []), Begin(1, [])) == []
-    assert driver.tell(Carry(0, KEEPER)) == [Carried(7, 0, KEEPER), *done(0)]
-    driver.runner.receive(Carry(1, KEEPER), driver.payloads[0])
-    assert driver.tell() == [Carried(7, 1, KEEPER), *done(1)]
+    assert driver.tell(Carry(0, COORDINATOR)) == [Carried(7, 0, COORDINATOR), *done(0)]
+    driver.runner.receive(Carry(1, COORDINATOR), driver.payloads[0])
+    assert driver.tell() == [Carried(7, 1, COORDINATOR), *done(1)]
     assert pickle.loads(driver.payloads[1]) == DATA[0].sum()
 
 
 def test_state_is_carried_through_a_warm_up():
     driver = Driver(scan(lambda state, step: (state + step,) * 2, 0.0, X.lag(1).sum(1)))
-    assert driver.tell(Begin(0, []), Carry(0, KEEPER)) == [Carried(7, 0, KEEPER), *done(0, "warmup")]
+    assert driver.tell(Begin(0, []), Carry(0, COORDINATOR)) == [
+        Carried(7, 0, COORDINATOR),
+        *done(0, "warmup"),
+    ]
 
 
 def test_retain_lets_go_of_all_but_the_lagged_pieces():
@@ -242,7 +245,7 @@ def test_a_missing_module_is_reported_by_the_workers_that_need_it(monkeypatch):
 
 
 @pytest.mark.parametrize("received", [bytes, bytearray])
-def test_a_parcel_gives_back_writable_arrays_and_copies_only_a_read_only_payload(received):
+def test_a_packed_gives_back_writable_arrays_and_copies_only_a_read_only_payload(received):
     large = np.random.default_rng(0).random((301, 203))
     value = {"c": large, "f": large.astype("f4", "F"), "strided": large[::2], "small": DATA, "text": "é"}
     payload = received(packing.pack(value, "it"))
@@ -263,7 +266,7 @@ def test_a_parcel_gives_back_writable_arrays_and_copies_only_a_read_only_payload
     ],
     ids=["in place", "a new array", "swapped", "a view", "another layout"],
 )
-def test_a_parcel_is_used_again_only_if_its_arrays_are_still_in_their_places(update, is_reused):
+def test_a_packed_is_used_again_only_if_its_arrays_are_still_in_their_places(update, is_reused):
     first, second = np.random.default_rng(0).random((2, 10_000))
     old = packing.pack([first, second, 1], "it")
     new = packing.pack(update(*packing.unpack(old)[:2]), "it", old)
@@ -271,7 +274,7 @@ def test_a_parcel_is_used_again_only_if_its_arrays_are_still_in_their_places(upd
     np.testing.assert_equal(packing.unpack(bytes(new)), update(first, second))
 
 
-def test_a_large_state_that_stays_with_its_executor_is_updated_in_its_parcel():
+def test_a_large_state_that_stays_with_its_executor_is_updated_in_its_packed():
     @without_copies
     def add(total, step):
         return np.add(total, step, out=total)
@@ -287,7 +290,10 @@ def test_a_large_state_that_stays_with_its_executor_is_updated_in_its_parcel():
     for step in range(4):
         parts, payload = sim.piece(spec.reads[0], step)
         kept.receive(Arrived(step, 0, parts), payload)
-        for message in (Begin(step, []), *(Carry(step, home, step > 0) for home in spec.state_bytes)):
+        for message in (
+            Begin(step, []),
+            *(Carry(step, partition, step > 0) for partition in spec.state_bytes),
+        ):
             kept.receive(message)
         while kept.next_step() is not None:
             for message, payload in kept.work():
@@ -303,16 +309,16 @@ def test_a_read_only_array_keeps_its_blob_wherever_it_moves_in_the_state():
     first, second, changing = np.random.default_rng(0).random((3, 10_000))
     first.flags.writeable = second.flags.writeable = False
     packed = packing.pack_state([first, changing, first[:]], packing.PackedState(b"", {}), step=3)
-    assert list(packed.blobs) == [(3, 0)] and len(packed.parcel) < 1.1 * changing.nbytes
+    assert list(packed.blobs) == [(3, 0)] and len(packed.packed) < 1.1 * changing.nbytes
     stored = packing.PackedState(
-        bytes(packed.parcel), {name: bytes(blob) for name, blob in packed.blobs.items()}
+        bytes(packed.packed), {name: bytes(blob) for name, blob in packed.blobs.items()}
     )
-    kept, own, _ = packing.unpack(stored.parcel, stored.blobs.values())
+    kept, own, _ = packing.unpack(stored.packed, stored.blobs.values())
     assert own.flags.writeable and not kept.flags.writeable
 
-    parcel, blobs = packing.pack_state([second, kept, kept[1:]], stored, step=4)
-    assert list(blobs) == [(4, 0), (3, 0), (4, 2)] and packing.count_blobs(parcel) == 3
-    np.testing.assert_equal(packing.unpack(parcel, blobs.values()), [second, first, first[1:]])
+    repacked, blobs = packing.pack_state([second, kept, kept[1:]], stored, step=4)
+    assert list(blobs) == [(4, 0), (3, 0), (4, 2)] and packing.count_blobs(repacked) == 3
+    np.testing.assert_equal(packing.unpack(repacked, blobs.values()), [second, first, first[1:]])
 
 
 @pytest.mark.parametrize("kind", ["window", "lag"])
@@ -348,7 +354,7 @@ def test_a_batch_ends_when_its_caller_runs_out_of_time():
     spec, runner = SIM.compile(X.time + X.time**2), Runner()
     runner.receive(Load(0, 0, [0, 0, 0], STATIC_STEP), spec.program.pack())
     runner.receive(Begin(0, []))
-    runner.receive(Stamped(0, 1.0))
+    runner.receive(Timestamp(0, 1.0))
     runner.take()
     assert runner.work(out_of_time=lambda: True) == []
     assert runner.work()[-1][0] == Finished(0, 0)

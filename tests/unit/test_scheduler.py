@@ -101,19 +101,21 @@ def test_a_silent_root_ends_the_epoch(cluster):
 
 
 @pytest.mark.parametrize("word", ["refusal", "operator"])
-def test_no_epoch_begins_without_both_keepers_until_they_are_known_to_be_dead(cluster, word):
-    keepers = [cluster.placement.members[worker] for worker in cluster.placement.lanes()[1].keepers]
-    for keeper in keepers:
-        cluster.lose(f"worker {keeper.id}", Ending.UNKNOWN)
-    (survivor,) = set("abc") - {keeper.id for keeper in keepers}
+def test_no_epoch_begins_without_both_coordinators_until_they_are_known_to_be_dead(cluster, word):
+    coordinators = [
+        cluster.placement.members[worker] for worker in cluster.placement.pipelines()[1].coordinators
+    ]
+    for coordinator in coordinators:
+        cluster.lose(f"worker {coordinator.id}", Ending.UNKNOWN)
+    (survivor,) = set("abc") - {coordinator.id for coordinator in coordinators}
     cluster.report(survivor)
     cluster.tick(TIMEOUTS.calm)
-    for keeper in keepers:
-        assert (phase(cluster), keeper.name in cluster.machine.waiting_for) == (Sealing, True)
+    for coordinator in coordinators:
+        assert (phase(cluster), coordinator.name in cluster.machine.waiting_for) == (Sealing, True)
         if word == "refusal":
-            cluster.lose(keeper.address, Ending.REFUSED)
+            cluster.lose(coordinator.address, Ending.REFUSED)
         else:
-            cluster.hear("operator", m.GiveUp(keeper.name))
+            cluster.hear("operator", m.GiveUp(coordinator.name))
     assert (phase(cluster), cluster.serving) == (Running, survivor)
 
 
@@ -140,7 +142,7 @@ def test_a_step_costs_messages_to_the_root_alone(cluster):
     assert cluster.actions == []
 
 
-def test_a_second_job_is_an_amendment_and_is_answered_once_its_keeper_has_started(cluster):
+def test_a_second_job_is_an_amendment_and_is_answered_once_its_coordinator_has_started(cluster):
     epoch = cluster.placement.epoch
     cluster.submit(2)
     for name in "abc":
@@ -192,15 +194,15 @@ def test_a_job_that_a_worker_cannot_load_is_refused_with_the_error_and_forgotten
     cluster.submit(2)
     cluster.hear("worker b", m.Unfit(2, "no module"))
     assert cluster.take("analyst2", m.Answer) == [m.Answer("no module")]
-    assert (cluster.placement.lanes().keys(), phase(cluster)) == ({1}, Running)
+    assert (cluster.placement.pipelines().keys(), phase(cluster)) == ({1}, Running)
 
 
-def test_cancel_is_answered_once_the_keeper_has_stopped_and_the_ranks_have_the_new_contract(cluster):
+def test_cancel_is_answered_once_the_coordinator_has_stopped_and_the_ranks_have_the_new_contract(cluster):
     cluster.hear("analyst", m.Cancel(1))
     cluster.tally(reached=3)
     assert [job.state for job in cluster.placement.jobs] == ["cancelling"]
     cluster.tally(reached=3, stopped=frozenset([1]), heads={1: Head(2)})
-    assert (cluster.placement.lanes()[1].span, cluster.take("analyst", m.Answer)) == ((0, 2), [])
+    assert (cluster.placement.pipelines()[1].span, cluster.take("analyst", m.Answer)) == ((0, 2), [])
     cluster.tally(reached=4, since=5)
     assert cluster.take("analyst", m.Answer) == [m.Answer(last_step=4)]
 

@@ -23,16 +23,16 @@ def power(x):
     return abs(np.fft.rfft(x, axis=1)) ** 2
 
 
-def lanes_of(analyses):
+def pipelines_of(analyses):
     job = compile_job("job", analyses, None)
     assert list(job.by_name()) == list(analyses)
-    return [[each.name for each in lane.sharers or [lane]] for lane in job.analyses]
+    return [[each.name for each in pipeline.sharers or [pipeline]] for pipeline in job.analyses]
 
 
 def run_shared(sim, analyses, **options):
     """By analysis: each step's status, and its value or reason."""
-    (lane,) = compile_job("job", analyses, None).analyses
-    steps = [result.value for result in sim.run(lane, **options)]
+    (pipeline,) = compile_job("job", analyses, None).analyses
+    steps = [result.value for result in sim.run(pipeline, **options)]
     return {
         name: [(status, pickle.loads(value) if value else reason) for status, reason, value in each]
         for name, each in zip(analyses, zip(*steps, strict=True), strict=True)
@@ -40,11 +40,13 @@ def run_shared(sim, analyses, **options):
 
 
 def count_tasks(analyses):
-    lanes = compile_job("job", analyses, None).analyses
-    return sum(1 for lane in lanes for _ in program.load(lane.program.pack(), lane.homes))
+    pipelines = compile_job("job", analyses, None).analyses
+    return sum(
+        1 for pipeline in pipelines for _ in program.load(pipeline.program.pack(), pipeline.partitions)
+    )
 
 
-def test_only_analyses_of_one_costly_field_and_with_no_state_share_a_lane(sim):
+def test_only_analyses_of_one_costly_field_and_with_no_state_share_a_pipeline(sim):
     x = sim["x"]
     analyses = {
         "spectrum": power(x).mean(axis=(2, 3)),
@@ -58,7 +60,7 @@ def test_only_analyses_of_one_costly_field_and_with_no_state_share_a_lane(sim):
         "window": power(x).max(axis=SPACE).window(2),
         "stop": tailrace.steer("stop", power(x).max(axis=SPACE)),
     }
-    assert lanes_of(analyses) == [
+    assert pipelines_of(analyses) == [
         ["spectrum", "alert"],
         *([n] for n in analyses if n not in ("spectrum", "alert")),
     ]
@@ -72,7 +74,7 @@ def test_an_alert_does_not_share_the_fate_of_code_that_it_does_not_need(sim):
         "mean": smooth.mean(axis=SPACE),
         "mapped": smooth.map(lambda a: a + 1, elementwise=True).max(axis=SPACE),
     }
-    assert lanes_of(analyses) == [["alert", "mean"], ["applied", "mapped"]]
+    assert pipelines_of(analyses) == [["alert", "mean"], ["applied", "mapped"]]
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -92,7 +92,7 @@ def test_an_amendment_changes_the_contract_and_leaves_the_other_job_alone(store)
     store.amend(*store.placement.jobs, job(2, priority=3, revision=2))
     assignment = store.take("rank0", m.Assignment)[-1]
     assert assignment.revision == 2
-    assert [(term.lane, term.priority) for term in assignment.terms] == [(1, 0), (2, 3)]
+    assert [(term.pipeline, term.priority) for term in assignment.terms] == [(1, 0), (2, 3)]
     assert len(store.fed(tasks.Load)) == 1
     store.amend(store.placement.jobs[0], job(2, state="cancelling", revision=3))
     assert store.hung_up(EXECUTOR)
@@ -213,8 +213,8 @@ def test_a_silent_peer_is_accused_once(store):
 def test_a_benched_store_may_leave_only_once_it_has_handed_everything_over(store):
     secure_step_0(store)
     store.machine.leave()
-    lane = replace(store.placement.jobs[0].lanes[0], keepers=[0])
-    store.placement = replace(store.placement, jobs=[replace(store.placement.jobs[0], lanes=[lane])])
+    pipeline = replace(store.placement.jobs[0].pipelines[0], coordinators=[0])
+    store.placement = replace(store.placement, jobs=[replace(store.placement.jobs[0], pipelines=[pipeline])])
     store.next_epoch(members=[member("b")], benched=[member("a")], standbys=[0])
     assert not store.machine.may_leave
     assert piece(0, 1) in store.confirm()
@@ -223,7 +223,7 @@ def test_a_benched_store_may_leave_only_once_it_has_handed_everything_over(store
 
 def test_a_lone_worker_secures_a_piece_by_itself_but_not_while_another_may_be_joining(store):
     (entry,) = store.placement.jobs
-    alone = replace(entry, lanes=[replace(entry.lanes[0], keepers=[0], fences=[(1, 0), (2, 0)])])
+    alone = replace(entry, pipelines=[replace(entry.pipelines[0], coordinators=[0], fences=[(1, 0), (2, 0)])])
     placement = replace(store.placement, epoch=2, members=[member("a")], standbys=[0], jobs=[alone])
     store.hear(SCHEDULER, m.Seal(2), m.Install(placement, Ledger(Notice(epoch=2))))
     store.placement = placement

@@ -1,4 +1,4 @@
-"""The division of a piece into tiles, compared element by element with what the lanes read."""
+"""The division of a piece into tiles, compared element by element with what the pipelines read."""
 
 from itertools import product
 
@@ -29,13 +29,15 @@ def contracts(draw):
         st.builds(Read, st.sampled_from("xy"), st.tuples(axes(), axes())) | st.just(WHOLE), max_size=3
     )
     return [
-        term(lane, documents.union(draw(reads)), draw(st.integers(-1, 1)), draw(st.sampled_from([0, 1, 5])))
-        for lane in range(1, 1 + draw(st.integers(0, 5)))
+        term(
+            pipeline, documents.union(draw(reads)), draw(st.integers(-1, 1)), draw(st.sampled_from([0, 1, 5]))
+        )
+        for pipeline in range(1, 1 + draw(st.integers(0, 5)))
     ]
 
 
-def term(lane, reads, priority=0, depth=0):
-    return Term(lane, -lane, Steps(), reads, priority, depth)
+def term(pipeline, reads, priority=0, depth=0):
+    return Term(pipeline, -pipeline, Steps(), reads, priority, depth)
 
 
 def elements(reads):
@@ -44,11 +46,11 @@ def elements(reads):
 
 
 @given(contracts())
-def test_each_lane_gets_all_that_it_reads_once_and_no_tile_that_it_does_not_need(terms):
+def test_each_pipeline_gets_all_that_it_reads_once_and_no_tile_that_it_does_not_need(terms):
     divided = tiles.divide(terms, BLOCKS)
     for each in terms:
         wanted = set(elements(each.reads))
-        given = [elements(tile.reads) for tile in divided if each.lane in tile.readers]
+        given = [elements(tile.reads) for tile in divided if each.pipeline in tile.readers]
         together = [element for tile in given for element in tile]
         assert len(together) == len(set(together))
         assert wanted <= set(together)
@@ -57,17 +59,17 @@ def test_each_lane_gets_all_that_it_reads_once_and_no_tile_that_it_does_not_need
 
 @given(contracts())
 def test_tiles_hold_only_what_their_readers_read_and_the_most_urgent_go_first(terms):
-    divided, by_lane = tiles.divide(terms, BLOCKS), {each.lane: each for each in terms}
+    divided, by_pipeline = tiles.divide(terms, BLOCKS), {each.pipeline: each for each in terms}
     for tile in divided:
-        wanted = elements([read for lane in tile.readers for read in by_lane[lane].reads])
+        wanted = elements([read for pipeline in tile.readers for read in by_pipeline[pipeline].reads])
         assert set(elements(tile.reads)) <= set(wanted)
-    urgencies = [max(by_lane[lane].priority for lane in tile.readers) for tile in divided]
+    urgencies = [max(by_pipeline[pipeline].priority for pipeline in tile.readers) for tile in divided]
     assert urgencies == sorted(urgencies, reverse=True)
     assert len({tile.readers for tile in divided}) == len(divided)
 
 
 @given(contracts())
-def test_only_a_lane_that_reads_a_small_share_costs_second_copies(terms):
+def test_only_a_pipeline_that_reads_a_small_share_costs_second_copies(terms):
     sizes = [len(elements(each.reads)) for each in terms]
     second_copies = sum(
         size

@@ -224,7 +224,9 @@ class RankShell(Shell[Rank]):
             self.flush()
 
     def _finish_turn(self, turn: int, polled: bool = False) -> None:
-        """Ends once the loop has polled its sockets, and neither they nor a chore have left work to do."""
+        """Ends once the loop has polled its sockets, and neither they nor a deferred task have
+        left work to do.
+        """
         if not polled:
             with self._lock:
                 self.machine.redial()

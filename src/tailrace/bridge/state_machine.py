@@ -100,7 +100,7 @@ class Rank(Machine):
         if not (pending := self.outbox.pending()):
             return cluster_gone or links.silent_ticks > TIMEOUTS.farewell or ticks > TIMEOUTS.abandon
         draining = links.silent_ticks < TIMEOUTS.abandon and any(
-            self.outbox.parcels[step].admitted for step in pending
+            self.outbox.entries[step].admitted for step in pending
         )
         return not firm and (cluster_gone or ticks > (TIMEOUTS.drain if draining else TIMEOUTS.abandon))
 
@@ -148,12 +148,12 @@ class Rank(Machine):
             self.promise = Promise()
         reservation = enrolment.buffers.reserved.pop(step, None) if enrolment else None
         if reservation and enrolment and not enrolment.said_farewell:
-            parcel = self.outbox.parcels[step] = reservation.parcel
-            parcel.admitted = step in enrolment.notice.admitted
-            assert parcel.receipt
+            entry = self.outbox.entries[step] = reservation.entry
+            entry.admitted = step in enrolment.notice.admitted
+            assert entry.receipt
             if self.checkpoints and self.join.rank == 0:
                 self._marked[step] = self.checkpoints
-            return parcel.receipt, reservation
+            return entry.receipt, reservation
         if reservation or step in self._owed:
             receipt = Receipt(step, "pending")
             receipt.settle("pending")
@@ -165,8 +165,8 @@ class Rank(Machine):
     def finish(self, step: int, time: float, tiles: Sequence[tuple[m.Copy, Payload]]) -> None:
         if self.join.rank == 0:
             marked = self._marked.pop(step, ())
-            stamp = m.StampCopy(m.Key(m.Kind.STAMP, step, 0), time, marked)
-            tiles = [(stamp, b""), *tiles]
+            timestamp = m.TimestampCopy(m.Key(m.Kind.TIMESTAMP, step, 0), time, marked)
+            tiles = [(timestamp, b""), *tiles]
         self.outbox.fill(step, tiles)
         if self.enrolment and step not in self.enrolment.notice.uncommitted:
             self.outbox.judge(self.enrolment.notice)

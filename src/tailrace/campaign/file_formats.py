@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import astuple, replace
 
 from tailrace.protocol.arrays import boxes
@@ -19,8 +19,8 @@ from tailrace.protocol.state import formats, snapshots
 from tailrace.protocol.state.snapshots import History, Leg, Snapshot, Times
 
 FORMAT = 2
-_MOST_LANES = 1 << 20
-"""The ids of a job's lanes count up from its own, which is a random number of 60 bits."""
+_MOST_PIPELINES = 1 << 20
+"""The ids of a job's pipelines count up from its own, which is a random number of 60 bits."""
 
 
 class Parts(NamedTuple):
@@ -28,7 +28,7 @@ class Parts(NamedTuple):
 
     map: StateMap
     files: dict[int, str]
-    """By home, the name of the file that holds its slots."""
+    """By partition, the name of the file that holds its slots."""
 
 
 class _Run(Struct):
@@ -57,7 +57,7 @@ class _State(Struct):
     line: int
     run: str
     job: int
-    lane: int
+    pipeline: int = field(name="lane")
     base: int
     step: int
     is_checkpoint: bool
@@ -81,7 +81,7 @@ class _Chunk(Struct, array_like=True):
     """Format 1 has only the first five fields."""
 
     number: int
-    home: int
+    partition: int = field(name="home")
     array: str
     start: tuple[int, ...]
     shape: tuple[int, ...]
@@ -112,7 +112,7 @@ def encode_history(history: History) -> bytes:
             line=each.line,
             run=each.run,
             job=each.job,
-            lane=each.lane,
+            pipeline=each.pipeline,
             base=each.base,
             step=each.step,
             is_checkpoint=each.is_checkpoint,
@@ -132,7 +132,14 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
     legs = [Leg(r.run, r.first_step, r.end, r.follows, r.checkpoints) for r in manifest.history.legs]
     states = [
         Snapshot(
-            *(each.analysis, Signature(*astuple(each.signature)), each.line, each.run, each.job, each.lane),
+            *(
+                each.analysis,
+                Signature(*astuple(each.signature)),
+                each.line,
+                each.run,
+                each.job,
+                each.pipeline,
+            ),
             *(each.base, each.step, each.is_checkpoint, each.since, each.remark, Times(*each.times)),
             held=False,
             folder=str(path.parent / Path(each.folder).name),
@@ -169,10 +176,10 @@ def _first_step(state: Snapshot, history: History) -> int:
     """
 
     def started_in(line: int) -> set[str]:
-        return {each.run for each in history.snapshots if 0 <= line - each.job < _MOST_LANES}
+        return {each.run for each in history.snapshots if 0 <= line - each.job < _MOST_PIPELINES}
 
     unknown = [each.line for each in history.snapshots if not started_in(each.line)]
-    if state.line in unknown and max(unknown) - min(unknown) >= _MOST_LANES:
+    if state.line in unknown and max(unknown) - min(unknown) >= _MOST_PIPELINES:
         return min(each.base for each in history.snapshots if each.line == state.line)
     place = next((n for n, leg in enumerate(history.legs) if leg.run == state.run), -1)
     runs = started_in(state.line) or snapshots.surviving(history.legs[: place + 1]).keys()
@@ -183,7 +190,7 @@ def encode_parts(parts: Parts) -> bytes:
     def chunk(slot: StateSlot) -> _Chunk:
         start, strides = tuple(axis[0] for axis in slot.box), tuple(axis[2] for axis in slot.box)
         shape = boxes.shape(slot.box)
-        return _Chunk(slot.number, slot.home, slot.array, start, shape, strides, slot.kind, slot.length)
+        return _Chunk(slot.number, slot.partition, slot.array, start, shape, strides, slot.kind, slot.length)
 
     states = parts.map
     stored = _Map(
@@ -196,7 +203,7 @@ def decode_parts(text: bytes) -> Parts:
     def slot(chunk: _Chunk) -> StateSlot:
         axes = zip(chunk.start, chunk.shape, chunk.strides or (1,) * len(chunk.shape), strict=True)
         box = tuple(boxes.span(range(start, start + n * stride, stride)) for start, n, stride in axes)
-        return StateSlot(chunk.number, chunk.home, chunk.array, box, chunk.kind, chunk.length)
+        return StateSlot(chunk.number, chunk.partition, chunk.array, box, chunk.kind, chunk.length)
 
     parts = msgspec.json.decode(text, type=_Parts)
     stored = parts.map

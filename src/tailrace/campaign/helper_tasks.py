@@ -1,4 +1,7 @@
-"""What an errand does. It is a generator, which yields messages for its store and is sent the answers."""
+"""What a helper process does.
+
+It is a generator, which yields messages for its store and is sent the answers.
+"""
 
 from bisect import bisect_right
 from collections.abc import Generator
@@ -23,7 +26,7 @@ Output: TypeAlias = tuple[Message, Payload]
 _Work: TypeAlias = Generator[Output, Payload, None]
 
 
-class Errand:
+class HelperTask:
     """Takes an order, and then the answers to its questions. It does no I/O but to files."""
 
     def __init__(self) -> None:
@@ -90,46 +93,51 @@ def _within_reach(saved: History, first_step: int) -> History:
     return History(saved.legs, list(furthest.values()))
 
 
-def _state_map(job: int, lane: int) -> Generator[Output, Payload, StateMap]:
-    return documents.unpack((yield Fetch(str(job)), b""), JobSpec).analyses[lane - job].states
+def _state_map(job: int, pipeline: int) -> Generator[Output, Payload, StateMap]:
+    return documents.unpack((yield Fetch(str(job)), b""), JobSpec).analyses[pipeline - job].states
 
 
 def _resume(order: e.Resume) -> _Work:
     origin, folder = order.origin, Path(order.origin.folder)
     parts = files.read_parts(folder) if origin.folder and not origin.held else None
-    old = parts.map if parts else (yield from _state_map(origin.job, origin.lane))
-    rechunk = Rechunk(old, (yield from _state_map(order.job, order.lane)), order.homes, order.with_history)
-    for home, numbers in rechunk.needs.items():
-        if slots := origin.held and (yield from _borrow(origin, home)):
-            rechunk.take(home, stored_values.from_carried(slots, old))
+    old = parts.map if parts else (yield from _state_map(origin.job, origin.pipeline))
+    rechunk = Rechunk(
+        old, (yield from _state_map(order.job, order.pipeline)), order.partitions, order.with_history
+    )
+    for partition, numbers in rechunk.needs.items():
+        if slots := origin.held and (yield from _borrow(origin, partition)):
+            rechunk.take(partition, stored_values.from_carried(slots, old))
         elif origin.folder:
             parts = parts or files.read_parts(folder)
-            rechunk.take(home, files.read_slots(folder / parts.files[home], numbers))
+            rechunk.take(partition, files.read_slots(folder / parts.files[partition], numbers))
         elif slots is None:
             raise LookupError("no copy is left")
-    for home, state in rechunk.states():
-        yield e.Seed(home), packing.pack(state, "the state of a scan")
+    for partition, state in rechunk.states():
+        yield e.Seed(partition), packing.pack(state, "the state of a scan")
     yield e.Done(), b""
 
 
 def _dump(order: e.Dump) -> _Work:
-    for snapshot, homes in zip(order.snapshots, order.homes, strict=True):
-        if not homes:
+    for snapshot, partitions in zip(order.snapshots, order.partitions, strict=True):
+        if not partitions:
             continue
-        states = yield from _state_map(snapshot.job, snapshot.lane)
+        states = yield from _state_map(snapshot.job, snapshot.pipeline)
         with files.writing(Path(snapshot.folder, order.file)) as archive:
-            for home in homes:
-                slots = (yield from _borrow(snapshot, home)) or {}
+            for partition in partitions:
+                slots = (yield from _borrow(snapshot, partition)) or {}
                 for number, value in stored_values.from_carried(slots, states).items():
                     files.write_slot(archive, number, value)
     yield e.Done(), b""
 
 
-def _borrow(snapshot: Snapshot, home: int) -> Generator[Output, Payload, dict[int, Any] | None]:
-    """Fetches a home's part of a state from the workers. Returns its slots, or None if no copy is left."""
+def _borrow(snapshot: Snapshot, partition: int) -> Generator[Output, Payload, dict[int, Any] | None]:
+    """Fetches a partition's part of a state from the workers.
+
+    Returns its slots, or None if no copy is left.
+    """
     parts: list[Payload] = []
     while not parts or len(parts) <= packing.count_blobs(parts[0]):
-        parts.append((yield e.AskState(snapshot.lane, snapshot.base, home, part=len(parts)), b""))
+        parts.append((yield e.AskState(snapshot.pipeline, snapshot.base, partition, part=len(parts)), b""))
         if not len(parts[-1]):
             return None
     slots: dict[int, Any] = packing.unpack(parts[0], parts[1:])

@@ -1,9 +1,9 @@
-"""An errand's process. Its store ends it once it has the outcome."""
+"""A helper process's process. Its store ends it once it has the outcome."""
 
 import socket
 import sys
 
-from tailrace.campaign.helper_tasks import Errand
+from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.executor.process import Inbox, send_frame, set_up_after_fork
 
 RECURSION_LIMIT = 50_000
@@ -13,8 +13,8 @@ RECURSION_LIMIT = 50_000
 def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int) -> None:
     set_up_after_fork()
     sys.setrecursionlimit(RECURSION_LIMIT)
-    inbox, errand = Inbox(store, memoryview(b"")), Errand()
+    inbox, helper = Inbox(store, memoryview(b"")), HelperTask()
     while True:
         for message, payload in inbox.take(wait=True):
-            for output in errand.receive(message, payload):
+            for output in helper.receive(message, payload):
                 send_frame(store, [output])

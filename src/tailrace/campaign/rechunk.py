@@ -12,33 +12,39 @@ from tailrace.protocol.control.jobs import StateMap, StateSlot
 
 
 class Rechunk:
-    """Takes in the old state one home at a time, so that little more than the new chunks is in memory."""
+    """Takes in the old state one partition at a time, so that little more than the new chunks is
+    in memory.
+    """
 
     def __init__(
-        self, old: StateMap, new: StateMap, homes: Iterable[int], with_history: bool = False
+        self, old: StateMap, new: StateMap, partitions: Iterable[int], with_history: bool = False
     ) -> None:
-        self._states: dict[int, dict[int, Any]] = {home: {} for home in homes}
-        """The new state so far, by new home and slot number, as stored values."""
+        self._states: dict[int, dict[int, Any]] = {partition: {} for partition in partitions}
+        """The new state so far, by new partition and slot number, as stored values."""
         self._new = new
         sources, targets = old.slots, new.slots
         if with_history and _covers(old.history, new.history):
             sources, targets = sources + old.history, targets + new.history
         self._overlaps: dict[int, list[tuple[StateSlot, StateSlot]]] = defaultdict(list)
-        for target, found in _overlapping(sources, [each for each in targets if each.home in self._states]):
+        for target, found in _overlapping(
+            sources, [each for each in targets if each.partition in self._states]
+        ):
             for source in found:
-                self._overlaps[source.home].append((source, target))
+                self._overlaps[source.partition].append((source, target))
 
     @property
     def needs(self) -> dict[int, set[int]]:
-        """By old home: the numbers of the slots that hold some of the new chunks' elements."""
-        return {home: {source.number for source, _ in pairs} for home, pairs in self._overlaps.items()}
+        """By old partition: the numbers of the slots that hold some of the new chunks' elements."""
+        return {
+            partition: {source.number for source, _ in pairs} for partition, pairs in self._overlaps.items()
+        }
 
-    def take(self, home: int, slots: Mapping[int, Any]) -> None:
+    def take(self, partition: int, slots: Mapping[int, Any]) -> None:
         """`slots` are stored values. One that is missing has yet to be given its first value."""
-        for source, target in self._overlaps[home]:
+        for source, target in self._overlaps[partition]:
             if source.number not in slots:
                 continue
-            value, state = slots[source.number], self._states[target.home]
+            value, state = slots[source.number], self._states[target.partition]
             if (source.box, source.length) == (target.box, target.length):
                 state[target.number] = value
                 continue
@@ -51,10 +57,10 @@ class Rechunk:
             into[(..., *boxes.locate(common, target.box))] = taken[(..., *boxes.locate(common, source.box))]
 
     def states(self) -> Iterator[tuple[int, dict[int, Any]]]:
-        """Gives up each new home's state, in the form that an executor carries."""
+        """Gives up each new partition's state, in the form that an executor carries."""
         while self._states:
-            home, stored = self._states.popitem()
-            yield home, stored_values.to_carried(stored, self._new)
+            partition, stored = self._states.popitem()
+            yield partition, stored_values.to_carried(stored, self._new)
 
 
 def _covers(old: Sequence[StateSlot], new: Sequence[StateSlot]) -> bool:

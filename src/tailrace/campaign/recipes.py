@@ -58,8 +58,8 @@ def compile_recipe(packed: Payload, run: Run, order: Compile) -> JobSpec:
     earlier = _likeliest_states(order.earlier, run)
     forced = [
         x
-        for lane in job.analyses
-        if _needs_fallback(lane, own := _expressions(analyses[lane.name]), earlier.get(lane.name))
+        for pipeline in job.analyses
+        if _needs_fallback(pipeline, own := _expressions(analyses[pipeline.name]), earlier.get(pipeline.name))
         for x in own
     ]
     if not forced:
@@ -83,9 +83,9 @@ def _expressions(analysis: Analysis) -> list[Expression]:
     return (analysis if isinstance(analysis, Reaction) else Reaction(analysis)).expressions
 
 
-def _needs_fallback(lane: AnalysisSpec, expressions: list[Expression], old: Signature | None) -> bool:
+def _needs_fallback(pipeline: AnalysisSpec, expressions: list[Expression], old: Signature | None) -> bool:
     """Whether the earlier state is of the same analysis, and fits it only if it falls back."""
-    new = lane.states.signature
+    new = pipeline.states.signature
     if not (old and new) or old.shapes == new.shapes or old.scans not in ("", new.scans):
         return False
     with suppress(ValueError), fallbacks.settled(expressions, expressions):  # It may refuse to.
@@ -101,16 +101,16 @@ def _compile_signed(analyses: Mapping[str, Analysis], definitions: Definitions, 
     state_bytes = sum(sum(each.state_bytes.values()) for each in job.analyses if each.name in stateful)
     versions = ALL_VERSIONS if COPIES * ALL_VERSIONS * state_bytes <= order.room_bytes else 1
 
-    def signed(lane: AnalysisSpec) -> AnalysisSpec:
-        definition = definitions.of(analyses[lane.name])
+    def signed(pipeline: AnalysisSpec) -> AnalysisSpec:
+        definition = definitions.of(analyses[pipeline.name])
         sharers = [
-            replace(each, definition=definitions.of(analyses[each.name]).exact) for each in lane.sharers
+            replace(each, definition=definitions.of(analyses[each.name]).exact) for each in pipeline.sharers
         ]
-        lane = replace(lane, definition=definition.exact, sharers=sharers)
-        if lane.name not in stateful:
-            return lane
-        signature = _signature(analyses[lane.name], lane, definition)
-        return replace(lane, states=replace(lane.states, signature=signature), snapshots=versions)
+        pipeline = replace(pipeline, definition=definition.exact, sharers=sharers)
+        if pipeline.name not in stateful:
+            return pipeline
+        signature = _signature(analyses[pipeline.name], pipeline, definition)
+        return replace(pipeline, states=replace(pipeline.states, signature=signature), snapshots=versions)
 
     return replace(job, analyses=[*map(signed, job.analyses)])
 

@@ -22,7 +22,7 @@ def is_plain(value: Any) -> bool:
 
 
 def from_carried(carried: Mapping[int, Any], states: StateMap) -> dict[int, Any]:
-    """By slot number: those of a home's values that outlive a run."""
+    """By slot number: those of a partition's values that outlive a run."""
     stored = {}
     for slot in (each for each in (*states.slots, *states.history) if each.number in carried):
         value = carried[slot.number]

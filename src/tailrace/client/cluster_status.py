@@ -135,12 +135,12 @@ def _run(run: Run, ledger: Ledger, stall_s: float) -> RunStatus:
 
 def _job(job: JobEntry, ledger: Ledger) -> JobStatus:
     analyses, first = [], None
-    for lane in job.by_name().values():
-        track = ledger.tracks.get(lane.id)
-        first = lane.span[0] if lane.span else track.first if track else None
-        head = track.head if track and not lane.span else lane.resume
-        suspended, resumed = bool(track and track.suspended), lane.past.note if lane.past else ""
-        analyses.append(AnalysisStatus(lane.name, lane.steps, head.step, suspended, resumed))
+    for pipeline in job.by_name().values():
+        track = ledger.tracks.get(pipeline.id)
+        first = pipeline.span[0] if pipeline.span else track.first if track else None
+        head = track.head if track and not pipeline.span else pipeline.resume
+        suspended, resumed = bool(track and track.suspended), pipeline.past.note if pipeline.past else ""
+        analyses.append(AnalysisStatus(pipeline.name, pipeline.steps, head.step, suspended, resumed))
     state: Literal["starting", "running", "finished", "cancelled"] = (
         "cancelled" if job.state == "cancelling" else "starting" if first is None else job.state
     )

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, Self
 
 from tailrace.client import tables
 from tailrace.client.captures.handle import Capture
-from tailrace.client.captures.remote import RemoteShelf
+from tailrace.client.captures.remote import RemoteCaptureIndex
 from tailrace.client.directory import Directory
 from tailrace.client.poller import Poller
 from tailrace.errors import ClusterError, ResultsMissed
@@ -19,8 +19,8 @@ from tailrace.net import loops
 from tailrace.net.waiting import logger
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import FOREVER, JobSpec, ResultStatus
-from tailrace.protocol.control.placement import JobEntry, Lane
-from tailrace.protocol.state.captures import Portions
+from tailrace.protocol.control.placement import JobEntry, Pipeline
+from tailrace.protocol.state.captures import ShardPlan
 from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import messages as m
@@ -80,7 +80,7 @@ class Job:
         with suppress(ClusterError):  # A job's results can outlast the description of its run.
             layouts = loops.call(self._directory.run(self.run)).layouts
             grids = {layouts[name].shape for name in names}
-        return ResultSchema(spec.labels, spec.origin, frozenset(grids), spec.portions is not None)
+        return ResultSchema(spec.labels, spec.origin, frozenset(grids), spec.shards is not None)
 
     def definition(self, analysis: str) -> str:
         """A digest that changes whenever a recipe's analysis computes something else. Empty for a dict's."""
@@ -91,21 +91,28 @@ class Job:
 
         A negative `start` counts back from the latest result. `timeout` bounds the wait for each one.
         """
-        lane = self._entry.by_name()[self._known(analysis)]
-        return Results(self, lane, start or 0, Poller(self._directory, lane, timeout, self._explain_end))
+        pipeline = self._entry.by_name()[self._known(analysis)]
+        return Results(
+            self, pipeline, start or 0, Poller(self._directory, pipeline, timeout, self._explain_end)
+        )
 
     def captures(self) -> dict[str, list[Capture]]:
         """For each analysis that captures: those that the cluster holds now, oldest first."""
-        shelves = {lane.name: self.shelf(lane) for lane in self._entry.lanes if lane.room}
-        return {name: [Capture(event, shelf) for event in shelf.events()] for name, shelf in shelves.items()}
+        capture_indexes = {
+            pipeline.name: self.capture_index(pipeline) for pipeline in self._entry.pipelines if pipeline.room
+        }
+        return {
+            name: [Capture(event, capture_index) for event in capture_index.events()]
+            for name, capture_index in capture_indexes.items()
+        }
 
-    def shelf(self, lane: Lane) -> RemoteShelf:
-        def find_portions() -> Portions:
-            portions = self.spec.analyses[self._entry.lanes.index(lane)].portions
-            assert portions
-            return portions
+    def capture_index(self, pipeline: Pipeline) -> RemoteCaptureIndex:
+        def find_shards() -> ShardPlan:
+            shards = self.spec.analyses[self._entry.pipelines.index(pipeline)].shards
+            assert shards
+            return shards
 
-        return RemoteShelf(self._directory, lane, find_portions)
+        return RemoteCaptureIndex(self._directory, pipeline, find_shards)
 
     def cancel(self) -> int | None:
         """Ends the job. What it has published stays readable.
@@ -134,13 +141,13 @@ class Job:
             raise KeyError(f"job {self.name!r} has no analysis {analysis!r}; it has {self.analyses}")
         return analysis
 
-    async def _explain_end(self, keeper: str, end: int) -> None:
+    async def _explain_end(self, coordinator: str, end: int) -> None:
         """Sets `aborted` and logs a warning if the run was aborted.
 
         Its results would otherwise look like those of a complete run.
         """
         with suppress(ClusterError):
-            ledger = (await self._directory.caller.ask(keeper, m.Probe(), m.Vitals))[0].ledger
+            ledger = (await self._directory.caller.ask(coordinator, m.Probe(), m.Vitals))[0].ledger
             await self._directory.describe_once()
             placement = self._directory.placement
             aborted = next((job.aborted for job in placement.jobs if job.id == self.id), "")
@@ -157,8 +164,8 @@ class Results:
     `_step` alone says how far it has come, and moves last, so an interrupt anywhere loses no result.
     """
 
-    def __init__(self, job: Job, lane: Lane, step: int, poller: Poller) -> None:
-        self._job, self._lane, self._step, self._poller = job, lane, int(step), poller
+    def __init__(self, job: Job, pipeline: Pipeline, step: int, poller: Poller) -> None:
+        self._job, self._pipeline, self._step, self._poller = job, pipeline, int(step), poller
         self._ready: deque[tuple[m.Record, Payload]] = deque()
         self._tabulated: list[Result] = []
         self._ended = False
@@ -187,7 +194,7 @@ class Results:
         return tables.to_xarray(rows, self._labels())
 
     def _labels(self) -> dict[str, Labels]:
-        return self._job.labels(self._lane.name)
+        return self._job.labels(self._pipeline.name)
 
     def _rows(self, wait: bool) -> Iterator[Result]:
         self._tabulated.extend(self if wait else self.so_far())
@@ -199,29 +206,29 @@ class Results:
         while True:
             while self._ready:
                 record, value = self._ready[0]
-                if steps := self._lane.steps.between(max(self._step, record.start), record.head.step):
+                if steps := self._pipeline.steps.between(max(self._step, record.start), record.head.step):
                     return self._give(steps, record, value)
                 self._step = max(self._step, record.head.step)
                 self._ready.popleft()
-            if self._ended or (stop != FOREVER and not self._lane.steps.between(self._step, stop)):
+            if self._ended or (stop != FOREVER and not self._pipeline.steps.between(self._step, stop)):
                 return None
             self._take(*loops.call(self._poller.records(self._step)))
 
     def _give(self, steps: range, record: m.Record, value: Payload) -> Result:
         if record.status is None:
             self._step = record.head.step
-            raise ResultsMissed(self._lane.name, steps)
+            raise ResultsMissed(self._pipeline.name, steps)
         status, reason = record.status, record.reason
         try:
-            if status == "ok" and self._lane.sharers:
-                status, reason, value = pickle.loads(value)[self._lane.sharers.index(self._lane.name)]
+            if status == "ok" and self._pipeline.sharers:
+                status, reason, value = pickle.loads(value)[self._pipeline.sharers.index(self._pipeline.name)]
             loaded = pickle.loads(value) if status == "ok" else None
         except Exception:  # A value that cannot be loaded here must not bar the way to later ones.
             self._step = steps[0] + 1
             raise
-        if record.head.shelf and record.status == "ok":
-            event = record.head.shelf.event_at(steps[0])
-            loaded = event and Capture(event, self._job.shelf(self._lane))
+        if record.head.capture_index and record.status == "ok":
+            event = record.head.capture_index.event_at(steps[0])
+            loaded = event and Capture(event, self._job.capture_index(self._pipeline))
         since = record.head.since if status == "ok" else None
         result = Result(steps[0], record.time, status, loaded, reason, self._job.run, since)
         self._step = steps[0] + 1
@@ -229,10 +236,10 @@ class Results:
 
     def _take(self, answer: m.Records, values: Payload) -> None:
         if 0 <= answer.step < answer.oldest:
-            missed = self._lane.steps.between(answer.step, answer.oldest)
+            missed = self._pipeline.steps.between(answer.step, answer.oldest)
             self._step = answer.oldest
             if missed:
-                raise ResultsMissed(self._lane.name, missed)
+                raise ResultsMissed(self._pipeline.name, missed)
             return
         self._step, used = answer.step, 0
         for record, size in zip(answer.records, answer.sizes, strict=True):

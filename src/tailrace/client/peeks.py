@@ -15,8 +15,8 @@ from tailrace.client.items import ItemLostError, ItemReader
 from tailrace.client.job import Job
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
-from tailrace.protocol.control.jobs import KEEPER, PADDED, AnalysisSpec, JobSpec
-from tailrace.protocol.control.placement import Lane, Placement
+from tailrace.protocol.control.jobs import COORDINATOR, PADDED, AnalysisSpec, JobSpec
+from tailrace.protocol.control.placement import Pipeline, Placement
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire import fragments
 from tailrace.protocol.wire import messages as m
@@ -38,17 +38,17 @@ def with_state_of_job(
         if job.is_peek or name not in (None, job.name):
             continue
         analyses = loops.call(directory.fetch(job.document, JobSpec)).analyses
-        for lane, other in zip(job.lanes, analyses, strict=True):
+        for pipeline, other in zip(job.pipelines, analyses, strict=True):
             spec = as_job(is_recipe=bool(other.states.history))
             (own,) = spec.analyses
             if (
                 job.name in found
-                or (lane.past and lane.past.signature.coverage == PADDED)
+                or (pipeline.past and pipeline.past.signature.coverage == PADDED)
                 or other.steps != own.steps
                 or not own.state_bytes.keys() <= other.state_bytes.keys()
             ):
                 continue
-            if borrowing := borrow(own, lane.id, loops.call(_with_program(directory, lane, other))):
+            if borrowing := borrow(own, pipeline.id, loops.call(_with_program(directory, pipeline, other))):
                 found[job.name] = replace(spec, analyses=[borrowing])
     if len(found) > 1:
         raise JobRefused(f"the jobs {list(found)} all carry the state of this peek: choose one with job=")
@@ -63,17 +63,21 @@ def with_state_of_job(
     return found.popitem()[1]
 
 
-async def _with_program(directory: Directory, lane: Lane, spec: AnalysisSpec) -> AnalysisSpec:
-    """Returns the spec with its program filled in, fetching a large one from the lane's keepers."""
+async def _with_program(directory: Directory, pipeline: Pipeline, spec: AnalysisSpec) -> AnalysisSpec:
+    """Returns the spec with its program filled in, fetching a large one from the pipeline's coordinators."""
     if spec.manifest is None:
         return spec
     reader, payloads = ItemReader(directory), []
     for number in range(spec.manifest.count):
         with suppress(ItemLostError):
-            if item := await reader.read(m.Key(m.Kind.PROGRAM, number, KEEPER, lane.id), lane.keepers):
+            if item := await reader.read(
+                m.Key(m.Kind.PROGRAM, number, COORDINATOR, pipeline.id), pipeline.coordinators
+            ):
                 payloads.append(item[1])
         if len(payloads) <= number:
-            raise ClusterError(f"no keeper of {lane.name!r} gives its program at the moment: peek again")
+            raise ClusterError(
+                f"no coordinator of {pipeline.name!r} gives its program at the moment: peek again"
+            )
     return replace(spec, program=fragments.join(payloads))
 
 
@@ -107,7 +111,7 @@ def first_value(job: Job, timeout_s: float | None) -> Any:
             if result.status == "failed":
                 raise ClusterError(f"the peek failed on step {result.step}: {result.reason}")
             if result.status == "ok" and isinstance(result.value, Capture):
-                job.cancel()  # Its portions stay, and no more steps are sent for it while they are read.
+                job.cancel()  # Its shards stay, and no more steps are sent for it while they are read.
                 return result.value.read()[0]
             if result.status == "ok":
                 return result.value

@@ -1,4 +1,4 @@
-"""Fetches one analysis' records from its keeper, or from the second if the first is out of reach."""
+"""Fetches one analysis' records from its coordinator, or from the second if the first is out of reach."""
 
 import asyncio
 import time
@@ -12,28 +12,33 @@ from tailrace.errors import ClusterError
 from tailrace.net.frames import allocate
 from tailrace.net.waiting import Waiting
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import Lane
+from tailrace.protocol.control.placement import Pipeline
 from tailrace.protocol.state_machine import TICK_S, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 
 OVERDUE_S = 2 * TIMEOUTS.beat * TICK_S
-"""A keeper answers within a heartbeat, so after two it may have been replaced."""
+"""A coordinator answers within a heartbeat, so after two it may have been replaced."""
 
 
 class Poller:
     def __init__(
         self,
         directory: Directory,
-        lane: Lane,
+        pipeline: Pipeline,
         timeout_s: float | None,
         at_end: Callable[[str, int], Coroutine[Any, Any, None]],
     ) -> None:
         """`at_end` gets the address of the worker that said that the results end, and the step where."""
-        self._directory, self._lane, self._timeout_s, self._at_end = directory, lane, timeout_s, at_end
+        self._directory, self._pipeline, self._timeout_s, self._at_end = (
+            directory,
+            pipeline,
+            timeout_s,
+            at_end,
+        )
         self._waiting = Waiting()
         self._avoided = ""
-        """The address of the keeper that last failed to answer."""
+        """The address of the coordinator that last failed to answer."""
         self._asked = ""
         self._began = self._last_contact = time.monotonic()
 
@@ -43,12 +48,12 @@ class Poller:
     async def latest(self) -> int:
         """The step before which every result is written."""
         self.restart_timeout()
-        poll = m.Poll(self._lane.id, FOREVER, wait=False)
+        poll = m.Poll(self._pipeline.id, FOREVER, wait=False)
         return (await self._ask(poll, lambda answer: answer.latest is not None))[0].latest or 0
 
     async def records(self, step: int) -> tuple[m.Records, Payload]:
         """The next answer that has news for a reader at `step`, with the whole of its values."""
-        answer, values = await self._ask(m.Poll(self._lane.id, step), lambda answer: answer.is_news(step))
+        answer, values = await self._ask(m.Poll(self._pipeline.id, step), lambda answer: answer.is_news(step))
         if len(values) < sum(answer.sizes):
             answer, values = await self._rest_of_value(answer, values)
         if answer.ended:
@@ -65,28 +70,32 @@ class Poller:
             if filled == len(value):
                 return first, value
             self.restart_timeout()
-            poll = m.Poll(self._lane.id, step, filled)
+            poll = m.Poll(self._pipeline.id, step, filled)
             answer, part = await self._ask(poll, lambda answer: answer.is_news(step))
             if answer.records != first.records:
                 return replace(answer, records=[], sizes=[], ended=False), b""
 
     async def _ask(self, poll: m.Poll, suffices: Callable[[m.Records], bool]) -> tuple[m.Records, Payload]:
-        """Polls the lane's keepers, through any failover, until an answer satisfies `suffices`."""
+        """Polls the pipeline's coordinators, through any failover, until an answer satisfies `suffices`."""
         ask_elsewhere = False
         while True:
-            keepers, patience_s, ask_elsewhere = self._keepers(), TICK_S if ask_elsewhere else OVERDUE_S, True
-            self._asked = keepers[-1] if keepers[0] == self._avoided else keepers[0]
+            coordinators, patience_s, ask_elsewhere = (
+                self._coordinators(),
+                TICK_S if ask_elsewhere else OVERDUE_S,
+                True,
+            )
+            self._asked = coordinators[-1] if coordinators[0] == self._avoided else coordinators[0]
             asking = asyncio.create_task(self._directory.caller.ask(self._asked, poll, m.Records))
             try:
                 await asyncio.wait([asking], timeout=patience_s)
-                while not asking.done() and self._asked in self._keepers():
+                while not asking.done() and self._asked in self._coordinators():
                     await self._relocate()
                 if asking.done() and not isinstance(asking.exception(), ClusterError):
                     answer, values = asking.result()
                     self._last_contact, ask_elsewhere = time.monotonic(), answer.ask_elsewhere
                     if not ask_elsewhere:
                         self._waiting.note("")
-                    elif self._asked != keepers[0]:
+                    elif self._asked != coordinators[0]:
                         self._avoided = ""
                     if suffices(answer):
                         return answer, values
@@ -94,16 +103,16 @@ class Poller:
                     self._avoided = self._asked
             finally:
                 asking.cancel()
-            if ask_elsewhere and self._asked in self._keepers():
+            if ask_elsewhere and self._asked in self._coordinators():
                 await self._relocate()
             if self._timeout_s is not None and time.monotonic() - self._began >= self._timeout_s:
-                raise TimeoutError(f"{self._lane.name!r} had no result within {self._timeout_s:g} s")
+                raise TimeoutError(f"{self._pipeline.name!r} had no result within {self._timeout_s:g} s")
 
-    def _keepers(self) -> list[str]:
+    def _coordinators(self) -> list[str]:
         placement = self._directory.placement
-        if (lane := placement.lanes().get(self._lane.id)) is None:
-            raise ClusterError(f"the cluster no longer retains the job of {self._lane.name!r}")
-        return [placement.members[keeper].address for keeper in lane.keepers]
+        if (pipeline := placement.pipelines().get(self._pipeline.id)) is None:
+            raise ClusterError(f"the cluster no longer retains the job of {self._pipeline.name!r}")
+        return [placement.members[coordinator].address for coordinator in pipeline.coordinators]
 
     async def _relocate(self) -> None:
         directory = self._directory

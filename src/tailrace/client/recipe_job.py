@@ -163,7 +163,7 @@ class RecipeJob(Job):
             ledger = (await self._directory.caller.ask(root, m.Probe(), m.Vitals))[0].ledger
         except ClusterError:
             return True
-        return job is not None and job.lanes[0].id not in ledger.tracks and ledger.end == FOREVER
+        return job is not None and job.pipelines[0].id not in ledger.tracks and ledger.end == FOREVER
 
     def leg(self, run: str) -> Leg:
         return next(leg for leg in self.campaign().history.legs if leg.run == run)
@@ -305,8 +305,8 @@ class RecipeResults(Results):
 
 
 def _warn_of_gaps(job: JobEntry) -> None:
-    for lane in job.lanes:
-        if lane.past and not lane.past.is_whole:
+    for pipeline in job.pipelines:
+        if pipeline.past and not pipeline.past.is_whole:
             logger.warning(
-                "In run %s, analysis %r of job %r %s.", job.run, lane.name, job.name, lane.past.note
+                "In run %s, analysis %r of job %r %s.", job.run, pipeline.name, job.name, pipeline.past.note
             )

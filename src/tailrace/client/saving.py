@@ -72,8 +72,12 @@ async def progress(directory: Directory, job_id: int) -> tuple[int | None, int]:
     if vitals.version != placement.version:
         await directory.describe_once()
     ledger = vitals.ledger
-    lanes = [lane for job in placement.jobs if job.id == job_id for lane in job.lanes if lane.past]
-    tracks = [track for lane in lanes if (track := ledger.tracks.get(lane.id)) and not track.suspended]
+    pipelines = [
+        pipeline for job in placement.jobs if job.id == job_id for pipeline in job.pipelines if pipeline.past
+    ]
+    tracks = [
+        track for pipeline in pipelines if (track := ledger.tracks.get(pipeline.id)) and not track.suspended
+    ]
     open_steps = [step for track in tracks for step in track.uncommitted()]
     return vitals.checkpoint, min([ledger.notice.reached, ledger.notice.decided, *open_steps])
 
@@ -152,9 +156,9 @@ async def _write(directory: Directory, states: list[Snapshot], misses: Counter[t
         written.append(answer)
     specs = {job: await directory.fetch(str(job), JobSpec) for job in {state.job for state in states}}
     for place, state in enumerate(states):
-        state_map = specs[state.job].analyses[state.lane - state.job].states
-        found = {home: answer.file for answer in written for home in answer.homes[place]}
-        if not found.keys() >= {slot.home for slot in (*state_map.slots, *state_map.history)}:
+        state_map = specs[state.job].analyses[state.pipeline - state.job].states
+        found = {partition: answer.file for answer in written for partition in answer.partitions[place]}
+        if not found.keys() >= {slot.partition for slot in (*state_map.slots, *state_map.history)}:
             misses[state.id] += all(answer.complete_in == epoch for answer in written)
             if misses[state.id] == MISSES_OF_A_LOST_STATE:
                 logger.warning(

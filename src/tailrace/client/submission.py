@@ -1,4 +1,6 @@
-"""Submitting a compiled job: its document goes to the scheduler, and its large programs to their keepers."""
+"""Submitting a compiled job: its document goes to the scheduler, and its large programs to their
+coordinators.
+"""
 
 import asyncio
 from contextlib import suppress
@@ -19,20 +21,22 @@ async def submit(
     asking = asyncio.create_task(directory.ask(request, m.Answer, packed, directory.timeout_s))
     try:
         while any(fragments) and not (await asyncio.wait([asking], timeout=TICK_S))[0]:
-            with suppress(ClusterError):  # A keeper has failed, and the next round finds its successor.
+            with suppress(ClusterError):  # A coordinator has failed, and the next round finds its successor.
                 await directory.describe_once()
-                for lane, own in enumerate(fragments, request.job):
-                    await _upload(directory, lane, own)
+                for pipeline, own in enumerate(fragments, request.job):
+                    await _upload(directory, pipeline, own)
         return (await asking)[0]
     finally:
         asking.cancel()
 
 
-async def _upload(directory: Directory, lane: int, fragments: list[bytes]) -> None:
+async def _upload(directory: Directory, pipeline: int, fragments: list[bytes]) -> None:
     placement = directory.placement
-    if fragments and (placed := placement.lanes().get(lane)):
-        keeper = placement.members[placed.keepers[0]].address
-        for number in (await directory.caller.ask(keeper, m.Upload(lane), m.Uploaded))[0].missing or ():
+    if fragments and (placed := placement.pipelines().get(pipeline)):
+        coordinator = placement.members[placed.coordinators[0]].address
+        for number in (await directory.caller.ask(coordinator, m.Upload(pipeline), m.Uploaded))[
+            0
+        ].missing or ():
             await directory.caller.ask(
-                keeper, m.Upload(lane, number), m.Uploaded, fragments[number], directory.timeout_s
+                coordinator, m.Upload(pipeline, number), m.Uploaded, fragments[number], directory.timeout_s
             )

@@ -12,7 +12,7 @@ from tailrace.protocol.state_machine import Payload
 
 
 def pack(dtype: str, places: Sequence[Box], chunks: Sequence[Any]) -> tuple[list[Part], Payload]:
-    """Returns a portion's parts and bytes. A single contiguous chunk, in either order, is not copied."""
+    """Returns a shard's parts and bytes. A single contiguous chunk, in either order, is not copied."""
     parts, flats, offset = [], [], 0
     for box, chunk in zip(places, chunks, strict=True):
         array = np.asarray(chunk, dtype)

@@ -38,10 +38,10 @@ def rebuild(like: Any, items: dict[Any, Any]) -> Any:
         return items
     if isinstance(like, list | tuple):
         return getattr(like, "_make", type(like))(items.values())
-    twin = copy(like)
+    duplicate = copy(like)
     for name, item in items.items():
-        object.__setattr__(twin, name, item)
-    return twin
+        object.__setattr__(duplicate, name, item)
+    return duplicate
 
 
 def apply(f: Callable[[Any], Any], value: Any) -> Any:

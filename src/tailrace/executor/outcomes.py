@@ -1,7 +1,7 @@
-"""A step's result as it is published, and the outcomes of several analyses that share a lane.
+"""A step's result as it is published, and the outcomes of several analyses that share a pipeline.
 
-In such a lane a task that raises gives a `Failure` as its value, which passes on to all that is computed from
-it. The lane's one result then holds each analysis' own status, reason and pickled value.
+In such a pipeline a task that raises gives a `Failure` as its value, which passes on to all that is computed
+from it. The pipeline's one result then holds each analysis' own status, reason and pickled value.
 """
 
 from collections.abc import Callable

@@ -1,7 +1,7 @@
 """Values on their way out of an executor and into one: state, and intermediate results.
 
-A parcel is a pickle with its large arrays behind it. Packing copies them once at most, and unpacking never.
-A state's large read-only arrays lie outside its parcel, as blobs: see `protocol.wire.blobs`.
+A packed state is a pickle with its large arrays behind it. Packing copies them once at most, and unpacking
+never. A state's large read-only arrays lie outside its packed state, as blobs: see `protocol.wire.blobs`.
 """
 
 import pickle
@@ -17,15 +17,15 @@ from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire.blobs import Blobs
 
 APART_BYTES = 64 << 10
-"""Smaller arrays stay inside the pickle, where they do not keep a whole parcel alive."""
+"""Smaller arrays stay inside the pickle, where they do not keep a whole packed state alive."""
 ALIGNMENT = 64
 _NUMBER = struct.Struct("<q")
 
 
 class PackedState(NamedTuple):
-    """One home's state, packed."""
+    """One partition's state, packed."""
 
-    parcel: Payload
+    packed: Payload
     blobs: Blobs
 
 
@@ -38,15 +38,16 @@ def pickled(value: Any, what: str, keep_inside: Callable[[pickle.PickleBuffer], 
 
 
 def pack(value: Any, what: str, old: Payload = b"") -> Payload:
-    """A parcel that holds all of the value.
+    """A packed state that holds all of the value.
 
-    If its arrays came out of `old` and still lie there, that becomes the new parcel, and they are not copied.
+    If its arrays came out of `old` and still lie there, that becomes the new packed state, and they are not
+    copied.
     """
     return _pack(value, what, old, lambda array: None)
 
 
 def pack_state(value: Any, old: PackedState, step: int) -> PackedState:
-    """Packs a home's state.
+    """Packs a partition's state.
 
     An array that is still one of the old state's blobs keeps its id, and so is not sent again.
     """
@@ -60,23 +61,23 @@ def pack_state(value: Any, old: PackedState, step: int) -> PackedState:
         blobs[name] = array
         return list(blobs).index(name)
 
-    return PackedState(_pack(value, "the state of a scan", old.parcel, make_blob), blobs)
+    return PackedState(_pack(value, "the state of a scan", old.packed, make_blob), blobs)
 
 
 def unpack(payload: Payload, blobs: Iterable[Payload] = ()) -> Any:
     """Arrays are writable if they were when packed. They take over the payload's memory if that is, too."""
-    parcel = memoryview(payload)
-    if _NUMBER.unpack_from(parcel) == (0,):
-        return pickle.loads(parcel[_NUMBER.size :])
-    places, outside = iter(_places(np.array(parcel).data if parcel.readonly else parcel)), list(blobs)
+    packed = memoryview(payload)
+    if _NUMBER.unpack_from(packed) == (0,):
+        return pickle.loads(packed[_NUMBER.size :])
+    places, outside = iter(_places(np.array(packed).data if packed.readonly else packed)), list(blobs)
     inside = next(places)
-    arrays = [outside[~size] if size < 0 else next(places) for size in _sizes(parcel)[1:]]
+    arrays = [outside[~size] if size < 0 else next(places) for size in _sizes(packed)[1:]]
     return pickle.loads(inside, buffers=arrays)
 
 
 def count_blobs(payload: Payload) -> int:
-    """How many blobs `unpack` needs for this parcel."""
-    if _NUMBER.unpack_from(payload) == (0,):  # Such a parcel lists no sizes.
+    """How many blobs `unpack` needs for this packed state."""
+    if _NUMBER.unpack_from(payload) == (0,):  # Such a packed state lists no sizes.
         return 0
     return -min([0, *_sizes(memoryview(payload))[1:]])
 
@@ -112,18 +113,18 @@ def _pack(value: Any, what: str, old: Payload, make_blob: Callable[[memoryview],
     return np.concatenate([np.frombuffer(part, np.uint8) for part in padded]).data
 
 
-def _sizes(parcel: memoryview) -> tuple[int, ...]:
-    """Returns the sizes in a parcel's header: that of the pickle, and that of each large array."""
-    (count,) = _NUMBER.unpack_from(parcel)
-    return struct.unpack_from(f"<{count + 1}q", parcel, _NUMBER.size)
+def _sizes(packed: memoryview) -> tuple[int, ...]:
+    """Returns the sizes in a packed state's header: that of the pickle, and that of each large array."""
+    (count,) = _NUMBER.unpack_from(packed)
+    return struct.unpack_from(f"<{count + 1}q", packed, _NUMBER.size)
 
 
-def _places(parcel: memoryview) -> list[memoryview]:
+def _places(packed: memoryview) -> list[memoryview]:
     """Returns views of the pickle and of each large array that is not a blob."""
-    listed = _sizes(parcel)
+    listed = _sizes(packed)
     sizes = [size for size in listed if size >= 0]
     starts = accumulate(size + -size % ALIGNMENT for size in (_NUMBER.size * (len(listed) + 1), *sizes))
-    return [parcel[start : start + size] for start, size in zip(starts, sizes, strict=False)]
+    return [packed[start : start + size] for start, size in zip(starts, sizes, strict=False)]
 
 
 def _address(place: Payload) -> int:

@@ -54,7 +54,7 @@ def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int
 
 
 def set_up_after_fork() -> None:
-    """Prepares a process that a store has started, which is an executor or an errand."""
+    """Prepares a process that a store has started, which is an executor or a helper process."""
     _die_with_store()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     os.nice(NICENESS)

@@ -1,7 +1,7 @@
 """The compiled form of an analysis: what the compiler writes and an executor loads.
 
-Each home's tasks are pickled apart, and so is each function or constant that they mention. An
-executor therefore unpickles its own homes' tasks and what they use, and nothing else.
+Each partition's tasks are pickled apart, and so is each function or constant that they mention. An
+executor therefore unpickles its own partitions' tasks and what they use, and nothing else.
 """
 
 import io
@@ -16,26 +16,26 @@ from msgspec import msgpack
 from tailrace.executor import bytecode
 from tailrace.protocol.control.jobs import MAX_RESULT_BYTES, Program
 
-CALL, ALWAYS, PIECE, STAMP, STEPS, RECALL, SAVE, PUBLISH, PORTION = range(9)
+CALL, ALWAYS, PIECE, TIMESTAMP, STEPS, RECALL, SAVE, PUBLISH, SHARD = range(9)
 """The kinds of task, and what their `details` hold:
 
 CALL     (function, *constants), called with the constants and then the inputs, unless one is ABSENT
 ALWAYS   the same, but called with ABSENT inputs too
 PIECE    (array, dtype, box, narrowed, summary, lag). The fourth and fifth are as in `Read`, but with a plain
          tuple for a summary. The lag of a static array is None.
-STAMP    (lag,)
+TIMESTAMP    (lag,)
 STEPS    (lag,): the step's number, and those of the accepted steps before it, back to that lag at least
 RECALL   (slot, formula of the initial value): one chunk of the state before the step. The inputs are those
          of the formula, and then the slot's gates.
-SAVE     a (slot, positions of its gates among the inputs) for each of the first inputs: the home's state
+SAVE     a (slot, positions of its gates among the inputs) for each of the first inputs: the partition's state
          after the step. A slot stays as it was if its new value or one of its gates is ABSENT.
 PUBLISH  (whether the store needs the result as plain numbers,). The first input is the result, and the
          others are its gates, or follow from every SAVE.
-PORTION  (dtype, boxes): the home's portion for a capture. The inputs are the time, and a chunk for each box.
+SHARD  (dtype, boxes): the partition's shard for a capture. The inputs are the time, and a chunk for each box.
 """
 
 Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int, ...], int]
-"""A task's number, kind, details and inputs, the other homes that use it, and its estimated bytes."""
+"""A task's number, kind, details and inputs, the other partitions that use it, and its estimated bytes."""
 
 LITERAL, INPUT, APPLY = range(3)
 Formula: TypeAlias = tuple[Any, ...]
@@ -73,9 +73,9 @@ def too_large(nbytes: int) -> str:
     )
 
 
-def dump(homes: Mapping[int, list[Record]]) -> Program:
+def dump(partitions: Mapping[int, list[Record]]) -> Program:
     shared: dict[int, tuple[int, object]] = {}
-    uses: dict[int, list[int]] = {home: [] for home in homes}
+    uses: dict[int, list[int]] = {partition: [] for partition in partitions}
 
     class Pickler(pickle.Pickler):
         # Pickle asks this only about objects other than numbers, strings and built-in containers.
@@ -83,18 +83,18 @@ def dump(homes: Mapping[int, list[Record]]) -> Program:
             if value is _shared or value is slice or type(value) is slice:
                 return NotImplemented
             number, _ = shared.setdefault(id(value), (len(shared), value))
-            uses[home].append(number)
+            uses[partition].append(number)
             return _shared, (number,)
 
     pickled = {}
-    for home, records in homes.items():
+    for partition, records in partitions.items():
         Pickler(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(records)
-        pickled[home] = file.getvalue()
+        pickled[partition] = file.getvalue()
     return Program(pickled, uses, {number: bytecode.dumps(value) for number, value in shared.values()})
 
 
 def load(
-    packed: bytes | memoryview, homes: Iterable[int], open_shared: Callable[[bytes], Any] = pickle.loads
+    packed: bytes | memoryview, partitions: Iterable[int], open_shared: Callable[[bytes], Any] = pickle.loads
 ) -> Iterator[tuple[int, Record]]:
     """`open_shared` turns the pickle of a function or a constant into what the tasks are given."""
     program = msgpack.decode(packed, type=Program)
@@ -104,12 +104,12 @@ def load(
         def find_class(self, module: str, name: str) -> Any:
             return fetch if name == _shared.__name__ else super().find_class(module, name)
 
-    for home in homes:
-        if home in program.tasks:
-            for record in Unpickler(io.BytesIO(program.tasks[home])).load():
-                yield home, record
+    for partition in partitions:
+        if partition in program.tasks:
+            for record in Unpickler(io.BytesIO(program.tasks[partition])).load():
+                yield partition, record
 
 
 def _shared(number: int) -> Any:
-    """Stands in a home's pickle for an object that is pickled apart. `load` puts in its own lookup."""
+    """Stands in a partition's pickle for an object that is pickled apart. `load` puts in its own lookup."""
     raise pickle.UnpicklingError(f"shared object {number} can only be read by `load`")

@@ -1,7 +1,7 @@
 """Runs the tasks of one analysis on one worker, for several steps at once, with no I/O.
 
-`Load` installs the tasks of the homes that this worker is the primary of. Each step then has a
-countdown for each task: of its inputs, and of the one arrival (a piece, a stamp or a carry) that it may
+`Load` installs the tasks of the partitions that this worker is the primary of. Each step then has a
+countdown for each task: of its inputs, and of the one arrival (a piece, a timestamp or a carry) that it may
 need. Ready tasks run last in, first out, so one piece's intermediate values are gone before the next
 piece is begun. A piece that can be read in place needs no turn of its own: its view is made on arrival.
 """
@@ -20,15 +20,15 @@ from tailrace.executor.program import (
     ALWAYS,
     CALL,
     PIECE,
-    PORTION,
     PUBLISH,
     RECALL,
     SAVE,
-    STAMP,
+    SHARD,
     STEPS,
+    TIMESTAMP,
 )
 from tailrace.protocol.control import steering
-from tailrace.protocol.control.jobs import KEEPER, Part
+from tailrace.protocol.control.jobs import COORDINATOR, Part
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import blobs
 from tailrace.protocol.wire.tasks import (
@@ -42,9 +42,9 @@ from tailrace.protocol.wire.tasks import (
     Loaded,
     Outcome,
     Output,
-    Portioned,
     Retain,
-    Stamped,
+    ShardMade,
+    Timestamp,
     Value,
 )
 
@@ -54,19 +54,19 @@ BATCH_BYTES = 16 << 20
 
 Emitted: TypeAlias = list[tuple[Output, Payload]]
 _Arrival: TypeAlias = tuple[int, int, int]
-"""PIECE, a step and a rank; STAMP, a step and 0; or RECALL, a step and a home."""
+"""PIECE, a step and a rank; TIMESTAMP, a step and 0; or RECALL, a step and a partition."""
 
 
 @dataclass(slots=True)
 class _Task:
     number: int
-    home: int
+    partition: int
     kind: int
     details: tuple[Any, ...]
     inputs: tuple[int, ...]
     nbytes: int
     """The estimated size of its value, and of the pieces that it reads."""
-    leaves_home: bool
+    leaves_partition: bool
     workers: set[int]
 
 
@@ -85,7 +85,7 @@ class _Step:
     outbox: dict[int, dict[int, Any]] = field(default_factory=dict)
     states: dict[int, dict[int, Any]] = field(default_factory=dict)
     opened: dict[int, packing.PackedState] = field(default_factory=dict)
-    """By home: the packed state that it started from, until the new state is packed."""
+    """By partition: the packed state that it started from, until the new state is packed."""
 
 
 class Runner:
@@ -98,15 +98,15 @@ class Runner:
         match message:
             case Arrived():
                 self._add_tile(message, payload)
-            case Stamped(step, time):
-                self._arrive((STAMP, step, 0), np.float64(time))
+            case Timestamp(step, time):
+                self._arrive((TIMESTAMP, step, 0), np.float64(time))
             case blobs.Blob():
                 self._incoming.add(message, payload)
-            case Carry(step, home, again, names):
-                _, emitted = self._last_state.pop(home, (None, None))
-                parcel, given = emitted if again else payload, self._incoming.claim(names)
-                assert parcel is not None and given is not None
-                self._arrive((RECALL, step, home), packing.PackedState(parcel, given))
+            case Carry(step, partition, again, names):
+                _, emitted = self._last_state.pop(partition, (None, None))
+                packed, given = emitted if again else payload, self._incoming.claim(names)
+                assert packed is not None and given is not None
+                self._arrive((RECALL, step, partition), packing.PackedState(packed, given))
             case Value(epoch, step):
                 if epoch == self._load.epoch and (running := self._step(step)):
                     running.inbox.append(payload)
@@ -164,7 +164,7 @@ class Runner:
         self._uses: dict[int, int] = {}
         self._state_uses: dict[int, int] = {}
         self._last_state: dict[int, tuple[int, Payload]] = {}
-        """By home: the latest step that saved, and the parcel that it saved."""
+        """By partition: the latest step that saved, and the packed state that it saved."""
         self._incoming = blobs.Incoming()
         self._steps: dict[int, _Step] = {}
         self._runnable: set[int] = set()
@@ -180,15 +180,19 @@ class Runner:
     def _install(self, load: Load, payload: Payload) -> None:
         self._reset(load)
         primaries = load.primaries
-        homes = [*range(len(primaries) - 1), KEEPER]
+        partitions = [*range(len(primaries) - 1), COORDINATOR]
         tasks = {}
         try:
-            for home, record in program.load(payload, (h for h in homes if primaries[h] == load.worker)):
+            for partition, record in program.load(
+                payload, (h for h in partitions if primaries[h] == load.worker)
+            ):
                 number, kind, details, inputs, targets, nbytes = record
                 workers = {primaries[target] for target in targets} - {load.worker}
                 if kind == PIECE:
                     details = pieces.reader(*details[:-1]), details[-1]
-                tasks[number] = _Task(number, home, kind, details, inputs, nbytes, bool(targets), workers)
+                tasks[number] = _Task(
+                    number, partition, kind, details, inputs, nbytes, bool(targets), workers
+                )
         except (Exception, SystemExit) as error:
             self._emit(Loaded(load.epoch, failures.explain(error)))
             return
@@ -197,14 +201,16 @@ class Runner:
                 self._users[number].append(task)
                 if number in tasks and tasks[number].kind == PIECE:
                     task.nbytes += tasks[number].nbytes
-            external = task.kind not in (CALL, ALWAYS, STEPS, PUBLISH, PORTION)
+            external = task.kind not in (CALL, ALWAYS, STEPS, PUBLISH, SHARD)
             self._missing[task.number] = len(task.inputs) + external
             if external:
                 self._external.append(task)
             elif not task.inputs:
                 self._sources.append(task)
         self._uses = dict(Counter(number for task in tasks.values() for number in task.inputs))
-        self._state_uses = dict(Counter(task.home for task in self._external if task.kind in (RECALL, SAVE)))
+        self._state_uses = dict(
+            Counter(task.partition for task in self._external if task.kind in (RECALL, SAVE))
+        )
         self._usable = True
         self._emit(Loaded(load.epoch))
 
@@ -268,7 +274,7 @@ class Runner:
         self._wake(step)
 
     def _supply(self, step: _Step, task: _Task, arrived: Any) -> None:
-        view = task.details[0].view(*arrived) if task.kind == PIECE and not task.leaves_home else None
+        view = task.details[0].view(*arrived) if task.kind == PIECE and not task.leaves_partition else None
         if view is None:
             _count_down(step, task)
         else:
@@ -282,13 +288,13 @@ class Runner:
     def _needs(self, step: _Step, task: _Task) -> _Arrival | None:
         """Returns the arrival that the task waits for, or None for a lag that reaches back too far."""
         if task.kind in (RECALL, SAVE):
-            return RECALL, step.number, task.home
+            return RECALL, step.number, task.partition
         lag = task.details[-1]
         if lag is None:
-            return PIECE, self._load.static_step, task.home
+            return PIECE, self._load.static_step, task.partition
         if lag > len(window := step.window or ()):
             return None
-        return task.kind, window[lag - 1] if lag else step.number, task.home if task.kind == PIECE else 0
+        return task.kind, window[lag - 1] if lag else step.number, task.partition if task.kind == PIECE else 0
 
     def _advance(self, step: _Step, out_of_time: Callable[[], bool]) -> None:
         while step.inbox:
@@ -324,7 +330,7 @@ class Runner:
             value = task.details[0](*task.details[1:], *inputs)
         else:
             value = self._exchange(step, task, inputs, absent)
-        if task.leaves_home:
+        if task.leaves_partition:
             value = nested.apply(_as_if_sent, value)
             for worker in task.workers:
                 step.outbox.setdefault(worker, {})[task.number] = value
@@ -341,8 +347,8 @@ class Runner:
         """Runs a task that takes something from the store, or gives something to it."""
         if task.kind == PUBLISH:
             return self._publish(step, ABSENT if absent else inputs[0], *task.details)
-        if task.kind == PORTION:
-            return ABSENT if absent else self._portion(step, task, *inputs)
+        if task.kind == SHARD:
+            return ABSENT if absent else self._shard(step, task, *inputs)
         if task.kind == STEPS:
             return step.number, *(step.window or ())
         arrival = self._needs(step, task)
@@ -351,14 +357,18 @@ class Runner:
         arrived = self._arrivals[arrival]
         if task.kind == PIECE:
             return task.details[0].read(*arrived)
-        if task.kind == STAMP:
+        if task.kind == TIMESTAMP:
             return arrived
-        if task.home not in step.states:
-            parcel, parts = arrived
-            step.states[task.home] = packing.unpack(parcel, parts.values()) if parcel else {}
-            step.opened[task.home], self._arrivals[arrival] = arrived, None
-        step.state_uses[task.home] -= 1
-        state = step.states[task.home] if step.state_uses[task.home] else step.states.pop(task.home)
+        if task.partition not in step.states:
+            packed, parts = arrived
+            step.states[task.partition] = packing.unpack(packed, parts.values()) if packed else {}
+            step.opened[task.partition], self._arrivals[arrival] = arrived, None
+        step.state_uses[task.partition] -= 1
+        state = (
+            step.states[task.partition]
+            if step.state_uses[task.partition]
+            else step.states.pop(task.partition)
+        )
         if task.kind == RECALL:
             slot, initial = task.details
             if absent:
@@ -369,16 +379,18 @@ class Runner:
             for (slot, gates), value in zip(task.details, inputs, strict=False)
             if value is not ABSENT and all(inputs[gate] is not ABSENT for gate in gates)
         }
-        carried = packing.pack_state(state | updates, step.opened.pop(task.home), step.number)
-        if step.number > self._last_state.get(task.home, (-1,))[0]:
-            self._last_state[task.home] = step.number, carried.parcel
+        carried = packing.pack_state(state | updates, step.opened.pop(task.partition), step.number)
+        if step.number > self._last_state.get(task.partition, (-1,))[0]:
+            self._last_state[task.partition] = step.number, carried.packed
         self._emitted += blobs.messages(carried.blobs, first_saved=step.number)
-        return self._emit(Carried(self._load.epoch, step.number, task.home, [*carried.blobs]), carried.parcel)
+        return self._emit(
+            Carried(self._load.epoch, step.number, task.partition, [*carried.blobs]), carried.packed
+        )
 
-    def _portion(self, step: _Step, task: _Task, time: float, *chunks: Any) -> None:
+    def _shard(self, step: _Step, task: _Task, time: float, *chunks: Any) -> None:
         dtype, places = task.details
         parts, payload = capture_shards.pack(dtype, places, chunks)
-        self._emit(Portioned(self._load.epoch, step.number, task.home, float(time), parts), payload)
+        self._emit(ShardMade(self._load.epoch, step.number, task.partition, float(time), parts), payload)
 
     def _publish(self, step: _Step, value: Any, as_numbers: bool) -> None:
         if value is ABSENT:
@@ -398,6 +410,7 @@ def _count_down(step: _Step, task: _Task) -> None:
 def _as_if_sent(value: Any) -> Any:
     """Gives an array the memory layout that it would have after being sent to another worker.
 
-    Sums round differently in different layouts, and a result must not depend on which homes share a worker.
+    Sums round differently in different layouts, and a result must not depend on which partitions share a
+    worker.
     """
     return value.copy() if isinstance(value, np.ndarray) and not value.flags.forc else value

@@ -17,7 +17,7 @@ from tailrace.protocol.state_machine import (
     SCHEDULER,
     TICK_S,
     Action,
-    Chore,
+    DeferredTask,
     Dial,
     Ending,
     Hangup,
@@ -176,7 +176,7 @@ class Shell(Generic[M]):
         for link, to in written.items():
             self.drain(link, to)
         for action in actions:
-            if type(action) is Chore:
+            if type(action) is DeferredTask:
                 action.work()
                 self.flush_soon()
 

@@ -66,13 +66,13 @@ class Hangup(NamedTuple):
     link: Link
 
 
-class Chore(NamedTuple):
+class DeferredTask(NamedTuple):
     """Slow work, to be done once the other actions are, and without any lock. A flush follows it."""
 
     work: Callable[[], object]
 
 
-Action: TypeAlias = Dial | Send | Hangup | Chore
+Action: TypeAlias = Dial | Send | Hangup | DeferredTask
 
 
 class Machine(ABC):
@@ -131,7 +131,7 @@ class Machine(ABC):
         self._actions.append(Send(link, message, payload))
 
     def delegate(self, work: Callable[[], object]) -> None:
-        self._actions.append(Chore(work))
+        self._actions.append(DeferredTask(work))
 
     def hangup(self, link: Link) -> None:
         self._hung_up.add(link)

@@ -195,8 +195,8 @@ class Scheduler(Machine):
                 running.broadcast.answer(worker.link, pull)
             case campaign_messages.Compiled() as compiled, _:
                 self._campaigns.note_compiled(compiled, payload, name, self.placement.epoch)
-            case campaign_messages.Unreadable(lane, error), Running():
-                self._campaigns.note_unreadable(lane, error)
+            case campaign_messages.Unreadable(pipeline, error), Running():
+                self._campaigns.note_unreadable(pipeline, error)
             case m.Accuse(self._epoch, suspects), Running():
                 self.roster.accuse(name, suspects)
                 self.seal()
@@ -204,8 +204,8 @@ class Scheduler(Machine):
                 witness = next((i for i, each in enumerate(self.placement.members) if each.id == name), None)
                 for machine in machines:
                     self.roster.blocklist.detour(self.placement, machine, primary, witness, self.ticks)
-            case m.Unfit(lane, error), Running():
-                self._handle_unfit(worker, lane, error)
+            case m.Unfit(pipeline, error), Running():
+                self._handle_unfit(worker, pipeline, error)
             case m.Drained(self._epoch), Running():
                 self.custody.drained(name)
 
@@ -258,13 +258,13 @@ class Scheduler(Machine):
         elif self.phase.regroup_at is None:
             self.phase.regroup_at = self.ticks + TIMEOUTS.retry
 
-    def _handle_unfit(self, worker: Worker, lane: int, error: str) -> None:
+    def _handle_unfit(self, worker: Worker, pipeline: int, error: str) -> None:
         for job in self.placement.running():
-            if job.id in self.catalogue.jobs and any(each.id == lane for each in job.lanes):
+            if job.id in self.catalogue.jobs and any(each.id == pipeline for each in job.pipelines):
                 if self._desk.is_pending(job.id) and not self.catalogue.has_started(job):
                     self._desk.refuse(job, error)
                 else:
-                    self.roster.disqualify(worker, lane, error)
+                    self.roster.disqualify(worker, pipeline, error)
 
     def _give_up(self, name: str | None) -> str:
         if name is None:
@@ -329,7 +329,10 @@ class Scheduler(Machine):
             admission.bottleneck = self._balance.hear(tally.efforts, self.placement)
             admission.absorb(tally, now)
         phase.tallies.clear()
-        if any(track.head != tracks.get(lane, track).head for lane, track in admission.ledger.tracks.items()):
+        if any(
+            track.head != tracks.get(pipeline, track).head
+            for pipeline, track in admission.ledger.tracks.items()
+        ):
             self.roster.patience.progressed()
         if admission.tally and admission.tally.settled and not admission.ledger.complete:
             self.custody.settle(self.placement)
@@ -449,12 +452,19 @@ class Scheduler(Machine):
         return []
 
     def _install(self, reports: dict[str, m.Report]) -> None:
-        """Ends a seal: chooses the workers that serve, places the ranks and lanes, and tells every worker."""
+        """Ends a seal: chooses the workers that serve, places the ranks and pipelines, and tells
+        every worker.
+        """
         before, catalogue = self._balance.apply(self.placement, self.ticks), self.catalogue
         self._takeover.conclude(before, reports.keys())
         self.custody.regroup(before, reports.keys())
-        lanes = {lane.id for job in catalogue.jobs.values() if job.state == "running" for lane in job.lanes}
-        serving, benched = self.roster.select(self.ticks, lanes)
+        pipelines = {
+            pipeline.id
+            for job in catalogue.jobs.values()
+            if job.state == "running"
+            for pipeline in job.pipelines
+        }
+        serving, benched = self.roster.select(self.ticks, pipelines)
         for worker in [worker for worker in self.roster.workers.values() if worker.report is None]:
             self.hangup(self.roster.workers.pop(worker.link).link)
         catalogue.set_errors({} if self.custody.absent else self.roster.errors(serving))

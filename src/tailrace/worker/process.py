@@ -26,7 +26,7 @@ from tailrace.protocol.state_machine import EXECUTOR, TICK_S, Ending, Link, Mess
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.blobs import Blob
-from tailrace.protocol.wire.campaign_messages import ERRAND
+from tailrace.protocol.wire.campaign_messages import HELPER
 from tailrace.protocol.wire.messages import (
     Amend,
     Assignment,
@@ -35,7 +35,7 @@ from tailrace.protocol.wire.messages import (
     Copy,
     Install,
     Padding,
-    PortionCopy,
+    ShardCopy,
     StateCopy,
     Stuck,
     TileCopy,
@@ -168,7 +168,7 @@ class _StoreShell(Shell[Store]):
             self.connections[link].fillers = self._fillers
             return self._take_buffer(link, size_bytes)
         if size_bytes >= REUSED_STATE_BYTES and isinstance(
-            message, tasks.Carried | tasks.Portioned | StateCopy | PortionCopy
+            message, tasks.Carried | tasks.ShardMade | StateCopy | ShardCopy
         ):
             return self._take_buffer(link, size_bytes)
         return super().allocate(link, message, size_bytes)
@@ -194,12 +194,12 @@ class _StoreShell(Shell[Store]):
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._arena_room_bytes))
 
     def dial(self, link: Link, address: str, use: Use) -> None:
-        if address == ERRAND:
-            self._fork(link, Executor(self._arena.fd, self._shares.task_bytes, None, executors.ERRAND_MODULE))
+        if address == HELPER:
+            self._fork(link, Executor(self._arena.fd, self._shares.task_bytes, None, executors.HELPER_MODULE))
         elif address != EXECUTOR:
             super().dial(link, address, use)
-        elif feeder := next((each for each in self.machine.feeders.values() if each.link == link), None):
-            self._fork(link, Executor(self._arena.fd, self._shares.task_bytes, feeder.analysis.deadline_s))
+        elif driver := next((each for each in self.machine.drivers.values() if each.link == link), None):
+            self._fork(link, Executor(self._arena.fd, self._shares.task_bytes, driver.analysis.deadline_s))
 
     def _fork(self, link: Link, executor: Executor) -> None:
         self._executors[link] = executor
@@ -290,10 +290,10 @@ class _StoreShell(Shell[Store]):
         return buffer
 
     def _measure(self) -> None:
-        feeders = self.machine.feeders.values()
+        drivers = self.machine.drivers.values()
         top = max((analysis.priority for analysis in self.machine.view.fed), default=0)
         links = {
-            feeder.link for feeder in feeders if feeder.analysis.priority == top
+            driver.link for driver in drivers if driver.analysis.priority == top
         } & self._executors.keys()
         self._gauge.tick(time.monotonic(), {link: self._executors[link].worked() for link in links})
         self.machine.effort = self._gauge.effort
@@ -304,19 +304,19 @@ class _StoreShell(Shell[Store]):
         return test
 
     def _report_stuck(self) -> None:
-        for feeder in self.machine.feeders.values():
-            if executor := self._executors.get(feeder.link):
+        for driver in self.machine.drivers.values():
+            if executor := self._executors.get(driver.link):
                 stuck = executor.stuck_s() >= TIMEOUTS.stuck * TICK_S
-                if stuck != feeder.stuck:
-                    self.received(feeder.link, Stuck(stuck), b"")
+                if stuck != driver.stuck:
+                    self.received(driver.link, Stuck(stuck), b"")
 
     def _share_cpu(self) -> None:
         claims = {
             executor: cpu_shares.Contender(
-                feeder.analysis.priority, executor.cost_s(), executor.stuck_s(), executor.is_demoted
+                driver.analysis.priority, executor.cost_s(), executor.stuck_s(), executor.is_demoted
             )
-            for feeder in self.machine.feeders.values()
-            if (executor := self._executors.get(feeder.link))
+            for driver in self.machine.drivers.values()
+            if (executor := self._executors.get(driver.link))
         }
         for executor, demotion in zip(claims, cpu_shares.demotions([*claims.values()]), strict=True):
             executor.demote(demotion)

@@ -24,14 +24,14 @@ from tailrace.worker.cluster.downloads import Downloads
 from tailrace.worker.cluster.peers import Peers
 from tailrace.worker.cluster.relay import Relay
 from tailrace.worker.cluster.scheduler_link import Uplink
-from tailrace.worker.execution.helpers import Errands
+from tailrace.worker.execution.helpers import HelperManager
 from tailrace.worker.execution.peek_driver import Borrower
-from tailrace.worker.execution.task_driver import Feeder, Surroundings
+from tailrace.worker.execution.task_driver import Services, TaskDriver
 from tailrace.worker.ingest.control_links import Lifelines
 from tailrace.worker.ingest.epoch_check import EpochCheck
 from tailrace.worker.ingest.ranks import Ranks
-from tailrace.worker.ingest.timestamps import Stamps, stamp_of
-from tailrace.worker.results.coordinator import Keeper
+from tailrace.worker.ingest.timestamps import Timestamps, timestamp_of
+from tailrace.worker.results.coordinator import Coordinator
 from tailrace.worker.results.readers import slice_of
 from tailrace.worker.results.store import ResultStore
 from tailrace.worker.storage import fencing
@@ -48,7 +48,7 @@ class Store(Machine):
         super().__init__()
         self.member = member
         self.view = View(Placement(), Ledger(), member.id, {}, {})
-        self.feeders: dict[int, Feeder] = {}
+        self.drivers: dict[int, TaskDriver] = {}
         self.leaving = False
         self.effort: Effort | None = None
         """How long this worker takes over a step. The shell measures and sets it."""
@@ -61,21 +61,21 @@ class Store(Machine):
         self._uplink = Uplink(self)
         self._downloads = Downloads(self, self._uplink, self._from_scheduler, self._find_download)
         self._installed: m.Install | None = None
-        self._stamps = Stamps()
+        self._timestamps = Timestamps()
         self._peers = Peers(self)
         self._replicas = Replicas(self, self._peers, self.view, added=self._added, secured=self._secured)
         self._lifelines = Lifelines(self, self._peers, self.view)
         self._ranks = Ranks(self, self._lifelines, self._replicas, self.view)
         self._results = ResultStore(self, self._replicas, self.view)
         self._programs = Programs(self._replicas, self.view, self._tell)
-        self._errands = Errands(self, self._replicas, self.view, self._tell)
-        self._around = Surroundings(
-            self, self._replicas, self._ranks, self._programs, self._errands, self._stamps, self._tell
+        self._helpers = HelperManager(self, self._replicas, self.view, self._tell)
+        self._services = Services(
+            self, self._replicas, self._ranks, self._programs, self._helpers, self._timestamps, self._tell
         )
         self._relay: Relay | None = None
         self._epoch_check: EpochCheck | None = None
-        self._keepers: dict[int, Keeper] = {}
-        self._executors: dict[Link, Feeder] = {}
+        self._coordinators: dict[int, Coordinator] = {}
+        self._executors: dict[Link, TaskDriver] = {}
         self._incoming: dict[Link, blobs.Incoming] = defaultdict(blobs.Incoming)
         self._stirred = False
         """Whether anything but pieces, standings and heartbeats has come since the last, costly tally."""
@@ -113,8 +113,8 @@ class Store(Machine):
             self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._adrift)
         elif link in self._executors:
             self._from_executor(self._executors[link], message, payload)
-        elif self._errands.owns(link):
-            self._errands.receive(link, message, payload, self.running)
+        elif self._helpers.owns(link):
+            self._helpers.receive(link, message, payload, self.running)
         elif link in self._peers.workers:
             self._from_peer(link, message, payload)
         elif link in (self._uplink.link, self._downloads.link):
@@ -133,15 +133,17 @@ class Store(Machine):
             if self.running:
                 self._executors[link].restart()
             else:
-                self.feeders = {lane: each for lane, each in self.feeders.items() if each.link != link}
-            self._executors = {feeder.link: feeder for feeder in self.feeders.values()}
+                self.drivers = {
+                    pipeline: each for pipeline, each in self.drivers.items() if each.link != link
+                }
+            self._executors = {driver.link: driver for driver in self.drivers.values()}
         elif link in self._peers.workers:
             self._ranks.lost_witness(self._peers.workers[link])
         self._peers.closed(link)
         self._incoming.pop(link, None)
         self._replicas.closed(link)
         self._results.closed(link)
-        self._errands.closed(link)
+        self._helpers.closed(link)
         self._downloads.closed(link)
 
     def watch(self, heard: Set[Link]) -> None:
@@ -154,16 +156,18 @@ class Store(Machine):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
         self._ranks.watch(heard, self._adrift)
-        self._errands.watch()
+        self._helpers.watch()
         if self.running:
-            for feeder in self.feeders.values():
-                feeder.load_if_fetched()
+            for driver in self.drivers.values():
+                driver.load_if_fetched()
         if self.running and self.ticks % TIMEOUTS.beat == 0:
-            for lane in self._keepers.keys() & self.view.analyses.keys() & self.view.ledger.tracks.keys():
-                if self._programs.is_lost(self.view.analyses[lane]):
-                    self._keepers[lane].error = LOST
-            for feeder in self.feeders.values():
-                feeder.report_losses()
+            for pipeline in (
+                self._coordinators.keys() & self.view.analyses.keys() & self.view.ledger.tracks.keys()
+            ):
+                if self._programs.is_lost(self.view.analyses[pipeline]):
+                    self._coordinators[pipeline].error = LOST
+            for driver in self.drivers.values():
+                driver.report_losses()
             for unreachable in self._lifelines.upheld_complaints():
                 self._uplink.tell(unreachable)
 
@@ -176,18 +180,18 @@ class Store(Machine):
         if self._epoch_check and (checked := self._epoch_check.advance()):
             self._uplink.tell(checked)
         if self.running:
-            self._errands.advance(self._uplink.link)
-        for keeper in self._keepers.values():
-            keeper.advance()
+            self._helpers.advance(self._uplink.link)
+        for coordinator in self._coordinators.values():
+            coordinator.advance()
         self._stirred = False
         if self._relay:
             self._relay.pass_up(self._tally(), self._uplink.link)
         # A stalled handover needs a new epoch too.
         if (self._relay or self.leaving) and (suspects := self.suspects):
             self._uplink.tell_once(m.Accuse(self.view.epoch, suspects))
-        for lane, feeder in self.feeders.items():
-            if feeder.is_unfit:
-                self._uplink.tell_once(m.Unfit(lane, feeder.error))
+        for pipeline, driver in self.drivers.items():
+            if driver.is_unfit:
+                self._uplink.tell_once(m.Unfit(pipeline, driver.error))
         if self.is_drained:
             self._uplink.tell_once(m.Drained(self.view.epoch))
         self._results.answer(self.running, self._adrift)
@@ -224,8 +228,8 @@ class Store(Machine):
         placement, ledger = self.view.placement, self.view.ledger
         if placement.version in seal.known:
             placement = Placement(epoch=placement.epoch, revision=placement.revision)
-        heads, stamps = self._results.heads(), self._held_stamps() if ledger.vacated else []
-        return m.Report(seal.epoch, placement, ledger, heads, list(self._documents), suspects, stamps)
+        heads, timestamps = self._results.heads(), self._held_timestamps() if ledger.vacated else []
+        return m.Report(seal.epoch, placement, ledger, heads, list(self._documents), suspects, timestamps)
 
     def _find_download(self, name: str) -> tuple[Message, Payload] | None:
         if self._installed and self._installed.name == name:
@@ -258,8 +262,8 @@ class Store(Machine):
                 self._follow(message)
             case Tally() if self._relay:
                 self._relay.hear(worker, message)
-            case tasks.Stamped() if self._relay:
-                self._stamp(message)
+            case tasks.Timestamp() if self._relay:
+                self._timestamp(message)
             case _:
                 self._tell(self.view.me, message, payload)
 
@@ -274,13 +278,13 @@ class Store(Machine):
             self.send(link, m.Got([key]))
         replicas.add(copy, payload, shared=True, blobs=parts)
 
-    def _from_executor(self, feeder: Feeder, message: Message, payload: Payload) -> None:
+    def _from_executor(self, driver: TaskDriver, message: Message, payload: Payload) -> None:
         if isinstance(message, tasks.Output) and self.running:
-            feeder.receive(message, payload)
+            driver.receive(message, payload)
         elif isinstance(message, m.Died) and self.running:
-            feeder.died(message)
+            driver.died(message)
         elif isinstance(message, m.Stuck):
-            feeder.stuck = message.stuck
+            driver.stuck = message.stuck
 
     def _from_stranger(self, link: Link, message: Message, payload: Payload) -> None:
         match message:
@@ -298,7 +302,7 @@ class Store(Machine):
                 complete_in = self.view.epoch if self.running and self.view.ledger.complete else 0
                 self.send(link, *slice_of(self._replicas.get(message.key), message.offset, complete_in))
             case campaign_messages.Write():
-                self._errands.write(link, message, self.running)
+                self._helpers.write(link, message, self.running)
             case m.Probe(epoch):
                 self.send(link, self._vitals())
                 if epoch > self._sealed and self._uplink.note_missed(epoch):
@@ -323,7 +327,7 @@ class Store(Machine):
             version=self.view.placement.version,
             adrift=self._uplink.adrift_ticks > TIMEOUTS.retry,
             silent_ranks=self._ranks.silent(),
-            checkpoint=self._stamps.latest_checkpoint,
+            checkpoint=self._timestamps.latest_checkpoint,
         )
 
     def _tell(self, worker: int, message: Message, payload: Payload) -> None:
@@ -332,21 +336,21 @@ class Store(Machine):
             self.send(self._peers.link(worker, payload), message, payload)
             return
         match message:
-            case m.Routed() if message.lane in self.feeders:
-                self.feeders[message.lane].value(message.step, payload)
+            case m.Routed() if message.pipeline in self.drivers:
+                self.drivers[message.pipeline].value(message.step, payload)
             case m.Turn():
-                for feeder in self.feeders.values():
-                    if feeder.state_lane == message.lane:
-                        feeder.turn(message)
-            case m.Ended() | m.Saved() if message.lane in self._keepers:
-                self._keepers[message.lane].receive(message, payload)
+                for driver in self.drivers.values():
+                    if driver.state_pipeline == message.pipeline:
+                        driver.turn(message)
+            case m.Ended() | m.Saved() if message.pipeline in self._coordinators:
+                self._coordinators[message.pipeline].receive(message, payload)
             case m.Upload():
                 self._programs.upload(message, payload, self.running)
             case campaign_messages.AskState() | campaign_messages.GiveState():
-                self._errands.lend(message, payload)
+                self._helpers.lend(message, payload)
 
     def _seal(self, epoch: int) -> None:
-        self._sealed, self._relay, self._keepers = epoch, None, {}
+        self._sealed, self._relay, self._coordinators = epoch, None, {}
         self._epoch_check = None
         self.view.seal()
         self._uplink.forget_told()
@@ -364,7 +368,7 @@ class Store(Machine):
         }
         view = self.view = View(placement, install.ledger, self.member.id, runs, self._specs)
         self.effort = None
-        self._stamps.clear(new_run=placement.run != before.placement.run)
+        self._timestamps.clear(new_run=placement.run != before.placement.run)
         self._peers.install(view, before)
         self._relay = Relay(self, self._peers, view) if view.serving else None
         self._replicas.install(view, fencing.rule(before, view))
@@ -372,13 +376,13 @@ class Store(Machine):
         self._ranks.install(view)
         self._start_analyses(afresh=True)
         for item in list(self._replicas.items.values()):
-            if item.copy.key.kind is m.Kind.STAMP:
+            if item.copy.key.kind is m.Kind.TIMESTAMP:
                 self._added(item)
         for link, message, payload in self._peers.early():
             self.receive(link, message, payload)
 
     def _amend(self, placement: Placement) -> None:
-        forgotten = self.view.lanes.keys() - placement.lanes().keys()
+        forgotten = self.view.pipelines.keys() - placement.pipelines().keys()
         self._open_documents(placement)
         self.view.amend(placement, self._specs)
         self._replicas.collect()
@@ -396,28 +400,38 @@ class Store(Machine):
         }
 
     def _start_analyses(self, *, afresh: bool) -> None:
-        """Gives each running lane its keeper and its feeder. A new epoch starts them `afresh`."""
-        view, before, self.feeders = self.view, self.feeders, {}
+        """Gives each running pipeline its coordinator and its task driver.
+
+        A new epoch starts them `afresh`.
+        """
+        view, before, self.drivers = self.view, self.drivers, {}
         self._programs.install(view)
-        self._errands.install(view, self._documents)
-        open_lanes = {lane.id for job in view.placement.jobs if not job.is_over for lane in job.lanes}
-        self._keepers = {lane: keeper for lane, keeper in self._keepers.items() if lane in open_lanes}
-        for lane, analysis in view.analyses.items():
-            if analysis.lane.keepers[0] == view.me and lane not in self._keepers:
-                self._keepers[lane] = Keeper(self._around, self._results, view, analysis)
-        for lane, analysis in view.analyses.items():
-            homes = {*analysis.spec.homes, *analysis.spec.reads, 0}  # Rank 0's primary vouches for the time.
-            if lane not in self._keepers and homes.isdisjoint(view.ranks_of(analysis.lane)):
+        self._helpers.install(view, self._documents)
+        open_pipelines = {
+            pipeline.id for job in view.placement.jobs if not job.is_over for pipeline in job.pipelines
+        }
+        self._coordinators = {
+            pipeline: coordinator
+            for pipeline, coordinator in self._coordinators.items()
+            if pipeline in open_pipelines
+        }
+        for pipeline, analysis in view.analyses.items():
+            if analysis.pipeline.coordinators[0] == view.me and pipeline not in self._coordinators:
+                self._coordinators[pipeline] = Coordinator(self._services, self._results, view, analysis)
+        for pipeline, analysis in view.analyses.items():
+            # Rank 0's primary vouches for the time.
+            partitions = {*analysis.spec.partitions, *analysis.spec.reads, 0}
+            if pipeline not in self._coordinators and partitions.isdisjoint(view.ranks_of(analysis.pipeline)):
                 continue
-            if (feeder := before.pop(lane, None)) and afresh:
-                feeder.install(view, analysis)
-            elif feeder:
-                feeder.amend(analysis)
-            kind = Borrower if analysis.spec.loan else Feeder
-            self.feeders[lane] = feeder or kind(self._around, view, analysis)
-        for feeder in before.values():
-            self.hangup(feeder.link)
-        self._executors = {feeder.link: feeder for feeder in self.feeders.values()}
+            if (driver := before.pop(pipeline, None)) and afresh:
+                driver.install(view, analysis)
+            elif driver:
+                driver.amend(analysis)
+            kind = Borrower if analysis.spec.loan else TaskDriver
+            self.drivers[pipeline] = driver or kind(self._services, view, analysis)
+        for driver in before.values():
+            self.hangup(driver.link)
+        self._executors = {driver.link: driver for driver in self.drivers.values()}
 
     def _follow(self, ledger: Ledger) -> None:
         """Adopts a new ledger, passes it on to workers and ranks, and drops what it has made obsolete."""
@@ -427,21 +441,21 @@ class Store(Machine):
         self.view.follow(ledger)
         self._relay.pass_down(ledger)
         self._ranks.announce()
-        for feeder in self.feeders.values():
-            feeder.follow_ledger()
+        for driver in self.drivers.values():
+            driver.follow_ledger()
         self._replicas.collect()
-        self._stamps.drop_spent(ledger.notice)
+        self._timestamps.drop_spent(ledger.notice)
 
-    def _stamp(self, stamped: tasks.Stamped) -> None:
+    def _timestamp(self, on_timestamp: tasks.Timestamp) -> None:
         assert self._relay
-        self._stamps.add(stamped)
-        self._relay.pass_down(stamped)
-        for feeder in self.feeders.values():
-            feeder.stamped(stamped)
+        self._timestamps.add(on_timestamp)
+        self._relay.pass_down(on_timestamp)
+        for driver in self.drivers.values():
+            driver.on_timestamp(on_timestamp)
 
-    def _held_stamps(self) -> list[tasks.Stamped]:
+    def _held_timestamps(self) -> list[tasks.Timestamp]:
         copies = (item.copy for item in self._replicas.items.values())
-        return [stamp_of(copy) for copy in copies if isinstance(copy, m.StampCopy)]
+        return [timestamp_of(copy) for copy in copies if isinstance(copy, m.TimestampCopy)]
 
     def _added(self, item: Item) -> None:
         key = item.copy.key
@@ -449,42 +463,52 @@ class Store(Machine):
         self._ranks.note(item.copy)
         if key.kind is m.Kind.RESULT:
             self._results.added(item)
-        elif isinstance(item.copy, m.StampCopy):
+        elif isinstance(item.copy, m.TimestampCopy):
             if self._relay and self.view.me == self.view.placement.root:
-                self._stamp(stamp_of(item.copy))
+                self._timestamp(timestamp_of(item.copy))
         elif self.running:
-            for feeder in self.feeders.values():
-                feeder.added(item)
+            for driver in self.drivers.values():
+                driver.added(item)
 
     def _secured(self, key: m.Key) -> None:
         self._stirred = True
-        if key.kind in (m.Kind.STATE, m.Kind.PORTION):
-            saved = m.Saved(key.lane, key.step, key.home, portion=key.kind is m.Kind.PORTION)
-            self._tell(self.view.lanes[key.lane].keepers[0], saved, b"")
-            for feeder in self.feeders.values() if self.running else ():
-                feeder.secured()
+        if key.kind in (m.Kind.STATE, m.Kind.SHARD):
+            saved = m.Saved(key.pipeline, key.step, key.partition, shard=key.kind is m.Kind.SHARD)
+            self._tell(self.view.pipelines[key.pipeline].coordinators[0], saved, b"")
+            for driver in self.drivers.values() if self.running else ():
+                driver.secured()
         elif key.kind is not m.Kind.RESULT:
             self._ranks.secured(key)
 
     def _tally(self) -> Tally:
-        view, keepers, feeders = self.view, self._keepers.items(), self.feeders.items()
-        starting = self._keepers.keys() & view.analyses.keys() - view.ledger.tracks.keys()
-        uploading = {lane for lane in sorted(starting) if not self._programs.secure(view.analyses[lane])}
+        view, coordinators, drivers = self.view, self._coordinators.items(), self.drivers.items()
+        starting = self._coordinators.keys() & view.analyses.keys() - view.ledger.tracks.keys()
+        uploading = {
+            pipeline for pipeline in sorted(starting) if not self._programs.secure(view.analyses[pipeline])
+        }
         own = Tally(
             epoch=view.epoch,
             serial=view.ledger.notice.serial,
             revision=view.placement.revision,
             answered=view.placement.revision,
             adopted=view.placement.revision,
-            heads={lane: keeper.committed for lane, keeper in keepers if keeper.committed},
+            heads={
+                pipeline: coordinator.committed
+                for pipeline, coordinator in coordinators
+                if coordinator.committed
+            },
             loading=frozenset(
-                lane for lane, feeder in feeders if not feeder.loaded or self._errands.delays_start(lane)
+                pipeline
+                for pipeline, driver in drivers
+                if not driver.loaded or self._helpers.delays_start(pipeline)
             )
             | uploading,
-            stuck=frozenset(lane for lane, feeder in feeders if feeder.stuck or feeder.is_unfit),
-            stopped=frozenset(lane for lane, keeper in keepers if keeper.has_stopped),
+            stuck=frozenset(pipeline for pipeline, driver in drivers if driver.stuck or driver.is_unfit),
+            stopped=frozenset(pipeline for pipeline, coordinator in coordinators if coordinator.has_stopped),
             settled=self._replicas.settled,
             efforts=Efforts.of(self.effort),
-            settings={lane: keeper.setting for lane, keeper in keepers if keeper.setting},
+            settings={
+                pipeline: coordinator.setting for pipeline, coordinator in coordinators if coordinator.setting
+            },
         )
         return own.merge(self._ranks.tally())

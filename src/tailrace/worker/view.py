@@ -7,16 +7,16 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec
-from tailrace.protocol.control.placement import RESUMED, Lane, Placement
+from tailrace.protocol.control.placement import RESUMED, Pipeline, Placement
 from tailrace.protocol.control.run_state import Ledger
 from tailrace.protocol.wire.documents import Run, bytes_by_rank
 from tailrace.protocol.wire.messages import Key, Kind
 
 
 class Analysis(NamedTuple):
-    """A running lane, with what its job and the job's document say about it."""
+    """A running pipeline, with what its job and the job's document say about it."""
 
-    lane: Lane
+    pipeline: Pipeline
     spec: AnalysisSpec
     static_step: int
     deadline_s: float | None
@@ -53,41 +53,45 @@ class View:
     def amend(self, placement: Placement, specs: Mapping[int, JobSpec]) -> None:
         """Takes a placement that differs in its jobs alone."""
         self.placement = placement
-        self.lanes = placement.lanes()
+        self.pipelines = placement.pipelines()
         self.analyses = {
-            lane.id: Analysis(lane, spec, job.static_step, specs[job.id].deadline_s, job.priority)
+            pipeline.id: Analysis(pipeline, spec, job.static_step, specs[job.id].deadline_s, job.priority)
             for job in placement.running()
-            for lane, spec in zip(job.lanes, specs[job.id].analyses, strict=True)
+            for pipeline, spec in zip(job.pipelines, specs[job.id].analyses, strict=True)
         }
-        self.fed = [analysis for analysis in self.analyses.values() if not analysis.lane.leftover]
+        self.fed = [analysis for analysis in self.analyses.values() if not analysis.pipeline.leftover]
         """The analyses that get this run's steps."""
-        self._run_of = {lane.id: job.run for job in placement.jobs for lane in job.lanes}
+        self._run_of = {pipeline.id: job.run for job in placement.jobs for pipeline in job.pipelines}
         self._static_revisions = {job.static_step: job.revision for job in placement.running()}
-        self._revisions = {lane.id: job.revision for job in placement.running() for lane in job.lanes}
+        self._revisions = {
+            pipeline.id: job.revision for job in placement.running() for pipeline in job.pipelines
+        }
         self._snapshots = {snapshot.id for snapshot in placement.snapshots()}
-        self._holding_lanes = {lane.id for job in placement.jobs if job.holds_states for lane in job.lanes}
+        self._holding_pipelines = {
+            pipeline.id for job in placement.jobs if job.holds_states for pipeline in job.pipelines
+        }
 
     def holders(self, key: Key) -> list[int]:
-        if key.kind is Kind.PORTION:
-            return self.placement.portion_holders(key.home, self.lanes[key.lane])
-        return self.placement.holders(key.home, self.lanes.get(key.lane))
+        if key.kind is Kind.SHARD:
+            return self.placement.shard_holders(key.partition, self.pipelines[key.pipeline])
+        return self.placement.holders(key.partition, self.pipelines.get(key.pipeline))
 
-    def run_of(self, lane: Lane) -> Run:
-        return self.runs[self._run_of[lane.id]]
+    def run_of(self, pipeline: Pipeline) -> Run:
+        return self.runs[self._run_of[pipeline.id]]
 
-    def ranks_of(self, lane: Lane) -> list[int]:
-        """The ranks of the lane's own run whose primary this worker is."""
-        if lane.leftover is None:
+    def ranks_of(self, pipeline: Pipeline) -> list[int]:
+        """The ranks of the pipeline's own run whose primary this worker is."""
+        if pipeline.leftover is None:
             return self.ranks
-        return [rank for rank in range(self.run_of(lane).size) if self.primary(rank, lane) == self.me]
+        return [rank for rank in range(self.run_of(pipeline).size) if self.primary(rank, pipeline) == self.me]
 
     def is_leftover(self, key: Key) -> bool:
         """Whether it is a tile of an earlier run."""
         run = self.placement.run
-        return any(self._run_of.get(lane, run) != run for lane in key.readers)
+        return any(self._run_of.get(pipeline, run) != run for pipeline in key.readers)
 
-    def primary(self, home: int, lane: Lane) -> int:
-        return self.placement.holders(home, lane)[0]
+    def primary(self, partition: int, pipeline: Pipeline) -> int:
+        return self.placement.holders(partition, pipeline)[0]
 
     @property
     def steps_kept(self) -> int:
@@ -108,7 +112,7 @@ class View:
         if key.kind is Kind.PIECE and key.step >= 0:
             return key.step not in self.ledger.notice.unreplicated
         if key.kind is Kind.PROGRAM:
-            return self._revisions.get(key.lane, 0) <= self.ledger.revision
+            return self._revisions.get(key.pipeline, 0) <= self.ledger.revision
         return key.step >= 0 or self._static_revisions.get(key.step, 0) <= self.ledger.revision
 
     def obsolete(self, keys: list[Key]) -> list[Key]:
@@ -132,37 +136,45 @@ class View:
         """
         match key.kind:
             case Kind.PIECE if self.is_leftover(key):
-                tracks = (self.ledger.tracks.get(lane) for lane in key.readers if lane in self.analyses)
+                tracks = (
+                    self.ledger.tracks.get(pipeline) for pipeline in key.readers if pipeline in self.analyses
+                )
                 return not any(track and key.step in track.leased for track in tracks)
             case Kind.PIECE if key.step >= 0:
                 return not self.ledger.is_needed(key.step, key.readers)
             case Kind.PIECE:
                 return key.step not in self._static_revisions
-            case Kind.STAMP:
+            case Kind.TIMESTAMP:
                 return self.ledger.notice.is_spent(key.step)
-            case Kind.STATE if (key.lane, key.step) in self._snapshots:
+            case Kind.STATE if (key.pipeline, key.step) in self._snapshots:
                 return False
-            case Kind.STATE if key.lane in self.analyses or key.lane in self._holding_lanes:
-                track = self.ledger.tracks.get(key.lane)
+            case Kind.STATE if key.pipeline in self.analyses or key.pipeline in self._holding_pipelines:
+                track = self.ledger.tracks.get(key.pipeline)
                 if track is None or key.step >= track.head.step or key.step == track.head.base:
                     return False
                 return key.step == RESUMED or key.step not in (*track.head.bases, *track.held)
             case Kind.STATE:
                 return True
             case Kind.PROGRAM:
-                return key.lane not in self.analyses
+                return key.pipeline not in self.analyses
             case Kind.RESULT:
-                return key.lane not in self.lanes
-            case Kind.PORTION:
-                return key.lane not in self.lanes or not self._is_on_shelf(key.step, self.lanes[key.lane])
+                return key.pipeline not in self.pipelines
+            case Kind.SHARD:
+                return key.pipeline not in self.pipelines or not self._is_indexed(
+                    key.step, self.pipelines[key.pipeline]
+                )
         return False
 
-    def _is_on_shelf(self, step: int, lane: Lane) -> bool:
-        """Whether a step's portions are captured, or may yet be."""
-        if lane.span:
-            return lane.resume.shelf is not None and lane.resume.shelf.has_captured(step)
-        track = self.ledger.tracks.get(lane.id)
+    def _is_indexed(self, step: int, pipeline: Pipeline) -> bool:
+        """Whether a step's shards are captured, or may yet be."""
+        if pipeline.span:
+            return pipeline.resume.capture_index is not None and pipeline.resume.capture_index.has_captured(
+                step
+            )
+        track = self.ledger.tracks.get(pipeline.id)
         if track is None or step >= track.head.step:
             return True
-        shelf = track.head.shelf
-        return shelf is not None and (step in shelf.recent or shelf.has_captured(step))
+        capture_index = track.head.capture_index
+        return capture_index is not None and (
+            step in capture_index.recent or capture_index.has_captured(step)
+        )

@@ -123,7 +123,7 @@ def _describe(request: Request, record: NDArray[np.void], by_tile: NDArray[np.fl
 
 def _in_few_chunks(points: VirtualArray) -> VirtualArray:
     shape, pieces = points.shape[1:], math.prod(len(axis) - 1 for axis in points.expression.edges)
-    # A state in one chunk would be split between the keeper and a rank's worker.
+    # A state in one chunk would be split between the coordinator and a rank's worker.
     chunks = max(2, math.prod(shape) // CHUNK_POINTS, pieces // CHUNK_PIECES)
     return tiling.on_grid(points, folding.even_grid(shape, min(chunks, folding.MOST_TILES)))
 

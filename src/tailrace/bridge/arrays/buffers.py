@@ -1,6 +1,6 @@
 """The memory behind a rank's yes votes.
 
-`put` only copies. Whatever else can be slow is a chore, which the background thread does without the
+`put` only copies. Whatever else can be slow is a deferred task, which the background thread does without the
 lock: working a contract out, and touching fresh pages, which has taken 0.5 s for 11 MB on a busy machine.
 """
 
@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from tailrace.bridge.arrays.cutting import Cut, RankContract
 from tailrace.bridge.receipt import Receipt
-from tailrace.bridge.run.outbox import Parcel
+from tailrace.bridge.run.outbox import OutboxEntry
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Buffer, Pool
 from tailrace.protocol.arrays.declaration import Declaration
@@ -26,8 +26,8 @@ class Reservation(NamedTuple):
     cut: Cut
     piece: memoryview
     withheld: Collection[int]
-    """The lanes that the cut leaves out."""
-    parcel: Parcel
+    """The pipelines that the cut leaves out."""
+    entry: OutboxEntry
     """The step's entry in the outbox, made ahead because that would be a tenth of a small put."""
 
 
@@ -48,14 +48,17 @@ class Promise:
 class Buffers:
     def __init__(self, blocks: Declaration, budget_bytes: int | None) -> None:
         self.terms: list[Term] = []
-        """The latest terms that the rank has received. A chore then works `contract` out from them."""
+        """The latest terms that the rank has received.
+
+        A deferred task then works `contract` out from them.
+        """
         self.contract = RankContract(self.terms, blocks)
         self.pool = Pool(0, touched)
         self.reserved: dict[int, Reservation] = {}
         """The reservation of each future step that the rank has voted for."""
         self.lent: frozenset[str] = frozenset()
         """The arrays that the simulation has asked for a buffer for, and so is likely to again."""
-        self.chore: Callable[[], object] | None = None
+        self.deferred_task: Callable[[], object] | None = None
         """The slow work that has to be done before a reservation which has just failed can succeed."""
         self._blocks, self._budget_bytes = blocks, budget_bytes
         self._outdated: list[int] = []
@@ -82,7 +85,7 @@ class Buffers:
         if not self.is_current:
             return False
         if (cut := self.contract.known(step, withheld, self.lent)) is None:
-            self.chore = self.chore or partial(self.contract.at, step, withheld, self.lent)
+            self.deferred_task = self.deferred_task or partial(self.contract.at, step, withheld, self.lent)
             return False
         if promise and not promise.allows(cut):
             return False
@@ -92,16 +95,17 @@ class Buffers:
             return False
         elif held and cut.size_bytes <= len(held.piece):
             piece = held.piece
-        elif cut.size_bytes > self.pool.size_bytes:  # Fewer lanes can need more room, as tiles are redrawn.
-            self.pool, self.chore = Pool(cut.size_bytes, touched), self.chore or self._grow
+        elif cut.size_bytes > self.pool.size_bytes:
+            # Fewer pipelines can need more room, as tiles are redrawn.
+            self.pool, self.deferred_task = Pool(cut.size_bytes, touched), self.deferred_task or self._grow
             return False
         elif self.pool.idle:
             piece = self.pool.take(self.pool.size_bytes)
         else:
-            self.chore = self.chore or self._grow
+            self.deferred_task = self.deferred_task or self._grow
             return False
-        parcel = Parcel(Receipt(step, "pending", cut.nbytes), takes_slot=cut.bulk_bytes > 0)
-        self.reserved[step] = Reservation(cut, piece, withheld, parcel)
+        entry = OutboxEntry(Receipt(step, "pending", cut.nbytes), takes_slot=cut.bulk_bytes > 0)
+        self.reserved[step] = Reservation(cut, piece, withheld, entry)
         return True
 
     def may_take_slot(self, step: int, withheld: Collection[int]) -> bool:
@@ -112,10 +116,10 @@ class Buffers:
     def renew(self, position: int, promise: Promise) -> int | None:
         """Brings the reservations up to the latest terms.
 
-        Returns the step from which those hold, or None while a chore is needed for that.
+        Returns the step from which those hold, or None while a deferred task is needed for that.
         """
         if not self.is_current:
-            self.chore = self._work_out
+            self.deferred_task = self._work_out
             return None
         self._outdated = [
             step
@@ -125,12 +129,12 @@ class Buffers:
         ]
         if not self._outdated:
             return position
-        return position + 1 if self._outdated == [position] and not self.chore else None
+        return position + 1 if self._outdated == [position] and not self.deferred_task else None
 
     def stock(self) -> None:
         """Makes the buffers that every run needs before its first steps, which they would slow down."""
         if self._is_understocked():
-            self.chore = self.chore or self._grow
+            self.deferred_task = self.deferred_task or self._grow
 
     def _is_understocked(self) -> bool:
         return self.pool.size_bytes > 0 and len(self.pool) < min(LEAST_SLOTS, self.slots)

@@ -60,7 +60,7 @@ class Cut:
         self.nbytes = tiles.read_bytes(pushdown.distinct(reads) if len(divided) > 1 else reads, blocks)
         """The contracted bytes, each counted once."""
         self.bulk_bytes = tiles.read_bytes([read for read in reads if not read.summary], blocks)
-        """The bytes of elements, with the separate copies that some lanes get. Summaries do not count."""
+        """The bytes of elements, with the separate copies that some pipelines get. Summaries do not count."""
         self.has_summaries = any(read.summary for read in reads)
         self.size_bytes = 0
         """The room that the piece takes, with padding."""
@@ -72,12 +72,12 @@ class Cut:
             if array_name(key) in self.arrays and _may_wait(block, array_name(key), reads)
         }
         """The blocks that `put` can leave for later if lent: all their elements are read, or none is sent."""
-        counts = Counter(lane for tile in divided for lane in tile.readers)
+        counts = Counter(pipeline for tile in divided for pipeline in tile.readers)
         self._extents: list[_Extent] = []
         for tile in divided:
             start = self.size_bytes = self.size_bytes + -self.size_bytes % ALIGN_BYTES
             moves = self._lay_out(tile.reads, start, declared)
-            own_counts = [counts[lane] for lane in tile.readers]
+            own_counts = [counts[pipeline] for pipeline in tile.readers]
             self._extents.append(_Extent(tile.readers, own_counts, start, self.size_bytes, moves))
         self._copies = [
             (move.block, move.selection, move.gap, move.offset, move.reduction)
@@ -181,17 +181,21 @@ class RankContract:
         return self._cuts.get((self._asking(step, withheld), lent & self._summarised))
 
     def _asking(self, step: int, withheld: Collection[int]) -> tuple[bool, ...]:
-        return tuple(step in term.steps and term.lane not in withheld for term in self.terms)
+        return tuple(step in term.steps and term.pipeline not in withheld for term in self.terms)
 
     def _cut(self, asking: tuple[bool, ...], lent: frozenset[str]) -> Cut:
         if (asking, lent) not in self._cuts:
             terms = list(compress(self.terms, asking))
             changing = {name for name, block in self._blocks.items() if not block.static}
             requests = [
-                pushdown.LaneReads(term.lane, term.priority, [r for r in term.reads if r.array in changing])
+                pushdown.PipelineReads(
+                    term.pipeline, term.priority, [r for r in term.reads if r.array in changing]
+                )
                 for term in terms
             ]
             chosen = pushdown.choose(requests, self._held, lent)
-            divided = tiles.divide([replace(term, reads=chosen[term.lane]) for term in terms], self._blocks)
+            divided = tiles.divide(
+                [replace(term, reads=chosen[term.pipeline]) for term in terms], self._blocks
+            )
             self._cuts[asking, lent] = Cut(divided, self._declared)
         return self._cuts[asking, lent]

@@ -32,7 +32,10 @@ class Statics:
         self.arrays = kept
 
     def cut(self, step: int, rank: int, cut: Cut) -> None:
-        """Cuts one job's piece. It runs as a chore and releases the GIL, which a `put` may need meanwhile."""
+        """Cuts one job's piece.
+
+        It runs as a deferred task and releases the GIL, which a `put` may need meanwhile.
+        """
         assert self.arrays is not None
         piece = np.empty(cut.size_bytes, np.uint8).data
         (self.pieces[step],) = cut.copy(self.arrays, piece, step, rank, hold_gil=False)

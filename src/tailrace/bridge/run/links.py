@@ -187,7 +187,7 @@ class Links:
     def ship(self, message: Message, payload: Payload = b"") -> None:
         """Sends on the bulk link, behind the pieces that are already on their way.
 
-        Summaries and time labels pass those, on the lifeline. So does a request for second copies, which
+        Summaries and timestamps pass those, on the lifeline. So does a request for second copies, which
         frees a buffer. If the lifeline breaks, the bulk link is replaced with it, and so whatever either has
         lost is offered again.
         """
@@ -235,4 +235,4 @@ class Links:
 def _is_urgent(message: Message) -> bool:
     if isinstance(message, m.TileCopy):
         return bool(message.parts) and all(part.summary for part in message.parts)
-    return isinstance(message, m.StampCopy | m.Secure)
+    return isinstance(message, m.TimestampCopy | m.Secure)

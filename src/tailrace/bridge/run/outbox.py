@@ -1,8 +1,9 @@
 """The steps that a rank has put and still answers for, and the rule for calling one accepted.
 
-A step is accepted once it no longer needs this rank. Either every lane has committed it, or two workers hold
-its copies together with the static and earlier ones, which a lag may need. The first way costs no traffic, so
-the second is taken only when somebody waits, when a buffer is needed back, or when the rank leaves.
+A step is accepted once it no longer needs this rank. Either every pipeline has committed it, or two workers
+hold its copies together with the static and earlier ones, which a lag may need. The first way costs no
+traffic, so the second is taken only when somebody waits, when a buffer is needed back, or when the rank
+leaves.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -18,7 +19,7 @@ HANDOVER_BYTES = 32 << 20
 
 
 @dataclass(slots=True)
-class Parcel:
+class OutboxEntry:
     """What one step sends, or a job's static arrays, or the farewell."""
 
     receipt: Receipt | None = None
@@ -42,7 +43,7 @@ class Parcel:
 
 class Outbox:
     def __init__(self, ship: Callable[[Message, Payload], None]) -> None:
-        self.parcels: dict[int, Parcel] = {}
+        self.entries: dict[int, OutboxEntry] = {}
         self.totals: dict[PutStatus, int] = {"accepted": 0, "skipped": 0}
         self.sent_bytes = 0
         self.abandoned: list[int] = []
@@ -53,17 +54,19 @@ class Outbox:
 
     def held(self) -> list[int]:
         """The steps that it still holds copies of, oldest first."""
-        return [step for step, parcel in self.parcels.items() if parcel.receipt and parcel.copies != {}]
+        return [step for step, entry in self.entries.items() if entry.receipt and entry.copies != {}]
 
     def in_slots(self) -> list[int]:
-        return [step for step, parcel in self.parcels.items() if parcel.takes_slot and parcel.copies != {}]
+        return [step for step, entry in self.entries.items() if entry.takes_slot and entry.copies != {}]
 
     def pending(self) -> list[int]:
-        return [step for step, parcel in self.parcels.items() if parcel.is_pending]
+        return [step for step, entry in self.entries.items() if entry.is_pending]
 
     def is_stranded(self, notice: Notice) -> bool:
-        """Whether the pending steps wait only for a suspended lane, or for room for their second copies."""
-        held = {step: self.parcels[step] for step in self.held()}
+        """Whether the pending steps wait only for a suspended pipeline, or for room for their
+        second copies.
+        """
+        held = {step: self.entries[step] for step in self.held()}
         return (
             bool(held)
             and all(step in notice.stalled for step in self.pending())
@@ -74,54 +77,54 @@ class Outbox:
         return sorted(self.abandoned + self.pending())
 
     def fill(self, step: int, copies: Sequence[tuple[Copy, Payload]]) -> None:
-        if parcel := self.parcels.get(step):
-            parcel.copies = {copy.key: (copy, payload) for copy, payload in copies}
-            parcel.unconfirmed = set(parcel.copies)
-            parcel.kinds = frozenset(key.kind for key in parcel.copies)
+        if entry := self.entries.get(step):
+            entry.copies = {copy.key: (copy, payload) for copy, payload in copies}
+            entry.unconfirmed = set(entry.copies)
+            entry.kinds = frozenset(key.kind for key in entry.copies)
 
     def judge(self, notice: Notice) -> None:
         """Applies the verdicts and the commits, and drops what is spent."""
-        for step, parcel in list(self.parcels.items()):
-            parcel.admitted = parcel.admitted or step in notice.admitted
-            if parcel.receipt is None or parcel.copies is None or not notice.is_past(step):
+        for step, entry in list(self.entries.items()):
+            entry.admitted = entry.admitted or step in notice.admitted
+            if entry.receipt is None or entry.copies is None or not notice.is_past(step):
                 continue
-            if not parcel.admitted:
+            if not entry.admitted:
                 self._finish(step, None if step < notice.unknown_before else "skipped")
             elif step not in notice.uncommitted:
                 # An aborted run may have given up on this very piece, and committed the step as lost.
-                status: PutStatus | None = None if notice.aborted and parcel.unconfirmed else "accepted"
+                status: PutStatus | None = None if notice.aborted and entry.unconfirmed else "accepted"
                 if status and step in notice.leased:
-                    self._settle(parcel, status)
+                    self._settle(entry, status)
                 else:
                     self._finish(step, status)
 
     def accept_secured(self) -> None:
         """Accepts the steps that two workers hold, with everything that they may need from this rank.
 
-        A step that sends only its time label may still lag to earlier labels. One that sends nothing at all
-        is read by no lane, so it needs nothing earlier.
+        A step that sends only its timestamp may still lag to earlier labels. One that sends nothing at all
+        is read by no pipeline, so it needs nothing earlier.
         """
         static_held = earlier_held = False
-        for step, parcel in sorted(self.parcels.items()):  # Static arrays have the lowest numbers.
-            if parcel.copies != {} or not parcel.admitted:
+        for step, entry in sorted(self.entries.items()):  # Static arrays have the lowest numbers.
+            if entry.copies != {} or not entry.admitted:
                 static_held, earlier_held = static_held or step < 0, True
-            elif not (static_held or (earlier_held and parcel.kinds)):
+            elif not (static_held or (earlier_held and entry.kinds)):
                 self._finish(step, "accepted")
 
     def push(self) -> None:
         """Sends the admitted steps in order, and has those secured that need it."""
-        for step, parcel in sorted(self.parcels.items()):
-            if parcel.copies and parcel.admitted and not parcel.sent:
-                parcel.sent = True
-                self.supply(list(parcel.copies))
-            if step <= self.awaited or parcel.receipt is None or Kind.PIECE not in parcel.kinds:
+        for step, entry in sorted(self.entries.items()):
+            if entry.copies and entry.admitted and not entry.sent:
+                entry.sent = True
+                self.supply(list(entry.copies))
+            if step <= self.awaited or entry.receipt is None or Kind.PIECE not in entry.kinds:
                 self.secure([step])
 
     def supply(self, keys: list[Key]) -> None:
         for key in keys:
-            if parcel := self._holding(key):
-                assert parcel.copies
-                copy, payload = parcel.copies[key]
+            if entry := self._holding(key):
+                assert entry.copies
+                copy, payload = entry.copies[key]
                 self.sent_bytes += len(payload)
                 self._ship(copy, payload)
             else:
@@ -132,20 +135,20 @@ class Outbox:
 
         Call it in a new epoch, and on a new bulk link.
         """
-        for parcel in self.parcels.values():
-            parcel.securing = False
-        return [key for parcel in self.parcels.values() if parcel.sent for key in parcel.copies or ()]
+        for entry in self.entries.values():
+            entry.securing = False
+        return [key for entry in self.entries.values() if entry.sent for key in entry.copies or ()]
 
     def confirm(self, keys: list[Key]) -> None:
         for key in keys:
-            if parcel := self._holding(key):
-                parcel.unconfirmed.discard(key)
+            if entry := self._holding(key):
+                entry.unconfirmed.discard(key)
 
     def secure(self, steps: Iterable[int]) -> None:
-        for parcel in map(self.parcels.__getitem__, steps):
-            if parcel.copies and parcel.sent and not parcel.securing:
-                parcel.securing = True
-                self._ship(Secure(list(parcel.copies)), b"")
+        for entry in map(self.entries.__getitem__, steps):
+            if entry.copies and entry.sent and not entry.securing:
+                entry.securing = True
+                self._ship(Secure(list(entry.copies)), b"")
 
     def hand_over(self, notice: Notice) -> None:
         """Has the workers take over the steps of a rank that is leaving.
@@ -154,35 +157,35 @@ class Outbox:
         copy.
         """
         moving_bytes = 0
-        for step, parcel in sorted(self.parcels.items(), reverse=True):
-            if parcel.sent and step not in notice.unreplicated and moving_bytes < HANDOVER_BYTES:
+        for step, entry in sorted(self.entries.items(), reverse=True):
+            if entry.sent and step not in notice.unreplicated and moving_bytes < HANDOVER_BYTES:
                 self.secure([step])
-                moving_bytes += sum(len(payload) for _, payload in (parcel.copies or {}).values())
+                moving_bytes += sum(len(payload) for _, payload in (entry.copies or {}).values())
 
     def secured(self, keys: list[Key]) -> None:
         for key in keys:
-            if parcel := self._holding(key):
-                assert parcel.copies
-                del parcel.copies[key]
+            if entry := self._holding(key):
+                assert entry.copies
+                del entry.copies[key]
 
     def abandon(self, steps: list[int] | None = None) -> None:
         """Gives up on these steps, or on everything. Those that are pending stay so."""
-        for step in list(self.parcels) if steps is None else steps:
-            if step in self.parcels:
+        for step in list(self.entries) if steps is None else steps:
+            if step in self.entries:
                 self._finish(step, None)
 
-    def _holding(self, key: Key) -> Parcel | None:
-        parcel = self.parcels.get(key.step)
-        return parcel if parcel and parcel.copies and key in parcel.copies else None
+    def _holding(self, key: Key) -> OutboxEntry | None:
+        entry = self.entries.get(key.step)
+        return entry if entry and entry.copies and key in entry.copies else None
 
     def _finish(self, step: int, status: PutStatus | None) -> None:
-        self._settle(self.parcels.pop(step), status)
+        self._settle(self.entries.pop(step), status)
 
-    def _settle(self, parcel: Parcel, status: PutStatus | None) -> None:
+    def _settle(self, entry: OutboxEntry, status: PutStatus | None) -> None:
         """Gives the step's receipt its final status. None leaves the step pending for good."""
-        if parcel.receipt and parcel.is_pending:
+        if entry.receipt and entry.is_pending:
             if status:
                 self.totals[status] += 1
             else:
-                self.abandoned.append(parcel.receipt.step)
-            parcel.receipt.settle(status or "pending")
+                self.abandoned.append(entry.receipt.step)
+            entry.receipt.settle(status or "pending")

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from tailrace.bridge.arrays.buffers import Buffers, Promise
 from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.run.links import Links
-from tailrace.bridge.run.outbox import Outbox, Parcel
+from tailrace.bridge.run.outbox import Outbox, OutboxEntry
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.run_state import Notice
 from tailrace.protocol.state_machine import Link, Machine, Payload
@@ -46,7 +46,7 @@ class Enrolment:
         self.said_farewell = False
         self._machine, self._rank, self._outbox, self._statics = machine, join.rank, outbox, statics
         self._votes: dict[int, Collection[int]] = {}
-        """The steps that it has voted for, each with the lanes that the offer withheld it from."""
+        """The steps that it has voted for, each with the pipelines that the offer withheld it from."""
         self._admitted_before = frozenset[int]()
         """The steps that an earlier epoch admitted, for as long as this one may take them for mere offers."""
         self._adopted = (NO_REVISION, 0)
@@ -66,7 +66,7 @@ class Enrolment:
     @property
     def has_left(self) -> bool:
         """Whether two workers hold its farewell."""
-        return self.said_farewell and not self._outbox.parcels
+        return self.said_farewell and not self._outbox.entries
 
     def hear(self, notice: Notice, position: int) -> None:
         if notice.version <= self.notice.version:
@@ -88,7 +88,7 @@ class Enrolment:
         if assignment.epoch != self.assignment.epoch:
             self._admitted_before = self._admitted_before.union(self.notice.admitted)
             self._adopted = (NO_REVISION, 0)
-            for step in self._static_pieces.keys() - self._outbox.parcels.keys():
+            for step in self._static_pieces.keys() - self._outbox.entries.keys():
                 self._add(*self._static_pieces[step]).sent = True  # So it is only offered.
         self.assignment = assignment
         self.report_again()
@@ -118,9 +118,9 @@ class Enrolment:
             self._adopted = (self.assignment.revision, since)
         if not leaving:
             buffers.stock()
-        if chore := buffers.chore:
-            buffers.chore = None
-            self._machine.delegate(chore)
+        if deferred_task := buffers.deferred_task:
+            buffers.deferred_task = None
+            self._machine.delegate(deferred_task)
         self._report(now, clock_s)
         if self.links.bulk is None:
             return
@@ -145,11 +145,11 @@ class Enrolment:
 
     def _farewell(self) -> list[m.Copy]:
         """The farewell, until two workers are known to hold it."""
-        parcels = self._outbox.parcels.values() if self.said_farewell else ()
-        return [copy for parcel in parcels for copy, _ in (parcel.copies or {}).values()]
+        entries = self._outbox.entries.values() if self.said_farewell else ()
+        return [copy for entry in entries for copy, _ in (entry.copies or {}).values()]
 
     def _may_hand_over(self, step: int) -> bool:
-        """Whether a lane leases the step for too long for the rank to keep it, and the workers have room.
+        """Whether a pipeline leases the step for too long for the rank to keep it, and the workers have room.
 
         It is false for a step that the notice does not yet list as leased.
         """
@@ -167,7 +167,7 @@ class Enrolment:
         return MOST_STEPS - len(self._outbox.held()) - len(self.buffers.reserved)
 
     def _free_slots(self) -> int:
-        reserved = sum(each.parcel.takes_slot for each in self.buffers.reserved.values())
+        reserved = sum(each.entry.takes_slot for each in self.buffers.reserved.values())
         return self.buffers.slots - len(self._outbox.in_slots()) - reserved
 
     def _unvoted(self, now: Situation) -> list[int]:
@@ -186,8 +186,8 @@ class Enrolment:
             free -= self.buffers.may_take_slot(step, withheld)
 
     def _report(self, now: Situation, clock_s: float) -> None:
-        notice, parcels, told = self.notice, self._outbox.parcels, self._told
-        # After a change of scheduler, a step may be offered again to lanes that its cut has left out.
+        notice, entries, told = self.notice, self._outbox.entries, self._told
+        # After a change of scheduler, a step may be offered again to pipelines that its cut has left out.
         void = {
             s
             for s, left_out in self._votes.items()
@@ -195,14 +195,14 @@ class Enrolment:
         }
         yes = frozenset(self._votes.keys() - void)
         no = frozenset(s for s in notice.offers if s in void or (s < now.position and s not in yes))
-        low = min([now.position, *(step for step, parcel in parcels.items() if not parcel.admitted)])
+        low = min([now.position, *(step for step, entry in entries.items() if not entry.admitted)])
         standing = m.Standing(
             self.assignment.epoch,
             now.position,
             low,
             yes,
             no,
-            frozenset(step for step, parcel in parcels.items() if parcel.copies != {}),
+            frozenset(step for step, entry in entries.items() if entry.copies != {}),
             *self._adopted,
             now.phase,
             now.failure,
@@ -240,7 +240,7 @@ class Enrolment:
         self._static_pieces.clear()
         self._add(m.FarewellCopy(m.Key(m.Kind.FAREWELL, now.position, self._rank), failure=now.failure), b"")
 
-    def _add(self, copy: m.Copy, payload: Payload) -> Parcel:
-        parcel = self._outbox.parcels[copy.key.step] = Parcel(admitted=True)
+    def _add(self, copy: m.Copy, payload: Payload) -> OutboxEntry:
+        entry = self._outbox.entries[copy.key.step] = OutboxEntry(admitted=True)
         self._outbox.fill(copy.key.step, [(copy, payload)])
-        return parcel
+        return entry

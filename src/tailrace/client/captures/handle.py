@@ -1,4 +1,4 @@
-"""The handle of a capture: what an analyst can do with it, wherever its portions lie."""
+"""The handle of a capture: what an analyst can do with it, wherever its shards lie."""
 
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -13,19 +13,19 @@ from numpy.typing import NDArray
 from tailrace.net.system import limits
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import Part
-from tailrace.protocol.state.captures import Event, Portions, Shelf
+from tailrace.protocol.state.captures import CaptureIndex, Event, ShardPlan
 from tailrace.protocol.state_machine import Payload
-from tailrace.protocol.wire.tasks import Portioned
+from tailrace.protocol.wire.tasks import ShardMade
 
 Sink: TypeAlias = Callable[[int, float, list[Part], Payload], None]
-"""Takes one portion: its step, the step's time, its parts and its bytes. Several threads may call it."""
+"""Takes one shard: its step, the step's time, its parts and its bytes. Several threads may call it."""
 
 
-class PortionSource(Protocol):
-    """The portions of one analysis."""
+class ShardSource(Protocol):
+    """The shards of one analysis."""
 
     @property
-    def portions(self) -> Portions: ...
+    def shards(self) -> ShardPlan: ...
 
     def expected_steps(self, event: Event) -> list[int]:
         """The event's steps so far, and the earliest that it can still get."""
@@ -39,7 +39,7 @@ class PortionSource(Protocol):
 class Capture:
     """The steps around an event. The data stays on the workers until it is read or saved."""
 
-    def __init__(self, event: Event, source: PortionSource) -> None:
+    def __init__(self, event: Event, source: ShardSource) -> None:
         self.step = event.step
         """The step at which the condition turned true."""
         self.dropped = list(event.dropped)
@@ -53,13 +53,13 @@ class Capture:
 
     @property
     def nbytes(self) -> int:
-        return _size_bytes(self._source.portions, len(self.steps))
+        return _size_bytes(self._source.shards, len(self.steps))
 
     def read(self, timeout: float | None = None) -> NDArray[Any]:
         """The whole capture, with its steps on axis 0. Waits `timeout` seconds for steps still to come."""
-        portions, steps = self._source.portions, self._source.final_steps(self._event, timeout)
-        require_memory(_size_bytes(portions, len(steps)), "the capture", "write it to a file with save(path)")
-        values = np.empty((len(steps), *portions.shape), portions.dtype)
+        shards, steps = self._source.shards, self._source.final_steps(self._event, timeout)
+        require_memory(_size_bytes(shards, len(steps)), "the capture", "write it to a file with save(path)")
+        values = np.empty((len(steps), *shards.shape), shards.dtype)
         self._source.deliver(self._event, steps, partial(place, values, steps))
         return values
 
@@ -68,31 +68,31 @@ class Capture:
         from tailrace.client.captures.files import writing  # It needs the `tables` extra.
 
         steps = self._source.final_steps(self._event, timeout)
-        with writing(Path(path), self._source.portions, self.step, steps) as sink:
+        with writing(Path(path), self._source.shards, self.step, steps) as sink:
             self._source.deliver(self._event, steps, sink)
 
     def __repr__(self) -> str:
         return f"Capture(step={self.step})"
 
 
-class HeldPortions:
+class HeldShards:
     """The captures of an analysis that `evaluate` runs in this process. None of them is ever dropped."""
 
-    def __init__(self, portions: Portions) -> None:
-        self.portions = portions
-        self._shelf = Shelf()
+    def __init__(self, shards: ShardPlan) -> None:
+        self.shards = shards
+        self._capture_index = CaptureIndex()
         self._events: dict[int, Event] = {}
-        self._portioned: dict[int, list[tuple[Portioned, bytes]]] = {}
+        self._sharded: dict[int, list[tuple[ShardMade, bytes]]] = {}
 
-    def add(self, step: int, is_true: bool, portioned: list[tuple[Portioned, bytes]]) -> Capture | None:
-        """Takes a step's portions. Returns the capture that begins there, if one does."""
-        self._portioned[step], leaving = portioned, {*self._shelf.recent, step}
-        self._shelf = shelf = self._shelf.advanced(step, is_true, self.portions)
-        self._events |= {event.step: event for event in shelf.events}
-        for gone in leaving.difference(shelf.recent):
-            if not shelf.has_captured(gone):
-                del self._portioned[gone]
-        return Capture(event, self) if (event := shelf.event_at(step)) else None
+    def add(self, step: int, is_true: bool, sharded: list[tuple[ShardMade, bytes]]) -> Capture | None:
+        """Takes a step's shards. Returns the capture that begins there, if one does."""
+        self._sharded[step], leaving = sharded, {*self._capture_index.recent, step}
+        self._capture_index = capture_index = self._capture_index.advanced(step, is_true, self.shards)
+        self._events |= {event.step: event for event in capture_index.events}
+        for gone in leaving.difference(capture_index.recent):
+            if not capture_index.has_captured(gone):
+                del self._sharded[gone]
+        return Capture(event, self) if (event := capture_index.event_at(step)) else None
 
     def expected_steps(self, event: Event) -> list[int]:
         return list(self._events[event.step].steps)
@@ -102,14 +102,14 @@ class HeldPortions:
 
     def deliver(self, event: Event, steps: Sequence[int], sink: Sink) -> None:
         for step in steps:
-            for portioned, payload in self._portioned[step]:
-                sink(step, portioned.time, portioned.parts, payload)
+            for sharded, payload in self._sharded[step]:
+                sink(step, sharded.time, sharded.parts, payload)
 
 
 def place(
     target: Any, steps: Sequence[int], step: int, _: float, parts: list[Part], payload: Payload
 ) -> None:
-    """Writes a portion into a NumPy or Zarr array that has `steps` on its first axis."""
+    """Writes a shard into a NumPy or Zarr array that has `steps` on its first axis."""
     for part in parts:
         chunk = np.frombuffer(payload, target.dtype, boxes.size(part.box), part.offset)
         index = (steps.index(step), *(slice(*span) for span in part.box))
@@ -124,5 +124,5 @@ def require_memory(size_bytes: int, what: str, way_out: str) -> None:
         )
 
 
-def _size_bytes(portions: Portions, steps: int) -> int:
-    return steps * prod(portions.shape) * np.dtype(portions.dtype).itemsize
+def _size_bytes(shards: ShardPlan, steps: int) -> int:
+    return steps * prod(shards.shape) * np.dtype(shards.dtype).itemsize

@@ -13,35 +13,37 @@ from tailrace.client.items import ItemLostError, ItemReader
 from tailrace.client.poller import Poller
 from tailrace.errors import CaptureLost, ClusterError
 from tailrace.net import loops
-from tailrace.protocol.control.placement import Head, Lane
-from tailrace.protocol.state.captures import Event, Portions
+from tailrace.protocol.control.placement import Head, Pipeline
+from tailrace.protocol.state.captures import Event, ShardPlan
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import messages as m
 
 PARALLEL_READS = 4
 
 
-class RemoteShelf:
-    def __init__(self, directory: Directory, lane: Lane, find_portions: Callable[[], Portions]) -> None:
-        self._directory, self._lane, self._find_portions = directory, lane, find_portions
+class RemoteCaptureIndex:
+    def __init__(
+        self, directory: Directory, pipeline: Pipeline, find_shards: Callable[[], ShardPlan]
+    ) -> None:
+        self._directory, self._pipeline, self._find_shards = directory, pipeline, find_shards
         self._reader = ItemReader(directory)
         self._head, self._ended = Head(), False
         """The latest head that it has seen, and whether that is the analysis' last."""
 
     @cached_property
-    def portions(self) -> Portions:
-        return self._find_portions()
+    def shards(self) -> ShardPlan:
+        return self._find_shards()
 
     def events(self) -> list[Event]:
         """Returns the events whose captures the cluster holds now."""
         loops.call(self._catch_up())
-        return list(self._head.shelf.events) if self._head.shelf else []
+        return list(self._head.capture_index.events) if self._head.capture_index else []
 
     def expected_steps(self, event: Event) -> list[int]:
         if self._is_open(event):
             loops.call(self._catch_up())
         event = self._latest(event)
-        to_come = self._lane.steps.between(max(self._head.step, event.steps[-1] + 1))
+        to_come = self._pipeline.steps.between(max(self._head.step, event.steps[-1] + 1))
         return [*event.steps, *([] if self._ended else to_come[: event.owed])]
 
     def final_steps(self, event: Event, timeout_s: float | None) -> list[int]:
@@ -56,17 +58,17 @@ class RemoteShelf:
         return list(self._latest(event).steps)
 
     def deliver(self, event: Event, steps: Sequence[int], sink: Sink) -> None:
-        places = product(steps, self.portions.size_bytes)
-        keys = (m.Key(m.Kind.PORTION, step, home, self._lane.id) for step, home in places)
+        places = product(steps, self.shards.size_bytes)
+        keys = (m.Key(m.Kind.SHARD, step, partition, self._pipeline.id) for step, partition in places)
         loops.call(self._deliver(event, keys, sink))
 
     def _latest(self, event: Event) -> Event:
-        return (self._head.shelf and self._head.shelf.event_at(event.step)) or event
+        return (self._head.capture_index and self._head.capture_index.event_at(event.step)) or event
 
     def _is_held(self, event: Event) -> bool:
         """Whether the cluster still holds the event, judging by the latest head that has been seen."""
-        shelf = self._head.shelf
-        return self._head.step <= event.step or bool(shelf and shelf.event_at(event.step))
+        capture_index = self._head.capture_index
+        return self._head.step <= event.step or bool(capture_index and capture_index.event_at(event.step))
 
     def _is_open(self, event: Event) -> bool:
         return self._latest(event).owed > 0 and not self._ended and self._is_held(event)
@@ -77,17 +79,17 @@ class RemoteShelf:
         cause = (
             "its analysis' quota needed the room for a later one. Read or save captures as they come, "
             "capture less, or give the workers more memory"
-            if self._head.shelf
-            else "its job was over and a new job needed the memory, or both of its keepers were lost"
+            if self._head.capture_index
+            else "its job was over and a new job needed the memory, or both of its coordinators were lost"
         )
         raise CaptureLost(f"the capture of step {event.step} was dropped: {cause}")
 
     async def _catch_up(self) -> None:
         with suppress(ClusterError):  # The workers serve a capture while the scheduler is away.
             await self._directory.describe_once()
-        lane = self._placed_lane()
-        if lane.span:
-            self._head, self._ended = lane.resume, True
+        pipeline = self._placed_pipeline()
+        if pipeline.span:
+            self._head, self._ended = pipeline.resume, True
             return
         poller = self._poller()
         latest = await poller.latest()
@@ -108,14 +110,14 @@ class RemoteShelf:
         return max(answer.step, answer.oldest, self._head.step)
 
     def _poller(self) -> Poller:
-        return Poller(self._directory, self._lane, None, lambda *_: asyncio.sleep(0))
+        return Poller(self._directory, self._pipeline, None, lambda *_: asyncio.sleep(0))
 
-    def _placed_lane(self) -> Lane:
-        if (lane := self._directory.placement.lanes().get(self._lane.id)) is None:
+    def _placed_pipeline(self) -> Pipeline:
+        if (pipeline := self._directory.placement.pipelines().get(self._pipeline.id)) is None:
             raise CaptureLost(
-                f"the cluster no longer retains the job of {self._lane.name!r}, or its captures"
+                f"the cluster no longer retains the job of {self._pipeline.name!r}, or its captures"
             )
-        return lane
+        return pipeline
 
     async def _deliver(self, event: Event, keys: Iterator[m.Key], sink: Sink) -> None:
         async def take_turns() -> None:
@@ -130,14 +132,14 @@ class RemoteShelf:
             for reader in readers:
                 reader.cancel()
 
-    async def _read(self, event: Event, key: m.Key) -> tuple[m.PortionCopy, memoryview]:
-        """Reads one portion, trying its new holders after a failover."""
+    async def _read(self, event: Event, key: m.Key) -> tuple[m.ShardCopy, memoryview]:
+        """Reads one shard, trying its new holders after a failover."""
         directory, began = self._directory, time.monotonic()
         while time.monotonic() - began < directory.timeout_s:
             try:
-                holders = directory.placement.portion_holders(key.home, self._placed_lane())
+                holders = directory.placement.shard_holders(key.partition, self._placed_pipeline())
                 match await self._reader.read(key, holders):
-                    case m.PortionCopy() as copy, payload:
+                    case m.ShardCopy() as copy, payload:
                         return copy, payload
             except ItemLostError:
                 await self._catch_up()

@@ -118,14 +118,14 @@ class VirtualArray(ArrayMethods, Labelled):
 
     def altered(self, **attributes: Any) -> "VirtualArray":
         """A copy that keeps its labels, and whatever else is not named."""
-        twin = copy(self)
-        vars(twin).update(attributes)
-        return twin
+        duplicate = copy(self)
+        vars(duplicate).update(attributes)
+        return duplicate
 
     def __copy__(self) -> "VirtualArray":
-        twin = object.__new__(VirtualArray)
-        vars(twin).update(vars(self))
-        return twin
+        duplicate = object.__new__(VirtualArray)
+        vars(duplicate).update(vars(self))
+        return duplicate
 
     @public_call
     def lag(self, k: int = 1) -> "VirtualArray":

@@ -22,19 +22,21 @@ class _Outline:
     """A program's tasks, with a digest in the place of each function and constant."""
 
     def __init__(self, compiled: Program) -> None:
-        found = {r[0]: (home, r) for home, r in program.load(compiled.pack(), compiled.tasks, _digest)}
+        found = {
+            r[0]: (partition, r) for partition, r in program.load(compiled.pack(), compiled.tasks, _digest)
+        }
         self.tasks: list[tuple[int, Hashable, tuple[int, ...]]] = []
         """Each after its inputs: its number, what it does, and its inputs."""
         self.slots: dict[int, tuple[int, int]] = {}
-        """By the number of the task that recalls it: each slot's number and its home."""
+        """By the number of the task that recalls it: each slot's number and its partition."""
         self._updates: dict[int, tuple[int, ...]] = {}
         """By slot: the tasks that give its new value and its gates."""
-        for number, (home, (_, kind, details, inputs, _, _)) in sorted(found.items()):
+        for number, (partition, (_, kind, details, inputs, _, _)) in sorted(found.items()):
             if kind == SAVE:
                 for place, (slot, gates) in enumerate(details):
                     self._updates[slot] = tuple(inputs[n] for n in (place, *gates))
             elif kind == RECALL:
-                self.slots[number], details = (details[0], home), (home, details[1])
+                self.slots[number], details = (details[0], partition), (partition, details[1])
             elif kind == PIECE and not details[4]:  # Whether a rank narrows it changes no value.
                 details = (*details[:3], details[-1])
             self.tasks.append((number, (kind, repr(details)), inputs))
@@ -56,8 +58,10 @@ def _digest(pickled: bytes) -> str:
     return hashlib.sha256(pickled).hexdigest()
 
 
-def borrow(peek: AnalysisSpec, lane: int, lender: AnalysisSpec) -> AnalysisSpec | None:
-    """The peek as it runs on the state of that lane, or None if the lane does not carry all that it needs."""
+def borrow(peek: AnalysisSpec, pipeline: int, lender: AnalysisSpec) -> AnalysisSpec | None:
+    """The peek as it runs on the state of that pipeline, or None if the pipeline does not carry
+    all that it needs.
+    """
     own, other = outlines = [_Outline(peek.program), _Outline(lender.program)]
     count = 0
     while count != (count := len({each for outline in outlines for each in outline.classes.values()})):
@@ -68,27 +72,29 @@ def borrow(peek: AnalysisSpec, lane: int, lender: AnalysisSpec) -> AnalysisSpec 
             return None
     slots = {other.classes[number]: slot for number, (slot, _) in other.slots.items()}
     rewritten = _with_slots(peek.program, {number: slots[each] for number, each in own.classes.items()})
-    homes = sorted(peek.state_bytes)
-    scratch = peek.scratch_bytes | {h: peek.scratch_bytes.get(h, 0) + lender.state_bytes[h] for h in homes}
+    partitions = sorted(peek.state_bytes)
+    scratch = peek.scratch_bytes | {
+        h: peek.scratch_bytes.get(h, 0) + lender.state_bytes[h] for h in partitions
+    }
     return replace(
         peek,
         program=rewritten,
         state_bytes={},
         renewed_bytes={},
         scratch_bytes=scratch,
-        loan=Loan(lane, homes),
+        loan=Loan(pipeline, partitions),
     )
 
 
 def _with_slots(compiled: Program, slots: Mapping[int, int]) -> Program:
     """The program that recalls other slots, by the numbers of its tasks, and saves nothing."""
-    homes: dict[int, list[Record]] = defaultdict(list)
-    for home, (number, kind, details, inputs, targets, nbytes) in program.load(
+    partitions: dict[int, list[Record]] = defaultdict(list)
+    for partition, (number, kind, details, inputs, targets, nbytes) in program.load(
         compiled.pack(), compiled.tasks
     ):
         if kind == RECALL:
             details = (slots[number], *details[1:])
         elif kind == SAVE:
             kind, details = ALWAYS, (elementwise.nothing,)
-        homes[home].append((number, kind, details, inputs, targets, nbytes))
-    return program.dump(homes)
+        partitions[partition].append((number, kind, details, inputs, targets, nbytes))
+    return program.dump(partitions)

@@ -1,4 +1,4 @@
-"""Turns virtual arrays into a job: each home's tasks, and the elements that they read."""
+"""Turns virtual arrays into a job: each partition's tasks, and the elements that they read."""
 
 import sys
 from collections import defaultdict
@@ -9,13 +9,13 @@ from threading import Lock
 
 from tailrace.executor import nested, outcomes, program
 from tailrace.executor.kernels import elementwise
-from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STAMP, STEPS, Record
+from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STEPS, TIMESTAMP, Record
 from tailrace.graph.api import foreign
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.reactions import Analysis, Reaction
 from tailrace.graph.api.timeline import one_run
 from tailrace.graph.compile import narrowing, sharing
-from tailrace.graph.compile.capture_tasks import Portioning
+from tailrace.graph.compile.capture_tasks import Sharding
 from tailrace.graph.compile.lowering import gather
 from tailrace.graph.compile.subexpressions import fields_behind
 from tailrace.graph.compile.tasks import ANYWHERE, Graph, Task, without_collecting
@@ -26,7 +26,7 @@ from tailrace.graph.ir.warmup import together
 from tailrace.protocol.arrays import boxes, pushdown
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.summaries import SummarySpec
-from tailrace.protocol.control.jobs import KEEPER, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read, Sharer
+from tailrace.protocol.control.jobs import COORDINATOR, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read, Sharer
 from tailrace.protocol.wire import documents
 
 FRAMES_A_STAGE = 12
@@ -40,7 +40,7 @@ def compile_job(
     share: bool = True,
     is_recipe: bool = False,
 ) -> JobSpec:
-    """Compiles named analyses into a job. Without `share`, each analysis has a lane of its own.
+    """Compiles named analyses into a job. Without `share`, each analysis has a pipeline of its own.
 
     A recipe's small lags and windows are carried as state, which goes with a checkpoint.
     """
@@ -60,8 +60,8 @@ def compile_job(
     with fallbacks.settled(expressions):
         layouts = {x.layout.name: x.layout for x in fields_behind(expressions) if isinstance(x, Source)}
         resumed = {n for n, x in reactions.items() if is_recipe and resumable.has_small_past(x.expressions)}
-        lanes = sharing.lanes(reactions, alone=resumed) if share else [[label] for label in reactions]
-        specs = [_compile({n: reactions[n] for n in names}, names[0] in resumed) for names in lanes]
+        pipelines = sharing.pipelines(reactions, alone=resumed) if share else [[label] for label in reactions]
+        specs = [_compile({n: reactions[n] for n in names}, names[0] in resumed) for names in pipelines]
     sent = pushdown.on_their_own(specs, layouts)
     read_bytes = sum(
         documents.sent_bytes(read, layouts[read.array].dtype)
@@ -75,7 +75,7 @@ def compile_job(
 
 @without_collecting()
 def _compile(analyses: Mapping[str, Reaction], is_resumable: bool) -> AnalysisSpec:
-    """Compiles one lane."""
+    """Compiles one pipeline."""
     (name, reaction), is_shared = next(iter(analyses.items())), len(analyses) > 1
     array, arrays = reaction.array, {label: each.array for label, each in analyses.items()}
     expressions = [x for each in analyses.values() for x in each.expressions]
@@ -88,17 +88,19 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool) -> AnalysisSp
     with _room_to_recurse():
         graph.substitutes = sharing.substitutes(expressions)
         result = _bundle(graph, arrays) if is_shared else _result(graph, name, array)
-        portioning = reaction.capturing and Portioning(graph, reaction.capturing)
+        sharding = reaction.capturing and Sharding(graph, reaction.capturing)
         gates = [] if is_shared else history.gates(graph, warmup)
         saved = graph.narrow(elementwise.nothing, _save_state(graph), 0)
-    graph.end_trees_at_keeper()
-    portions, portioned = portioning.finish() if portioning else (None, [])
+    graph.end_trees_at_coordinator()
+    shards, sharded = sharding.finish() if sharding else (None, [])
     tasks = graph.needed_by(
-        graph.add(PUBLISH, (reaction.acts,), [result, *gates, *saved, *portioned], 0, KEEPER)
+        graph.add(PUBLISH, (reaction.acts,), [result, *gates, *saved, *sharded], 0, COORDINATOR)
     )
     records = _records(tasks, is_shared)
     pickled = foreign.sent(program.dump, records, f"analysis {name!r}")
-    depth = max((task.details[-1] or 0 for task in tasks if task.kind in (PIECE, STAMP, STEPS)), default=0)
+    depth = max(
+        (task.details[-1] or 0 for task in tasks if task.kind in (PIECE, TIMESTAMP, STEPS)), default=0
+    )
     state_bytes, renewed_bytes = turnover.state_sizes(tasks)
     states = scans.map_state(graph, expressions)
     return AnalysisSpec(
@@ -115,7 +117,7 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool) -> AnalysisSp
         _origin(array),
         [Sharer(label, x.published_labels(), _origin(x)) for label, x in arrays.items() if is_shared],
         steers=reaction.steers,
-        portions=portions,
+        shards=shards,
         states=resumable.with_history(states, graph, tasks, expressions) if is_resumable else states,
         renewed_bytes=renewed_bytes,
     )
@@ -126,8 +128,8 @@ def _result(graph: Graph, name: str, array: VirtualArray) -> Task:
     nbytes = sum(x.nbytes for x in expressions)
     if nbytes > MAX_RESULT_BYTES:
         raise ValueError(f"analysis {name!r}: {program.too_large(nbytes)}")
-    values = [gather(graph, _published(x), tuple(map(range, x.shape)), 0, KEEPER) for x in expressions]
-    return graph.add(CALL, (nested.fill, skeleton), values, 0, KEEPER)
+    values = [gather(graph, _published(x), tuple(map(range, x.shape)), 0, COORDINATOR) for x in expressions]
+    return graph.add(CALL, (nested.fill, skeleton), values, 0, COORDINATOR)
 
 
 def _bundle(graph: Graph, arrays: Mapping[str, VirtualArray]) -> Task:
@@ -136,8 +138,8 @@ def _bundle(graph: Graph, arrays: Mapping[str, VirtualArray]) -> Task:
     for name, array in arrays.items():
         warmup = together(x.warmup for x in nested.split(array.step, Expression)[1])
         inputs = [_result(graph, name, array), *history.gates(graph, warmup)]
-        pickled.append(graph.add(CALL, (outcomes.pickled_after,), inputs, 0, KEEPER))
-    return graph.add(ALWAYS, (outcomes.bundle,), pickled, 0, KEEPER)
+        pickled.append(graph.add(CALL, (outcomes.pickled_after,), inputs, 0, COORDINATOR))
+    return graph.add(ALWAYS, (outcomes.bundle,), pickled, 0, COORDINATOR)
 
 
 def _origin(array: VirtualArray) -> tuple[tuple[int, int, int, int] | None, ...]:
@@ -174,9 +176,9 @@ def _published(x: Expression) -> Expression:
     return x
 
 
-def _home(task: Task) -> int:
-    assert task.home is not None
-    return task.home
+def _partition(task: Task) -> int:
+    assert task.partition is not None
+    return task.partition
 
 
 def _save_state(graph: Graph) -> list[Task]:
@@ -185,13 +187,13 @@ def _save_state(graph: Graph) -> list[Task]:
     graph.place_state(updates)
     numbers = defaultdict(list)
     for number, slot in enumerate(graph.slots):
-        numbers[_home(slot.recall)].append(number)
+        numbers[_partition(slot.recall)].append(number)
     saves = []
-    for home, held in sorted(numbers.items()):
+    for partition, held in sorted(numbers.items()):
         gates = dict.fromkeys(gate for n in held for gate in graph.slots[n].gates)
         positions = {gate: position for position, gate in enumerate(gates, len(held))}
         details = tuple((n, tuple(positions[gate] for gate in graph.slots[n].gates)) for n in held)
-        saves.append(graph.add(SAVE, details, [*(updates[n] for n in held), *gates], 0, home))
+        saves.append(graph.add(SAVE, details, [*(updates[n] for n in held), *gates], 0, partition))
     return saves
 
 
@@ -199,27 +201,27 @@ def _records(tasks: list[Task], is_shared: bool) -> dict[int, list[Record]]:
     targets: dict[Task, set[int]] = defaultdict(set)
     for task in tasks:
         for source in task.inputs:
-            if source.home != task.home:
-                targets[source].add(_home(task))
+            if source.partition != task.partition:
+                targets[source].add(_partition(task))
     records: dict[int, list[Record]] = defaultdict(list)
     for task in tasks:
         others = tuple(targets[task]) if task in targets else ()
-        homes, others = (others, ()) if task.home == ANYWHERE else ((_home(task),), others)
+        partitions, others = (others, ()) if task.partition == ANYWHERE else ((_partition(task),), others)
         inputs = tuple([source.number for source in task.inputs])
         details = (outcomes.attempt, *task.details) if is_shared and task.kind == CALL else task.details
         record = (task.number, task.kind, details, inputs, others, task.nbytes or 0)
-        for home in homes:
-            records[home].append(record)
+        for partition in partitions:
+            records[partition].append(record)
     return records
 
 
 def _reads(tasks: list[Task]) -> dict[int, list[Read]]:
-    """By rank. A summary is left to the worker if the lane waits for its elements anyway."""
+    """By rank. A summary is left to the worker if the pipeline waits for its elements anyway."""
     asked: dict[int, list[Read]] = defaultdict(list)
     for task in tasks:
         if task.kind == PIECE:
             array, _, box, narrowed, summary, _ = task.details
-            asked[_home(task)].append(Read(array, box, narrowed, summary and SummarySpec(*summary)))
+            asked[_partition(task)].append(Read(array, box, narrowed, summary and SummarySpec(*summary)))
     reads = {}
     for rank, own in sorted(asked.items()):
         summaries = dict.fromkeys(read for read in own if read.summary)
@@ -244,39 +246,39 @@ def _union(read: set[Box]) -> list[Box]:
 
 
 def _scratch(tasks: list[Task]) -> dict[int, int]:
-    """Estimates, by home, the memory of the intermediate values that wait during a step.
+    """Estimates, by partition, the memory of the intermediate values that wait during a step.
 
-    A value waits if it is combined with one that takes more exchanges between homes to make. The rest are
-    used at once.
+    A value waits if it is combined with one that takes more exchanges between partitions to make. The rest
+    are used at once.
 
     A join is held beside the chunks that it is made of, so a large one needs room for twice its size.
     """
     exchanges: dict[Task, int] = {}
     waiting: set[tuple[int, Task]] = set()
     for task in tasks:
-        if task.kind == CALL and len(task.inputs) == 1 and task.inputs[0].home == task.home:
+        if task.kind == CALL and len(task.inputs) == 1 and task.inputs[0].partition == task.partition:
             exchanges[task] = exchanges[task.inputs[0]]
             continue
-        sources = [source for source in task.inputs if source.home != ANYWHERE]
+        sources = [source for source in task.inputs if source.partition != ANYWHERE]
         latest = exchanges[task] = max(
-            [exchanges[source] + (source.home != task.home) for source in sources],
+            [exchanges[source] + (source.partition != task.partition) for source in sources],
             default=task.kind == RECALL,
         )
         for source in sources:
-            if source.home != task.home:
-                waiting.add((_home(task), source))
+            if source.partition != task.partition:
+                waiting.add((_partition(task), source))
             elif exchanges[source] < latest and (owner := _owner(source)).kind == CALL:
-                waiting.add((_home(task), owner))
+                waiting.add((_partition(task), owner))
     scratch: dict[int, int] = defaultdict(int)
-    for home, source in waiting:
-        scratch[home] += source.nbytes or 0
+    for partition, source in waiting:
+        scratch[partition] += source.nbytes or 0
     for task in tasks:
         if (
             task.kind == CALL
             and task.details[0] is elementwise.join
             and (nbytes := task.nbytes or 0) > JOIN_BYTES
         ):
-            scratch[_home(task)] = max(scratch[_home(task)], 2 * nbytes)
+            scratch[_partition(task)] = max(scratch[_partition(task)], 2 * nbytes)
     return dict(sorted(scratch.items()))
 
 

@@ -61,7 +61,7 @@ class _Patches:
 
 
 @dataclass(frozen=True)
-class Patchwork:
+class HaloKernel:
     function: Callable[..., Array]
     """It takes each input whole, and returns an array that ends in the expression's axes."""
     axes: Sequence[dict[int, tuple[int, bool]]]

@@ -9,7 +9,7 @@ from tailrace.executor.kernels import elementwise
 from tailrace.executor.kernels.reducers import Reducer
 from tailrace.executor.program import CALL
 from tailrace.graph.compile.fusing import kernel
-from tailrace.graph.compile.halo_kernel import Patchwork
+from tailrace.graph.compile.halo_kernel import HaloKernel
 from tailrace.graph.compile.tasks import Graph, Task
 from tailrace.graph.ir.expressions import Expression, Region, Selection, count, cut
 
@@ -22,7 +22,7 @@ class KernelCall:
     ) -> None:
         self._views, self._details = views, (function,)
         axes = [{n: (axis, view.ranges[axis].step < 0) for n, axis in view.varying} for view in views]
-        self._patched = Patchwork(function, axes, len(views[0].shape), reducer).run
+        self._patched = HaloKernel(function, axes, len(views[0].shape), reducer).run
 
     def task(self, graph: Graph, region: Region, lag: int, nbytes: int) -> Task:
         parts = [view.parts(region) for view in self._views]
@@ -49,7 +49,7 @@ def compute(graph: Graph, x: Expression, region: Region, lag: int) -> Task:
 
 
 def gather(
-    graph: Graph, x: Expression, region: Region, lag: int, home: int | None = None, turn: int = 0
+    graph: Graph, x: Expression, region: Region, lag: int, partition: int | None = None, turn: int = 0
 ) -> Task:
     """One array for an ascending region that may span several cells."""
     axes = [*map(_cut, x.edges, region)]
@@ -58,7 +58,7 @@ def gather(
         return chunks[0]
     places = _places(tuple([tuple(map(len, axis)) for axis in axes]))
     details = (elementwise.join, tuple(map(len, region)), places)
-    return graph.add(CALL, details, chunks, count(region) * x.dtype.itemsize, home, turn)
+    return graph.add(CALL, details, chunks, count(region) * x.dtype.itemsize, partition, turn)
 
 
 _cut = lru_cache(1 << 12)(cut)

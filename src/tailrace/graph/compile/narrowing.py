@@ -1,4 +1,4 @@
-"""Finds the simulation's arrays that a lane reads only through `astype`, so that ranks can narrow them.
+"""Finds the simulation's arrays that a pipeline reads only through `astype`, so that ranks can narrow them.
 
 The expressions stay as they are. Their `astype` then meets elements that already have its type.
 """

@@ -1,4 +1,4 @@
-"""Which analyses of a job share a lane, and so compute what they have in common once.
+"""Which analyses of a job share a pipeline, and so compute what they have in common once.
 
 They then have one process on each worker, and each waits for the others' tasks. So they share only a costly
 field, such as a transform, and only if they carry no state. An analysis made of library code alone never
@@ -15,7 +15,7 @@ import numpy as np
 from tailrace.executor import nested
 from tailrace.graph.api import foreign
 from tailrace.graph.api.reactions import Reaction
-from tailrace.graph.compile.subexpressions import Twins, fields_behind
+from tailrace.graph.compile.subexpressions import CommonSubexpressions, fields_behind
 from tailrace.graph.dask.tracing import Traced
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
@@ -24,7 +24,7 @@ from tailrace.graph.ir.gather import Applied
 from tailrace.graph.ir.warmup import together
 
 SHARED_RESULT_BYTES = 8 << 20
-"""The most that one lane's analyses publish together, since a reader of one is sent them all."""
+"""The most that one pipeline's analyses publish together, since a reader of one is sent them all."""
 COSTLY_SHARE = 1 / 8
 """A transform is costly if it works on this much of what the analysis reads."""
 _SLOW_UFUNCS = (np.exp, np.log, np.log10, np.sin, np.cos, np.tanh, np.hypot, np.arctan2)
@@ -35,7 +35,7 @@ class _Candidate:
     name: str
     reaction: Reaction
     expressions: list[Expression]
-    twins: Twins
+    duplicates: CommonSubexpressions
 
     @cached_property
     def fields(self) -> list[Field]:
@@ -52,7 +52,7 @@ class _Candidate:
     def costly(self) -> set[Hashable]:
         least_bytes = COSTLY_SHARE * max((x.read_bytes for x in self.expressions), default=0)
         return {
-            field.trace if isinstance(field, Traced) else self.twins.first[field]
+            field.trace if isinstance(field, Traced) else self.duplicates.first[field]
             for field in self.fields
             if isinstance(field, Traced | Applied)
             or (isinstance(field, Along) and field.arguments[0].nbytes >= least_bytes)
@@ -69,13 +69,13 @@ class _Candidate:
         return found | {f for f in functions if isinstance(f, partial) and foreign.needs_copies(f)}
 
 
-def lanes(analyses: Mapping[str, Reaction], alone: Set[str] = frozenset()) -> list[list[str]]:
-    """The names of each lane's analyses. Those that are to be `alone` get a lane each."""
+def pipelines(analyses: Mapping[str, Reaction], alone: Set[str] = frozenset()) -> list[list[str]]:
+    """The names of each pipeline's analyses. Those that are to be `alone` get a pipeline each."""
     if len(analyses) == 1:
         return [list(analyses)]
     parts = {name: nested.split(each.array.step, Expression)[1] for name, each in analyses.items()}
-    twins = Twins(x for expressions in parts.values() for x in expressions)
-    candidates = [_Candidate(name, analyses[name], parts[name], twins) for name in analyses]
+    duplicates = CommonSubexpressions(x for expressions in parts.values() for x in expressions)
+    candidates = [_Candidate(name, analyses[name], parts[name], duplicates) for name in analyses]
     users: dict[Hashable, list[_Candidate]] = defaultdict(list)
     for each in filter(lambda each: each.may_share and each.name not in alone, candidates):
         for work in each.costly:
@@ -92,7 +92,9 @@ def lanes(analyses: Mapping[str, Reaction], alone: Set[str] = frozenset()) -> li
 
 
 def _divide(sharers: Sequence[_Candidate]) -> Iterable[list[_Candidate]]:
-    """Separates the analyses with code of their own from the rest, and keeps each lane's results small."""
+    """Separates the analyses with code of their own from the rest, and keeps each pipeline's
+    results small.
+    """
     common = set.intersection(*(each.analysts_code for each in sharers)) if sharers else set()
     for has_own_code in (False, True):
         group: list[_Candidate] = []
@@ -114,23 +116,26 @@ class _Kept(Stored):
 def substitutes(expressions: Sequence[Expression]) -> dict[Field, Field]:
     """The field to compute in the place of each one behind the expressions.
 
-    That is its first twin. A reduction normally does its elementwise maths itself, one tile at a time. If
-    several would repeat a slow operation, such as `abs` of a transform, they read its stored result instead.
+    That is its first duplicate. A reduction normally does its elementwise maths itself, one tile at a time.
+    If several would repeat a slow operation, such as `abs` of a transform, they read its stored result
+    instead.
     """
-    twins = Twins(expressions)
-    reductions = [field for field in dict.fromkeys(twins.first.values()) if isinstance(field, Reduction)]
+    duplicates = CommonSubexpressions(expressions)
+    reductions = [field for field in dict.fromkeys(duplicates.first.values()) if isinstance(field, Reduction)]
     slow = {each: [x for x in in_order(each.arguments[0]) if _is_slow(x)] for each in reductions}
-    uses = Counter(x for found in slow.values() for x in {*map(twins.operation, found)})
+    uses = Counter(x for found in slow.values() for x in {*map(duplicates.operation, found)})
     kept = {x: _Kept(x).view() for x, count in uses.items() if count > 1}
     rebuilt: dict[Field, Field] = {}
     for reduction, found in slow.items():
-        done: dict[Expression, Expression] = {x: kept[y] for x in found if (y := twins.operation(x)) in kept}
+        done: dict[Expression, Expression] = {
+            x: kept[y] for x in found if (y := duplicates.operation(x)) in kept
+        }
         if (
             done
             and (other := reduction.over(_replaced(reduction.arguments[0], done))).edges == reduction.edges
         ):
             rebuilt[reduction] = other
-    return {field: rebuilt.get(first, first) for field, first in twins.first.items()}
+    return {field: rebuilt.get(first, first) for field, first in duplicates.first.items()}
 
 
 def _is_slow(x: Elementwise) -> bool:

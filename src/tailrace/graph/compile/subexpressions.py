@@ -1,7 +1,7 @@
 """Finds the fields that were written more than once, so that each is computed once.
 
-Two fields are twins if they have one class and the same `form`. Code that is traced or that the analyst wrote
-has no twin, since it may draw random numbers.
+Two fields are duplicates if they have one class and the same `form`. Code that is traced or that the analyst
+wrote has no duplicate, since it may draw random numbers.
 """
 
 from collections.abc import Hashable, Iterable
@@ -36,10 +36,10 @@ def fields_behind(expressions: Iterable[Expression]) -> list[Field]:
     return sorted(found, key=lambda field: field.stage)
 
 
-class Twins:
+class CommonSubexpressions:
     def __init__(self, expressions: Iterable[Expression]) -> None:
         self.first: dict[Field, Field] = {}
-        """For each field behind the expressions: the one that stands for it and all its twins."""
+        """For each field behind the expressions: the one that stands for it and all its duplicates."""
         self._operations: dict[Elementwise, Elementwise] = {}
         self._by_key: dict[Hashable, Any] = {}
         for field in fields_behind(expressions):

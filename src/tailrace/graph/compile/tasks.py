@@ -1,4 +1,4 @@
-"""The tasks of one step, and the homes that they run at."""
+"""The tasks of one step, and the partitions that they run at."""
 
 import gc
 from collections import defaultdict
@@ -8,15 +8,15 @@ from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple
 
 from tailrace.executor.program import CALL, PIECE, RECALL, STEPS, Formula
-from tailrace.protocol.control.jobs import KEEPER
+from tailrace.protocol.control.jobs import COORDINATOR
 
 ANYWHERE = -2
-"""The home of a task with no inputs that every worker can run for itself: a time or a constant."""
+"""The partition of a task with no inputs that every worker can run for itself: a time or a constant."""
 FAN_IN = 16
 SMALL_BYTES = 1 << 20
-"""State in one chunk lives at the keeper up to this size."""
-KEEPER_BYTES = 4 << 20
-"""How much input the tasks that move to the keeper may have in all."""
+"""State in one chunk lives at the coordinator up to this size."""
+COORDINATOR_BYTES = 4 << 20
+"""How much input the tasks that move to the coordinator may have in all."""
 NEAR_TIE = 0.75
 
 
@@ -35,58 +35,65 @@ def without_collecting() -> Iterator[None]:
 class Task:
     """One task of a step.
 
-    `pull` is how strongly its value draws the tasks that use it to its home.
+    `pull` is how strongly its value draws the tasks that use it to its partition.
 
     It is the size of the simulation's data behind the value, but no more than the value's own size, and
-    it thins out where several homes' values merge. So a piece outweighs a global mean of any size.
+    it thins out where several partitions' values merge. So a piece outweighs a global mean of any size.
     """
 
-    __slots__ = ("details", "home", "inputs", "kind", "nbytes", "number", "pinned", "pull", "turn")
+    __slots__ = ("details", "inputs", "kind", "nbytes", "number", "partition", "pinned", "pull", "turn")
 
     def __init__(
         self, kind: int, details: tuple[Any, ...], inputs: Sequence["Task"], nbytes: int | None, number: int
     ) -> None:
         self.kind, self.details, self.inputs, self.nbytes, self.number = kind, details, inputs, nbytes, number
-        self.home: int | None = None
+        self.partition: int | None = None
         self.pinned = False
         self.pull = 0.0
         self.turn = 0
-        """Chooses among homes that pull about equally, so that an all-to-all does not pile up at one."""
+        """Chooses among partitions that pull about equally, so that an all-to-all does not pile up at one."""
 
-    def pin(self, home: int) -> None:
-        self.home, self.pinned = home, True
-        self.pull = 1e-9 if home == KEEPER else self.nbytes or 1
+    def pin(self, partition: int) -> None:
+        self.partition, self.pinned = partition, True
+        self.pull = 1e-9 if partition == COORDINATOR else self.nbytes or 1
 
     @property
-    def fixed_home(self) -> int | None:
-        return self.home if self.pinned else None
+    def fixed_partition(self) -> int | None:
+        return self.partition if self.pinned else None
 
     def follow_inputs(self) -> None:
         if len(self.inputs) == 1:  # Most tasks have one, so this is worth a shortcut.
             (source,) = self.inputs
-            if source.home is not None and source.home != ANYWHERE:
-                self.home, self.pull = source.home, max(1e-9, min(source.pull, self.nbytes or source.pull))
+            if source.partition is not None and source.partition != ANYWHERE:
+                self.partition, self.pull = (
+                    source.partition,
+                    max(1e-9, min(source.pull, self.nbytes or source.pull)),
+                )
             return
         pulls: dict[int, float] = {}
         for task in self.inputs:
-            if task.home is not None and task.home != ANYWHERE:
-                pulls[task.home] = pulls.get(task.home, 0.0) + task.pull
+            if task.partition is not None and task.partition != ANYWHERE:
+                pulls[task.partition] = pulls.get(task.partition, 0.0) + task.pull
         if pulls:
-            self.home = max(pulls, key=pulls.__getitem__)
+            self.partition = max(pulls, key=pulls.__getitem__)
             if len(pulls) > 1 and self._joins():
-                equals = [home for home, pull in pulls.items() if pull >= NEAR_TIE * pulls[self.home]]
-                self.home = equals[self.turn % len(equals)]
-            pull = pulls[self.home]
+                equals = [
+                    partition for partition, pull in pulls.items() if pull >= NEAR_TIE * pulls[self.partition]
+                ]
+                self.partition = equals[self.turn % len(equals)]
+            pull = pulls[self.partition]
             self.pull = max(1e-9, min(pull, self.nbytes or pull) * pull / sum(pulls.values()))
 
     def _joins(self) -> bool:
         return (self.nbytes or 0) > max(task.nbytes or 0 for task in self.inputs)
 
     def merges_peers(self) -> bool:
-        """True of partial results from several homes, and false of a chunk and its halos."""
-        local = [task.nbytes or 0 for task in self.inputs if task.home == self.home]
+        """True of partial results from several partitions, and false of a chunk and its halos."""
+        local = [task.nbytes or 0 for task in self.inputs if task.partition == self.partition]
         remote = [
-            task.nbytes or 0 for task in self.inputs if task.home not in (self.home, ANYWHERE, KEEPER, None)
+            task.nbytes or 0
+            for task in self.inputs
+            if task.partition not in (self.partition, ANYWHERE, COORDINATOR, None)
         ]
         return bool(remote) and max(local, default=0) <= max(remote) and not self._joins()
 
@@ -141,16 +148,16 @@ class Graph:
         details: tuple[Any, ...],
         inputs: Sequence[Task] = (),
         nbytes: int | None = None,
-        home: int | None = None,
+        partition: int | None = None,
         turn: int = 0,
     ) -> Task:
         task = Task(kind, details, inputs, nbytes, len(self.tasks))
         task.turn = turn
         self.tasks.append(task)
-        if home is None:
+        if partition is None:
             task.follow_inputs()
         else:
-            task.pin(home)
+            task.pin(partition)
         return task
 
     def carry(
@@ -166,10 +173,10 @@ class Graph:
     ) -> Task:
         """The task that gives a new slot's value before the step.
 
-        Small state in one chunk lives at the keeper. `place_state` puts the rest beside the data.
+        Small state in one chunk lives at the coordinator. `place_state` puts the rest beside the data.
         """
-        home = None if chunked or (nbytes or 0) > SMALL_BYTES else KEEPER
-        recall = self.add(RECALL, (len(self.slots), initial), [*inputs, *gates], nbytes, home)
+        partition = None if chunked or (nbytes or 0) > SMALL_BYTES else COORDINATOR
+        recall = self.add(RECALL, (len(self.slots), initial), [*inputs, *gates], nbytes, partition)
         self.slots.append(Slot(recall, gates, find_update, past_of))
         return recall
 
@@ -180,7 +187,9 @@ class Graph:
 
     def narrow(self, merge: Callable[..., Any], tasks: list[Task], nbytes: int | None) -> list[Task]:
         """Merges the values of consecutive ranks, which mostly share a worker, until few are left."""
-        placed = [(n if task.home is None else max(task.home, 0), task) for n, task in enumerate(tasks)]
+        placed = [
+            (n if task.partition is None else max(task.partition, 0), task) for n, task in enumerate(tasks)
+        ]
         while len(placed) > FAN_IN:
             groups = defaultdict(list)
             for place, task in placed:
@@ -196,8 +205,8 @@ class Graph:
         unsettled = [(slot.recall, update) for slot, update in zip(self.slots, updates, strict=True)]
         while unsettled:
             for recall, update in unsettled:
-                if not recall.pinned and update.home is not None and update.home >= 0:
-                    recall.pin(update.home)
+                if not recall.pinned and update.partition is not None and update.partition >= 0:
+                    recall.pin(update.partition)
             before, unsettled = unsettled, [pair for pair in unsettled if not pair[0].pinned]
             if len(unsettled) == len(before):
                 self._place_by_use({recall for recall, _ in unsettled})
@@ -207,30 +216,30 @@ class Graph:
                     task.follow_inputs()
 
     def _place_by_use(self, recalls: set[Task]) -> None:
-        homes = {
-            source: task.home
+        partitions = {
+            source: task.partition
             for task in reversed(self.tasks)
-            if task.home is not None
+            if task.partition is not None
             for source in task.inputs
         }
         for recall in recalls:
-            recall.pin(homes.get(recall, KEEPER))
+            recall.pin(partitions.get(recall, COORDINATOR))
 
-    def end_trees_at_keeper(self) -> None:
-        """Moves to the keeper each small task that first brings every rank's share together, which saves a
-        hop.
+    def end_trees_at_coordinator(self) -> None:
+        """Moves to the coordinator each small task that first brings every rank's share together, which saves
+        a hop.
         """
         everyone = sum(
-            {1 << task.home for task in self.tasks if task.kind == PIECE and task.home is not None}
+            {1 << task.partition for task in self.tasks if task.kind == PIECE and task.partition is not None}
         )
         behind = [0] * len(self.tasks)
-        room, moved = KEEPER_BYTES, False
+        room, moved = COORDINATOR_BYTES, False
         for task in self.tasks:
             if moved and not task.pinned:
                 task.follow_inputs()
-            if task.home is None or task.home < 0:
+            if task.partition is None or task.partition < 0:
                 continue
-            ranks = 1 << task.home
+            ranks = 1 << task.partition
             for source in task.inputs:
                 ranks |= behind[source.number]
             if (
@@ -241,20 +250,20 @@ class Graph:
             ):
                 nbytes = sum(source.nbytes or 0 for source in task.inputs)
                 if nbytes <= room:
-                    task.pin(KEEPER)
+                    task.pin(COORDINATOR)
                     ranks, room, moved = 0, room - nbytes, True
             behind[task.number] = ranks
 
     def needed_by(self, last: Task) -> list[Task]:
         """Returns the tasks that `last` depends on.
 
-        A task without a home, such as an array of zeros, gets the home of one that uses it.
+        A task without a partition, such as an array of zeros, gets the partition of one that uses it.
         """
         needed = {last}
         for task in reversed(self.tasks):
             if task in needed:
                 needed.update(task.inputs)
                 for source in task.inputs:
-                    if source.home is None:
-                        source.home = task.home
+                    if source.partition is None:
+                        source.partition = task.partition
         return [task for task in self.tasks if task in needed]

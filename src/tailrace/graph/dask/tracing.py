@@ -301,9 +301,9 @@ class Traced(Shaped, Derived):
         self.shape_like(trace.collections[number])
 
     def published(self) -> Field:
-        twin = copy(self)
-        twin._typed = False
-        return twin
+        duplicate = copy(self)
+        duplicate._typed = False
+        return duplicate
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         task = self.trace.task(graph, self._number, self.locate(region), lag)

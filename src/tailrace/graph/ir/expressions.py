@@ -152,7 +152,7 @@ class Field(ABC):
                 past_of=Past("lag", self, region),
             )
             details, inputs = (histories.remember, length, graph.stride), [past, graph.step_numbers(1), value]
-            graph.known[key] = graph.add(ALWAYS, details, inputs, nbytes, past.fixed_home)
+            graph.known[key] = graph.add(ALWAYS, details, inputs, nbytes, past.fixed_partition)
         return graph.known[key].inputs[0], graph.known[key]
 
     @property

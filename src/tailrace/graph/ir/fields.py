@@ -13,7 +13,7 @@ import numpy as np
 
 from tailrace.executor.kernels import elementwise, summaries
 from tailrace.executor.kernels.reducers import Array, Fold, Reducer
-from tailrace.executor.program import CALL, PIECE, STAMP
+from tailrace.executor.program import CALL, PIECE, TIMESTAMP
 from tailrace.graph.compile.fusing import kernel
 from tailrace.graph.compile.lowering import KernelCall, compute, gather
 from tailrace.graph.compile.tasks import ANYWHERE, Graph, Task
@@ -125,7 +125,7 @@ class Time(Field):
     weak = True
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        return graph.add(STAMP, (lag,), (), self.dtype.itemsize, ANYWHERE)
+        return graph.add(TIMESTAMP, (lag,), (), self.dtype.itemsize, ANYWHERE)
 
 
 TIME = Time()

@@ -18,7 +18,7 @@ from tailrace.graph.compile.tasks import SMALL_BYTES, Graph, Past, Task
 from tailrace.graph.ir.expressions import Expression, Field, Region, Selection, count
 from tailrace.graph.ir.fields import TIME, Derived, Source
 from tailrace.graph.ir.warmup import Gate, Warmup
-from tailrace.protocol.control.jobs import KEEPER
+from tailrace.protocol.control.jobs import COORDINATOR
 
 LONGEST_LEASED_WINDOW = 512
 
@@ -63,7 +63,7 @@ class Ticks(Derived):
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         if lag:
             return earlier_output(graph, self, self.warmup, region, lag)
-        return graph.add(CALL, (histories.tick,), gates(graph, self.warmup), self.dtype.itemsize, KEEPER)
+        return graph.add(CALL, (histories.tick,), gates(graph, self.warmup), self.dtype.itemsize, COORDINATOR)
 
 
 class Window(Derived):
@@ -107,7 +107,7 @@ class Window(Derived):
         )
         details = (histories.extend, self._n, graph.stride * self._inner.period)
         after: Task = graph.add(
-            CALL, details, [before, graph.step_numbers(0), value], nbytes, before.fixed_home
+            CALL, details, [before, graph.step_numbers(0), value], nbytes, before.fixed_partition
         )
         return graph.add(CALL, (histories.when_due, self._n, self._hop), [after], nbytes)
 

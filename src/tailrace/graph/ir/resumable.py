@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from tailrace.executor.program import PIECE, STAMP
+from tailrace.executor.program import PIECE, TIMESTAMP
 from tailrace.graph.compile.subexpressions import inputs_of
 from tailrace.graph.compile.tasks import Graph, Task
 from tailrace.graph.ir.expressions import Expression, Field
@@ -44,7 +44,7 @@ def with_history(
     with_past = {past.field for _, past in slots}
     fields = [field for field in before | _fields_behind(graph, expressions) if field in with_past]
     if (
-        any(task.details[-1] for task in tasks if task.kind in (PIECE, STAMP))
+        any(task.details[-1] for task in tasks if task.kind in (PIECE, TIMESTAMP))
         or sum(slot.recall.nbytes or 0 for slot, _ in slots) > MOST_BYTES
         or any(past.field.opaque and past.kind != "value" for _, past in slots)
         or len(fields) < len(with_past)
@@ -55,10 +55,10 @@ def with_history(
     }
     history = []
     for slot, past in slots:
-        assert slot.recall.home is not None
+        assert slot.recall.partition is not None
         name, box = f"{past.kind} {past.lag} of {names[past.field]}", tuple(map(boxes.span, past.region))
         length = 0 if past.kind == "value" else slot.find_update().details[1]
-        history.append(StateSlot(slot.recall.details[0], slot.recall.home, name, box, past.kind, length))
+        history.append(StateSlot(slot.recall.details[0], slot.recall.partition, name, box, past.kind, length))
     return replace(states, history=history, history_feeds_scans=with_past <= before.keys())
 
 

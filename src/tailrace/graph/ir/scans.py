@@ -177,10 +177,10 @@ def _slots(graph: Graph, state: State, name: str) -> list[StateSlot | None]:
     slots: list[StateSlot | None] = []
     for region in product(*map(cells, state.edges)):
         recall = graph.known.get((state, region, 0))
-        if recall is None or recall.home is None:
+        if recall is None or recall.partition is None:
             slots.append(None)
         else:
-            slots.append(StateSlot(recall.details[0], recall.home, name, tuple(map(boxes.span, region))))
+            slots.append(StateSlot(recall.details[0], recall.partition, name, tuple(map(boxes.span, region))))
     return slots
 
 

@@ -151,7 +151,9 @@ class _TileSums(Derived):
         while len(tasks) > 1:
             pairs = [tasks[n : n + 2] for n in range(0, len(tasks), 2)]
             tasks = [
-                graph.add(CALL, (np.add,), pair, self._row_bytes, pair[end % 2].home) if pair[1:] else pair[0]
+                graph.add(CALL, (np.add,), pair, self._row_bytes, pair[end % 2].partition)
+                if pair[1:]
+                else pair[0]
                 for pair in pairs
             ]
             end //= 2
@@ -160,7 +162,7 @@ class _TileSums(Derived):
     def _partials(self, graph: Graph, lag: int) -> list[_Partial]:
         def added(details: tuple[Any, ...], inputs: list[Task], tiles: set[int]) -> _Partial:
             nbytes = len(tiles) * self._row_bytes
-            return _Partial(graph.add(CALL, details, inputs, nbytes, inputs[0].home), tiles)
+            return _Partial(graph.add(CALL, details, inputs, nbytes, inputs[0].partition), tiles)
 
         add_up = self._adder.add_up
         partials = [added((add_up, x.regions), x.inputs, x.tiles) for x in self._groups(graph, lag)]
@@ -176,7 +178,7 @@ class _TileSums(Derived):
         x, *others = self.arguments
         pieces = [(compute(graph, x, cell, lag), cell) for cell in product(*map(cells, x.edges))]
         groups = [group := _Group()]
-        for piece, cell in sorted(pieces, key=lambda each: each[0].home or 0):
+        for piece, cell in sorted(pieces, key=lambda each: each[0].partition or 0):
             if group.inputs and group.size_bytes >= GROUP_RATIO * len(group.tiles) * self._row_bytes:
                 groups.append(group := _Group())
             group.regions.append(cell)

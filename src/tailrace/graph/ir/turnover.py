@@ -39,13 +39,13 @@ def state_sizes(tasks: list[Task]) -> tuple[dict[int, int], dict[int, int]]:
         for (slot, _), update in zip(task.details, task.inputs, strict=False)
         if (mark := _mark(update))
     }
-    held = Counter({task.home: 0 for task in saves if task.home is not None})
+    held = Counter({task.partition: 0 for task in saves if task.partition is not None})
     renewed = held.copy()
     for task in tasks:
-        if task.kind == RECALL and task.home is not None:
+        if task.kind == RECALL and task.partition is not None:
             mark, nbytes = marks.get(task.details[0]), task.nbytes or 0
-            held[task.home] += round(nbytes * mark.held) if mark else nbytes
-            renewed[task.home] += round(nbytes * mark.renewed) if mark else nbytes
+            held[task.partition] += round(nbytes * mark.held) if mark else nbytes
+            renewed[task.partition] += round(nbytes * mark.renewed) if mark else nbytes
     return dict(held), dict(renewed) if marks else {}
 
 

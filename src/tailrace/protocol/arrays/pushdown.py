@@ -1,8 +1,8 @@
-"""Which of the reductions that the lanes ask of a rank it really makes.
+"""Which of the reductions that the pipelines ask of a rank it really makes.
 
-A lane's program runs on whatever comes: the summary or the narrowed elements that it asked for, or else the
-plain elements, which the worker then reduces. So the choice can follow the other jobs, and never changes a
-result. The rank and the scheduler's plan of memory both make it here.
+A pipeline's program runs on whatever comes: the summary or the narrowed elements that it asked for, or else
+the plain elements, which the worker then reduces. So the choice can follow the other jobs, and never changes
+a result. The rank and the scheduler's plan of memory both make it here.
 """
 
 from collections.abc import Collection, Container, Iterable, Mapping, Sequence
@@ -30,23 +30,24 @@ class Holding(NamedTuple):
     blocks: list[Box]
 
 
-class LaneReads(NamedTuple):
-    """What one lane asks of one rank."""
+class PipelineReads(NamedTuple):
+    """What one pipeline asks of one rank."""
 
-    lane: int
+    pipeline: int
     priority: int
     reads: list[Read]
 
 
 def choose(
-    requests: Sequence[LaneReads], held: Mapping[str, Holding], lent: Container[str]
+    requests: Sequence[PipelineReads], held: Mapping[str, Holding], lent: Container[str]
 ) -> dict[int, list[Read]]:
-    """By lane: what the rank sends for it.
+    """By pipeline: what the rank sends for it.
 
     The `lent` arrays are computed straight into the rank's buffers. Nothing passes over those anyway, so a
-    summary is left to the workers if its elements go there for a lane of its own priority or a higher one.
+    summary is left to the workers if its elements go there for a pipeline of its own priority or a higher
+    one.
     """
-    ordered = sorted(requests, key=lambda request: (-request.priority, request.lane))
+    ordered = sorted(requests, key=lambda request: (-request.priority, request.pipeline))
     asked = dict.fromkeys(read for request in ordered for read in request.reads)
     sent = dict(zip(asked, _within_passes(asked, held), strict=True))
     widened = _not_worth_narrowing(sent.values(), held)
@@ -56,11 +57,11 @@ def choose(
     chosen = {}
     anyway: set[Read] = set()
     for _, level in groupby(ordered, attrgetter("priority")):
-        lanes = list(level)
-        anyway.update(sent[read] for each in lanes for read in each.reads if not sent[read].summary)
-        for lane, _, reads in lanes:
+        pipelines = list(level)
+        anyway.update(sent[read] for each in pipelines for read in each.reads if not sent[read].summary)
+        for pipeline, _, reads in pipelines:
             forms = [in_place_of(sent[read], anyway) if read.array in lent else sent[read] for read in reads]
-            chosen[lane] = reads if forms == reads else documents.union(forms)
+            chosen[pipeline] = reads if forms == reads else documents.union(forms)
     return chosen
 
 
@@ -83,39 +84,41 @@ def distinct(reads: Iterable[Read]) -> list[Read]:
 
 
 def planned(
-    lanes: Sequence[tuple[int, int, AnalysisSpec]],
+    pipelines: Sequence[tuple[int, int, AnalysisSpec]],
     layouts: Mapping[str, Layout],
     ranks: Iterable[int],
     *,
     all_lent: bool = True,
 ) -> list[AnalysisSpec]:
-    """For each lane, priority and spec: the spec with what these ranks send for it.
+    """For each pipeline, priority and spec: the spec with what these ranks send for it.
 
     They send the most if all arrays are lent.
     """
-    changed: dict[int, dict[int, list[Read]]] = {lane: {} for lane, _, _ in lanes}
+    changed: dict[int, dict[int, list[Read]]] = {pipeline: {} for pipeline, _, _ in pipelines}
     for rank in ranks:
         requests = [
-            LaneReads(n, priority, spec.reads[rank]) for n, priority, spec in lanes if rank in spec.reads
+            PipelineReads(n, priority, spec.reads[rank])
+            for n, priority, spec in pipelines
+            if rank in spec.reads
         ]
         reduced = {read.array for each in requests for read in each.reads if read.summary or read.narrowed}
         if reduced:
             held = {name: Holding(layouts[name].dtype, layouts[name].boxes_of(rank)) for name in reduced}
             chosen = choose(requests, held, reduced if all_lent else ())
-            for lane, _, reads in requests:
-                if chosen[lane] is not reads:
-                    changed[lane][rank] = chosen[lane]
-    return [replace(spec, reads=spec.reads | changed[n]) if changed[n] else spec for n, _, spec in lanes]
+            for pipeline, _, reads in requests:
+                if chosen[pipeline] is not reads:
+                    changed[pipeline][rank] = chosen[pipeline]
+    return [replace(spec, reads=spec.reads | changed[n]) if changed[n] else spec for n, _, spec in pipelines]
 
 
 def on_their_own(specs: Sequence[AnalysisSpec], layouts: Mapping[str, Layout]) -> list[AnalysisSpec]:
-    """One job's lanes, with what the ranks send for them while no other job runs."""
+    """One job's pipelines, with what the ranks send for them while no other job runs."""
     ranks = {rank for spec in specs for rank in spec.reads}
     return planned([(n, 0, spec) for n, spec in enumerate(specs)], layouts, ranks, all_lent=False)
 
 
 def unreduced(spec: AnalysisSpec) -> AnalysisSpec:
-    """The same lane, with every reduction left to the workers."""
+    """The same pipeline, with every reduction left to the workers."""
     plain = {
         rank: documents.union(Read(read.array, read.box) for read in reads)
         for rank, reads in spec.reads.items()

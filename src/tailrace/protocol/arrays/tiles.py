@@ -1,7 +1,7 @@
 """Dividing a rank's piece into tiles by who reads them, so that each can be sent and dropped by itself.
 
-Lanes share the elements that they have in common. The exception is a lane that would otherwise keep a far
-larger tile alive on its own: it gets a second copy of its few elements.
+Pipelines share the elements that they have in common. The exception is a pipeline that would otherwise keep a
+far larger tile alive on its own: it gets a second copy of its few elements.
 
 Summaries have tiles of their own, unless all their readers wait for a tile of elements anyway.
 """
@@ -18,15 +18,15 @@ from tailrace.protocol.control.jobs import Read, Steps
 from tailrace.protocol.wire import documents
 
 MINOR_SHARE = 1 / 64
-"""A lane that reads no more than this share of what the largest one does gets its own copy."""
+"""A pipeline that reads no more than this share of what the largest one does gets its own copy."""
 LAGGING_SHARE = 1 / 2
-"""Replaces `MINOR_SHARE` for a lane that keeps several earlier steps."""
+"""Replaces `MINOR_SHARE` for a pipeline that keeps several earlier steps."""
 
 
 class Term(Struct, frozen=True, array_like=True):
-    """What one lane reads from one rank. Its reads of elements in one type do not overlap."""
+    """What one pipeline reads from one rank. Its reads of elements in one type do not overlap."""
 
-    lane: int
+    pipeline: int
     static_step: int
     steps: Steps
     reads: list[Read]
@@ -36,7 +36,7 @@ class Term(Struct, frozen=True, array_like=True):
 
 class Tile(NamedTuple):
     readers: tuple[int, ...]
-    """The lanes that read some of it. No two tiles of a piece have the same readers."""
+    """The pipelines that read some of it. No two tiles of a piece have the same readers."""
     reads: list[Read]
 
 
@@ -53,27 +53,27 @@ def divide(terms: Sequence[Term], blocks: Mapping[str, Block]) -> list[Tile]:
     summaries: dict[Read, list[int]] = {}
     for term in terms:
         for read in filter(lambda read: read.summary, term.reads):
-            summaries.setdefault(read, []).append(term.lane)
+            summaries.setdefault(read, []).append(term.pipeline)
     terms = [replace(term, reads=[read for read in term.reads if not read.summary]) for term in terms]
-    sizes = {term.lane: read_bytes(term.reads, blocks) for term in terms}
+    sizes = {term.pipeline: read_bytes(term.reads, blocks) for term in terms}
     rest = sorted(
-        (term for term in terms if term.reads), key=lambda term: (-term.priority, -sizes[term.lane])
+        (term for term in terms if term.reads), key=lambda term: (-term.priority, -sizes[term.pipeline])
     )
     tiles: dict[tuple[int, ...], list[Read]] = {}
     while rest:
-        largest = max(sizes[term.lane] for term in rest)
-        apart = [term for term in rest if sizes[term.lane] <= own_copy_share(term.depth) * largest]
+        largest = max(sizes[term.pipeline] for term in rest)
+        apart = [term for term in rest if sizes[term.pipeline] <= own_copy_share(term.depth) * largest]
         sharing, rest = [term for term in rest if term not in apart], apart
         taken: list[Read] = []
         for term in sharing:
             if fresh := _without(term.reads, taken):
-                readers = tuple(sorted(each.lane for each in sharing if _overlap(each.reads, fresh)))
+                readers = tuple(sorted(each.pipeline for each in sharing if _overlap(each.reads, fresh)))
                 tiles.setdefault(readers, []).extend(fresh)
                 taken += term.reads
-    for read, lanes in summaries.items():
-        tiles.setdefault(tuple(sorted(lanes)), []).append(read)
-    priority = {term.lane: term.priority for term in terms}
-    ordered = sorted(tiles, key=lambda readers: -max(priority[lane] for lane in readers))
+    for read, pipelines in summaries.items():
+        tiles.setdefault(tuple(sorted(pipelines)), []).append(read)
+    priority = {term.pipeline: term.priority for term in terms}
+    ordered = sorted(tiles, key=lambda readers: -max(priority[pipeline] for pipeline in readers))
     return [Tile(readers, tiles[readers]) for readers in ordered]
 
 

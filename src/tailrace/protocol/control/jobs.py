@@ -11,16 +11,16 @@ from msgspec.structs import asdict, replace
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.arrays.summaries import SummarySpec
-from tailrace.protocol.state.captures import Portions
+from tailrace.protocol.state.captures import ShardPlan
 
 FOREVER = sys.maxsize
-KEEPER = -1
-"""The home of an analysis' final task. Every other home is a rank: its tasks run on its primary."""
+COORDINATOR = -1
+"""The partition of an analysis' final task. Every other partition is a rank: its tasks run on its primary."""
 MAX_RESULT_BYTES = 64 << 20
 
 ResultStatus: TypeAlias = Literal["ok", "skipped", "warmup", "failed", "lost"]
 SharedOutcome: TypeAlias = tuple[ResultStatus, str, bytes]
-"""An analysis' status, reason and pickled value. A shared lane's value is a list of these."""
+"""An analysis' status, reason and pickled value. A shared pipeline's value is a list of these."""
 
 
 class Steps(Struct, frozen=True, array_like=True):
@@ -53,17 +53,17 @@ class Program(Struct, frozen=True):
     """An analysis' tasks as pickles, which can be divided among the workers without being opened."""
 
     tasks: dict[int, bytes]
-    """By home."""
+    """By partition."""
     uses: dict[int, list[int]]
-    """By home: the numbers of the shared pickles that its tasks refer to."""
+    """By partition: the numbers of the shared pickles that its tasks refer to."""
     shared: dict[int, bytes]
     """By number: each function, and each part of a constant."""
 
-    def share(self, homes: Iterable[int]) -> "Program":
-        """What an executor needs to run the tasks of these homes alone."""
-        uses = {home: self.uses[home] for home in homes if home in self.tasks}
+    def share(self, partitions: Iterable[int]) -> "Program":
+        """What an executor needs to run the tasks of these partitions alone."""
+        uses = {partition: self.uses[partition] for partition in partitions if partition in self.tasks}
         shared = {number: self.shared[number] for numbers in uses.values() for number in numbers}
-        return Program({home: self.tasks[home] for home in uses}, uses, shared)
+        return Program({partition: self.tasks[partition] for partition in uses}, uses, shared)
 
     @property
     def nbytes(self) -> int:
@@ -75,16 +75,18 @@ class Program(Struct, frozen=True):
 
 
 class Manifest(Struct, frozen=True):
-    """Stands for a program that is too large for its job's document, and lies in fragments at the keepers."""
+    """Stands for a program that is too large for its job's document, and lies in fragments at the
+    coordinators.
+    """
 
     count: int
     nbytes: int
     needs: dict[int, list[int]]
-    """By home: the numbers of the fragments that hold its tasks and what those use."""
+    """By partition: the numbers of the fragments that hold its tasks and what those use."""
 
 
 class Sharer(Struct, frozen=True):
-    """One of several analyses that share a lane. `AnalysisSpec` explains the fields."""
+    """One of several analyses that share a pipeline. `AnalysisSpec` explains the fields."""
 
     name: str
     labels: dict[str, Labels]
@@ -96,7 +98,7 @@ class StateSlot(Struct, frozen=True, array_like=True, gc=False):
     """One chunk of an array that an analysis carries. Any other object is one chunk with no axes."""
 
     number: int
-    home: int
+    partition: int
     array: str
     box: Box
     kind: Literal["value", "lag", "window"] = "value"
@@ -161,25 +163,25 @@ class StateMap(Struct, frozen=True):
 class Loan(Struct, frozen=True, array_like=True):
     """The state of a running analysis, which a peek starts each step from."""
 
-    lane: int
-    homes: list[int]
+    pipeline: int
+    partitions: list[int]
 
 
 class AnalysisSpec(Struct, frozen=True):
-    """What one lane runs. If that is several analyses, it has the name and the labels of the first."""
+    """What one pipeline runs. If that is several analyses, it has the name and the labels of the first."""
 
     name: str
     steps: Steps
     depth: int
     """How many earlier used steps the tasks read pieces of."""
     reads: dict[int, list[Read]]
-    """By rank. The tasks that read a rank's pieces have that rank as their home."""
-    homes: list[int]
-    """Every home that has a task, KEEPER included."""
+    """By rank. The tasks that read a rank's pieces have that rank as their partition."""
+    partitions: list[int]
+    """Every partition that has a task, COORDINATOR included."""
     state_bytes: dict[int, int]
-    """Every home that carries state, with its estimated size."""
+    """Every partition that carries state, with its estimated size."""
     scratch_bytes: dict[int, int]
-    """By home: an estimate of the intermediate values that wait there during one step."""
+    """By partition: an estimate of the intermediate values that wait there during one step."""
     program: Program
     stretch: int = 1
     """How many of its steps in a row must be accepted before its longest window is full."""
@@ -191,7 +193,7 @@ class AnalysisSpec(Struct, frozen=True):
     """All of its analyses, if there are several."""
     steers: str = ""
     """The name under which its latest value goes to the simulation, if it does."""
-    portions: Portions | None = None
+    shards: ShardPlan | None = None
     """What it captures whenever its value turns true, if it does."""
     loan: Loan | None = None
     manifest: Manifest | None = None
@@ -200,7 +202,10 @@ class AnalysisSpec(Struct, frozen=True):
     snapshots: int = 0
     """How many more versions of its state are retained, for later runs."""
     renewed_bytes: dict[int, int] = {}
-    """By home: how much of its state an average step replaces. Empty if each step may replace all of it."""
+    """By partition: how much of its state an average step replaces.
+
+    Empty if each step may replace all of it.
+    """
     definition: str = ""
     """For a recipe's analysis: a digest of what it computes, whatever the decomposition."""
 
@@ -213,12 +218,14 @@ class JobSpec(Struct, frozen=True):
     read_bytes: int
     """The bytes that ranks send on one step for all the analyses, with each element counted once."""
     order: list[str] = []
-    """The analyses' names as they were submitted, if some share a lane."""
+    """The analyses' names as they were submitted, if some share a pipeline."""
 
     def by_name(self) -> dict[str, AnalysisSpec]:
-        """Each analysis' lane, with the analysis' own name and labels."""
-        found = {lane.name: lane for lane in self.analyses} | {
-            each.name: replace(lane, **asdict(each)) for lane in self.analyses for each in lane.sharers
+        """Each analysis' pipeline, with the analysis' own name and labels."""
+        found = {pipeline.name: pipeline for pipeline in self.analyses} | {
+            each.name: replace(pipeline, **asdict(each))
+            for pipeline in self.analyses
+            for each in pipeline.sharers
         }
         return {name: found[name] for name in self.order or found}
 

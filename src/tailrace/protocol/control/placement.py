@@ -5,11 +5,11 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import KEEPER, Steps
-from tailrace.protocol.state.captures import Room, Shelf
+from tailrace.protocol.control.jobs import COORDINATOR, Steps
+from tailrace.protocol.state.captures import CaptureIndex, Room
 from tailrace.protocol.state.snapshots import History, Lineage, Snapshot, Times
 from tailrace.protocol.wire import pythons
-from tailrace.protocol.wire.tasks import Stamped
+from tailrace.protocol.wire.tasks import Timestamp
 
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 """A worker's environment. Workers are the unit of parallelism, so BLAS must not add its own."""
@@ -66,7 +66,7 @@ class Head(Struct, frozen=True, array_like=True):
 
     step: int = 0
     base: int | None = None
-    shelf: Shelf | None = None
+    capture_index: CaptureIndex | None = None
     """Its captures, if it makes any."""
     checkpoints: tuple[Checkpoint, ...] = ()
     """Its last checkpoints, oldest first."""
@@ -100,17 +100,17 @@ class Head(Struct, frozen=True, array_like=True):
 
 
 class Leftover(Struct, frozen=True):
-    """What a lane still needs to know of its run, once another run has taken that one's place."""
+    """What a pipeline still needs to know of its run, once another run has taken that one's place."""
 
     end: int
     unknown_before: int
     """As in the run's last notice."""
     size_bytes: int
-    """The size of one copy of the steps and the state that the lane holds."""
-    stamps: list[Stamped] = []
+    """The size of one copy of the steps and the state that the pipeline holds."""
+    timestamps: list[Timestamp] = []
 
 
-class Lane(Struct, frozen=True):
+class Pipeline(Struct, frozen=True):
     """One analysis of one job, or several that share their work."""
 
     id: int
@@ -119,7 +119,7 @@ class Lane(Struct, frozen=True):
     depth: int
     sharers: list[str] = []
     """The names of all its analyses, if there are several."""
-    keepers: list[int] = []
+    coordinators: list[int] = []
     """The worker that decides and publishes its results, and then the one with the second copy."""
     resume: Head = Head()
     fences: list[tuple[int, int]] = []
@@ -127,7 +127,10 @@ class Lane(Struct, frozen=True):
     at_once: int = 1
     """How many steps may be under way, given the room for their intermediate values and states."""
     forfeited: int = 0
-    """Both keepers were lost, and may have published steps up to this one. State restarts only past it."""
+    """Both coordinators were lost, and may have published steps up to this one.
+
+    State restarts only past it.
+    """
     span: tuple[int, int] | None = None
     """Its first step and its end, once its job is over."""
     stretch: int = 1
@@ -139,7 +142,10 @@ class Lane(Struct, frozen=True):
     past: Lineage | None = None
     leftover: Leftover | None = None
     lender: int | None = None
-    """The lane whose state it borrows. It has the same keepers, since some of that state lies there."""
+    """The pipeline whose state it borrows.
+
+    It has the same coordinators, since some of that state lies there.
+    """
 
     @property
     def waits_for_commits(self) -> bool:
@@ -156,7 +162,7 @@ class JobEntry(Struct, frozen=True):
     state: Literal["running", "cancelling", "finished", "cancelled"]
     contract_bytes: int
     contract_share: float
-    lanes: list[Lane]
+    pipelines: list[Pipeline]
     priority: int = 0
     revision: int = 0
     """The revision of the placement that last changed its state."""
@@ -169,13 +175,15 @@ class JobEntry(Struct, frozen=True):
     campaign: int = 0
     """The recipe that it was compiled from, if any."""
     holds_states: bool = False
-    """Its lanes' states outlive it, and have yet to pass into the campaign's history."""
+    """Its pipelines' states outlive it, and have yet to pass into the campaign's history."""
     due_from: int | None = None
     """For a recipe that came before its run's first put: that step. Those that it misses are `skipped`."""
 
-    def by_name(self) -> dict[str, Lane]:
-        """Each analysis' lane, under the analysis' own name."""
-        found = {name: lane for lane in self.lanes for name in lane.sharers or [lane.name]}
+    def by_name(self) -> dict[str, Pipeline]:
+        """Each analysis' pipeline, under the analysis' own name."""
+        found = {
+            name: pipeline for pipeline in self.pipelines for name in pipeline.sharers or [pipeline.name]
+        }
         return {name: replace(found[name], name=name) for name in self.order or found}
 
     @property
@@ -205,7 +213,7 @@ class Attempt(Struct, frozen=True):
     error: str = ""
     """Why there is no such job."""
     compiler: str = ""
-    """The worker that compiled it, and so has its large programs until their keepers do."""
+    """The worker that compiled it, and so has its large programs until their coordinators do."""
 
 
 class Campaign(Struct, frozen=True):
@@ -271,7 +279,7 @@ class Placement(Struct, frozen=True):
 
     @property
     def root(self) -> int:
-        """The root of the relay tree. It is rank 0's primary, so that time labels travel only downwards."""
+        """The root of the relay tree. It is rank 0's primary, so that timestamps travel only downwards."""
         return self.primaries[0] if self.primaries else 0
 
     def running(self) -> list[JobEntry]:
@@ -293,8 +301,8 @@ class Placement(Struct, frozen=True):
             *standing,
         ]
 
-    def lanes(self) -> dict[int, Lane]:
-        return {lane.id: lane for job in self.jobs for lane in job.lanes}
+    def pipelines(self) -> dict[int, Pipeline]:
+        return {pipeline.id: pipeline for job in self.jobs for pipeline in job.pipelines}
 
     def documents(self) -> set[str]:
         named = {self.run, *(name for job in self.jobs for name in (job.run, job.document))}
@@ -302,30 +310,34 @@ class Placement(Struct, frozen=True):
 
     def snapshots(self) -> list[Snapshot]:
         """The states of earlier jobs that stay in memory, for a later run or for a job that resumes them."""
-        lanes = [lane for job in self.jobs if not job.is_over for lane in job.lanes]
-        origins = [lane.past.origin for lane in lanes if lane.past and lane.past.origin]
+        pipelines = [pipeline for job in self.jobs if not job.is_over for pipeline in job.pipelines]
+        origins = [pipeline.past.origin for pipeline in pipelines if pipeline.past and pipeline.past.origin]
         kept = [each for campaign in self.campaigns for each in campaign.history.snapshots]
         return [each for each in (*origins, *kept) if each.held]
 
-    def holders(self, home: int, lane: Lane | None = None) -> list[int]:
-        """The one or two workers that hold a home's data, the primary first.
+    def holders(self, partition: int, pipeline: Pipeline | None = None) -> list[int]:
+        """The one or two workers that hold a partition's data, the primary first.
 
         What an earlier run has left of a rank lies with this run's rank of that number, counting round.
         """
-        if home == KEEPER:
-            assert lane is not None
-            return lane.keepers
-        return self.pair(self.primaries[home % len(self.primaries)])
+        if partition == COORDINATOR:
+            assert pipeline is not None
+            return pipeline.coordinators
+        return self.pair(self.primaries[partition % len(self.primaries)])
 
-    def portion_holders(self, home: int, lane: Lane) -> list[int]:
-        """Returns the workers that hold a home's portions of a capture.
+    def shard_holders(self, partition: int, pipeline: Pipeline) -> list[int]:
+        """Returns the workers that hold a partition's shards of a capture.
 
-        Captures outlive their run, so under a run of another size the homes are spread over the workers.
+        Captures outlive their run, so under a run of another size the partitions are spread over the workers.
         """
-        if home == KEEPER or lane.leftover or (lane.room and lane.room.ranks == len(self.primaries)):
-            return self.holders(home, lane)
+        if (
+            partition == COORDINATOR
+            or pipeline.leftover
+            or (pipeline.room and pipeline.room.ranks == len(self.primaries))
+        ):
+            return self.holders(partition, pipeline)
         working = [worker for worker, weight in enumerate(self.weights) if weight > 0]
-        return self.pair(working[home % len(working)] if working else home % len(self.members))
+        return self.pair(working[partition % len(working)] if working else partition % len(self.members))
 
     def pair(self, worker: int) -> list[int]:
         return list(dict.fromkeys((worker, self.standbys[worker])))

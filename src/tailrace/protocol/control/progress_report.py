@@ -42,7 +42,7 @@ class Attendance(Struct, frozen=True, array_like=True):
 
 
 class Tally(Message):
-    """What a subtree of workers knows of its ranks and lanes. The default stands for nothing."""
+    """What a subtree of workers knows of its ranks and pipelines. The default stands for nothing."""
 
     epoch: int = 0
     serial: int = 0
@@ -66,18 +66,18 @@ class Tally(Message):
     ranks: Attendance = Attendance()
     heads: dict[int, Head] = {}
     loading: frozenset[int] = frozenset()
-    """The lanes whose program some executor has yet to load."""
+    """The pipelines whose program some executor has yet to load."""
     stuck: frozenset[int] = frozenset()
-    """The lanes with a task that has gone on for so long that they may be suspended."""
+    """The pipelines with a task that has gone on for so long that they may be suspended."""
     stopped: frozenset[int] = frozenset()
-    """The lanes of cancelled jobs whose keepers will publish nothing beyond their heads."""
+    """The pipelines of cancelled jobs whose coordinators will publish nothing beyond their heads."""
     settled: bool = True
     """Whether every copy that had to move in this epoch has reached its holders."""
     stall_s: float = 0.0
     efforts: Efforts = Efforts()
     """The workers' measured step times. The root leaves them out while they are unchanged."""
     settings: dict[int, Setting] = {}
-    """By lane: the latest committed steering value, until the ledger has it."""
+    """By pipeline: the latest committed steering value, until the ledger has it."""
 
     @property
     def present(self) -> bool:
@@ -113,9 +113,9 @@ class Tally(Message):
         )
 
     def adds_to(self, sent: "Tally") -> bool:
-        """Whether this is worth a message of its own, leaving aside how far the lanes have come."""
+        """Whether this is worth a message of its own, leaving aside how far the pipelines have come."""
         new_votes: frozenset[int] = (self.yes or frozenset()) - (sent.yes or frozenset()) or self.no - sent.no
-        steers = any(sent.settings.get(lane) != setting for lane, setting in self.settings.items())
+        steers = any(sent.settings.get(pipeline) != setting for pipeline, setting in self.settings.items())
         return bool(new_votes) or steers or self._news() != sent._news()
 
     def _news(self) -> tuple[object, ...]:

@@ -11,7 +11,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import Head, Lane
+from tailrace.protocol.control.placement import Head, Pipeline
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Message
 
@@ -29,7 +29,7 @@ class Skip(NamedTuple):
 
 
 class Track(Struct, frozen=True, array_like=True):
-    """A lane that has started."""
+    """A pipeline that has started."""
 
     first: int
     head: Head
@@ -39,7 +39,7 @@ class Track(Struct, frozen=True, array_like=True):
     end: int = FOREVER
     """The step from which another job replaces its own."""
     skips: list[Skip] = []
-    """Why steps that were offered to other lanes were withheld from this one."""
+    """Why steps that were offered to other pipelines were withheld from this one."""
     suspended: bool = False
     held: list[int] = []
     """The bases of states that stay for a moment longer, because a save has begun."""
@@ -63,15 +63,15 @@ class Notice(Message):
     """The next step of the fastest rank."""
     offers: list[int] = []
     admitted: list[int] = []
-    """The admitted steps. Each is listed until every rank has heard its verdict and no lane leases it."""
+    """The admitted steps. Each is listed until every rank has heard its verdict and no pipeline leases it."""
     withheld: dict[int, list[int]] = {}
-    """For some offered and admitted steps: the lanes that ask for the step, and will not get it."""
+    """For some offered and admitted steps: the pipelines that ask for the step, and will not get it."""
     leased: list[int] = []
-    """The admitted steps whose pieces some lane needs."""
+    """The admitted steps whose pieces some pipeline needs."""
     uncommitted: list[int] = []
-    """The admitted steps that some lane has yet to commit."""
+    """The admitted steps that some pipeline has yet to commit."""
     stalled: list[int] = []
-    """Those of them that only suspended lanes have yet to commit."""
+    """Those of them that only suspended pipelines have yet to commit."""
     kept: list[int] = []
     """The leased steps that will soon be spent. A rank keeps their second copy, to save the traffic."""
     unreplicated: list[int] = []
@@ -104,7 +104,9 @@ class Notice(Message):
         return replace(self, steering={}) if rank and self.steering else self
 
     def is_past(self, step: int) -> bool:
-        """Whether the step has been reached and has its verdict, so that no lane can still be given it."""
+        """Whether the step has been reached and has its verdict, so that no pipeline can still be
+        given it.
+        """
         return step < self.reached and step not in self.offers
 
     def is_spent(self, step: int) -> bool:
@@ -121,7 +123,7 @@ class Ledger(Message):
     """For some offered and admitted steps: the highest priority that had no room for the step."""
     skips: list[Skip] = []
     latest_skip: Skip | None = None
-    """The latest skip of any running lane, which the status shows."""
+    """The latest skip of any running pipeline, which the status shows."""
     accepted: int = 0
     """How many steps before `reached` were admitted."""
     skipped: int = 0
@@ -157,52 +159,56 @@ class Ledger(Message):
         is_recent = skip and self.end == FOREVER and self.notice.reached - skip.stop < RECENT_STEPS
         return skip.reason if skip and is_recent else ""
 
-    def asks(self, lane: Lane, step: int) -> bool:
-        """Whether the lane has started, and owes its readers a result for the step."""
-        track = self.tracks.get(lane.id)
-        return track is not None and track.first <= step < track.end and step in lane.steps
+    def asks(self, pipeline: Pipeline, step: int) -> bool:
+        """Whether the pipeline has started, and owes its readers a result for the step."""
+        track = self.tracks.get(pipeline.id)
+        return track is not None and track.first <= step < track.end and step in pipeline.steps
 
-    def gives(self, lane: Lane, step: int) -> bool:
-        """Whether the lane gets the step if that is admitted. Credits, leases and verdicts follow from it."""
+    def gives(self, pipeline: Pipeline, step: int) -> bool:
+        """Whether the pipeline gets the step if that is admitted.
+
+        Credits, leases and verdicts follow from it.
+        """
         return (
-            self.asks(lane, step)
-            and step >= self.tracks[lane.id].since
-            and lane.id not in self.notice.withheld.get(step, ())
+            self.asks(pipeline, step)
+            and step >= self.tracks[pipeline.id].since
+            and pipeline.id not in self.notice.withheld.get(step, ())
         )
 
-    def why_skipped(self, step: int, lane: int) -> tuple[str, int]:
+    def why_skipped(self, step: int, pipeline: int) -> tuple[str, int]:
         """The reason, and the step up to which it holds.
 
-        A lane's later entries go first, because a step may be offered after the steps on both sides of it.
+        A pipeline's later entries go first, because a step may be offered after the steps on both sides of
+        it.
         """
         until = FOREVER
-        for skip in (*reversed(self.tracks[lane].skips), *self.skips):
+        for skip in (*reversed(self.tracks[pipeline].skips), *self.skips):
             if skip.start <= step < skip.stop:
                 return skip.reason, min(until, skip.stop)
             if step < skip.start:
                 until = min(until, skip.start)
         return LATE_OFFER, until
 
-    def end_of(self, lane: Lane) -> int:
-        """The step at which the lane's results end, as far as that is known."""
-        if lane.span:
-            return lane.span[1]
-        if lane.leftover:
-            return lane.leftover.end
-        track = self.tracks.get(lane.id)
-        return min(self.end, lane.steps.stop, track.end if track else FOREVER)
+    def end_of(self, pipeline: Pipeline) -> int:
+        """The step at which the pipeline's results end, as far as that is known."""
+        if pipeline.span:
+            return pipeline.span[1]
+        if pipeline.leftover:
+            return pipeline.leftover.end
+        track = self.tracks.get(pipeline.id)
+        return min(self.end, pipeline.steps.stop, track.end if track else FOREVER)
 
-    def seen_by(self, lane: Lane) -> "Ledger":
-        """Returns the ledger as the lane should read it.
+    def seen_by(self, pipeline: Pipeline) -> "Ledger":
+        """Returns the ledger as the pipeline should read it.
 
-        A lane that is left over from an earlier run sees that run, standing still at its end.
+        A pipeline that is left over from an earlier run sees that run, standing still at its end.
         """
-        if (leftover := lane.leftover) is None:
+        if (leftover := pipeline.leftover) is None:
             return self
         notice = Notice(reached=leftover.end, unknown_before=leftover.unknown_before)
         return Ledger(notice, self.revision, self.tracks, complete=self.complete)
 
-    def is_needed(self, step: int, lanes: Iterable[int]) -> bool:
-        """Whether any of these lanes may still read the step's pieces. Once false, it stays false."""
-        tracks = filter(None, map(self.tracks.get, lanes))
+    def is_needed(self, step: int, pipelines: Iterable[int]) -> bool:
+        """Whether any of these pipelines may still read the step's pieces. Once false, it stays false."""
+        tracks = filter(None, map(self.tracks.get, pipelines))
         return not self.notice.is_past(step) or any(step in track.leased for track in tracks)

@@ -1,9 +1,9 @@
 """Captures: the steps around an event, kept on the workers at full resolution.
 
-An analysis that captures gives the store a *portion* for each home on every step: that home's part of the
-array. A portion is on two workers before its step is committed. The analysis' *shelf* lists the steps whose
-portions are still needed, and is their lease. It is part of the analysis' head, so it is committed with each
-result, reaches every worker in the ledger, and stays in the placement once the job is over.
+An analysis that captures gives the store a *shard* for each partition on every step: that partition's part of
+the array. A shard is on two workers before its step is committed. The analysis' *capture index* lists the
+steps whose shards are still needed, and is their lease. It is part of the analysis' head, so it is committed
+with each result, reaches every worker in the ledger, and stays in the placement once the job is over.
 """
 
 from collections.abc import Iterable
@@ -15,10 +15,12 @@ from tailrace.protocol.arrays.labels import Labels
 
 MAX_STEPS = 1024
 MAX_EVENTS = 16
-"""Every record and every ledger carries the shelf, so it lists no more steps and events than these."""
+"""Every record and every ledger carries the capture index, so it lists no more steps and events
+than these.
+"""
 
 
-class Portions(Struct, frozen=True):
+class ShardPlan(Struct, frozen=True):
     """What an analysis captures."""
 
     before: int
@@ -29,7 +31,7 @@ class Portions(Struct, frozen=True):
     cell: tuple[int, ...]
     """The shape of the array's largest chunk."""
     size_bytes: dict[int, int]
-    """By home: the size of its portion."""
+    """By partition: the size of its shard."""
 
     @property
     def length(self) -> int:
@@ -43,9 +45,9 @@ class Room(Struct, frozen=True, array_like=True):
     quota: int
     """How many steps its captures may have together."""
     at_once: int
-    """How many steps may be under way, each with its portions."""
+    """How many steps may be under way, each with its shards."""
     ranks: int
-    """The size of the run that its homes belong to."""
+    """The size of the run that its partitions belong to."""
 
 
 class Event(Struct, frozen=True, array_like=True):
@@ -60,7 +62,7 @@ class Event(Struct, frozen=True, array_like=True):
     """The `step` of each earlier event that had to make room for it."""
 
 
-class Shelf(Struct, frozen=True, array_like=True):
+class CaptureIndex(Struct, frozen=True, array_like=True):
     recent: tuple[int, ...] = ()
     """The latest steps, which the next event would begin with."""
     was_true: bool = False
@@ -73,18 +75,18 @@ class Shelf(Struct, frozen=True, array_like=True):
     def has_captured(self, step: int) -> bool:
         return any(event.steps[0] <= step <= event.steps[-1] and step in event.steps for event in self.events)
 
-    def advanced(self, step: int, is_true: bool, portions: Portions) -> "Shelf":
-        """The shelf after a step that has portions, given the condition's value on that step."""
+    def advanced(self, step: int, is_true: bool, shards: ShardPlan) -> "CaptureIndex":
+        """The capture index after a step that has shards, given the condition's value on that step."""
         events = [
             replace(event, steps=(*event.steps, step), owed=event.owed - 1) if event.owed else event
             for event in self.events
         ]
         recent = (*self.recent, step)
         if is_true and not self.was_true:
-            events.append(Event(step, recent, portions.after))
-        return Shelf(recent[max(0, len(recent) - portions.before) :], is_true, tuple(events))
+            events.append(Event(step, recent, shards.after))
+        return CaptureIndex(recent[max(0, len(recent) - shards.before) :], is_true, tuple(events))
 
-    def within(self, quota: int) -> "Shelf":
+    def within(self, quota: int) -> "CaptureIndex":
         """Drops the oldest events until the newest has room for all of its steps, and notes that in it."""
         events, dropped = list(self.events), []
         while len(events) > MAX_EVENTS or (len(events) > 1 and count_steps(events) + events[-1].owed > quota):
@@ -95,7 +97,7 @@ class Shelf(Struct, frozen=True, array_like=True):
 
 
 def count_steps(events: Iterable[Event]) -> int:
-    """Counts the distinct steps of the events, since events that overlap share their portions."""
+    """Counts the distinct steps of the events, since events that overlap share their shards."""
     return len({step for event in events for step in event.steps})
 
 

@@ -48,10 +48,10 @@ class Snapshot(Struct, frozen=True):
     analysis: str
     signature: Signature
     line: int
-    """The lane that started afresh, and from whose state this one has grown."""
+    """The pipeline that started afresh, and from whose state this one has grown."""
     run: str
     job: int
-    lane: int
+    pipeline: int
     base: int
     step: int
     is_checkpoint: bool
@@ -71,7 +71,7 @@ class Snapshot(Struct, frozen=True):
     @property
     def id(self) -> tuple[int, int]:
         """Snapshots with one id have the same contents."""
-        return self.lane, self.base
+        return self.pipeline, self.base
 
     def is_exact_for(self, first_step: int) -> bool:
         return self.base < first_step <= self.step
@@ -99,7 +99,10 @@ class Lineage(Struct, frozen=True):
     """Whether its lags and windows go on too."""
     origin: Snapshot | None = None
     awaits: int = 0
-    """The lane that it replaces, while that has yet to finish. The origin is then that lane's last state."""
+    """The pipeline that it replaces, while that has yet to finish.
+
+    The origin is then that pipeline's last state.
+    """
 
     @property
     def remark(self) -> str:

@@ -1,8 +1,9 @@
 """The large read-only arrays of a carried state, which travel once however many steps keep them.
 
-A home's state is a parcel, which is new on every step, and some blobs, which the parcel refers to by their
-order. Whoever sends a state first sends those of its blobs that the receiver lacks, on the same link. The
-receiver takes the others from the states that it holds. So a blob lives as long as some state names it.
+A partition's state is a packed state, which is new on every step, and some blobs, which the packed state
+refers to by their order. Whoever sends a state first sends those of its blobs that the receiver lacks, on the
+same link. The receiver takes the others from the states that it holds. So a blob lives as long as some state
+names it.
 """
 
 from collections import ChainMap
@@ -12,7 +13,7 @@ from typing import TypeAlias
 from tailrace.protocol.state_machine import Message, Payload
 
 BlobId: TypeAlias = tuple[int, int]
-"""The step that first saved it, and a number. It is unique among one home's states in one lane."""
+"""The step that first saved it, and a number. It is unique among one partition's states in one pipeline."""
 Blobs: TypeAlias = dict[BlobId, Payload]
 
 

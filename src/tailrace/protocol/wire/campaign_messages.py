@@ -1,7 +1,8 @@
 """The messages of campaigns: about recipes, and about states that outlive their run.
 
-An errand is a process, forked as an executor is, that does one thing which may run an analyst's code or touch
-a disk: it compiles a recipe, cuts an earlier state into a new run's chunks, or writes states to files.
+A helper process is a process, forked as an executor is, that does one thing which may run an analyst's code
+or touch a disk: it compiles a recipe, cuts an earlier state into a new run's chunks, or writes states to
+files.
 """
 
 from typing import Annotated, TypeAlias
@@ -11,8 +12,8 @@ from msgspec import Meta
 from tailrace.protocol.state.snapshots import History, Snapshot
 from tailrace.protocol.state_machine import Message
 
-ERRAND = "errand"
-"""An address that a worker's shell resolves to a new errand process."""
+HELPER = "helper"
+"""An address that a worker's shell resolves to a new helper process process."""
 
 # An analyst and the scheduler.
 
@@ -41,7 +42,7 @@ class Pinned(Message):
     refusal: str = ""
 
 
-# An analyst and a worker, which passes the order on to an errand.
+# An analyst and a worker, which passes the order on to a helper process.
 
 
 class Write(Message):
@@ -53,15 +54,15 @@ class Write(Message):
 
 class Written(Message):
     is_done: bool
-    homes: list[list[int]] = []
-    """For each state: the homes that are in this worker's file."""
+    partitions: list[list[int]] = []
+    """For each state: the partitions that are in this worker's file."""
     file: str = ""
     error: str = ""
     complete_in: int = 0
     """The epoch in which it looked for the states, if every copy was in its place then."""
 
 
-# A store and its errand, which gets one order. The store answers each of its questions.
+# A store and its helper process, which gets one order. The store answers each of its questions.
 
 
 class Compile(Message):
@@ -79,14 +80,14 @@ class Compile(Message):
 
 
 class Fragment(Message):
-    """Payload: the next fragment of a large program. The store passes it on once the job has keepers."""
+    """Payload: the next fragment of a large program. The store passes it on once the job has coordinators."""
 
     analysis: int
     """Its place in the job."""
 
 
 class Compiled(Message):
-    """From the errand, and on to the scheduler. Payload: the job's document."""
+    """From the helper process, and on to the scheduler. Payload: the job's document."""
 
     campaign: int
     run: str
@@ -96,16 +97,16 @@ class Compiled(Message):
 
 class Resume(Message):
     job: int
-    lane: int
-    homes: list[int]
+    pipeline: int
+    partitions: list[int]
     origin: Snapshot
     with_history: bool = False
 
 
 class Unreadable(Message):
-    """To the scheduler: a lane cannot start, since its saved state cannot be read."""
+    """To the scheduler: a pipeline cannot start, since its saved state cannot be read."""
 
-    lane: int
+    pipeline: int
     error: str
 
 
@@ -113,34 +114,34 @@ class Dump(Message):
     """The order behind a `Write`."""
 
     snapshots: list[Snapshot]
-    homes: list[list[int]]
+    partitions: list[list[int]]
     file: str
 
 
 class AskState(Message):
-    """Asks for a home's part of a snapshot. A store that lacks it passes this on to its holder."""
+    """Asks for a partition's part of a snapshot. A store that lacks it passes this on to its holder."""
 
-    lane: int
+    pipeline: int
     base: int
-    home: int
+    partition: int
     asker: int = 0
-    """The worker whose errand is asking."""
-    errand: int = 0
-    """The errand's link on that worker."""
+    """The worker whose helper process is asking."""
+    helper: int = 0
+    """The helper process's link on that worker."""
     part: int = 0
-    """0 for the state's parcel, and from 1 on for its blobs."""
+    """0 for the state's packed state, and from 1 on for its blobs."""
 
 
 class GiveState(Message):
     """Payload: that part of the state, or nothing if no copy is left."""
 
-    errand: int
+    helper: int
 
 
 class Seed(Message):
-    """Payload: the state that a home of a resumed analysis starts from."""
+    """Payload: the state that a partition of a resumed analysis starts from."""
 
-    home: int
+    partition: int
 
 
 class Done(Message):

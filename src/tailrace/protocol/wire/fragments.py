@@ -1,7 +1,7 @@
 """Large programs, such as those with a large constant, kept out of their job's document.
 
 The document goes through the scheduler to every worker. A large program instead goes in fragments from the
-analyst to its lane's keepers, and each worker asks those for the fragments of its own homes.
+analyst to its pipeline's coordinators, and each worker asks those for the fragments of its own partitions.
 """
 
 from collections.abc import Iterable
@@ -35,19 +35,21 @@ def join(fragments: Iterable[Payload]) -> Program:
 
 
 def _split(analysis: AnalysisSpec) -> tuple[AnalysisSpec, list[bytes]]:
-    """Neighbouring homes mostly share a worker, so they share a fragment, with what they are first to use."""
+    """Neighbouring partitions mostly share a worker, so they share a fragment, with what they are
+    first to use.
+    """
     program, bundles = analysis.program, [Program({}, {}, {})]
     place_of_shared: dict[int, int] = {}
     needs: dict[int, list[int]] = {}
     open_place = open_bytes = 0
-    for home in sorted(program.tasks):
+    for partition in sorted(program.tasks):
         if open_bytes >= FRAGMENT_BYTES:
             open_place, open_bytes = len(bundles), 0
             bundles.append(Program({}, {}, {}))
         bundle = bundles[open_place]
-        bundle.tasks[home], bundle.uses[home] = program.tasks[home], program.uses[home]
-        open_bytes += len(program.tasks[home])
-        for number in program.uses[home]:
+        bundle.tasks[partition], bundle.uses[partition] = program.tasks[partition], program.uses[partition]
+        open_bytes += len(program.tasks[partition])
+        for number in program.uses[partition]:
             if number in place_of_shared:
                 continue
             if len(pickled := program.shared[number]) >= FRAGMENT_BYTES:
@@ -56,6 +58,6 @@ def _split(analysis: AnalysisSpec) -> tuple[AnalysisSpec, list[bytes]]:
             else:
                 place_of_shared[number], bundle.shared[number] = open_place, pickled
                 open_bytes += len(pickled)
-        needs[home] = sorted({open_place, *map(place_of_shared.__getitem__, program.uses[home])})
+        needs[partition] = sorted({open_place, *map(place_of_shared.__getitem__, program.uses[partition])})
     manifest = Manifest(len(bundles), program.nbytes, needs)
     return replace(analysis, program=EMPTY, manifest=manifest), [bundle.pack() for bundle in bundles]

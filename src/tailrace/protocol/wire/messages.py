@@ -30,7 +30,7 @@ JobId: TypeAlias = Annotated[int, Meta(gt=0, le=1 << 61)]
 
 class Kind(IntEnum):
     PIECE = 0
-    STAMP = 1
+    TIMESTAMP = 1
     """Rank 0's time for a step. It goes ahead of the piece, so that no task waits behind that."""
     FAREWELL = 2
     """A rank has closed, after `step` steps."""
@@ -40,19 +40,19 @@ class Kind(IntEnum):
     """A rank is known to be dead, or was given up."""
     PROGRAM = 6
     """A fragment of a large program, whose number is `step`."""
-    PORTION = 7
-    """A home's part of a captured array, for one step."""
+    SHARD = 7
+    """A partition's part of a captured array, for one step."""
 
 
 class Key(Struct, frozen=True, order=True, array_like=True, gc=False):
     kind: Kind
     step: int
-    home: int
-    lane: int = 0
+    partition: int
+    pipeline: int = 0
     page: bool = False
     """The item holds several results, of which the last starts at `step`."""
     readers: tuple[int, ...] = ()
-    """For a tile of a piece: the lanes that read it."""
+    """For a tile of a piece: the pipelines that read it."""
 
 
 class Record(Struct, frozen=True, array_like=True, gc=False):
@@ -86,7 +86,7 @@ class TileCopy(Copy):
     """For each of the tile's readers: how many of the piece's tiles it reads."""
 
 
-class StampCopy(Copy):
+class TimestampCopy(Copy):
     time: float
     checkpoints: tuple[int, ...] = ()
     """The last two steps up to this one that were put as checkpoints."""
@@ -98,7 +98,7 @@ class FarewellCopy(Copy):
 
 
 class StateCopy(Copy):
-    """Payload: a home's carried state."""
+    """Payload: a partition's carried state."""
 
     blobs: list[BlobId] = []
     """Its blobs, which are part of the item."""
@@ -110,14 +110,14 @@ class ResultCopy(Copy):
     record: Record
 
 
-class PortionCopy(Copy):
+class ShardCopy(Copy):
     """Payload: the parts, end to end."""
 
     parts: list[Part]
     time: float
 
 
-AnyCopy: TypeAlias = Copy | TileCopy | StampCopy | FarewellCopy | StateCopy | ResultCopy | PortionCopy
+AnyCopy: TypeAlias = Copy | TileCopy | TimestampCopy | FarewellCopy | StateCopy | ResultCopy | ShardCopy
 
 
 class Have(Message):
@@ -327,23 +327,23 @@ class Alive(Message):
 class Routed(Message):
     """Payload: a `tasks.Value` for the receiver's executor."""
 
-    lane: int
+    pipeline: int
     step: int
 
 
 class Saved(Message):
-    """To the keeper: a home's state after the step is on two workers, or its portion of a capture."""
+    """To the coordinator: a partition's state after the step is on two workers, or its shard of a capture."""
 
-    lane: int
+    pipeline: int
     step: int
-    home: int
-    portion: bool = False
+    partition: int
+    shard: bool = False
 
 
 class Ended(Message):
-    """To the keeper: how a step came out. Payload: its value, if ok."""
+    """To the coordinator: how a step came out. Payload: its value, if ok."""
 
-    lane: int
+    pipeline: int
     step: int
     status: ResultStatus
     reason: str = ""
@@ -355,9 +355,9 @@ class Ended(Message):
 
 
 class Turn(Message):
-    """From the keeper: which state the next step starts from."""
+    """From the coordinator: which state the next step starts from."""
 
-    lane: int
+    pipeline: int
     head: Head
 
 
@@ -390,8 +390,8 @@ class Report(Message):
     heads: dict[int, Head]
     documents: list[str]
     suspects: list[str]
-    stamps: list[tasks.Stamped] = []
-    """The time labels that it holds, once the run's ranks have left."""
+    timestamps: list[tasks.Timestamp] = []
+    """The timestamps that it holds, once the run's ranks have left."""
 
 
 class CheckEpoch(Message):
@@ -474,9 +474,9 @@ class Unreachable(Message):
 
 
 class Unfit(Message):
-    """The sender cannot load a lane's program."""
+    """The sender cannot load a pipeline's program."""
 
-    lane: int
+    pipeline: int
     error: str
 
 
@@ -575,7 +575,7 @@ class Answer(Message):
 class Poll(Message):
     """Asks for an analysis' records from `step` on. A negative step counts back from the latest."""
 
-    lane: int
+    pipeline: int
     step: int
     offset: Annotated[int, Meta(ge=0)] = 0
     """How many bytes of the step's value the reader has, if that value comes in slices."""
@@ -608,15 +608,18 @@ class Records(Message):
 
 
 class Upload(Message):
-    """To a lane's keeper. Payload: a fragment of its program. With no number it asks what is missing."""
+    """To a pipeline's coordinator.
 
-    lane: int
+    Payload: a fragment of its program. With no number it asks what is missing.
+    """
+
+    pipeline: int
     number: int | None = None
 
 
 class Uploaded(Message):
     missing: list[int] | None
-    """None from a worker that is not the lane's keeper at the moment."""
+    """None from a worker that is not the pipeline's coordinator at the moment."""
 
 
 class Take(Message):

@@ -1,7 +1,7 @@
 """Between a store and the executor of one analysis.
 
 A message may come with a payload of bytes, which the store never looks into. After `Load`, inputs
-come in any order: a piece, stamp, value or carry may precede its step's `Begin`, and may come twice.
+come in any order: a piece, timestamp, value or carry may precede its step's `Begin`, and may come twice.
 The first one counts. Only a state's blobs have a fixed place: right before its `Carry` or `Carried`.
 """
 
@@ -14,12 +14,12 @@ from tailrace.protocol.wire.blobs import Blob, BlobId
 
 
 class Load(Message):
-    """Forget all steps and inputs, and take on the tasks of some homes. Payload: the program."""
+    """Forget all steps and inputs, and take on the tasks of some partitions. Payload: the program."""
 
     epoch: int
     worker: int
     primaries: list[int]
-    """The worker of each home, with KEEPER's last, so that `primaries[home]` always works."""
+    """The worker of each partition, with COORDINATOR's last, so that `primaries[partition]` always works."""
     static_step: int
     """The step number under which the pieces of static arrays arrive."""
 
@@ -43,20 +43,23 @@ class Arrived(Message):
     """How many of them this analysis needs."""
 
 
-class Stamped(Message):
+class Timestamp(Message):
     """The simulation time of a step."""
 
     step: int
     time: float
     checkpoints: tuple[int, ...] = ()
-    """As in `StampCopy`."""
+    """As in `TimestampCopy`."""
 
 
 class Carry(Message):
-    """The state that a home starts `step` from. Payload: a `Carried` one, or none for the initial state."""
+    """The state that a partition starts `step` from.
+
+    Payload: a `Carried` one, or none for the initial state.
+    """
 
     step: int
-    home: int
+    partition: int
     again: bool = False
     """In place of the payload: it is the one that this executor emitted for the latest step."""
     blobs: list[BlobId] = []
@@ -64,7 +67,7 @@ class Carry(Message):
 
 
 class Retain(Message):
-    """Steps before `first` are settled: abandon them. Of their pieces and stamps keep only `lagged`."""
+    """Steps before `first` are settled: abandon them. Of their pieces and timestamps keep only `lagged`."""
 
     first: int
     lagged: list[int]
@@ -86,29 +89,35 @@ class Loaded(Message):
 
 
 class Carried(Message):
-    """Payload: a home's state after `step`. Each home with state emits one on each step, warm-up too."""
+    """Payload: a partition's state after `step`.
+
+    Each partition with state emits one on each step, warm-up too.
+    """
 
     epoch: int
     step: int
-    home: int
+    partition: int
     blobs: list[BlobId] = []
     """Those that this step has added have been sent. The others came with its `Carry`."""
 
 
-class Portioned(Message):
-    """Payload: a home's portion of a captured array. Each such home emits one before the step can be "ok"."""
+class ShardMade(Message):
+    """Payload: a partition's shard of a captured array.
+
+    Each such partition emits one before the step can be "ok".
+    """
 
     epoch: int
     step: int
-    home: int
+    partition: int
     time: float
     parts: list[Part]
 
 
 class Outcome(Message):
-    """How a step ended. Any executor may report a failure; the rest come from the KEEPER's.
+    """How a step ended. Any executor may report a failure; the rest come from the COORDINATOR's.
 
-    "ok" and "warmup" mean that every home has made its `Carried`. Payload: the pickled value, if ok.
+    "ok" and "warmup" mean that every partition has made its `Carried`. Payload: the pickled value, if ok.
     """
 
     epoch: int
@@ -128,5 +137,5 @@ class Finished(Message):
     step: int
 
 
-Input: TypeAlias = Load | Begin | Arrived | Stamped | Blob | Carry | Retain | Value
-Output: TypeAlias = Loaded | Value | Blob | Carried | Portioned | Outcome | Finished
+Input: TypeAlias = Load | Begin | Arrived | Timestamp | Blob | Carry | Retain | Value
+Output: TypeAlias = Loaded | Value | Blob | Carried | ShardMade | Outcome | Finished

@@ -1,6 +1,6 @@
 """Deciding steps before they happen: offers, votes and verdicts. Nothing else writes the ledger.
 
-A step is offered to the lanes that have a credit for it, and admitted once every rank has voted for it.
+A step is offered to the pipelines that have a credit for it, and admitted once every rank has voted for it.
 """
 
 from collections.abc import Collection, Iterable, Sequence, Set
@@ -19,7 +19,7 @@ from tailrace.scheduler.flow.rate import Pace
 from tailrace.scheduler.placement.memory_plan import MAX_CREDITS, Budget
 
 MAX_LISTED = 512
-MAX_REASONS, MAX_LANE_REASONS = 64, 4
+MAX_REASONS, MAX_PIPELINE_REASONS = 64, 4
 AHEAD_S = 2.0
 MIN_AHEAD = 8
 """Offers cover about `AHEAD_S` of the simulation's time, and at least `MIN_AHEAD` steps if there is room.
@@ -63,11 +63,14 @@ class Admission:
         self._budgets: dict[int, Budget] = {}
         """By leased step: the budget under which ranks cut it into tiles, where that is an earlier one."""
         self.budget = self._planned = Budget()
-        """The budget in force. It is the planned one, unless that is without room beside a suspended lane."""
+        """The budget in force.
+
+        It is the planned one, unless that is without room beside a suspended pipeline.
+        """
         self._pace = Pace()
         self._refusal: Refusal | None = None
         self._refused_before = 0
-        """The end of the latest steps that could be offered to no lane. `_refusal` says why."""
+        """The end of the latest steps that could be offered to no pipeline. `_refusal` says why."""
         self._first_severed = frozenset[int]()
         """The ranks whose lifelines closed first, which are blamed if the run is aborted."""
         self._inherited_offers: set[int] = set()
@@ -109,7 +112,7 @@ class Admission:
         return (
             tally is not None
             and tally.revision >= job.revision
-            and tally.loading.isdisjoint(n.id for n in job.lanes)
+            and tally.loading.isdisjoint(n.id for n in job.pipelines)
         )
 
     def amend(self, placement: Placement, budget: Budget) -> None:
@@ -127,12 +130,15 @@ class Admission:
     def install(self, placement: Placement, budget: Budget) -> Ledger:
         """Starts a new epoch, and returns its first ledger."""
         self.amend(placement, budget)
-        before, running = self.ledger, {lane.id for job in placement.running() for lane in job.lanes}
+        before, running = (
+            self.ledger,
+            {pipeline.id for job in placement.running() for pipeline in job.pipelines},
+        )
         self._sent = self._ledger = replace(
             before,
             notice=replace(before.notice, epoch=placement.epoch, serial=0),
             revision=placement.revision,
-            tracks={lane: track for lane, track in before.tracks.items() if lane in running},
+            tracks={pipeline: track for pipeline, track in before.tracks.items() if pipeline in running},
             complete=False,
             rerouted=FOREVER,
         )
@@ -208,15 +214,17 @@ class Admission:
     def steer(self, name: str, numbers: Numbers) -> None:
         self._ledger = steering.with_values(self.ledger, {name: numbers})
 
-    def hold_states(self, lanes: Iterable[int]) -> None:
-        """Has the workers keep these lanes' present states, even once the lanes move on."""
+    def hold_states(self, pipelines: Iterable[int]) -> None:
+        """Has the workers keep these pipelines' present states, even once the pipelines move on."""
         tracks = dict(self.ledger.tracks)
-        for lane in tracks.keys() & lanes:
-            tracks[lane] = replace(tracks[lane], held=sorted({*tracks[lane].held, *tracks[lane].head.bases}))
+        for pipeline in tracks.keys() & pipelines:
+            tracks[pipeline] = replace(
+                tracks[pipeline], held=sorted({*tracks[pipeline].held, *tracks[pipeline].head.bases})
+            )
         self._ledger = replace(self.ledger, tracks=tracks)
 
     def release_states(self, *, keep: Set[int]) -> None:
-        """Ends `hold_states` for every lane but those in `keep`."""
+        """Ends `hold_states` for every pipeline but those in `keep`."""
         tracks = self.ledger.tracks
         if freed := {
             n: replace(track, held=[]) for n, track in tracks.items() if track.held and n not in keep
@@ -249,7 +257,7 @@ class Admission:
 
     @property
     def _is_flooded(self) -> bool:
-        """Whether steps are being refused to every lane, and the workers have plenty to go on with."""
+        """Whether steps are being refused to every pipeline, and the workers have plenty to go on with."""
         notice = self._sent.notice
         backlog = sum(step < notice.reached for step in notice.kept)
         return backlog >= MIN_BACKLOG and self._refused_before > notice.reached
@@ -259,14 +267,19 @@ class Admission:
 
         These include the heads of large captures, whose next step cannot start until the head moves.
         """
-        lanes = (lane for job in self._running for lane in job.lanes if lane.room and lane.waits_for_commits)
-        heads = [track.head.step for lane in lanes if (track := ledger.tracks.get(lane.id))]
+        pipelines = (
+            pipeline
+            for job in self._running
+            for pipeline in job.pipelines
+            if pipeline.room and pipeline.waits_for_commits
+        )
+        heads = [track.head.step for pipeline in pipelines if (track := ledger.tracks.get(pipeline.id))]
         return ledger.tracks.keys(), ledger.notice.steering, heads
 
     def _offer(self, now: float) -> None:
         """Offers as many of the coming steps as the credit windows have room for."""
         notice, tally, running = self.ledger.notice, self.tally, self._running
-        started = [job.priority for job in running if job.lanes[0].id in self.ledger.tracks]
+        started = [job.priority for job in running if job.pipelines[0].id in self.ledger.tracks]
         if tally is None or tally.ranks.left or notice.aborted or not started:
             return
         if self._awaited_priority is not None and self._awaited_priority >= max(started):
@@ -299,7 +312,7 @@ class Admission:
         if not notice.unreplicated or tally is None:
             return
         is_ending = bool(notice.aborted) or tally.ranks.left or not tally.ranks.putting
-        if is_ending:  # Closing ranks do not wait for the steps of a suspended lane.
+        if is_ending:  # Closing ranks do not wait for the steps of a suspended pipeline.
             self._suspend(tally.stuck)
         credit = Credit(self.ledger, self._running, self.budget, MAX_CREDITS, self._budgets)
         notice = replace(self.ledger.notice, unreplicated=credit.admit_copies(is_ending=is_ending))
@@ -314,7 +327,7 @@ class Admission:
     def _record(self, step: int, grant: Grant) -> bool:
         """Writes a grant into the ledger, and returns whether the step is offered.
 
-        A step that no lane asks for is still offered, and costs nothing.
+        A step that no pipeline asks for is still offered, and costs nothing.
         """
         ledger, notice = self.ledger, self.ledger.notice
         if not grant.is_offered:
@@ -327,22 +340,26 @@ class Admission:
         if left_out := sorted([*grant.withheld, *grant.replaced]):
             notice = replace(notice, withheld=notice.withheld | {step: left_out})
         tracks, latest = dict(ledger.tracks), ledger.latest_skip
-        for lane in sorted(grant.withheld.keys() & tracks.keys()):
-            latest = Skip(step, step + 1, grant.withheld[lane].reason)
-            tracks[lane] = replace(
-                tracks[lane], skips=leases.with_skip(tracks[lane].skips, latest, MAX_LANE_REASONS)
+        for pipeline in sorted(grant.withheld.keys() & tracks.keys()):
+            latest = Skip(step, step + 1, grant.withheld[pipeline].reason)
+            tracks[pipeline] = replace(
+                tracks[pipeline], skips=leases.with_skip(tracks[pipeline].skips, latest, MAX_PIPELINE_REASONS)
             )
         refused = ledger.refused if grant.refused is None else ledger.refused | {step: grant.refused}
         self._ledger = replace(ledger, notice=notice, tracks=tracks, refused=refused, latest_skip=latest)
         return True
 
     def _in_the_way(self, full: set[int], tally: Tally) -> list[int]:
-        """Returns the stuck lanes whose backlog is keeping steps from a lane that could use them."""
-        priorities = {lane.id: job.priority for job in self._running for lane in job.lanes}
+        """Returns the stuck pipelines whose backlog is keeping steps from a pipeline that could use them."""
+        priorities = {pipeline.id: job.priority for job in self._running for pipeline in job.pipelines}
         lowest = min(
-            (level for lane, level in priorities.items() if lane not in tally.stuck), default=FOREVER
+            (level for pipeline, level in priorities.items() if pipeline not in tally.stuck), default=FOREVER
         )
-        return [lane for lane in tally.stuck if priorities.get(lane) in full and priorities[lane] >= lowest]
+        return [
+            pipeline
+            for pipeline in tally.stuck
+            if priorities.get(pipeline) in full and priorities[pipeline] >= lowest
+        ]
 
     def _suspend(self, hung: Collection[int]) -> None:
         if tracks := {n: replace(t, suspended=True) for n, t in self.ledger.tracks.items() if n in hung}:

@@ -1,8 +1,9 @@
-"""The credit windows: which lanes a step may be offered to.
+"""The credit windows: which pipelines a step may be offered to.
 
-Each priority level has a window of the steps that its lanes were offered, and have yet to commit.
-A step goes to the levels from the top down, as far as the first whose window or memory is full. So lanes of
-one priority share their verdicts, and a lower level can hold only the memory that the higher ones can spare.
+Each priority level has a window of the steps that its pipelines were offered, and have yet to commit.
+A step goes to the levels from the top down, as far as the first whose window or memory is full. So pipelines
+of one priority share their verdicts, and a lower level can hold only the memory that the higher ones can
+spare.
 
 Ranks keep the steps of the top level, so their slots are its window. Levels that are sent only summaries take
 no slots, and so the top level is the first that is sent elements.
@@ -16,14 +17,14 @@ from collections.abc import Collection, Mapping, Sequence, Set
 from enum import Enum, auto
 from typing import NamedTuple
 
-from tailrace.protocol.control.placement import JobEntry, Lane
+from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.control.run_state import Ledger
 from tailrace.protocol.wire.documents import LEAST_SLOTS
 from tailrace.scheduler.placement.memory_plan import MAX_CREDITS, Budget
 
 
 class Cause(Enum):
-    """Why a lane does not get a step that it asks for."""
+    """Why a pipeline does not get a step that it asks for."""
 
     SLOW_ANALYSIS = auto()
     SLOW_RANK = auto()
@@ -58,25 +59,28 @@ It makes do with this share of all its credits, as long as those fill the window
 class Grant(NamedTuple):
     """Who gets one step."""
 
-    lanes: list[int]
-    """The lanes that get it. One that is still loading is not listed, since it may never start in time."""
+    pipelines: list[int]
+    """The pipelines that get it.
+
+    One that is still loading is not listed, since it may never start in time.
+    """
     withheld: dict[int, Refusal]
-    """The other lanes that ask for the step, or will once they have loaded."""
+    """The other pipelines that ask for the step, or will once they have loaded."""
     replaced: list[int]
-    """The lanes whose terms still cover the step, though other jobs have taken over from theirs."""
+    """The pipelines whose terms still cover the step, though other jobs have taken over from theirs."""
     refused: int | None
     """The highest priority that had no room for it."""
 
     @property
     def is_offered(self) -> bool:
-        """Ranks may be told `accepted` only if some lane gets the step, or if none is left without it."""
-        return bool(self.lanes) or not self.withheld
+        """Ranks may be told `accepted` only if some pipeline gets the step, or if none is left without it."""
+        return bool(self.pipelines) or not self.withheld
 
 
 class Level(NamedTuple):
     priority: int
-    lanes: list[Lane]
-    """The lanes of this priority that are neither suspended nor at their end."""
+    pipelines: list[Pipeline]
+    """The pipelines of this priority that are neither suspended nor at their end."""
     window: set[int]
     limit: int
     """The most steps in the window."""
@@ -84,31 +88,35 @@ class Level(NamedTuple):
     """The most memory that this level and the lower ones may hold together, in whole steps."""
 
 
-def kept_lags(lanes: Sequence[Lane], budget: Budget) -> int:
-    """How many committed steps a rank keeps for these lanes' lags, rather than having them forwarded."""
-    return min(budget.slots // 4, max((lane.depth for lane in lanes), default=0))
+def kept_lags(pipelines: Sequence[Pipeline], budget: Budget) -> int:
+    """How many committed steps a rank keeps for these pipelines' lags, rather than having them forwarded."""
+    return min(budget.slots // 4, max((pipeline.depth for pipeline in pipelines), default=0))
 
 
-def active_lanes(ledger: Ledger, jobs: Sequence[JobEntry]) -> dict[int, list[Lane]]:
-    """By priority, highest first: the lanes that are neither suspended nor at their end."""
-    levels: dict[int, list[Lane]] = defaultdict(list)
+def active_pipelines(ledger: Ledger, jobs: Sequence[JobEntry]) -> dict[int, list[Pipeline]]:
+    """By priority, highest first: the pipelines that are neither suspended nor at their end."""
+    levels: dict[int, list[Pipeline]] = defaultdict(list)
     for job in sorted(jobs, key=lambda job: -job.priority):
-        for lane in job.lanes:
-            track = ledger.tracks.get(lane.id)
-            if track is None or not (track.suspended or track.head.step >= ledger.end_of(lane)):
-                levels[job.priority].append(lane)
+        for pipeline in job.pipelines:
+            track = ledger.tracks.get(pipeline.id)
+            if track is None or not (track.suspended or track.head.step >= ledger.end_of(pipeline)):
+                levels[job.priority].append(pipeline)
     return dict(levels)
 
 
-def top_lanes(active: Mapping[int, list[Lane]], budget: Budget) -> list[Lane]:
+def top_pipelines(active: Mapping[int, list[Pipeline]], budget: Budget) -> list[Pipeline]:
     """The level whose steps the ranks keep. If all are sent only summaries, it is the highest."""
-    bulky = (lanes for lanes in active.values() if any(lane.id not in budget.summarised for lane in lanes))
+    bulky = (
+        pipelines
+        for pipelines in active.values()
+        if any(pipeline.id not in budget.summarised for pipeline in pipelines)
+    )
     return next(bulky, None) or next(iter(active.values()), [])
 
 
-def _spare_steps(room: float, lanes: list[Lane]) -> int:
-    """A lone lane with room for just two steps needs both, to receive one while it analyses the other."""
-    return max(1, int(room) // 4) if room >= (2 if len(lanes) > 1 else 3) else 0
+def _spare_steps(room: float, pipelines: list[Pipeline]) -> int:
+    """A lone pipeline with room for just two steps needs both, to receive one while it analyses the other."""
+    return max(1, int(room) // 4) if room >= (2 if len(pipelines) > 1 else 3) else 0
 
 
 class Credit:
@@ -128,34 +136,34 @@ class Credit:
         self.full: set[int] = set()
         """The priorities whose own windows or memory have kept a step from them."""
         self._ledger, self._budget = ledger, budget
-        self._jobs = {lane.id: job for job in jobs for lane in job.lanes}
-        self._lanes = [lane for job in jobs for lane in job.lanes]
-        self._held = {lane.id: set(self._open_steps(lane)) for lane in self._lanes}
+        self._jobs = {pipeline.id: job for job in jobs for pipeline in job.pipelines}
+        self._pipelines = [pipeline for job in jobs for pipeline in job.pipelines]
+        self._held = {pipeline.id: set(self._open_steps(pipeline)) for pipeline in self._pipelines}
         self._unreplicated = set(ledger.notice.unreplicated)
         self._levels: list[Level] = []
-        room, active = budget.room, active_lanes(ledger, jobs)
-        self._top = {lane.id for lane in top_lanes(active, budget)}
-        self._active = {lane.id for lanes in active.values() for lane in lanes}
-        for lane in self._lanes:
-            self._held[lane.id].update(self._unreserved_lags(lane, active))
-        for priority, lanes in active.items():
+        room, active = budget.room, active_pipelines(ledger, jobs)
+        self._top = {pipeline.id for pipeline in top_pipelines(active, budget)}
+        self._active = {pipeline.id for pipelines in active.values() for pipeline in pipelines}
+        for pipeline in self._pipelines:
+            self._held[pipeline.id].update(self._unreserved_lags(pipeline, active))
+        for priority, pipelines in active.items():
             limit = min(MAX_CREDITS, most_steps)
-            if lanes[0].id in self._top:
+            if pipelines[0].id in self._top:
                 limit = min(limit, self._free_slots())
-            if (stretch := max(lane.stretch for lane in lanes)) > 1:
+            if (stretch := max(pipeline.stretch for pipeline in pipelines)) > 1:
                 limit = max(limit, stretch + budget.ahead)
-            window = set().union(*(self._held[lane.id] for lane in lanes))
-            reserve = self._reserve(room, priority, lanes)
-            self._levels.append(Level(priority, lanes, window, limit, room - reserve))
-            room -= (budget.ahead + 1) * self._step_cost(lanes) + (0 if budget.is_lean else 1)
+            window = set().union(*(self._held[pipeline.id] for pipeline in pipelines))
+            reserve = self._reserve(room, priority, pipelines)
+            self._levels.append(Level(priority, pipelines, window, limit, room - reserve))
+            room -= (budget.ahead + 1) * self._step_cost(pipelines) + (0 if budget.is_lean else 1)
 
     def grant(self, step: int, slowest_rank: int | None) -> Grant:
-        """Takes the credits of the lanes that get the step.
+        """Takes the credits of the pipelines that get the step.
 
         `slowest_rank` is that rank's next step, or None while some rank has yet to say where it is.
         """
         ledger, tracks = self._ledger, self._ledger.tracks
-        asking = {lane.id for lane in self._lanes if self._asks(lane, step)}
+        asking = {pipeline.id for pipeline in self._pipelines if self._asks(pipeline, step)}
         withheld = {n: SUSPENDED for n in asking & tracks.keys() if tracks[n].suspended}
         withheld |= {n: UNREADY for n in asking & tracks.keys() if step < tracks[n].since}
         if self._budget.is_lean:
@@ -163,27 +171,31 @@ class Credit:
         granted: list[int] = []
         refused, refusal = None, None
         for level in self._levels:
-            lanes = [lane for lane in level.lanes if lane.id in asking and lane.id not in withheld]
-            if lanes and refusal is None and not self._has_room(level, lanes, step):
+            pipelines = [
+                pipeline
+                for pipeline in level.pipelines
+                if pipeline.id in asking and pipeline.id not in withheld
+            ]
+            if pipelines and refusal is None and not self._has_room(level, pipelines, step):
                 self.full.add(level.priority)
                 refused, refusal = level.priority, self._explain(level, slowest_rank)
-            for lane in lanes:
+            for pipeline in pipelines:
                 if refusal:
-                    withheld[lane.id] = refusal
+                    withheld[pipeline.id] = refusal
                 else:
                     level.window.add(step)
-                    self._held[lane.id].add(step)
-                    if ledger.gives(lane, step):
-                        granted.append(lane.id)
+                    self._held[pipeline.id].add(step)
+                    if ledger.gives(pipeline, step):
+                        granted.append(pipeline.id)
         replaced = [
-            n.id for n in self._lanes if n.id in tracks and step in n.steps and step >= tracks[n.id].end
+            n.id for n in self._pipelines if n.id in tracks and step in n.steps and step >= tracks[n.id].end
         ]
         return Grant(granted, withheld, replaced, refused)
 
     def is_top_starved(self) -> bool:
         """Whether the top level has been refused a step although it holds none."""
         return any(
-            n.priority in self.full and not n.window for n in self._levels if n.lanes[0].id in self._top
+            n.priority in self.full and not n.window for n in self._levels if n.pipelines[0].id in self._top
         )
 
     def admit_copies(self, *, is_ending: bool) -> list[int]:
@@ -212,8 +224,10 @@ class Credit:
         steps that follow, including those of a later job or of the next run.
         """
         in_use, free_slots = self._in_use(self._held), self._free_slots()
-        below_top = self._in_use({lane: steps for lane, steps in self._held.items() if lane not in self._top})
-        is_lower = any(step in self._held[lane] for lane in self._active - self._top)
+        below_top = self._in_use(
+            {pipeline: steps for pipeline, steps in self._held.items() if pipeline not in self._top}
+        )
+        is_lower = any(step in self._held[pipeline] for pipeline in self._active - self._top)
         if is_ending and not is_lower:
             return in_use + 1
         if is_lower or (self._top and free_slots <= 1):  # The top level cannot go on without this buffer.
@@ -224,51 +238,63 @@ class Credit:
     def _free_slots(self) -> int:
         """How many of the top level's steps the ranks can keep, beside lags and steps that lack a copy."""
         notice, budget = self._ledger.notice, self._budget
-        top = [lane for lane in self._lanes if lane.id in self._top]
+        top = [pipeline for pipeline in self._pipelines if pipeline.id in self._top]
         stranded = self._unreplicated.intersection(notice.leased).difference(notice.kept)
         free = budget.slots - kept_lags(top, budget) - len(stranded)
         return min(free, LEAST_SLOTS) if budget.is_lean else free
 
-    def _reserve(self, room: float, priority: int, lanes: list[Lane]) -> float:
-        """The memory that a level leaves unused, so that others can go on if one of its lanes hangs."""
-        own = {lane.id for level in self._levels for lane in level.lanes} | {lane.id for lane in lanes}
-        others = {lane: steps for lane, steps in self._held.items() if lane not in own}
+    def _reserve(self, room: float, priority: int, pipelines: list[Pipeline]) -> float:
+        """The memory that a level leaves unused, so that others can go on if one of its pipelines hangs."""
+        own = {pipeline.id for level in self._levels for pipeline in level.pipelines} | {
+            pipeline.id for pipeline in pipelines
+        }
+        others = {pipeline: steps for pipeline, steps in self._held.items() if pipeline not in own}
         if not self._budget.is_lean:
-            return _spare_steps(room - self._cost_of(others), lanes)
-        if lanes[0].id not in self._top:
+            return _spare_steps(room - self._cost_of(others), pipelines)
+        if pipelines[0].id not in self._top:
             both = 1 + self._budget.copy_cost
-            return both * _spare_steps((room - self._cost_of(others)) / both, lanes)
+            return both * _spare_steps((room - self._cost_of(others)) / both, pipelines)
         # Lower levels live on the top level's reserve, since a lean budget has no other room for them.
         lower = self._cost_of({n: steps for n, steps in others.items() if self._jobs[n].priority < priority})
         left = room - (self._cost_of(others) - lower)
         forwarding = self._budget.forwarding_room(left)
-        return max(0.0, forwarding + _spare_steps(left - forwarding, lanes) - lower)
+        return max(0.0, forwarding + _spare_steps(left - forwarding, pipelines) - lower)
 
-    def _asks(self, lane: Lane, step: int) -> bool:
-        """A lane that is still loading needs its credits too, because it may start before the step comes."""
-        return self._ledger.asks(lane, step) if lane.id in self._ledger.tracks else step in lane.steps
+    def _asks(self, pipeline: Pipeline, step: int) -> bool:
+        """A pipeline that is still loading needs its credits too, because it may start before the
+        step comes.
+        """
+        return (
+            self._ledger.asks(pipeline, step)
+            if pipeline.id in self._ledger.tracks
+            else step in pipeline.steps
+        )
 
-    def _open_steps(self, lane: Lane) -> list[int]:
+    def _open_steps(self, pipeline: Pipeline) -> list[int]:
         ledger, notice = self._ledger, self._ledger.notice
-        if track := ledger.tracks.get(lane.id):
-            return [step for step in notice.offers if ledger.gives(lane, step)] + track.uncommitted()
-        # A lane that has yet to start will get the promised steps that no rank has put.
+        if track := ledger.tracks.get(pipeline.id):
+            return [step for step in notice.offers if ledger.gives(pipeline, step)] + track.uncommitted()
+        # A pipeline that has yet to start will get the promised steps that no rank has put.
         coming = (step for step in notice.offers + notice.admitted if step >= notice.reached)
         return [
-            step for step in coming if step in lane.steps and lane.id not in notice.withheld.get(step, ())
+            step
+            for step in coming
+            if step in pipeline.steps and pipeline.id not in notice.withheld.get(step, ())
         ]
 
-    def _unreserved_lags(self, lane: Lane, active: Mapping[int, list[Lane]]) -> list[int]:
-        """Lanes of one priority share the room for their lags, but a suspended one lags to other steps."""
-        if (track := self._ledger.tracks.get(lane.id)) is None or not track.suspended:
+    def _unreserved_lags(self, pipeline: Pipeline, active: Mapping[int, list[Pipeline]]) -> list[int]:
+        """Pipelines of one priority share the room for their lags, but a suspended one lags to
+        other steps.
+        """
+        if (track := self._ledger.tracks.get(pipeline.id)) is None or not track.suspended:
             return []
-        depth = max((equal.depth for equal in active.get(self._jobs[lane.id].priority, ())), default=0)
+        depth = max((equal.depth for equal in active.get(self._jobs[pipeline.id].priority, ())), default=0)
         return [step for step in reversed(track.leased) if step < track.head.step][:depth]
 
-    def _has_room(self, level: Level, asking: list[Lane], step: int) -> bool:
-        # Lanes of fewer steps each have a credit kept for them, or skips could hit all of theirs.
-        rarest = max(lane.steps.stride for lane in asking)
-        rarer = len({lane.steps.stride for lane in level.lanes if lane.steps.stride > rarest})
+    def _has_room(self, level: Level, asking: list[Pipeline], step: int) -> bool:
+        # Pipelines of fewer steps each have a credit kept for them, or skips could hit all of theirs.
+        rarest = max(pipeline.steps.stride for pipeline in asking)
+        rarer = len({pipeline.steps.stride for pipeline in level.pipelines if pipeline.steps.stride > rarest})
         needed = 1 + max(0, min(rarer, level.limit - 1, self._budget.credits - 1))
         if level.window and (stretch := self._stretch_to_begin(level, asking, step)):
             needed = max(needed, stretch, min(RESTART_WINDOWS * stretch, int(RESTART_SHARE * level.limit)))
@@ -276,83 +302,91 @@ class Credit:
         if asking[0].id in self._top and not level.window and self._budget.is_lean:
             # A level that has just been displaced from the top is owed more copies than may ever fit.
             return self._in_use(self._held) + needed * cost <= level.room and needed <= level.limit
-        is_lower = any(self._jobs[lane].priority > level.priority for lane in self._top)
+        is_lower = any(self._jobs[pipeline].priority > level.priority for pipeline in self._top)
         return (
             len(level.window) + needed <= level.limit
             and self._memory(level.priority) + needed * cost <= level.room
             and (not is_lower or self._memory(None, but=step) + max(1, cost) <= self._budget.room)
         )
 
-    def _stretch_to_begin(self, level: Level, asking: list[Lane], step: int) -> int:
+    def _stretch_to_begin(self, level: Level, asking: list[Pipeline], step: int) -> int:
         """The longest time window that would begin to fill again with this step, or 0 if none would.
 
         Evenly spread skips would never let it fill. It is the whole level's backlog that has to shrink first,
-        since the window's own lane may be the quickest there.
+        since the window's own pipeline may be the quickest there.
         """
         ledger = self._ledger
         return max(
             (
-                lane.stretch
-                for lane in asking
-                if lane.stretch > 1 and ledger.asks(lane, before := step - lane.steps.stride)
-                if before not in level.window and not self._was_given(lane, before)
+                pipeline.stretch
+                for pipeline in asking
+                if pipeline.stretch > 1 and ledger.asks(pipeline, before := step - pipeline.steps.stride)
+                if before not in level.window and not self._was_given(pipeline, before)
             ),
             default=0,
         )
 
-    def _was_given(self, lane: Lane, step: int) -> bool:
-        return step in self._ledger.notice.admitted and self._ledger.gives(lane, step)
+    def _was_given(self, pipeline: Pipeline, step: int) -> bool:
+        return step in self._ledger.notice.admitted and self._ledger.gives(pipeline, step)
 
     def _memory(self, priority: int | None, but: int | None = None) -> float:
-        """What the lanes of this priority and below hold, with the suspended ones. None stands for all."""
+        """What the pipelines of this priority and below hold, with the suspended ones.
+
+        None stands for all.
+        """
         return self._cost_of(
             {
-                lane: steps - {but}
-                for lane, steps in self._held.items()
-                if priority is None or self._jobs[lane].priority <= priority or lane not in self._active
+                pipeline: steps - {but}
+                for pipeline, steps in self._held.items()
+                if priority is None
+                or self._jobs[pipeline].priority <= priority
+                or pipeline not in self._active
             }
         )
 
-    def _step_cost(self, lanes: list[Lane]) -> float:
-        """What one more step takes for these lanes of one level."""
-        copies = 1 if lanes[0].id in self._top else 1 + self._budget.copy_cost
-        return copies * self._budget.cost([lane.id for lane in lanes])
+    def _step_cost(self, pipelines: list[Pipeline]) -> float:
+        """What one more step takes for these pipelines of one level."""
+        copies = 1 if pipelines[0].id in self._top else 1 + self._budget.copy_cost
+        return copies * self._budget.cost([pipeline.id for pipeline in pipelines])
 
     def _cost_of(self, held: Mapping[int, Set[int]]) -> float:
-        """What these lanes' steps take, with the second copies that the lower levels are still owed."""
+        """What these pipelines' steps take, with the second copies that the lower levels are still owed."""
         return self._in_use(held, owed=self._active - self._top)
 
     def _in_use(self, held: Mapping[int, Set[int]], owed: Set[int] = frozenset()) -> float:
-        """What these lanes' steps take, with the second copies that have been admitted or are `owed`."""
+        """What these pipelines' steps take, with the second copies that have been admitted or are `owed`."""
         holders: dict[int, list[int]] = defaultdict(list)
-        for lane, steps in held.items():
+        for pipeline, steps in held.items():
             for step in steps:
-                holders[step].append(lane)
+                holders[step].append(pipeline)
         if not self._budget.is_lean:
-            return sum(self._first_copy(step, lanes) for step, lanes in holders.items())
-        copied = defaultdict(set, {step: set(lanes) for step, lanes in holders.items()})
-        for lane in self._budget.lagging & held.keys() & self._ledger.tracks.keys():
-            track = self._ledger.tracks[lane]
+            return sum(self._first_copy(step, pipelines) for step, pipelines in holders.items())
+        copied = defaultdict(set, {step: set(pipelines) for step, pipelines in holders.items()})
+        for pipeline in self._budget.lagging & held.keys() & self._ledger.tracks.keys():
+            track = self._ledger.tracks[pipeline]
             for step in [step for step in track.leased if step < track.head.step][-1:]:
-                copied[step].add(lane)
+                copied[step].add(pipeline)
         total, copy_cost = 0.0, self._budget.copy_cost
-        for step, lanes in copied.items():
+        for step, pipelines in copied.items():
             first = self._first_copy(step, holders[step])
             if step in self._unreplicated:
-                lower = [lane for lane in holders[step] if lane in owed]
+                lower = [pipeline for pipeline in holders[step] if pipeline in owed]
                 total += max(first, (1 + copy_cost) * self._first_copy(step, lower))
             else:
-                total += first + copy_cost * self._first_copy(step, lanes)
+                total += first + copy_cost * self._first_copy(step, pipelines)
         return total
 
-    def _first_copy(self, step: int, lanes: Collection[int]) -> float:
+    def _first_copy(self, step: int, pipelines: Collection[int]) -> float:
         then = self._earlier.get(step, self._budget)
-        return then.cost(lanes) * then.step_bytes / self._budget.step_bytes
+        return then.cost(pipelines) * then.step_bytes / self._budget.step_bytes
 
     def _explain(self, level: Level, slowest_rank: int | None) -> Refusal:
         reached = self._ledger.notice.reached
-        backlogs = {lane.id: [step for step in self._held[lane.id] if step < reached] for lane in level.lanes}
-        behind = max(level.lanes, key=lambda lane: len(backlogs[lane.id]))
+        backlogs = {
+            pipeline.id: [step for step in self._held[pipeline.id] if step < reached]
+            for pipeline in level.pipelines
+        }
+        behind = max(level.pipelines, key=lambda pipeline: len(backlogs[pipeline.id]))
         if not backlogs[behind.id]:
             return Refusal(Cause.MEMORY, "overload: the workers' memory is taken up by other steps")
         # Ranks that keep together are one step apart while they put.

@@ -26,13 +26,13 @@ def with_values(ledger: Ledger, values: Mapping[str, Numbers]) -> Ledger:
 
 
 def take_settings(ledger: Ledger, tally: Tally) -> Ledger:
-    """Takes in the settings that lie beyond their lanes' heads. The same tally then moves those heads on.
+    """Takes in the settings that lie beyond their pipelines' heads. The same tally then moves those heads on.
 
     So each setting counts once, and an old one never replaces a later value that was given by hand.
     """
     fresh = sorted(
-        (setting.step, lane, setting)
-        for lane, setting in tally.settings.items()
-        if lane in ledger.tracks and setting.step >= ledger.tracks[lane].head.step
+        (setting.step, pipeline, setting)
+        for pipeline, setting in tally.settings.items()
+        if pipeline in ledger.tracks and setting.step >= ledger.tracks[pipeline].head.step
     )
     return with_values(ledger, {each.name: each.numbers for *_, each in fresh}) if fresh else ledger

@@ -1,6 +1,7 @@
 """Recipes: each gives a job for every run, whose analyses go on from the states of earlier runs.
 
-A worker's errand compiles the recipe. All that is known here is in the placement, so a new scheduler has it.
+A worker's helper process compiles the recipe. All that is known here is in the placement, so a new scheduler
+has it.
 """
 
 import hashlib
@@ -16,7 +17,7 @@ from tailrace.protocol.control.placement import (
     Campaign,
     Head,
     JobEntry,
-    Lane,
+    Pipeline,
     Placement,
 )
 from tailrace.protocol.state import snapshots
@@ -54,7 +55,7 @@ class Campaigns:
         self._catalogue = catalogue
         self._offers: dict[int, _Offer] = {}
         self._held_until: dict[int, int] = {}
-        """By lane: the tick at which the states that were held for a save are let go."""
+        """By pipeline: the tick at which the states that were held for a save are let go."""
         self._wanted_since: dict[str, int] = {}
         """By run id, the tick at which the run first needed a recipe. Only the present run has an entry."""
 
@@ -106,18 +107,22 @@ class Campaigns:
             attempts = [replace(a, error=reason) if a.job == job.id else a for a in campaign.attempts]
             self._table.put_campaign(replace(campaign, attempts=attempts))
 
-    def note_unreadable(self, lane_id: int, error: str) -> None:
-        """Has a lane start afresh, whose job cannot start because the lane's saved state is damaged."""
+    def note_unreadable(self, pipeline_id: int, error: str) -> None:
+        """Has a pipeline start afresh, whose job cannot start because the pipeline's saved state
+        is damaged.
+        """
         catalogue = self._catalogue
         for job in (each for each in catalogue.unfinished() if not catalogue.has_started(each)):
-            for place, lane in enumerate(job.lanes):
-                if lane.id == lane_id and lane.past and lane.past.origin:
+            for place, pipeline in enumerate(job.pipelines):
+                if pipeline.id == pipeline_id and pipeline.past and pipeline.past.origin:
                     analysis = documents.unpack(catalogue.documents[str(job.id)], JobSpec).analyses[place]
                     fresh = replace(
-                        lane, past=restore_sources.without_state(lane.id, analysis, error), resume=Head()
+                        pipeline,
+                        past=restore_sources.without_state(pipeline.id, analysis, error),
+                        resume=Head(),
                     )
-                    lanes = [fresh if each is lane else each for each in job.lanes]
-                    self._table.put(replace(job, lanes=lanes), is_new=True)
+                    pipelines = [fresh if each is pipeline else each for each in job.pipelines]
+                    self._table.put(replace(job, pipelines=pipelines), is_new=True)
 
     def pin(self, request: Pin, ticks: int) -> Pinned:
         self._review()
@@ -131,12 +136,12 @@ class Campaigns:
         return Pinned(self._with_live_states(campaign, self._catalogue.admission.ledger.notice.reached))
 
     def _pin_states(self, campaign: Campaign, ticks: int) -> None:
-        """Keeps the present states of the campaign's running lanes for a short time, even if the lanes move
-        on.
+        """Keeps the present states of the campaign's running pipelines for a short time, even if the
+        pipelines move on.
         """
-        lanes = [lane.id for _, lane in self._live_lanes(campaign)]
-        self._catalogue.admission.hold_states(lanes)
-        self._held_until |= dict.fromkeys(lanes, ticks + PIN_TICKS)
+        pipelines = [pipeline.id for _, pipeline in self._live_pipelines(campaign)]
+        self._catalogue.admission.hold_states(pipelines)
+        self._held_until |= dict.fromkeys(pipelines, ticks + PIN_TICKS)
 
     def serve(self, placement: Placement, ticks: int) -> None:
         """Turns compiled recipes into jobs, and lets go of what is no longer needed."""
@@ -161,7 +166,7 @@ class Campaigns:
                 self._start(campaign, offer, placement)
             del self._offers[offer.compiled.campaign]
         self._drop_orphans(placement)
-        self._held_until = {lane: until for lane, until in self._held_until.items() if ticks < until}
+        self._held_until = {pipeline: until for pipeline, until in self._held_until.items() if ticks < until}
         admission.release_states(keep=self._held_until.keys())
         admission.await_recipes(self._unready_priorities() if is_patient else ())
 
@@ -169,16 +174,18 @@ class Campaigns:
         """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
         catalogue = self._catalogue
         for job in [job for job in catalogue.jobs.values() if job.campaign]:
-            for lane in job.lanes:
-                self._settle_origin(job.id, lane)
+            for pipeline in job.pipelines:
+                self._settle_origin(job.id, pipeline)
         for job in [job for job in catalogue.jobs.values() if job.holds_states and job.is_over]:
-            if any(lane.past and lane.past.awaits for lane in job.lanes):
+            if any(pipeline.past and pipeline.past.awaits for pipeline in job.pipelines):
                 continue  # It took no step, and so has ended before the job that it replaces.
             campaign = self._table.standing(job.name) if self._is_inherited(job) else None
             self._table.put(replace(job, holds_states=False))
             if campaign:
                 ended = [
-                    each for lane in job.lanes for each in restore_sources.states_of(job, lane, lane.resume)
+                    each
+                    for pipeline in job.pipelines
+                    for each in restore_sources.states_of(job, pipeline, pipeline.resume)
                 ]
                 history = History(campaign.history.legs, [*campaign.history.snapshots, *ended])
                 self._table.put_campaign(replace(campaign, history=history))
@@ -216,25 +223,27 @@ class Campaigns:
         own = self._table.campaigns.get(job.campaign)
         return own is not None and own.state != "cancelled"
 
-    def _live_lanes(self, campaign: Campaign) -> Iterator[tuple[JobEntry, Lane]]:
+    def _live_pipelines(self, campaign: Campaign) -> Iterator[tuple[JobEntry, Pipeline]]:
         for job in self._catalogue.unfinished():
             if job.name == campaign.name and self._is_inherited(job):
-                yield from ((job, lane) for lane in job.lanes if lane.past)
+                yield from ((job, pipeline) for pipeline in job.pipelines if pipeline.past)
 
     def _stuck(self) -> Set[int]:
         tally = self._catalogue.admission.tally
         return tally.stuck if tally else frozenset()
 
-    def _head(self, lane: Lane) -> Head:
-        track = self._catalogue.admission.ledger.tracks.get(lane.id)
-        return track.head if track and not lane.span else lane.resume
+    def _head(self, pipeline: Pipeline) -> Head:
+        track = self._catalogue.admission.ledger.tracks.get(pipeline.id)
+        return track.head if track and not pipeline.span else pipeline.resume
 
     def _with_live_states(self, campaign: Campaign, reached: int) -> History:
-        """The campaign's history with its running lanes' states, as if the run were at step `reached`."""
+        """The campaign's history with its running pipelines' states, as if the run were at step `reached`."""
         run, history = self._catalogue.run, campaign.history
-        lanes = self._live_lanes(campaign)
+        pipelines = self._live_pipelines(campaign)
         live = [
-            each for job, lane in lanes for each in restore_sources.states_of(job, lane, self._head(lane))
+            each
+            for job, pipeline in pipelines
+            for each in restore_sources.states_of(job, pipeline, self._head(pipeline))
         ]
         states = [*history.snapshots, *live]
         # Noting each checkpoint as it comes would change the placement, which all workers must then be sent.
@@ -253,31 +262,33 @@ class Campaigns:
         latest = [job for job in jobs if job and (job.is_over or self._catalogue.has_started(job))][-1:]
         kept = campaign.history.snapshots
         for job in latest:
-            pasts = {lane.name: lane.past for lane in job.lanes if lane.past}
+            pasts = {pipeline.name: pipeline.past for pipeline in job.pipelines if pipeline.past}
             worthy = [
                 s for n, past in pasts.items() for s in snapshots.worth_keeping(whole, n, past.checkpoints)
             ]
             kept = [each for each in dict.fromkeys(kept) if each in worthy]
         return History(whole.legs, kept)
 
-    def _settle_origin(self, job_id: int, lane: Lane) -> None:
-        """Gives a replacement its origin, once the lane that it replaces has ended or hangs.
+    def _settle_origin(self, job_id: int, pipeline: Pipeline) -> None:
+        """Gives a replacement its origin, once the pipeline that it replaces has ended or hangs.
 
-        It takes the origin away again once the lane has states of its own in place of that.
+        It takes the origin away again once the pipeline has states of its own in place of that.
         """
-        past = lane.past
-        if past is None or not (past.awaits or (past.origin and RESUMED not in self._head(lane).bases)):
+        past = pipeline.past
+        if past is None or not (past.awaits or (past.origin and RESUMED not in self._head(pipeline).bases)):
             return
         catalogue, settled = self._catalogue, replace(past, origin=None, awaits=0)
         for job in catalogue.jobs.values():
-            for old in (each for each in job.lanes if each.id == past.awaits):
+            for old in (each for each in job.pipelines if each.id == past.awaits):
                 head = self._head(old)
                 is_behind = head.step < catalogue.admission.ledger.end_of(old)
                 if (old.past and old.past.awaits) or (is_behind and old.id not in self._stuck()):
                     return
                 settled = restore_sources.taking_over(past, job, old, head, is_behind)
-        lanes = catalogue.jobs[job_id].lanes
-        self._table.put_lanes(job_id, [replace(n, past=settled) if n.id == lane.id else n for n in lanes])
+        pipelines = catalogue.jobs[job_id].pipelines
+        self._table.put_pipelines(
+            job_id, [replace(n, past=settled) if n.id == pipeline.id else n for n in pipelines]
+        )
 
     def _unready_priorities(self) -> list[int]:
         """Until the run has begun: the priority of each recipe whose job has yet to start."""
@@ -302,16 +313,16 @@ class Campaigns:
         error = error or catalogue.submit(request, offer.packed, placement, campaign.id)
         if not error:
             job = catalogue.jobs[job_id]
-            lanes = [
+            pipelines = [
                 replace(
-                    lane,
+                    pipeline,
                     past=past,
                     resume=Head(0, RESUMED if past and (past.origin or past.awaits) else None),
                 )
-                for lane, past in zip(job.lanes, pasts, strict=True)
+                for pipeline, past in zip(job.pipelines, pasts, strict=True)
             ]
             due_from = None if campaign.joined == run.id else first_step
-            self._table.put(replace(job, lanes=lanes, holds_states=True, due_from=due_from))
+            self._table.put(replace(job, pipelines=pipelines, holds_states=True, due_from=due_from))
             # The simulation has shown that it can restart here, and it may have to again.
             origins = [past.origin for past in pasts if past and past.origin and past.origin.run != run.id]
             kept = kept + [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins]
@@ -321,15 +332,15 @@ class Campaigns:
     def _lineages(
         self, campaign: Campaign, job_id: int, packed: Payload, history: History
     ) -> list[Lineage | None]:
-        """Where each lane of the campaign's new job takes its state from."""
+        """Where each pipeline of the campaign's new job takes its state from."""
         admission, leg = self._catalogue.admission, history.legs[-1]
-        replaced = {  # A lane that is stuck is not waited for, so its present state has to do.
-            lane.name: lane
-            for job, lane in self._live_lanes(campaign)
+        replaced = {  # A pipeline that is stuck is not waited for, so its present state has to do.
+            pipeline.name: pipeline
+            for job, pipeline in self._live_pipelines(campaign)
             if job.state == "running"
             and self._catalogue.has_started(job)
-            and not lane.leftover
-            and lane.id not in self._stuck()
+            and not pipeline.leftover
+            and pipeline.id not in self._stuck()
         }
         notice, first_step = admission.ledger.notice, leg.first_step
         if any(map(self._catalogue.has_started, self._catalogue.running(campaign.name))):
@@ -337,6 +348,6 @@ class Campaigns:
         elif campaign.joined == leg.run:
             first_step = notice.reached
         return [
-            restore_sources.lineage_of(lane, analysis, history, replaced.get(analysis.name), first_step)
-            for lane, analysis in enumerate(documents.unpack(packed, JobSpec).analyses, job_id)
+            restore_sources.lineage_of(pipeline, analysis, history, replaced.get(analysis.name), first_step)
+            for pipeline, analysis in enumerate(documents.unpack(packed, JobSpec).analyses, job_id)
         ]

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import FOREVER, JobSpec
-from tailrace.protocol.control.placement import PEEK_PRIORITY, Head, JobEntry, Lane, Member, Placement
+from tailrace.protocol.control.placement import PEEK_PRIORITY, Head, JobEntry, Member, Pipeline, Placement
 from tailrace.protocol.control.run_state import Ledger, Notice
 from tailrace.protocol.state.captures import Room
 from tailrace.protocol.state_machine import Payload
@@ -35,7 +35,7 @@ class _Plan(NamedTuple):
 
     first_step: int
     rooms: dict[int, Room]
-    """By lane: the room for its captures."""
+    """By pipeline: the room for its captures."""
     emptied: list[JobEntry]
     """Jobs that are over, as they will be once their captures have made way."""
 
@@ -69,7 +69,7 @@ class Catalogue:
         return [job for job in self.jobs.values() if not job.is_over]
 
     def has_started(self, job: JobEntry) -> bool:
-        return job.lanes[0].id in self.admission.ledger.tracks
+        return job.pipelines[0].id in self.admission.ledger.tracks
 
     def awaits_upload(self, job_id: int) -> bool:
         spec = self._specs.get(job_id)
@@ -102,10 +102,10 @@ class Catalogue:
         Unfinished jobs of the old run become leftovers, or end if they are peeks or cancelled.
         """
         ledger = self.admission.ledger
-        tracks = {lane: track for lane, track in ledger.tracks.items() if track.is_leftover}
+        tracks = {pipeline: track for pipeline, track in ledger.tracks.items() if track.is_leftover}
         for job in self._own():
             if job.is_peek or job.state == "cancelling":
-                self._end(job, "cancelled", [ledger.tracks[lane.id].head for lane in job.lanes])
+                self._end(job, "cancelled", [ledger.tracks[pipeline.id].head for pipeline in job.pipelines])
             else:
                 leftover, its_tracks = drain.leave_over(job, ledger, self._demand())
                 self.table.put(leftover)
@@ -129,8 +129,8 @@ class Catalogue:
         if isinstance(spec := validation.open_job(packed, self.open_run), str):
             return spec
         ids = range(request.job, request.job + len(spec.analyses))
-        lanes = (lane for job in self.jobs.values() for lane in job.lanes)
-        if str(request.job) in self.documents or any(lane.id in ids for lane in lanes):
+        pipelines = (pipeline for job in self.jobs.values() for pipeline in job.pipelines)
+        if str(request.job) in self.documents or any(pipeline.id in ids for pipeline in pipelines):
             return NUMBER_TAKEN
         if (self.running(spec.name) or self.table.standing(spec.name)) and not request.replace:
             return NAME_TAKEN
@@ -139,7 +139,10 @@ class Catalogue:
     def _plan(self, request: Submit, spec: JobSpec, placement: Placement, campaign: int) -> _Plan | str:
         """Finds room and a first step for a job, or returns why there is none. It changes no job."""
         assert self.run
-        claims = [Claim(lane, request.priority, each) for lane, each in enumerate(spec.analyses, request.job)]
+        claims = [
+            Claim(pipeline, request.priority, each)
+            for pipeline, each in enumerate(spec.analyses, request.job)
+        ]
         rooms, plan, emptied = self._make_room(claims, placement)
         # A recipe that has had a job was admitted then, so it too goes on after the loss of a worker.
         has_run = campaign and any(not attempt.error for attempt in self.table.campaigns[campaign].attempts)
@@ -157,19 +160,19 @@ class Catalogue:
 
     def _apply(self, request: Submit, spec: JobSpec, plan: _Plan, epoch: int, campaign: int) -> None:
         assert self.run
-        lanes = [
-            Lane(
-                lane,
+        pipelines = [
+            Pipeline(
+                pipeline,
                 each.name,
                 replace(each.steps, start=each.steps.between(plan.first_step).start),
                 each.depth,
                 [sharer.name for sharer in each.sharers],
                 fences=[(epoch, 0)],
                 stretch=each.stretch,
-                room=plan.rooms.get(lane),
-                lender=each.loan.lane if each.loan else None,
+                room=plan.rooms.get(pipeline),
+                lender=each.loan.pipeline if each.loan else None,
             )
-            for lane, each in enumerate(spec.analyses, request.job)
+            for pipeline, each in enumerate(spec.analyses, request.job)
         ]
         replaces = None
         for old in self.running(spec.name)[-1:]:
@@ -191,7 +194,7 @@ class Catalogue:
                 "running",
                 spec.read_bytes,
                 spec.read_bytes / max(1, whole),
-                lanes,
+                pipelines,
                 request.priority,
                 replaces=replaces,
                 order=spec.order,
@@ -209,7 +212,7 @@ class Catalogue:
         return steering.why_too_many({*names, *taken, *self.admission.ledger.notice.steering} - {""})
 
     def cancel(self, job_id: int) -> None:
-        """Begins to cancel a job. It ends once its keepers have reported where its results stop."""
+        """Begins to cancel a job. It ends once its coordinators have reported where its results stop."""
         self._specs.pop(job_id, None)
         if job_id in self.jobs and self.jobs[job_id].state == "running":
             self.table.put(replace(self.jobs[job_id], state="cancelling"))
@@ -223,16 +226,18 @@ class Catalogue:
         """Ends the jobs whose results are all committed, and the cancelled jobs that have stopped."""
         ledger, tally = self.admission.ledger, self.admission.tally
         for job in self.unfinished():
-            tracks = [ledger.tracks.get(lane.id) for lane in job.lanes]
+            tracks = [ledger.tracks.get(pipeline.id) for pipeline in job.pipelines]
             heads = [track.head if track else Head() for track in tracks]
             if job.state == "cancelling":
                 stopped = (
-                    tally and tally.revision >= job.revision and all(n.id in tally.stopped for n in job.lanes)
+                    tally
+                    and tally.revision >= job.revision
+                    and all(n.id in tally.stopped for n in job.pipelines)
                 )
                 if stopped or not self.has_started(job):
                     self._end(job, "cancelled", heads)
             elif all(tracks) and all(
-                h.step >= ledger.end_of(n) for h, n in zip(heads, job.lanes, strict=True)
+                h.step >= ledger.end_of(n) for h, n in zip(heads, job.pipelines, strict=True)
             ):
                 self._end(job, "finished", heads)
 
@@ -280,15 +285,18 @@ class Catalogue:
         placement = replace(placement, epoch=epoch, benched=everyone[serving:])
         ledger, verdicts_unknown = self.admission.ledger, self.admission.verdicts_unknown
         for job in list(self.jobs.values()):
-            if job.run == before.run and job.lanes[0].leftover:
-                job = drain.with_stamps(job, reports)
-            lanes = [
-                resumption.resumed(lane, before, reports, ledger, verdicts_unknown) for lane in job.lanes
+            if job.run == before.run and job.pipelines[0].leftover:
+                job = drain.with_timestamps(job, reports)
+            pipelines = [
+                resumption.resumed(pipeline, before, reports, ledger, verdicts_unknown)
+                for pipeline in job.pipelines
             ]
-            lanes = [replace(n, fences=[*n.fences, (epoch, n.resume.step)][-RETAINED_FENCES:]) for n in lanes]
-            self.table.put(job := replace(job, lanes=lanes))
+            pipelines = [
+                replace(n, fences=[*n.fences, (epoch, n.resume.step)][-RETAINED_FENCES:]) for n in pipelines
+            ]
+            self.table.put(job := replace(job, pipelines=pipelines))
             if job.state == "cancelling":
-                self._end(job, "cancelled", [lane.resume for lane in lanes])
+                self._end(job, "cancelled", [pipeline.resume for pipeline in pipelines])
         return self._with_jobs(placement, assignment.new_places(before, placement.members))
 
     def install(self, placement: Placement) -> Ledger:
@@ -297,44 +305,59 @@ class Catalogue:
         )
 
     def set_errors(self, errors: Mapping[int, str]) -> None:
-        """By lane: why its steps are to fail."""
+        """By pipeline: why its steps are to fail."""
         for job in self.unfinished():
-            self.table.put_lanes(job.id, [replace(n, error=errors.get(n.id, "")) for n in job.lanes])
+            self.table.put_pipelines(job.id, [replace(n, error=errors.get(n.id, "")) for n in job.pipelines])
 
     def _own(self) -> list[JobEntry]:
         """The unfinished jobs of the present run."""
-        return [job for job in self.unfinished() if not job.lanes[0].leftover]
+        return [job for job in self.unfinished() if not job.pipelines[0].leftover]
 
     def _end(self, job: JobEntry, state: Literal["finished", "cancelled"], heads: Sequence[Head]) -> None:
-        ledger, lanes = self.admission.ledger, []
-        for lane, head in zip(job.lanes, heads, strict=True):
-            track = ledger.tracks.get(lane.id)
-            lanes.append(replace(lane, resume=head, span=(track.first if track else head.step, head.step)))
+        ledger, pipelines = self.admission.ledger, []
+        for pipeline, head in zip(job.pipelines, heads, strict=True):
+            track = ledger.tracks.get(pipeline.id)
+            pipelines.append(
+                replace(pipeline, resume=head, span=(track.first if track else head.step, head.step))
+            )
         self._specs.pop(job.id, None)
         aborted = ledger.notice.aborted if state == "finished" and self.ended else ""
-        aborted = job.aborted if job.lanes[0].leftover else aborted
-        self.table.put(replace(job, state=state, lanes=lanes, aborted=aborted))
+        aborted = job.aborted if job.pipelines[0].leftover else aborted
+        self.table.put(replace(job, state=state, pipelines=pipelines, aborted=aborted))
 
     def _with_jobs(self, placement: Placement, moved: Sequence[int | None]) -> Placement:
-        """Gives each lane its keepers. `moved` has the new place of each worker that the lanes name."""
+        """Gives each pipeline its coordinators.
+
+        `moved` has the new place of each worker that the pipelines name.
+        """
         placement = replace(placement, jobs=self.unfinished(), campaigns=[*self.table.campaigns.values()])
         over = [job.id for job in self.jobs.values() if job.is_over and not job.is_peek][:-RETAINED_JOBS]
         for job_id in set(over) - {snapshot.job for snapshot in placement.snapshots()}:
             if not self.jobs[job_id].holds_states:
                 self.table.remove(job_id)
-        lanes = [lane for job in self.jobs.values() for lane in job.lanes]
-        before = [[moved[k] for k in lane.keepers] for lane in lanes]
-        chosen = assignment.keepers(before, [lane.span is None for lane in lanes], placement)
-        keepers = {lane.id: keeper for lane, keeper in zip(lanes, chosen, strict=True)}
-        keepers |= {lane.id: keepers[lane.lender] for lane in lanes if lane.lender in keepers}
+        pipelines = [pipeline for job in self.jobs.values() for pipeline in job.pipelines]
+        before = [[moved[k] for k in pipeline.coordinators] for pipeline in pipelines]
+        chosen = assignment.coordinators(before, [pipeline.span is None for pipeline in pipelines], placement)
+        coordinators = {
+            pipeline.id: coordinator for pipeline, coordinator in zip(pipelines, chosen, strict=True)
+        }
+        coordinators |= {
+            pipeline.id: coordinators[pipeline.lender]
+            for pipeline in pipelines
+            if pipeline.lender in coordinators
+        }
         at_once = memory_plan.steps_at_once(placement, self._demand()) if self._specs else {}
-        at_once |= {n.id: min(n.room.at_once, at_once.get(n.id, 1)) for n in lanes if n.room}
+        at_once |= {n.id: min(n.room.at_once, at_once.get(n.id, 1)) for n in pipelines if n.room}
         for job in list(self.jobs.values()):
             placed = [
-                replace(lane, keepers=placement.pair(keepers[lane.id]), at_once=at_once.get(lane.id, 1))
-                for lane in job.lanes
+                replace(
+                    pipeline,
+                    coordinators=placement.pair(coordinators[pipeline.id]),
+                    at_once=at_once.get(pipeline.id, 1),
+                )
+                for pipeline in job.pipelines
             ]
-            self.table.put_lanes(job.id, placed)
+            self.table.put_pipelines(job.id, placed)
         jobs = sorted(
             self.jobs.values(), key=lambda job: not job.is_over
         )  # The last of a name is the latest.
@@ -345,7 +368,9 @@ class Catalogue:
     def _make_room(
         self, claims: Sequence[Claim], placement: Placement
     ) -> tuple[dict[int, Room], memory_plan.Budget, list[JobEntry]]:
-        """The new lanes' room for captures, the budget with them, and the jobs whose captures have to go."""
+        """The new pipelines' room for captures, the budget with them, and the jobs whose captures
+        have to go.
+        """
         assert self.run
         run, demand, is_peek = self.run, self._demand(claims), claims[0].priority == PEEK_PRIORITY
         # A peek moves no rank while other jobs run.
@@ -396,15 +421,15 @@ class Catalogue:
         return ""
 
     def _demand(self, more: Sequence[Claim] = ()) -> quotas.DemandWithCaptures:
-        """Returns the memory demand of the running lanes and of `more`.
+        """Returns the memory demand of the running pipelines and of `more`.
 
         It is cached, because adding it up for thousands of ranks would delay a failover.
         """
         assert self.run
         claims = [
-            Claim(lane.id, self.jobs[job_id].priority, analysis)
+            Claim(pipeline.id, self.jobs[job_id].priority, analysis)
             for job_id, spec in self._specs.items()
-            for lane, analysis in zip(self.jobs[job_id].lanes, spec.analyses, strict=True)
+            for pipeline, analysis in zip(self.jobs[job_id].pipelines, spec.analyses, strict=True)
         ]
         claims, latest = [*claims, *more], self._latest_demand
         if latest is None or latest.run is not self.run or not latest.is_of(claims):

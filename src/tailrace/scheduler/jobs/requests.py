@@ -94,7 +94,7 @@ class Desk:
             return m.Answer(refusal) if refusal else None
         if (tally := self._tally_since(job)) is None:
             return None
-        ids = {lane.id for lane in job.lanes}
+        ids = {pipeline.id for pipeline in job.pipelines}
         if job.state != "running" or ids <= tally.heads.keys():
             return m.Answer()
         # A silent rank delays the job's first step, but need not keep the analyst waiting.

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import PADDED, AnalysisSpec, Signature
-from tailrace.protocol.control.placement import RESUMED, Checkpoint, Head, JobEntry, Lane
+from tailrace.protocol.control.placement import RESUMED, Checkpoint, Head, JobEntry, Pipeline
 from tailrace.protocol.state import snapshots
 from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, History, Lineage, Snapshot
 
@@ -15,9 +15,9 @@ AMBIGUOUS = (
 )
 
 
-def states_of(job: JobEntry, lane: Lane, head: Head) -> Iterator[Snapshot]:
-    """A lane's states at its checkpoints, and its latest."""
-    if (past := lane.past) is None:
+def states_of(job: JobEntry, pipeline: Pipeline, head: Head) -> Iterator[Snapshot]:
+    """A pipeline's states at its checkpoints, and its latest."""
+    if (past := pipeline.past) is None:
         return
     moments: list[Checkpoint | Head] = [*head.checkpoints, head]
     for each in moments:
@@ -28,7 +28,7 @@ def states_of(job: JobEntry, lane: Lane, head: Head) -> Iterator[Snapshot]:
             run = job.run if is_checkpoint or step > past.origin.step else past.origin.run
             yield replace(past.origin, run=run, step=step, is_checkpoint=is_checkpoint, remark=past.remark)
         elif base is not None and base >= 0:
-            owner = lane.name, past.signature, past.line, job.run, job.id, lane.id
+            owner = pipeline.name, past.signature, past.line, job.run, job.id, pipeline.id
             yield Snapshot(*owner, base, step, is_checkpoint, each.since, each.remark, each.times)
 
 
@@ -45,12 +45,12 @@ def with_saved(history: History, saved: History) -> History:
 
 
 def lineage_of(
-    lane: int, analysis: AnalysisSpec, history: History, replaced: Lane | None, first_step: int
+    pipeline: int, analysis: AnalysisSpec, history: History, replaced: Pipeline | None, first_step: int
 ) -> Lineage | None:
-    """`replaced` is the running lane that it takes over from, and `first_step` is where it will begin."""
+    """`replaced` is the running pipeline that it takes over from, and `first_step` is where it will begin."""
     if (signature := analysis.states.signature) is None:
         return None
-    fresh = _fresh(lane, analysis)
+    fresh = _fresh(pipeline, analysis)
     past = replaced.past if replaced else None
     if replaced and past and not _change(past.signature, signature):
         note = "goes on from the job that it replaces"
@@ -73,8 +73,8 @@ def lineage_of(
     return _afresh(fresh, f"it has no state from before step {leg.first_step}") if leg.first_step else fresh
 
 
-def taking_over(past: Lineage, job: JobEntry, old: Lane, head: Head, hangs: bool) -> Lineage:
-    """The lineage of a replacement, once the lane that it replaces has ended or hangs at `head`."""
+def taking_over(past: Lineage, job: JobEntry, old: Pipeline, head: Head, hangs: bool) -> Lineage:
+    """The lineage of a replacement, once the pipeline that it replaces has ended or hangs at `head`."""
     origin = next((each for each in states_of(job, old, head) if not each.is_checkpoint), None)
     if hangs:
         note = f"leaves out the steps from {head.step} on, at which the job that it replaces hangs"
@@ -84,14 +84,14 @@ def taking_over(past: Lineage, job: JobEntry, old: Lane, head: Head, hangs: bool
     return replace(past, origin=origin, awaits=0)
 
 
-def without_state(lane: int, analysis: AnalysisSpec, cause: str) -> Lineage:
-    return _afresh(_fresh(lane, analysis), cause)
+def without_state(pipeline: int, analysis: AnalysisSpec, cause: str) -> Lineage:
+    return _afresh(_fresh(pipeline, analysis), cause)
 
 
-def _fresh(lane: int, analysis: AnalysisSpec) -> Lineage:
+def _fresh(pipeline: int, analysis: AnalysisSpec) -> Lineage:
     assert analysis.states.signature
     checkpoints = KEPT_CHECKPOINTS if analysis.snapshots > 1 else 1
-    return Lineage(analysis.states.signature, lane, checkpoints, "starts afresh")
+    return Lineage(analysis.states.signature, pipeline, checkpoints, "starts afresh")
 
 
 def _afresh(fresh: Lineage, cause: str) -> Lineage:

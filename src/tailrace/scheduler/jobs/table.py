@@ -5,7 +5,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.placement import Campaign, JobEntry, Lane, Placement
+from tailrace.protocol.control.placement import Campaign, JobEntry, Pipeline, Placement
 from tailrace.protocol.state.snapshots import History
 
 NUMBER_TAKEN = "its number is taken. Submit it again."
@@ -52,8 +52,8 @@ class JobTable:
                 del self._jobs[job.id]
         self._jobs[job.id] = job
 
-    def put_lanes(self, job_id: int, lanes: list[Lane]) -> None:
-        self.put(replace(self._jobs[job_id], lanes=lanes))
+    def put_pipelines(self, job_id: int, pipelines: list[Pipeline]) -> None:
+        self.put(replace(self._jobs[job_id], pipelines=pipelines))
 
     def remove(self, job_id: int) -> None:
         del self._jobs[job_id]

@@ -7,7 +7,7 @@ import msgspec
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.summaries import LEVELS, NARROWER, SUMMARISED
-from tailrace.protocol.control.jobs import FOREVER, KEEPER, AnalysisSpec, JobSpec, Read
+from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, AnalysisSpec, JobSpec, Read
 from tailrace.protocol.state.captures import MAX_STEPS
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
@@ -26,7 +26,9 @@ def open_job(packed: Payload, run: Run | None) -> JobSpec | str:
         return f"its document cannot be read: {error}"
     if run is None or spec.run != run.id:
         return "its arrays belong to a run that has ended. Get them again with client.array()."
-    names = [name for lane in spec.analyses for name in [x.name for x in lane.sharers] or [lane.name]]
+    names = [
+        name for pipeline in spec.analyses for name in [x.name for x in pipeline.sharers] or [pipeline.name]
+    ]
     if spec.order and sorted(spec.order) != sorted(names):
         return "its document lists other analyses than it has."
     if not 0 < len(names) <= MAX_ANALYSES:
@@ -39,26 +41,26 @@ def open_job(packed: Payload, run: Run | None) -> JobSpec | str:
 def _fits(analysis: AnalysisSpec, run: Run) -> bool:
     steps, program = analysis.steps, analysis.program
     figures = [steps.start, steps.stride - 1, analysis.depth, analysis.stretch - 1]
-    by_home = [analysis.state_bytes, analysis.scratch_bytes, analysis.renewed_bytes]
-    figures += [analysis.snapshots, *(size_bytes for sizes in by_home for size_bytes in sizes.values())]
-    if portions := analysis.portions:
+    by_partition = [analysis.state_bytes, analysis.scratch_bytes, analysis.renewed_bytes]
+    figures += [analysis.snapshots, *(size_bytes for sizes in by_partition for size_bytes in sizes.values())]
+    if shards := analysis.shards:
         figures += [
-            portions.before,
-            portions.after,
-            MAX_STEPS - portions.length,
-            len(portions.size_bytes) - 1,
+            shards.before,
+            shards.after,
+            MAX_STEPS - shards.length,
+            len(shards.size_bytes) - 1,
         ]
-        figures += [size_bytes - 1 for size_bytes in portions.size_bytes.values()]
-        by_home.append(portions.size_bytes)
+        figures += [size_bytes - 1 for size_bytes in shards.size_bytes.values()]
+        by_partition.append(shards.size_bytes)
     if manifest := analysis.manifest:
         figures += [manifest.nbytes, MAX_FRAGMENTS - manifest.count, manifest.count]
         figures += [min(n, manifest.count - 1 - n) for numbers in manifest.needs.values() for n in numbers]
-    homes = {*analysis.homes, *(home for sizes in by_home for home in sizes)}
-    homes.update(analysis.loan.homes if analysis.loan else ())
+    partitions = {*analysis.partitions, *(partition for sizes in by_partition for partition in sizes)}
+    partitions.update(analysis.loan.partitions if analysis.loan else ())
     return (
         all(0 <= figure < MAX_FIGURE for figure in figures)
         and 0 <= steps.stop <= FOREVER
-        and all(KEEPER <= home < run.size for home in homes)
+        and all(COORDINATOR <= partition < run.size for partition in partitions)
         and program.tasks.keys() == program.uses.keys()
         and program.shared.keys() >= {number for numbers in program.uses.values() for number in numbers}
         and all(

@@ -48,9 +48,11 @@ class Blocklist:
 
         If they do reach a `witness` on another machine, they avoid the primary's whole machine.
         """
-        members, home = placement.members, placement.members[primary].machine
-        whole = witness is not None and members[witness].machine != home
-        workers = {each.id for each in members if each.machine == home} if whole else {members[primary].id}
+        members, partition = placement.members, placement.members[primary].machine
+        whole = witness is not None and members[witness].machine != partition
+        workers = (
+            {each.id for each in members if each.machine == partition} if whole else {members[primary].id}
+        )
         barred = self.avoided(ticks, by=machine)
         # Ranks that reach hardly any worker are themselves cut off, and moving them again would not help.
         if (2 * len(barred) < len(members) or witness is not None) and len(barred | workers) < len(members):

@@ -35,7 +35,7 @@ class Worker:
     enlisted_epoch: int = 0
     """The latest epoch that it had heard of when it came to this scheduler."""
     errors: dict[int, str] = field(default_factory=dict)
-    """By lane: why it cannot load the program."""
+    """By pipeline: why it cannot load the program."""
     is_veteran: bool = False
     """Whether it was already serving before the epoch in which it last failed to load a program."""
 
@@ -74,17 +74,17 @@ class Roster:
     def drop_charges(self) -> None:
         self._charges.clear()
 
-    def disqualify(self, worker: Worker, lane: int, error: str) -> None:
-        if lane not in worker.errors:
-            worker.errors[lane], worker.is_veteran = error, worker.member.id not in self._newcomers
+    def disqualify(self, worker: Worker, pipeline: int, error: str) -> None:
+        if pipeline not in worker.errors:
+            worker.errors[pipeline], worker.is_veteran = error, worker.member.id not in self._newcomers
             self.news.append(f"worker {worker.member.name} cannot run a job, and gets no work: {error}")
 
     def errors(self, serving: Iterable[Worker]) -> dict[int, str]:
-        """Returns, by lane, why one of the serving workers cannot load its program.
+        """Returns, by pipeline, why one of the serving workers cannot load its program.
 
         Such a worker still serves if the job is at fault, or if no other worker is fit.
         """
-        return {lane: error for worker in serving for lane, error in worker.errors.items()}
+        return {pipeline: error for worker in serving for pipeline, error in worker.errors.items()}
 
     def expects_reports(self, members: Iterable[Member], *, even_suspects: bool) -> bool:
         """Whether a report may still come. A deaf worker suspects all, so an accuser has to answer too."""
@@ -96,20 +96,20 @@ class Roster:
         return not expected <= reported
 
     def would_change(self, placement: Placement, ticks: int, some_absent: bool) -> bool:
-        """Whether a new epoch would have other workers serve, other timeouts, or other lanes fail."""
+        """Whether a new epoch would have other workers serve, other timeouts, or other pipelines fail."""
         if self.patience.factor(ticks) < placement.patience:
             return True
         placed = {member.id for member in placement.members + placement.benched}
         workers = [worker for worker in self.workers.values() if worker.member.id in placed]
-        lanes = {lane.id: lane for job in placement.running() for lane in job.lanes}
-        serving = self._fit(workers, ticks, lanes.keys())
-        failing = {lane.id for lane in lanes.values() if lane.error}
-        if not some_absent and self.errors(serving).keys() & lanes.keys() != failing:
+        pipelines = {pipeline.id: pipeline for job in placement.running() for pipeline in job.pipelines}
+        serving = self._fit(workers, ticks, pipelines.keys())
+        failing = {pipeline.id for pipeline in pipelines.values() if pipeline.error}
+        if not some_absent and self.errors(serving).keys() & pipelines.keys() != failing:
             return True
         return {worker.member.id for worker in serving} != {member.id for member in placement.members}
 
-    def select(self, ticks: int, lanes: Set[int]) -> tuple[list[Worker], list[Worker]]:
-        """Splits the workers that reported into those that serve these lanes and those on the bench."""
+    def select(self, ticks: int, pipelines: Set[int]) -> tuple[list[Worker], list[Worker]]:
+        """Splits the workers that reported into those that serve these pipelines and those on the bench."""
         here = {worker.member.id: worker for worker in self.workers.values() if worker.report}
         self._history = {pair: at for pair, at in self._history.items() if ticks - at < DISPUTE_TICKS}
         disputes = sorted(pair for pair in self._charges if pair[0] in here and pair[1] in here)
@@ -121,8 +121,10 @@ class Roster:
             if name not in here and name not in self.departed:
                 self._evict(name, ticks, "it did not answer the scheduler")
         for worker in here.values():
-            worker.errors = {lane: error for lane, error in worker.errors.items() if lane in lanes}
-        serving = self._fit(list(here.values()), ticks, lanes)
+            worker.errors = {
+                pipeline: error for pipeline, error in worker.errors.items() if pipeline in pipelines
+            }
+        serving = self._fit(list(here.values()), ticks, pipelines)
         names = [worker.member.id for worker in serving]
         chosen = set(names)
         self._newcomers, self._serving = chosen - set(self._serving), names
@@ -130,15 +132,17 @@ class Roster:
         self.departed.clear()
         return serving, [worker for name, worker in here.items() if name not in chosen]
 
-    def _fit(self, workers: list[Worker], ticks: int, lanes: Set[int]) -> list[Worker]:
-        """Returns the workers that can load the lanes, are not leaving, and are not benched.
+    def _fit(self, workers: list[Worker], ticks: int, pipelines: Set[int]) -> list[Worker]:
+        """Returns the workers that can load the pipelines, are not leaving, and are not benched.
 
         A condition that no worker meets is ignored, so that some worker always serves.
         """
         benched = self.blocklist.avoided(ticks)
-        unfit = {worker.link: worker.errors.keys() & lanes for worker in workers}
-        # If several veterans cannot load a lane, the fault is the job's, and its steps fail instead.
-        failures = Counter(lane for worker in workers if worker.is_veteran for lane in unfit[worker.link])
+        unfit = {worker.link: worker.errors.keys() & pipelines for worker in workers}
+        # If several veterans cannot load a pipeline, the fault is the job's, and its steps fail instead.
+        failures = Counter(
+            pipeline for worker in workers if worker.is_veteran for pipeline in unfit[worker.link]
+        )
         workers = [
             worker for worker in workers if all(failures[n] > 1 for n in unfit[worker.link])
         ] or workers

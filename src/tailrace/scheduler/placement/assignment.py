@@ -1,4 +1,4 @@
-"""Spreading ranks, standbys and keepers over the workers, moving as little as possible."""
+"""Spreading ranks, standbys and coordinators over the workers, moving as little as possible."""
 
 from collections import Counter
 from collections.abc import Mapping, Sequence, Set
@@ -161,10 +161,13 @@ def standbys(
     return [chosen[worker] for worker in range(count)]
 
 
-def keepers(
+def coordinators(
     before: Sequence[Sequence[int | None]], running: Sequence[bool], placement: Placement
 ) -> list[int]:
-    """A lane stays with a worker that has its results. A new one goes to the pair with the fewest running."""
+    """A pipeline stays with a worker that has its results.
+
+    A new one goes to the pair with the fewest running.
+    """
     kept = [next((worker for worker in pair if worker is not None), None) for pair in before]
     counts = Counter(kept)
     first = Counter(worker for worker, runs in zip(kept, running, strict=True) if runs and worker is not None)

@@ -1,4 +1,4 @@
-"""What the running lanes ask of memory, by rank. It does not depend on the placement."""
+"""What the running pipelines ask of memory, by rank. It does not depend on the placement."""
 
 from collections.abc import Hashable, Mapping, Sequence
 from itertools import pairwise
@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import pushdown, tiles
 from tailrace.protocol.arrays.boxes import Box
-from tailrace.protocol.control.jobs import KEEPER, AnalysisSpec, Read, Steps
+from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Read, Steps
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.documents import Run
 
@@ -17,14 +17,16 @@ Bytes: TypeAlias = NDArray[np.float64]
 
 
 class Claim(NamedTuple):
-    lane: int
+    pipeline: int
     priority: int
     spec: AnalysisSpec
 
 
 class Demand:
     def __init__(self, run: Run, claims: Sequence[Claim], earlier: "Demand | None" = None) -> None:
-        """An `earlier` demand in the same run saves finding out again which ranks are alike to each lane."""
+        """An `earlier` demand in the same run saves finding out again which ranks are alike to
+        each pipeline.
+        """
         self.run, self.claims = run, claims
         known = earlier._kinds if earlier and earlier.run is run else {}
         self._kinds: dict[int, list[int]] = {
@@ -40,36 +42,39 @@ class Demand:
             return np.array(found, np.float64)[kind_of.ravel()]
 
         sent = pushdown.planned(claims, run.layouts, samples)
-        self._read = {claim.lane: sizes([spec]) for claim, spec in zip(claims, sent, strict=True)}
+        self._read = {claim.pipeline: sizes([spec]) for claim, spec in zip(claims, sent, strict=True)}
         self.passed: Bytes = sizes([claim.spec for claim in claims], as_read=True)
         """What each rank's `put` reads, which may be far more than it sends."""
         self.piece: Bytes = sizes(sent)
-        """What each rank sends on a step that all lanes ask for, with each element counted once."""
+        """What each rank sends on a step that all pipelines ask for, with each element counted once."""
         self.whole: Bytes = self.piece.copy()
-        """By rank, `piece` plus the separate copies that some lanes get."""
+        """By rank, `piece` plus the separate copies that some pipelines get."""
         self.pinned: dict[int, Bytes] = {}
-        """By lane: the tiles of a step that stay alive while that lane alone leases it."""
+        """By pipeline: the tiles of a step that stay alive while that pipeline alone leases it."""
         largest = np.max([np.zeros(run.size), *self._read.values()], axis=0)
-        for lane, priority, spec in claims:
-            own = self._read[lane]
+        for pipeline, priority, spec in claims:
+            own = self._read[pipeline]
             apart = own <= tiles.own_copy_share(spec.depth) * largest
-            shared = sum(self._read[other.lane] for other in claims if other.priority >= priority)
-            self.pinned[lane] = np.where(apart, own, np.minimum(self.piece, shared))
+            shared = sum(self._read[other.pipeline] for other in claims if other.priority >= priority)
+            self.pinned[pipeline] = np.where(apart, own, np.minimum(self.piece, shared))
             self.whole += np.where(apart, own, 0)
 
     def is_of(self, claims: Sequence[Claim]) -> bool:
         return [(n, p, id(spec)) for n, p, spec in claims] == [(n, p, id(spec)) for n, p, spec in self.claims]
 
-    def by_rank(self, by_home: Mapping[int, int]) -> Bytes:
-        """Turns sizes by home into an array by rank, leaving out the keeper's."""
+    def by_rank(self, by_partition: Mapping[int, int]) -> Bytes:
+        """Turns sizes by partition into an array by rank, leaving out the coordinator's."""
         sizes = np.zeros(self.run.size)
-        for home, size_bytes in by_home.items():
-            if home != KEEPER:
-                sizes[home] = size_bytes
+        for partition, size_bytes in by_partition.items():
+            if partition != COORDINATOR:
+                sizes[partition] = size_bytes
         return sizes
 
     def lagged(self) -> Bytes:
-        """The earlier steps that lags keep. Lanes of one priority and the same steps lag to the same ones."""
+        """The earlier steps that lags keep.
+
+        Pipelines of one priority and the same steps lag to the same ones.
+        """
         groups: dict[tuple[int, Steps], list[Claim]] = {}
         for claim in self.claims:
             groups.setdefault((claim.priority, claim.spec.steps), []).append(claim)
@@ -82,12 +87,14 @@ class Demand:
 
     def top(self) -> list[Claim]:
         """The claims of the highest priority at which ranks send more than summaries."""
-        highest = max((claim.priority for claim in self.claims if self._read[claim.lane].any()), default=0)
+        highest = max(
+            (claim.priority for claim in self.claims if self._read[claim.pipeline].any()), default=0
+        )
         return [claim for claim in self.claims if claim.priority == highest]
 
     def pinned_by(self, claims: Sequence[Claim]) -> Bytes:
-        """The tiles of a step that stay alive while only these lanes lease it."""
-        return np.minimum(self.whole, sum(self.pinned[claim.lane] for claim in claims))
+        """The tiles of a step that stay alive while only these pipelines lease it."""
+        return np.minimum(self.whole, sum(self.pinned[claim.pipeline] for claim in claims))
 
 
 def _kinds_of_rank(spec: AnalysisSpec, run: Run) -> list[int]:

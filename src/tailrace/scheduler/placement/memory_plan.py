@@ -15,7 +15,7 @@ from statistics import median_high
 import numpy as np
 
 from tailrace.protocol.control import memory
-from tailrace.protocol.control.jobs import KEEPER, AnalysisSpec
+from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.wire.documents import COPY_BYTES_PER_S, LEAST_SLOTS, MOST_STEPS, buffer_slots
 from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
@@ -46,7 +46,7 @@ class Budget:
     room: float = float(MAX_CREDITS)
     """The workers' room for steps, in units of one whole step."""
     costs: dict[int, float] = field(default_factory=dict)
-    """By lane: what a step takes while that lane alone leases it, in the same units."""
+    """By pipeline: what a step takes while that pipeline alone leases it, in the same units."""
     shortfall: str = ""
     """Why these analyses should not be taken on, with the figures."""
     step_bytes: float = 1.0
@@ -54,15 +54,18 @@ class Budget:
     copy_cost: float = 0.0
     """What a second copy adds to a step's cost, as a share of that. It is 0 where the cost includes it."""
     lagging: frozenset[int] = frozenset()
-    """The lanes whose latest lagged step has no room reserved for its second copy."""
+    """The pipelines whose latest lagged step has no room reserved for its second copy."""
     is_covered: bool = True
     """Whether all of this would still fit after the loss of a worker."""
     fits: bool = True
     """Whether the analyses can run on the present workers, with cover or without."""
     summarised: frozenset[int] = frozenset()
-    """The lanes that ranks send no elements for. A step that only they get takes no slot."""
+    """The pipelines that ranks send no elements for. A step that only they get takes no slot."""
     without_cover: "Budget | None" = None
-    """What to fall back on if suspended lanes leave no room for a step. It is None where memory is ample."""
+    """What to fall back on if suspended pipelines leave no room for a step.
+
+    It is None where memory is ample.
+    """
 
     @property
     def is_lean(self) -> bool:
@@ -75,12 +78,12 @@ class Budget:
         """
         return min(self.copy_cost, max(0.0, room - (LEAST_SLOTS - 1)))
 
-    def cost(self, lanes: Collection[int]) -> float:
-        return min(1.0, sum(self.costs.get(lane, 0.0) for lane in lanes))
+    def cost(self, pipelines: Collection[int]) -> float:
+        return min(1.0, sum(self.costs.get(pipeline, 0.0) for pipeline in pipelines))
 
 
 class _Loads:
-    """Turns bytes by home into bytes by worker."""
+    """Turns bytes by partition into bytes by worker."""
 
     def __init__(self, placement: Placement, demand: Demand, *, with_cover: bool = True) -> None:
         self.with_cover, self._count = with_cover, len(placement.members)
@@ -108,42 +111,48 @@ class _Loads:
         loads: Bytes = np.minimum(sizes.sum(), np.maximum(now, after_loss))
         return loads
 
-    def of_homes(self, by_home: Mapping[int, int], copies: int) -> Bytes:
-        at_keeper = by_home.get(KEEPER, 0) * (self._stands_by | (self._weights >= 1))
-        loads: Bytes = self.of_ranks(self._demand.by_rank(by_home), copies) + at_keeper
+    def of_partitions(self, by_partition: Mapping[int, int], copies: int) -> Bytes:
+        at_coordinator = by_partition.get(COORDINATOR, 0) * (self._stands_by | (self._weights >= 1))
+        loads: Bytes = self.of_ranks(self._demand.by_rank(by_partition), copies) + at_coordinator
         return loads
 
     def renewed(self, spec: AnalysisSpec, copies: int) -> Bytes:
-        """The state that one step replaces. Homes that take turns may exceed their average by one of them."""
-        whole = self.of_homes(spec.state_bytes, copies)
+        """The state that one step replaces.
+
+        Partitions that take turns may exceed their average by one of them.
+        """
+        whole = self.of_partitions(spec.state_bytes, copies)
         if not spec.renewed_bytes:
             return whole
         one_more = copies * max(spec.state_bytes.values(), default=0)
-        return np.minimum(whole, self.of_homes(spec.renewed_bytes, copies) + one_more)
+        return np.minimum(whole, self.of_partitions(spec.renewed_bytes, copies) + one_more)
 
     def steps_at_once(self, spec: AnalysisSpec) -> int:
         """Returns how many steps of an analysis may be in progress at once.
 
         An intermediate value counts three times: in the store, in transit, and in the executor.
         """
-        lanes = max(1, len(self._demand.claims))
-        by_scratch = self.tasks / lanes / (3 * self.of_homes(spec.scratch_bytes, copies=1) + 1)
-        by_state = RUN_AHEAD_SHARE * self.data / lanes / (self.of_homes(spec.state_bytes, copies=2) + 1)
+        pipelines = max(1, len(self._demand.claims))
+        by_scratch = self.tasks / pipelines / (3 * self.of_partitions(spec.scratch_bytes, copies=1) + 1)
+        by_state = (
+            RUN_AHEAD_SHARE * self.data / pipelines / (self.of_partitions(spec.state_bytes, copies=2) + 1)
+        )
         return max(1, int(min(MAX_CREDITS, np.minimum(by_scratch, by_state)[self.working].min())))
 
     def fixed(self) -> tuple[Bytes, Bytes]:
         """What the analyses take whatever their backlog: as state in the store, and in the executors."""
         state, tasks, scratch = (np.zeros(self._count) for _ in range(3))
         for _, _, spec in self._demand.claims:
-            state += (1 + spec.snapshots) * self.of_homes(spec.state_bytes, copies=2)
+            state += (1 + spec.snapshots) * self.of_partitions(spec.state_bytes, copies=2)
             state += self.steps_at_once(spec) * self.renewed(spec, copies=2)
             # An executor keeps what it renews, and has two more versions of the state that it is updating.
             tasks += memory.EXECUTOR_BASE_BYTES + 2 * max(spec.state_bytes.values(), default=0)
             tasks += self.renewed(spec, copies=1)
-            if spec.manifest:  # The keepers hold the whole program, and each executor unpacks its own share.
-                state += self.of_homes({KEEPER: round(spec.manifest.nbytes, -6)}, copies=2)
+            if spec.manifest:
+                # The coordinators hold the whole program, and each executor unpacks its own share.
+                state += self.of_partitions({COORDINATOR: round(spec.manifest.nbytes, -6)}, copies=2)
                 tasks += 3 * spec.manifest.nbytes / max(1, self._count - 1)
-            scratch = np.maximum(scratch, self.of_homes(spec.scratch_bytes, copies=1))
+            scratch = np.maximum(scratch, self.of_partitions(spec.scratch_bytes, copies=1))
         return state, tasks + scratch
 
     def second_copy(self, sizes: Bytes) -> Bytes:
@@ -154,9 +163,9 @@ class _Loads:
 
 
 def steps_at_once(placement: Placement, demand: Demand) -> dict[int, int]:
-    """By lane: how many steps its executors may have under way."""
+    """By pipeline: how many steps its executors may have under way."""
     loads = _Loads(placement, demand)
-    return {lane: loads.steps_at_once(spec) for lane, _, spec in demand.claims}
+    return {pipeline: loads.steps_at_once(spec) for pipeline, _, spec in demand.claims}
 
 
 def plan(placement: Placement, demand: Demand) -> Budget:
@@ -239,13 +248,13 @@ def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
     budget = Budget(
         slots=slots,
         room=room,
-        costs={lane: cost_of(pinned) for lane, pinned in demand.pinned.items()},
+        costs={pipeline: cost_of(pinned) for pipeline, pinned in demand.pinned.items()},
         shortfall=shortfall,
         step_bytes=max(1.0, sum(pieces)),
         copy_cost=copy_cost,
         is_covered=loads.with_cover,
-        lagging=frozenset(claim.lane for claim in lagging),
-        summarised=frozenset(lane for lane, pinned in demand.pinned.items() if not pinned.any()),
+        lagging=frozenset(claim.pipeline for claim in lagging),
+        summarised=frozenset(pipeline for pipeline, pinned in demand.pinned.items() if not pinned.any()),
     )
     credits = int(min(LEAST_SLOTS if budget.is_lean else MAX_CREDITS, room - budget.forwarding_room(room)))
     # Lower priorities get only what the top one leaves, so its offers must not take up all of the room.

@@ -9,9 +9,9 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import KEEPER, JobSpec
-from tailrace.protocol.control.placement import PEEK_PRIORITY, JobEntry, Lane
-from tailrace.protocol.state.captures import MAX_EVENTS, MAX_STEPS, Portions, Room, count_steps
+from tailrace.protocol.control.jobs import COORDINATOR, JobSpec
+from tailrace.protocol.control.placement import PEEK_PRIORITY, JobEntry, Pipeline
+from tailrace.protocol.state.captures import MAX_EVENTS, MAX_STEPS, Room, ShardPlan, count_steps
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.documents import Run
@@ -21,7 +21,7 @@ from tailrace.scheduler.placement.memory_plan import AMPLE_CREDITS, Budget
 SPARED_SHARE = 1 / 3
 """The largest fraction of the workers' free memory that a job gets for captures beyond its first."""
 RUN_AHEAD_BYTES = 8 << 20
-"""Several steps may be under way while their portions take no more than this together."""
+"""Several steps may be under way while their shards take no more than this together."""
 NEEDED_CREDITS = 3
 """With room for fewer steps than this, a job skips although the workers keep up."""
 
@@ -36,36 +36,36 @@ class DemandWithCaptures(Demand):
 
 class Quotas:
     def __init__(self) -> None:
-        self._portions: dict[int, tuple[str, Portions | None]] = {}
-        """By lane, the name of its job's document and what it captures.
+        self._shards: dict[int, tuple[str, ShardPlan | None]] = {}
+        """By pipeline, the name of its job's document and what it captures.
 
         It is cached, as documents are slow to open.
         """
 
     def reserved(self, run: Run, jobs: Iterable[JobEntry], packed: Mapping[str, Payload]) -> Bytes:
         """By rank: the room of the running jobs' quotas, and of what the other jobs have captured."""
-        known, total = self._portions, np.zeros(run.size)
-        for forgotten in [lane for lane, (document, _) in known.items() if document not in packed]:
+        known, total = self._shards, np.zeros(run.size)
+        for forgotten in [pipeline for pipeline, (document, _) in known.items() if document not in packed]:
             del known[forgotten]
         for job in jobs:
-            if any(lane.room and lane.id not in known for lane in job.lanes):
+            if any(pipeline.room and pipeline.id not in known for pipeline in job.pipelines):
                 spec = documents.unpack(packed[job.document], JobSpec)
-                known |= {job.id + n: (job.document, each.portions) for n, each in enumerate(spec.analyses)}
-            for lane in job.lanes:
-                if lane.room and (portions := known[lane.id][1]):
-                    steps = _captured_steps(lane) if job.is_over else _most_steps(portions, lane.room)
-                    total += steps * _by_rank(portions, lane.room, run)
+                known |= {job.id + n: (job.document, each.shards) for n, each in enumerate(spec.analyses)}
+            for pipeline in job.pipelines:
+                if pipeline.room and (shards := known[pipeline.id][1]):
+                    steps = _captured_steps(pipeline) if job.is_over else _most_steps(shards, pipeline.room)
+                    total += steps * _by_rank(shards, pipeline.room, run)
         return total
 
 
 def grant(
     claims: Sequence[Claim], run: Run, plan_with: Callable[[Bytes], Budget]
 ) -> tuple[dict[int, Room], Budget]:
-    """The room of each new lane that captures, and the budget that is left beside more bytes by rank."""
-    wanted = {lane: spec.portions for lane, _, spec in claims if spec.portions}
+    """The room of each new pipeline that captures, and the budget that is left beside more bytes by rank."""
+    wanted = {pipeline: spec.shards for pipeline, _, spec in claims if spec.shards}
 
     def attempt(captures: int) -> tuple[dict[int, Room], Budget]:
-        rooms = {lane: _room(portions, captures, run) for lane, portions in wanted.items()}
+        rooms = {pipeline: _room(shards, captures, run) for pipeline, shards in wanted.items()}
         sizes = (_most_steps(wanted[n], room) * _by_rank(wanted[n], room, run) for n, room in rooms.items())
         return rooms, plan_with(sum(sizes, np.zeros(run.size)))
 
@@ -90,27 +90,30 @@ def is_cramped(plan: Budget, ideal: Budget) -> bool:
 def emptied(jobs: Iterable[JobEntry]) -> Iterator[JobEntry]:
     """Each job that is over and has captures, as it is without them."""
     for job in jobs:
-        if job.is_over and any(map(_captured_steps, job.lanes)):
-            yield replace(job, lanes=[replace(n, resume=replace(n.resume, shelf=None)) for n in job.lanes])
+        if job.is_over and any(map(_captured_steps, job.pipelines)):
+            yield replace(
+                job,
+                pipelines=[replace(n, resume=replace(n.resume, capture_index=None)) for n in job.pipelines],
+            )
 
 
-def _room(portions: Portions, captures: int, run: Run) -> Room:
-    at_once = min(AMPLE_CREDITS, max(1, RUN_AHEAD_BYTES // sum(portions.size_bytes.values())))
-    return Room(min(MAX_STEPS, captures * portions.length), at_once, run.size)
+def _room(shards: ShardPlan, captures: int, run: Run) -> Room:
+    at_once = min(AMPLE_CREDITS, max(1, RUN_AHEAD_BYTES // sum(shards.size_bytes.values())))
+    return Room(min(MAX_STEPS, captures * shards.length), at_once, run.size)
 
 
-def _most_steps(portions: Portions, room: Room) -> int:
-    return room.quota + portions.before + room.at_once
+def _most_steps(shards: ShardPlan, room: Room) -> int:
+    return room.quota + shards.before + room.at_once
 
 
-def _captured_steps(lane: Lane) -> int:
-    return count_steps(lane.resume.shelf.events) if lane.resume.shelf else 0
+def _captured_steps(pipeline: Pipeline) -> int:
+    return count_steps(pipeline.resume.capture_index.events) if pipeline.resume.capture_index else 0
 
 
-def _by_rank(portions: Portions, room: Room, run: Run) -> Bytes:
-    """One step's portions. The keeper's count as the first rank's, and another run's are spread evenly."""
+def _by_rank(shards: ShardPlan, room: Room, run: Run) -> Bytes:
+    """One step's shards. The coordinator's count as the first rank's, and another run's are spread evenly."""
     if room.ranks != run.size:
-        return np.full(run.size, sum(portions.size_bytes.values()) / run.size)
-    homes = [0 if home == KEEPER else home for home in portions.size_bytes]
-    sizes: Bytes = np.bincount(homes, list(portions.size_bytes.values()), run.size).astype(np.float64)
+        return np.full(run.size, sum(shards.size_bytes.values()) / run.size)
+    partitions = [0 if partition == COORDINATOR else partition for partition in shards.size_bytes]
+    sizes: Bytes = np.bincount(partitions, list(shards.size_bytes.values()), run.size).astype(np.float64)
     return sizes

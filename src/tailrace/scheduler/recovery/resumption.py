@@ -7,7 +7,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.placement import FORFEIT, Head, Lane, Placement
+from tailrace.protocol.control.placement import FORFEIT, Head, Pipeline, Placement
 from tailrace.protocol.control.run_state import Ledger
 from tailrace.protocol.wire.messages import Report
 
@@ -43,31 +43,38 @@ def is_majority(placement: Placement, workers: Set[str]) -> bool:
 
 
 def may_miss_results(placement: Placement, reported: Set[str]) -> bool:
-    """Whether both keepers of some lane are missing, so that nobody knows what it has published."""
-    lanes = [lane for job in placement.jobs if not job.is_over for lane in job.lanes]
-    return any(all(placement.members[each].id not in reported for each in lane.keepers) for lane in lanes)
+    """Whether both coordinators of some pipeline are missing, so that nobody knows what it has published."""
+    pipelines = [pipeline for job in placement.jobs if not job.is_over for pipeline in job.pipelines]
+    return any(
+        all(placement.members[each].id not in reported for each in pipeline.coordinators)
+        for pipeline in pipelines
+    )
 
 
 def resumed(
-    lane: Lane, before: Placement, reports: Mapping[str, Report], ledger: Ledger, verdicts_unknown: bool
-) -> Lane:
-    """Resumes after the last record that every surviving keeper holds, as an analyst may have seen it.
+    pipeline: Pipeline,
+    before: Placement,
+    reports: Mapping[str, Report],
+    ledger: Ledger,
+    verdicts_unknown: bool,
+) -> Pipeline:
+    """Resumes after the last record that every surviving coordinator holds, as an analyst may have seen it.
 
     A record that one of them lacks was never visible. Building on it would rest on a single copy.
     """
-    ledger, track = ledger.seen_by(lane), ledger.tracks.get(lane.id)
-    if lane.span:
-        return lane
-    committed = max(lane.resume, track.head if track else Head(), key=_step)
+    ledger, track = ledger.seen_by(pipeline), ledger.tracks.get(pipeline.id)
+    if pipeline.span:
+        return pipeline
+    committed = max(pipeline.resume, track.head if track else Head(), key=_step)
     held = [
-        report.heads.get(lane.id, Head()) if report.placement.epoch == before.epoch else Head()
-        for keeper in lane.keepers
-        if (report := reports.get(before.members[keeper].id))
+        report.heads.get(pipeline.id, Head()) if report.placement.epoch == before.epoch else Head()
+        for coordinator in pipeline.coordinators
+        if (report := reports.get(before.members[coordinator].id))
     ]
     resume = max(committed, min(held, key=_step, default=committed), key=_step)
     if held and not verdicts_unknown:
-        return replace(lane, resume=resume)
+        return replace(pipeline, resume=resume)
     if track is None:
-        return lane
+        return pipeline
     forfeited = 1 + max([ledger.notice.reached, *ledger.notice.offers, *ledger.notice.admitted])
-    return replace(lane, resume=replace(resume, base=FORFEIT), forfeited=forfeited)
+    return replace(pipeline, resume=replace(resume, base=FORFEIT), forfeited=forfeited)

@@ -1,4 +1,4 @@
-"""The relay tree: ledgers and time labels go down it, and tallies are merged on their way up."""
+"""The relay tree: ledgers and timestamps go down it, and tallies are merged on their way up."""
 
 from msgspec.structs import replace
 
@@ -62,13 +62,13 @@ class Relay:
         return self._parent is not None or self._awaited(tally) != self._awaited(sent)
 
     def _awaited(self, tally: Tally) -> set[tuple[str, int, int]]:
-        """The commits that somebody waits for: a step's last in a priority level, and some lanes' own."""
+        """The commits that somebody waits for: a step's last in a priority level, and some pipelines' own."""
         ledger, awaited = self._view.ledger, set()
-        for lane, _, _, _, priority in self._view.analyses.values():
-            if (track := ledger.tracks.get(lane.id)) and (head := tally.heads.get(lane.id)):
-                alone = track.suspended or lane.waits_for_commits
-                group = ("lane", lane.id) if alone else ("level", priority)
+        for pipeline, _, _, _, priority in self._view.analyses.values():
+            if (track := ledger.tracks.get(pipeline.id)) and (head := tally.heads.get(pipeline.id)):
+                alone = track.suspended or pipeline.waits_for_commits
+                group = ("pipeline", pipeline.id) if alone else ("level", priority)
                 awaited |= {(*group, step) for step in track.uncommitted(head)}
-                if head.step < (end := ledger.end_of(lane)):
+                if head.step < (end := ledger.end_of(pipeline)):
                     awaited.add((*group, end))
         return awaited

@@ -37,7 +37,7 @@ task's time.
 SIGNALS = {each.value: each.name for each in signal.Signals}
 MODULE = "tailrace.executor.process"
 """The executor's module. It is given by name, because importing it would load Dask into the store."""
-ERRAND_MODULE = "tailrace.campaign.process"
+HELPER_MODULE = "tailrace.campaign.process"
 PRELOADED = ["tailrace.analyses.alerts", "tailrace.analyses.derivatives", "tailrace.analyses.pca.api"]
 
 _context = multiprocessing.get_context("forkserver")
@@ -49,7 +49,7 @@ def prepare() -> None:
     """Returns once executors can be forked without delay."""
     os.environ.update(KEEP_FREED_MEMORY)
     _context.set_forkserver_preload(
-        ["tailrace.worker.execution.forkserver", MODULE, ERRAND_MODULE, *PRELOADED, __name__]
+        ["tailrace.worker.execution.forkserver", MODULE, HELPER_MODULE, *PRELOADED, __name__]
     )
     first = _context.Process(target=int)
     try:

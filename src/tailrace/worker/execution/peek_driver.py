@@ -1,28 +1,28 @@
-"""The feeder of a peek that needs the state of a running analysis, its *lender*.
+"""The task driver of a peek that needs the state of a running analysis, its *lender*.
 
 Each of its steps starts from the very state that the lender starts that step from, and saves none. It holds
 no lease on that state, so the lender never waits for it. If it comes too late for a step, it tries the next.
 """
 
 from tailrace.protocol.wire import messages as m
-from tailrace.worker.execution.task_driver import Feeder
+from tailrace.worker.execution.task_driver import TaskDriver
 
 
-class Borrower(Feeder):
+class Borrower(TaskDriver):
     def _due(self) -> int | None:
         """Returns the step that may start now, and ends the steps whose starting state is gone."""
-        lender, ledger = self.state_lane, self._view.ledger
+        lender, ledger = self.state_pipeline, self._view.ledger
         if (track := ledger.tracks.get(lender)) and track.head.step > self._turn.step:
             self._turn = track.head
-        for step in sorted(self._windows.keys() - self._finished) if self._state_homes else ():
+        for step in sorted(self._windows.keys() - self._finished) if self._state_partitions else ():
             if self._carried is not None and step <= self._carried:
                 continue
             if lender not in self._view.analyses:
                 self._end(step, "failed", "the job whose state it needs has ended")
             elif step < self._turn.step:
                 self._finished.add(step)
-                ended = m.Ended(self._lane.id, step, "lost", "the job whose state it needs had moved on")
-                self._tell(self._lane.keepers[0], ended, b"")
+                ended = m.Ended(self._pipeline.id, step, "lost", "the job whose state it needs had moved on")
+                self._tell(self._pipeline.coordinators[0], ended, b"")
             else:
                 is_next = track and all(other >= step for other in track.uncommitted(self._turn))
                 return step if is_next else None

@@ -16,9 +16,9 @@ from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import EXECUTOR, Link, Machine, Message, Payload
 from tailrace.protocol.wire import blobs, tasks
 from tailrace.protocol.wire import messages as m
-from tailrace.worker.execution.helpers import Errands
+from tailrace.worker.execution.helpers import HelperManager
 from tailrace.worker.ingest.ranks import Ranks
-from tailrace.worker.ingest.timestamps import Stamps
+from tailrace.worker.ingest.timestamps import Timestamps
 from tailrace.worker.storage.programs import Programs
 from tailrace.worker.storage.replicas import Item, Replicas
 from tailrace.worker.view import Analysis, View
@@ -26,18 +26,18 @@ from tailrace.worker.view import Analysis, View
 TRIES = 2
 
 
-class Surroundings(NamedTuple):
+class Services(NamedTuple):
     machine: Machine
     replicas: Replicas
     ranks: Ranks
     programs: Programs
-    errands: Errands
-    stamps: Stamps
+    helpers: HelperManager
+    timestamps: Timestamps
     tell: Callable[[int, Message, Payload], None]
     """Sends to a worker, which may be this one."""
 
 
-class Feeder:
+class TaskDriver:
     _first: int | None
     """The analysis' first step, once the ledger has it."""
     _windows: dict[int, list[int]]
@@ -46,14 +46,14 @@ class Feeder:
     _carried: int | None
     """The latest step whose starting state the executor was given."""
     _unchanged: set[int]
-    """The homes whose state after that step the executor still has, just as it is stored."""
+    """The partitions whose state after that step the executor still has, just as it is stored."""
     _in_use: dict[int, list[Item | None]]
     """By step: the states that it starts from. The executor reads their blobs in this process' memory."""
 
-    def __init__(self, around: Surroundings, view: View, analysis: Analysis) -> None:
-        self._machine, self._replicas, self._ranks = around.machine, around.replicas, around.ranks
-        self._programs, self._errands = around.programs, around.errands
-        self._all_stamps, self._tell = around.stamps, around.tell
+    def __init__(self, services: Services, view: View, analysis: Analysis) -> None:
+        self._machine, self._replicas, self._ranks = services.machine, services.replicas, services.ranks
+        self._programs, self._helpers = services.programs, services.helpers
+        self._all_timestamps, self._tell = services.timestamps, services.tell
         self.link: Link = self._machine.dial(EXECUTOR)
         self.loaded = False
         self.error = ""
@@ -75,44 +75,46 @@ class Feeder:
 
     @property
     def _ledger(self) -> Ledger:
-        return self._view.ledger.seen_by(self._lane)
+        return self._view.ledger.seen_by(self._pipeline)
 
     def install(self, view: View, analysis: Analysis) -> None:
         if self.error and self.loaded:  # The new epoch may give it less to load.
             self.link, self.error = self._machine.dial(EXECUTOR), ""
-        self._view, self.analysis, lane = view, analysis, analysis.lane
-        self._lane = lane
+        self._view, self.analysis, pipeline = view, analysis, analysis.pipeline
+        self._pipeline = pipeline
         reads = analysis.spec.reads
-        self._reads = {rank: reads[rank] for rank in view.ranks_of(lane) if rank in reads}
-        self._stamps = self._all_stamps.of(lane)
+        self._reads = {rank: reads[rank] for rank in view.ranks_of(pipeline) if rank in reads}
+        self._timestamps = self._all_timestamps.of(pipeline)
         loan = analysis.spec.loan
-        self.state_lane = loan.lane if loan else lane.id
-        """The lane whose state its steps start from."""
-        homes = loan.homes if loan else analysis.spec.state_bytes
-        self._state_homes = [home for home in homes if view.primary(home, lane) == view.me]
-        self._turn = view.lanes.get(self.state_lane, lane).resume
+        self.state_pipeline = loan.pipeline if loan else pipeline.id
+        """The pipeline whose state its steps start from."""
+        partitions = loan.partitions if loan else analysis.spec.state_bytes
+        self._state_partitions = [
+            partition for partition in partitions if view.primary(partition, pipeline) == view.me
+        ]
+        self._turn = view.pipelines.get(self.state_pipeline, pipeline).resume
         self._finished: set[int] = set()
         self._values: dict[int, list[Payload]] = {}
         self._load()
 
     def amend(self, analysis: Analysis) -> None:
         """Another job has come or gone, which changes how many steps this one may have under way."""
-        self.analysis, self._lane = analysis, analysis.lane
+        self.analysis, self._pipeline = analysis, analysis.pipeline
 
     def follow_ledger(self) -> None:
         """Tells the executor which steps it may drop, and begins those that the ledger has admitted."""
-        ledger, lane = self._ledger, self._lane
-        if self.fetching or (track := ledger.tracks.get(lane.id)) is None:
+        ledger, pipeline = self._ledger, self._pipeline
+        if self.fetching or (track := ledger.tracks.get(pipeline.id)) is None:
             return
         if self._first is None:
             self._first = track.first
-            for stamp in self._stamps.values():
-                self.stamped(stamp)
+            for timestamp in self._timestamps.values():
+                self.on_timestamp(timestamp)
             for item in self._replicas.items.values():
                 self.added(item)
-        start = max(track.head.step, lane.resume.step)
+        start = max(track.head.step, pipeline.resume.step)
         used = track.leased
-        retain = tasks.Retain(start, [step for step in used if step < start][::-1][: lane.depth])
+        retain = tasks.Retain(start, [step for step in used if step < start][::-1][: pipeline.depth])
         if retain != self._retained:
             self._retained = retain
             self._machine.send(self.link, retain)
@@ -122,9 +124,9 @@ class Feeder:
             self._finished = {step for step in self._finished if step >= start}
         decided = ledger.notice.decided
         done = bisect_left(used, start)
-        for place, step in enumerate(used[done : done + lane.at_once], done):
+        for place, step in enumerate(used[done : done + pipeline.at_once], done):
             if step < decided and step not in self._windows:
-                self._windows[step] = used[max(0, place - lane.depth) : place][::-1]
+                self._windows[step] = used[max(0, place - pipeline.depth) : place][::-1]
                 if self.error and self.loaded:
                     self._end(step, "failed", self.error)
                 elif step not in self._finished:
@@ -133,20 +135,23 @@ class Feeder:
 
     def added(self, item: Item) -> None:
         key = item.copy.key
-        if isinstance(item.copy, m.TileCopy) and key.home in self._reads:
-            copy, lane = item.copy, self._lane.id
+        if isinstance(item.copy, m.TileCopy) and key.partition in self._reads:
+            copy, pipeline = item.copy, self._pipeline.id
             if key.step == self.analysis.static_step:
-                self._machine.send(self.link, tasks.Arrived(key.step, key.home, copy.parts), item.payload)
-            elif lane in key.readers and self._uses(key.step):
-                tiles = copy.counts[key.readers.index(lane)]
-                arrived = tasks.Arrived(key.step, key.home, copy.parts, copy.tile, tiles)
+                self._machine.send(
+                    self.link, tasks.Arrived(key.step, key.partition, copy.parts), item.payload
+                )
+            elif pipeline in key.readers and self._uses(key.step):
+                tiles = copy.counts[key.readers.index(pipeline)]
+                arrived = tasks.Arrived(key.step, key.partition, copy.parts, copy.tile, tiles)
                 self._machine.send(self.link, arrived, item.payload)
-        elif key.kind is m.Kind.STATE and key.lane == self.state_lane:
+        elif key.kind is m.Kind.STATE and key.pipeline == self.state_pipeline:
             self._carry()
 
-    def stamped(self, stamp: tasks.Stamped) -> None:
-        if self._stamps.get(stamp.step) is stamp and self._uses(stamp.step):  # It may be another run's.
-            self._machine.send(self.link, stamp)
+    def on_timestamp(self, timestamp: tasks.Timestamp) -> None:
+        if self._timestamps.get(timestamp.step) is timestamp and self._uses(timestamp.step):
+            # It may be another run's.
+            self._machine.send(self.link, timestamp)
 
     def value(self, step: int, payload: Payload) -> None:
         if step >= self._retained.first and step not in self._finished:
@@ -172,13 +177,13 @@ class Feeder:
             case _ if message.epoch != self._view.epoch:
                 pass
             case tasks.Value():
-                self._tell(message.worker, m.Routed(self._lane.id, message.step), payload)
+                self._tell(message.worker, m.Routed(self._pipeline.id, message.step), payload)
             case tasks.Carried():
                 self._save(message, payload)
-            case tasks.Portioned():
-                key = m.Key(m.Kind.PORTION, message.step, message.home, self._lane.id)
+            case tasks.ShardMade():
+                key = m.Key(m.Kind.SHARD, message.step, message.partition, self._pipeline.id)
                 self._replicas.add(
-                    m.PortionCopy(key, message.parts, message.time), payload, shared=True, fresh=True
+                    m.ShardCopy(key, message.parts, message.time), payload, shared=True, fresh=True
                 )
             case tasks.Outcome():
                 self._end(
@@ -222,7 +227,7 @@ class Feeder:
 
     def report_losses(self) -> None:
         """Ends each step for which an input will never come."""
-        ledger, pieces = self._ledger, cache(partial(self._replicas.pieces_coming, self._lane.id))
+        ledger, pieces = self._ledger, cache(partial(self._replicas.pieces_coming, self._pipeline.id))
         why_missing = cache(partial(self._why_missing, pieces))
         for step in self._windows:
             if step < ledger.notice.reached:
@@ -236,33 +241,37 @@ class Feeder:
         if (
             ledger.complete
             and due is not None
-            and not self._errands.is_resuming(self.state_lane)
+            and not self._helpers.is_resuming(self.state_pipeline)
             and due < ledger.notice.reached
             and not all(map(self._replicas.is_coming, self._states()))
         ):
             reason = "no copy is left of the carried state, which starts again after this step"
-            self._tell(self._lane.keepers[0], m.Ended(self._lane.id, due, "lost", reason, restart=True), b"")
+            self._tell(
+                self._pipeline.coordinators[0],
+                m.Ended(self._pipeline.id, due, "lost", reason, restart=True),
+                b"",
+            )
 
     def _why_missing(self, pieces: Callable[[], Set[tuple[int, int]]], key: m.Key) -> str:
         """Why an input will never come. Nothing if it is here, or may yet come."""
-        reason = f"no copy is left of rank {key.home}'s data for the step"
-        if self._lane.leftover:
-            if key.kind is m.Kind.STAMP:
-                return "" if key.step in self._stamps else reason
+        reason = f"no copy is left of rank {key.partition}'s data for the step"
+        if self._pipeline.leftover:
+            if key.kind is m.Kind.TIMESTAMP:
+                return "" if key.step in self._timestamps else reason
             if not self._ledger.complete:
                 return ""
-        elif self._ranks.never_put(key.home, key.step):
-            reason = f"rank {key.home} closed before it put the step"
-        elif not (self._ledger.complete and self._ranks.cannot_supply(key.home, key.step)):
+        elif self._ranks.never_put(key.partition, key.step):
+            reason = f"rank {key.partition} closed before it put the step"
+        elif not (self._ledger.complete and self._ranks.cannot_supply(key.partition, key.step)):
             return ""
         if key.kind is m.Kind.PIECE and key.step >= 0:
-            return "" if (key.step, key.home) in pieces() else reason
+            return "" if (key.step, key.partition) in pieces() else reason
         return "" if self._replicas.is_coming(key) else reason
 
     def _inputs(self, step: int) -> Iterator[m.Key]:
-        layouts, steps = self._view.run_of(self._lane).layouts, (step, *self._windows[step])
+        layouts, steps = self._view.run_of(self._pipeline).layouts, (step, *self._windows[step])
         if self._view.me == self._view.placement.root:
-            yield from (m.Key(m.Kind.STAMP, each, 0) for each in steps)
+            yield from (m.Key(m.Kind.TIMESTAMP, each, 0) for each in steps)
         for rank, reads in self._reads.items():
             static = {layouts[read.array].static for read in reads}
             if False in static:
@@ -281,8 +290,8 @@ class Feeder:
             self.fetching = program is None
             if program is None:
                 return
-            ranks = islice(cycle(view.placement.primaries), view.run_of(self._lane).size)
-            primaries = [*ranks, self._lane.keepers[0]]
+            ranks = islice(cycle(view.placement.primaries), view.run_of(self._pipeline).size)
+            primaries = [*ranks, self._pipeline.coordinators[0]]
             self._machine.send(
                 self.link, tasks.Load(view.epoch, view.me, primaries, analysis.static_step), program
             )
@@ -302,14 +311,14 @@ class Feeder:
     def _uses(self, step: int) -> bool:
         withheld = self._ledger.notice.withheld.get(step, ())
         started = self._first is not None and step >= self._first
-        return started and step in self._lane.steps and self._lane.id not in withheld
+        return started and step in self._pipeline.steps and self._pipeline.id not in withheld
 
     def _due(self) -> int | None:
         """Returns the next step whose starting state is known.
 
-        That news comes from the ledger or from the keeper's `Turn`, whichever arrives first.
+        That news comes from the ledger or from the coordinator's `Turn`, whichever arrives first.
         """
-        track = self._ledger.tracks.get(self._lane.id)
+        track = self._ledger.tracks.get(self._pipeline.id)
         if track and track.head.step > self._turn.step:
             self._turn = track.head
         return min((step for step in self._windows if step >= self._turn.step), default=None)
@@ -317,24 +326,26 @@ class Feeder:
     def _states(self) -> list[m.Key]:
         base = self._turn.base
         return (
-            [] if base is None else [m.Key(m.Kind.STATE, base, h, self.state_lane) for h in self._state_homes]
+            []
+            if base is None
+            else [m.Key(m.Kind.STATE, base, h, self.state_pipeline) for h in self._state_partitions]
         )
 
     def _carry(self) -> None:
         """Gives the executor the state that the next step starts from, once all of it is here."""
-        step = self._due() if self._state_homes else None
+        step = self._due() if self._state_partitions else None
         if step is None or step == self._carried or step in self._finished:
             return
         if all(map(self._can_build_on, keys := self._states())):
             unchanged = self._unchanged if self._carried == self._turn.base else set()
             self._carried, self._unchanged = step, set()
             self._in_use[step] = [*map(self._replicas.get, keys)]
-            for home, item in zip_longest(self._state_homes, self._in_use[step]):
-                again, parts = home in unchanged, item.blobs if item else {}
+            for partition, item in zip_longest(self._state_partitions, self._in_use[step]):
+                again, parts = partition in unchanged, item.blobs if item else {}
                 for message, blob in blobs.messages(parts):
                     self._machine.send(self.link, message, blob)
-                parcel = item.payload if item and not again else b""
-                self._machine.send(self.link, tasks.Carry(step, home, again, [*parts]), parcel)
+                packed = item.payload if item and not again else b""
+                self._machine.send(self.link, tasks.Carry(step, partition, again, [*parts]), packed)
 
     def _can_build_on(self, key: m.Key) -> bool:
         """Whether a step may start from this state.
@@ -345,14 +356,14 @@ class Feeder:
         item = self._replicas.get(key)
         return item is not None and (not item.blobs or self._replicas.is_secure(key))
 
-    def _save(self, carried: tasks.Carried, parcel: Payload) -> None:
-        key = m.Key(m.Kind.STATE, carried.step, carried.home, self._lane.id)
+    def _save(self, carried: tasks.Carried, packed: Payload) -> None:
+        key = m.Key(m.Kind.STATE, carried.step, carried.partition, self._pipeline.id)
         parts = self._incoming.claim(carried.blobs, self._replicas.blobs_beside(key))
         if parts is None:  # The state that it builds on is obsolete, so its step has been settled without it.
             return
         if carried.step == self._carried and not self._replicas.get(key):
-            self._unchanged.add(carried.home)
-        self._replicas.add(m.StateCopy(key, carried.blobs), parcel, shared=True, fresh=True, blobs=parts)
+            self._unchanged.add(carried.partition)
+        self._replicas.add(m.StateCopy(key, carried.blobs), packed, shared=True, fresh=True, blobs=parts)
 
     def _end(
         self,
@@ -365,5 +376,7 @@ class Feeder:
     ) -> None:
         if status == "failed":
             self._finished.add(step)
-        ended = m.Ended(self._lane.id, step, status, reason, numbers=numbers, clock_is_behind=clock_is_behind)
-        self._tell(self._lane.keepers[0], ended, payload)
+        ended = m.Ended(
+            self._pipeline.id, step, status, reason, numbers=numbers, clock_is_behind=clock_is_behind
+        )
+        self._tell(self._pipeline.coordinators[0], ended, payload)

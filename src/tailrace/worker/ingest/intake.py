@@ -92,7 +92,7 @@ class Intake:
             return
         self._forget(link, arrival.size_bytes)
         took_s = self._clock() - arrival.began_at
-        self._slowest = max(self._slowest, (took_s, arrival.key.home))
+        self._slowest = max(self._slowest, (took_s, arrival.key.partition))
         if arrival.size_bytes >= LARGE_BYTES:
             self._took_s.append(took_s)
             self._completed = True

@@ -53,7 +53,7 @@ class Ranks:
         self._delivered = frozenset(
             key.step
             for key in self._replicas.items
-            if key.kind in (m.Kind.PIECE, m.Kind.STAMP) and not view.is_leftover(key)
+            if key.kind in (m.Kind.PIECE, m.Kind.TIMESTAMP) and not view.is_leftover(key)
         )
         for link in list(self._lifelines.attached):
             self._route(link)
@@ -118,7 +118,7 @@ class Ranks:
         rank = self._lifelines.attached[link].rank
         self._lifelines.closed(link, ending)
         if self._unseat(link, rank):  # It may have died, and its pending steps may yet be saved.
-            for key in [key for key in self._replicas.items if key.home == rank]:
+            for key in [key for key in self._replicas.items if key.partition == rank]:
                 self._replicas.share(key)
 
     def sighted(self, worker: int, sightings: m.Sightings) -> None:
@@ -133,7 +133,7 @@ class Ranks:
     def note(self, copy: m.Copy) -> None:
         """Takes in what an item says about its rank."""
         key = copy.key
-        if key.lane or (seat := self._seats.get(key.home)) is None or self._view.is_leftover(key):
+        if key.pipeline or (seat := self._seats.get(key.partition)) is None or self._view.is_leftover(key):
             return
         if isinstance(copy, m.FarewellCopy):
             seat.farewell = copy
@@ -143,7 +143,7 @@ class Ranks:
             seat.reached = max(seat.reached, key.step + 1)
 
     def secured(self, key: m.Key) -> None:
-        if seat := self._seats.get(key.home):
+        if seat := self._seats.get(key.partition):
             self._secure(seat)
 
     def announce(self) -> None:
@@ -248,8 +248,8 @@ class Ranks:
     def _assignment(self, rank: int) -> m.Assignment:
         view = self._view
         terms = [
-            Term(lane.id, static_step, lane.steps, spec.reads[rank], priority, lane.depth)
-            for lane, spec, static_step, _, priority in view.fed
+            Term(pipeline.id, static_step, pipeline.steps, spec.reads[rank], priority, pipeline.depth)
+            for pipeline, spec, static_step, _, priority in view.fed
             if rank in spec.reads
         ]
         return m.Assignment(view.epoch, view.placement.revision, terms, self._is_run_small())
@@ -293,12 +293,12 @@ def _is_well_formed(rank: int, copy: m.Copy) -> bool:
     match copy:
         case m.TileCopy(m.Key(m.Kind.PIECE) as key):
             return _may_send(rank, key) and len(copy.counts) == len(key.readers)
-        case m.StampCopy(m.Key(m.Kind.STAMP) as key) | m.FarewellCopy(m.Key(m.Kind.FAREWELL) as key):
+        case m.TimestampCopy(m.Key(m.Kind.TIMESTAMP) as key) | m.FarewellCopy(m.Key(m.Kind.FAREWELL) as key):
             return _may_send(rank, key)
     return False
 
 
 def _may_send(rank: int, key: m.Key) -> bool:
     """Whether the key is one that this rank could have made."""
-    kinds = (m.Kind.PIECE, m.Kind.FAREWELL, m.Kind.STAMP if rank == 0 else None)
-    return key.home == rank and key.kind in kinds and not key.lane and key.step <= m.MAX_STEP
+    kinds = (m.Kind.PIECE, m.Kind.FAREWELL, m.Kind.TIMESTAMP if rank == 0 else None)
+    return key.partition == rank and key.kind in kinds and not key.pipeline and key.step <= m.MAX_STEP

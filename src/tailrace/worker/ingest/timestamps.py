@@ -1,31 +1,38 @@
-"""The steps' time labels. Rank 0 sends them to the root, and they travel down the relay tree."""
+"""The steps' timestamps. Rank 0 sends them to the root, and they travel down the relay tree."""
 
-from tailrace.protocol.control.placement import Lane
+from tailrace.protocol.control.placement import Pipeline
 from tailrace.protocol.control.run_state import Notice
-from tailrace.protocol.wire.messages import StampCopy
-from tailrace.protocol.wire.tasks import Stamped
+from tailrace.protocol.wire.messages import TimestampCopy
+from tailrace.protocol.wire.tasks import Timestamp
 
 
-def stamp_of(copy: StampCopy) -> Stamped:
-    return Stamped(copy.key.step, copy.time, copy.checkpoints)
+def timestamp_of(copy: TimestampCopy) -> Timestamp:
+    return Timestamp(copy.key.step, copy.time, copy.checkpoints)
 
 
-class Stamps:
+class Timestamps:
     def __init__(self) -> None:
         self.latest_checkpoint: int | None = None
-        self._by_step: dict[int, Stamped] = {}
+        self._by_step: dict[int, Timestamp] = {}
 
-    def of(self, lane: Lane) -> dict[int, Stamped]:
-        """Returns the lane's time labels by step. For a lane of the present run, the dict stays current."""
-        return {stamp.step: stamp for stamp in lane.leftover.stamps} if lane.leftover else self._by_step
+    def of(self, pipeline: Pipeline) -> dict[int, Timestamp]:
+        """Returns the pipeline's timestamps by step.
 
-    def add(self, stamp: Stamped) -> None:
-        self._by_step[stamp.step] = stamp
-        if stamp.checkpoints:
-            self.latest_checkpoint = max(stamp.checkpoints[-1], self.latest_checkpoint or 0)
+        For a pipeline of the present run, the dict stays current.
+        """
+        return (
+            {timestamp.step: timestamp for timestamp in pipeline.leftover.timestamps}
+            if pipeline.leftover
+            else self._by_step
+        )
+
+    def add(self, timestamp: Timestamp) -> None:
+        self._by_step[timestamp.step] = timestamp
+        if timestamp.checkpoints:
+            self.latest_checkpoint = max(timestamp.checkpoints[-1], self.latest_checkpoint or 0)
 
     def clear(self, *, new_run: bool) -> None:
-        """Forgets the time labels, which the root sends again in each epoch."""
+        """Forgets the timestamps, which the root sends again in each epoch."""
         self._by_step.clear()
         if new_run:
             self.latest_checkpoint = None

@@ -8,50 +8,52 @@ from math import isfinite
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import KEEPER, ResultStatus
+from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
 from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Head
 from tailrace.protocol.control.run_state import Ledger, Track
 from tailrace.protocol.control.steering import Numbers, Setting
-from tailrace.protocol.state.captures import Shelf, explain_drops
+from tailrace.protocol.state.captures import CaptureIndex, explain_drops
 from tailrace.protocol.state.snapshots import Lineage, Times
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import messages as m
-from tailrace.worker.execution.task_driver import Surroundings
+from tailrace.worker.execution.task_driver import Services
 from tailrace.worker.results.store import ResultStore
 from tailrace.worker.view import Analysis, View
 
 AFTER_LOSS = "starts afresh, since no copy was left of its state"
 
 
-class Keeper:
-    def __init__(self, around: Surroundings, results: ResultStore, view: View, analysis: Analysis) -> None:
+class Coordinator:
+    def __init__(self, services: Services, results: ResultStore, view: View, analysis: Analysis) -> None:
         self.committed: Head | None = None
         self.setting: Setting | None = None
         """Its latest committed steering value, until the ledger has that."""
-        self._steers, self._portions = analysis.spec.steers, analysis.spec.portions
-        self.error = analysis.lane.error
+        self._steers, self._shards = analysis.spec.steers, analysis.spec.shards
+        self.error = analysis.pipeline.error
         """Why every step fails, if the analysis can no longer run at all."""
-        self._around, self._results, self._view = around, results, view
-        self._lane = analysis.lane
-        self._stamps = around.stamps.of(self._lane)
-        if self._lane.leftover:  # It must not steer a run that it has never seen.
+        self._services, self._results, self._view = services, results, view
+        self._pipeline = analysis.pipeline
+        self._timestamps = services.timestamps.of(self._pipeline)
+        if self._pipeline.leftover:  # It must not steer a run that it has never seen.
             self._steers = ""
-        self._state_homes = set(analysis.spec.state_bytes)
-        self._has_scans = bool(self._state_homes and analysis.spec.states.slots)
-        self._state_workers = sorted({view.primary(home, self._lane) for home in self._state_homes})
-        self._written = self._lane.resume
+        self._state_partitions = set(analysis.spec.state_bytes)
+        self._has_scans = bool(self._state_partitions and analysis.spec.states.slots)
+        self._state_workers = sorted(
+            {view.primary(partition, self._pipeline) for partition in self._state_partitions}
+        )
+        self._written = self._pipeline.resume
         self._outcomes: dict[int, tuple[m.Ended, Payload]] = {}
         self._losses: dict[int, m.Ended] = {}
         self._saved: dict[int, set[int]] = {}
-        self._portioned: dict[int, set[int]] = {}
-        """By step, the homes whose portion is on two workers. `_saved` has the same for their state."""
+        self._sharded: dict[int, set[int]] = {}
+        """By step, the partitions whose shard is on two workers. `_saved` has the same for their state."""
 
     def receive(self, message: m.Ended | m.Saved, payload: Payload) -> None:
         if message.step < self._written.step:
             return
         if isinstance(message, m.Saved):
-            (self._portioned if message.portion else self._saved).setdefault(message.step, set()).add(
-                message.home
+            (self._sharded if message.shard else self._saved).setdefault(message.step, set()).add(
+                message.partition
             )
         elif message.status != "lost":
             self._outcomes.setdefault(message.step, (message, payload))
@@ -62,20 +64,20 @@ class Keeper:
     def has_stopped(self) -> bool:
         """Whether its job is cancelled, and every record that it has written is committed."""
         is_committed = self.committed is None or self.committed.step >= self._written.step
-        return self._lane.id not in self._view.analyses and is_committed
+        return self._pipeline.id not in self._view.analyses and is_committed
 
     def advance(self) -> None:
         """Writes the records that can now be written, and moves `committed` past those on two workers."""
-        track = self._view.ledger.tracks.get(self._lane.id)
+        track = self._view.ledger.tracks.get(self._pipeline.id)
         if track is None:
             return
         if self._written.step < track.first:
             self._written = track.head
-        while self._lane.id in self._view.analyses and self._write_next(track):
+        while self._pipeline.id in self._view.analyses and self._write_next(track):
             pass
         self.committed = self.committed or track.head
         while self.committed.step < self._written.step:
-            if (found := self._results.visible(self._lane, self.committed.step)) is None:
+            if (found := self._results.visible(self._pipeline, self.committed.step)) is None:
                 break
             record = found[0]
             self.committed = record.head
@@ -86,19 +88,19 @@ class Keeper:
 
     @property
     def _ledger(self) -> Ledger:
-        return self._view.ledger.seen_by(self._lane)
+        return self._view.ledger.seen_by(self._pipeline)
 
     @property
     def _past(self) -> Lineage | None:
-        return self._view.lanes[self._lane.id].past
+        return self._view.pipelines[self._pipeline.id].past
 
     def _write_next(self, track: Track) -> bool:
         """Writes the next record if its outcome is known, and returns whether it did."""
         ledger, head = self._ledger, self._written
-        notice, end = ledger.notice, ledger.end_of(self._lane)
+        notice, end = ledger.notice, ledger.end_of(self._pipeline)
         if head.step >= end:
             return False
-        asked = self._lane.steps.between(head.step, end)
+        asked = self._pipeline.steps.between(head.step, end)
         if not asked:
             self._write(replace(head, step=end), "skipped")
         elif asked[0] in track.leased:
@@ -108,7 +110,7 @@ class Keeper:
             if asked[0] < notice.unknown_before:
                 self._write(replace(head, step=min(stop, notice.unknown_before)), None)
             else:
-                reason, until = ledger.why_skipped(asked[0], self._lane.id)
+                reason, until = ledger.why_skipped(asked[0], self._pipeline.id)
                 self._write(replace(head, step=min(stop, until)), "skipped", reason)
         else:
             return False
@@ -116,7 +118,7 @@ class Keeper:
 
     def _settle(self, step: int) -> bool:
         """Writes an admitted step's record if it has failed, is lost or is secure. Returns whether it did."""
-        base, time = self._written.base, self._stamps[step].time if step in self._stamps else None
+        base, time = self._written.base, self._timestamps[step].time if step in self._timestamps else None
         ended, payload = self._outcomes.get(step, (None, b""))
         unsure = False
         if ended and time is not None and ended.status == "failed":
@@ -124,30 +126,30 @@ class Keeper:
         elif ended and time is not None and self._is_secure(ended):
             if self._past and self._past.awaits:  # Only its origin can say which steps the state covers.
                 return False
-            base = step if self._state_homes else None
+            base = step if self._state_partitions else None
         elif self.error and step < self._ledger.notice.reached:
-            ended, payload = m.Ended(self._lane.id, step, "failed", self.error), b""
+            ended, payload = m.Ended(self._pipeline.id, step, "failed", self.error), b""
         elif step in self._losses:
             ended, payload = self._losses[step], b""
-            # Keepers that are gone may have published a value for it, which must not turn into `lost`.
-            ledger, forfeited = self._ledger, self._lane.forfeited
+            # Coordinators that are gone may have published a value for it, which must not turn into `lost`.
+            ledger, forfeited = self._ledger, self._pipeline.forfeited
             unsure_before = max(min(forfeited, ledger.rerouted), ledger.notice.unknown_before)
             unsure = forfeited > 0 and step < unsure_before
             base = None if ended.restart and not unsure else base
         else:
             return False
-        for waiting in (self._outcomes, self._losses, self._saved, self._portioned):
+        for waiting in (self._outcomes, self._losses, self._saved, self._sharded):
             waiting.pop(step, None)
-        shelf, reason = self._shelve(ended)
+        capture_index, reason = self._index_capture(ended)
         head = self._noting_checkpoints(replace(self._written, step=step), step)
         head = head.after_time_went_back() if ended.clock_is_behind else self._with_base(head, base, time)
         if ended.status == "ok":
             head, reason = head.after_value(reason)
-        head = self._noting_checkpoints(replace(head, step=step + 1, shelf=shelf), step)
+        head = self._noting_checkpoints(replace(head, step=step + 1, capture_index=capture_index), step)
         status = None if unsure else ended.status
         self._write(head, status, reason, time, payload, ended.numbers if self._steers else None)
         for worker in self._state_workers:
-            self._around.tell(worker, m.Turn(self._lane.id, self._written), b"")
+            self._services.tell(worker, m.Turn(self._pipeline.id, self._written), b"")
         return True
 
     def _with_base(self, head: Head, base: int | None, time: float | None) -> Head:
@@ -166,34 +168,34 @@ class Keeper:
         return replace(head, base=base, since=since, remark=remark, times=Times(first_time, time))
 
     def _is_secure(self, ended: m.Ended) -> bool:
-        """Whether all that the step has made is on two workers. A step in warm-up has no portions."""
-        portioning = (
-            self._portions.size_bytes.keys() if self._portions and ended.status == "ok" else set[int]()
-        )
-        saved, portioned = self._saved.get(ended.step, set()), self._portioned.get(ended.step, set())
-        return saved >= self._state_homes and portioned >= portioning
+        """Whether all that the step has made is on two workers. A step in warm-up has no shards."""
+        sharding = self._shards.size_bytes.keys() if self._shards and ended.status == "ok" else set[int]()
+        saved, sharded = self._saved.get(ended.step, set()), self._sharded.get(ended.step, set())
+        return saved >= self._state_partitions and sharded >= sharding
 
-    def _shelve(self, ended: m.Ended) -> tuple[Shelf | None, str]:
-        """The shelf after the step, and the reason for the step's record."""
-        shelf, room = self._written.shelf, self._lane.room
-        if not (self._portions and room and ended.numbers):
-            return shelf, ended.reason
-        shelf = (shelf or Shelf()).advanced(ended.step, any(ended.numbers.data), self._portions)
-        if not shelf.event_at(ended.step):
-            return shelf, ""
-        shelf = shelf.within(room.quota)
-        return shelf, explain_drops(shelf.events[-1], room.quota)
+    def _index_capture(self, ended: m.Ended) -> tuple[CaptureIndex | None, str]:
+        """The capture index after the step, and the reason for the step's record."""
+        capture_index, room = self._written.capture_index, self._pipeline.room
+        if not (self._shards and room and ended.numbers):
+            return capture_index, ended.reason
+        capture_index = (capture_index or CaptureIndex()).advanced(
+            ended.step, any(ended.numbers.data), self._shards
+        )
+        if not capture_index.event_at(ended.step):
+            return capture_index, ""
+        capture_index = capture_index.within(room.quota)
+        return capture_index, explain_drops(capture_index.events[-1], room.quota)
 
     def _noting_checkpoints(self, head: Head, step: int) -> Head:
         """Records the head's state for each checkpoint at which it is current.
 
-        The step's stamp lists the checkpoints.
+        The step's timestamp lists the checkpoints.
         """
-        past, base, noted = self._lane.past, head.base, head.checkpoints
+        past, base, noted = self._pipeline.past, head.base, head.checkpoints
         if past is None or base is None or base == FORFEIT:
             return head
         first = max(base, noted[-1].step if noted else 0)
-        named = self._stamps[step].checkpoints if step in self._stamps else ()
+        named = self._timestamps[step].checkpoints if step in self._timestamps else ()
         marked = [
             Checkpoint(each + 1, base, head.since, head.remark, head.times)
             for each in named
@@ -212,7 +214,7 @@ class Keeper:
     ) -> None:
         start, self._written = self._written.step, head
         record = m.Record(
-            start, head, status, reason, time, self._results.oldest_to_keep(self._lane), numbers
+            start, head, status, reason, time, self._results.oldest_to_keep(self._pipeline), numbers
         )
-        copy = m.ResultCopy(m.Key(m.Kind.RESULT, start, KEEPER, self._lane.id), record)
-        self._around.replicas.add(copy, value, shared=True, fresh=True)
+        copy = m.ResultCopy(m.Key(m.Kind.RESULT, start, COORDINATOR, self._pipeline.id), record)
+        self._services.replicas.add(copy, value, shared=True, fresh=True)

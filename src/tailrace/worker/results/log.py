@@ -1,8 +1,8 @@
 """The results that one worker retains of one analysis.
 
 A record on its own costs about a kilobyte of Python objects, and a place in the exchange that follows each
-failover. So the keeper packs small, committed records into pages. A page is an item like any other: it goes
-to the second keeper, and on both it takes the place of the records that it holds.
+failover. So the coordinator packs small, committed records into pages. A page is an item like any other: it
+goes to the standby coordinator, and on both it takes the place of the records that it holds.
 """
 
 from bisect import bisect_left, bisect_right
@@ -11,8 +11,8 @@ from itertools import pairwise
 
 from msgspec import msgpack
 
-from tailrace.protocol.control.jobs import KEEPER
-from tailrace.protocol.control.placement import Head, Lane
+from tailrace.protocol.control.jobs import COORDINATOR
+from tailrace.protocol.control.placement import Head, Pipeline
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.storage.replicas import Item, Replicas
@@ -87,12 +87,13 @@ class ResultLog:
         self._drop(0)
         return True
 
-    def pack(self, lane: Lane, first: int, committed: int) -> None:
+    def pack(self, pipeline: Pipeline, first: int, committed: int) -> None:
         """Makes the next page, if its records are committed. `first` is the analysis' first step.
 
-        Pages begin at fixed steps, so that two keepers who make a page with one key give it the same records.
+        Pages begin at fixed steps, so that two coordinators who make a page with one key give it the same
+        records.
         """
-        width = PAGE_RECORDS * lane.steps.stride
+        width = PAGE_RECORDS * pipeline.steps.stride
         while (low := self._place(self._packed_until)) < len(self._items):
             border = (_start(self._items[low]) // width + 1) * width
             high = self._place(border)
@@ -104,12 +105,12 @@ class ResultLog:
             self._packed_until = border
             follows = _record(self._items[low - 1]).head.step if low else max(first, self.oldest)
             if _start(items[0]) <= follows and _make_a_page(items, self._items[high]):
-                self._add_page(lane, items)
+                self._add_page(pipeline, items)
                 return
 
-    def _add_page(self, lane: Lane, items: list[Item]) -> None:
+    def _add_page(self, pipeline: Pipeline, items: list[Item]) -> None:
         """The key has the step of the last record, so the page is void if any of its records is."""
-        key = m.Key(m.Kind.RESULT, _start(items[-1]), KEEPER, lane.id, page=True)
+        key = m.Key(m.Kind.RESULT, _start(items[-1]), COORDINATOR, pipeline.id, page=True)
         extent = m.Record(_start(items[0]), _record(items[-1]).head, None, oldest=self.oldest)
         encoded = msgpack.encode([(_record(item), item.payload) for item in items])
         self._replicas.add(m.ResultCopy(key, extent), encoded, shared=True, fresh=True)

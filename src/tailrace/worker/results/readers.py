@@ -58,12 +58,12 @@ class Readers:
         self._queued: set[Link] = set()
         """The readers whose answer is known to be large, and waits for its turn."""
         self._transfers: dict[tuple[int, int], _Transfer] = {}
-        """The large values that are being read in slices, by lane and step, oldest first."""
+        """The large values that are being read in slices, by pipeline and step, oldest first."""
 
     def poll(self, link: Link, poll: m.Poll) -> None:
         self.closed(link)
         self._polls[link] = (poll, self._machine.ticks)
-        if poll.offset and (transfer := self._transfers.get((poll.lane, poll.step))):
+        if poll.offset and (transfer := self._transfers.get((poll.pipeline, poll.step))):
             transfer.asked_at = self._machine.ticks
             self._queued.add(link)
 
@@ -97,7 +97,7 @@ class Readers:
                 self._machine.send(link, answer, payload)
 
     def _read(self, poll: m.Poll) -> tuple[m.Records, list[Payload]]:
-        if poll.offset and (transfer := self._transfers.get((poll.lane, poll.step))):
+        if poll.offset and (transfer := self._transfers.get((poll.pipeline, poll.step))):
             answer = m.Records(poll.step, [transfer.record], [len(transfer.value)])
             return answer, [transfer.value[poll.offset :][:SLICE_BYTES]]
         answer, found = self._find(poll)
@@ -112,7 +112,7 @@ class Readers:
             answer.ended = record.head.step >= answer.end
             if size_bytes > SLICE_BYTES:
                 transfer = _Transfer(record, memoryview(value), self._machine.ticks)
-                self._transfers[poll.lane, record.head.step - 1] = transfer
+                self._transfers[poll.pipeline, record.head.step - 1] = transfer
                 return answer, [transfer.value[poll.offset :][:SLICE_BYTES]]
             values.append(value)
         return answer, values

@@ -1,7 +1,8 @@
 """The retained results of the analyses that this worker keeps, and which of them a reader may see.
 
-A reader must never see a result that a later epoch could replace. The keeper shows a record once the second
-keeper has confirmed it. The second keeper shows it once the ledger says that the keeper has committed it.
+A reader must never see a result that a later epoch could replace. The coordinator shows a record once the
+second coordinator has confirmed it. The standby coordinator shows it once the ledger says that the
+coordinator has committed it.
 """
 
 from collections.abc import Iterator
@@ -10,8 +11,8 @@ from itertools import takewhile
 from msgspec.structs import replace
 
 from tailrace.protocol.control import memory
-from tailrace.protocol.control.jobs import FOREVER, KEEPER
-from tailrace.protocol.control.placement import Head, Lane
+from tailrace.protocol.control.jobs import COORDINATOR, FOREVER
+from tailrace.protocol.control.placement import Head, Pipeline
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.results.log import ResultLog
@@ -28,37 +29,39 @@ class ResultStore:
         self._replicas, self._view = replicas, view
         self._logs: dict[int, ResultLog] = {}
         self._grown: set[int] = set()
-        """The lanes whose logs have yet to be packed and fitted into the room."""
+        """The pipelines whose logs have yet to be packed and fitted into the room."""
         self._readers = Readers(machine, self._find, self._is_dropped)
 
     def install(self, view: View) -> None:
         self._view = view
-        kept = {lane.id for lane in view.lanes.values() if view.me in lane.keepers}
-        self._logs = {lane: log for lane, log in self._logs.items() if lane in kept}
+        kept = {pipeline.id for pipeline in view.pipelines.values() if view.me in pipeline.coordinators}
+        self._logs = {pipeline: log for pipeline, log in self._logs.items() if pipeline in kept}
         for log in self._logs.values():
             log.forget_voided()
         unlisted = kept - self._logs.keys()
-        self._logs |= {lane: ResultLog(self._replicas) for lane in unlisted}
-        for key in sorted(key for key in self._replicas.results if key.lane in unlisted):
+        self._logs |= {pipeline: ResultLog(self._replicas) for pipeline in unlisted}
+        for key in sorted(key for key in self._replicas.results if key.pipeline in unlisted):
             if item := self._replicas.get(key):
                 self.added(item)
         self._grown = kept
 
     def heads(self) -> dict[int, Head]:
-        return {lane: head for lane, log in self._logs.items() if (head := log.head)}
+        return {pipeline: head for pipeline, log in self._logs.items() if (head := log.head)}
 
     def added(self, item: Item) -> None:
-        if log := self._logs.get(item.copy.key.lane):
+        if log := self._logs.get(item.copy.key.pipeline):
             log.add(item)
-            self._grown.add(item.copy.key.lane)
+            self._grown.add(item.copy.key.pipeline)
 
-    def oldest_to_keep(self, lane: Lane) -> int:
-        """The keeper's records carry this step, so that the second keeper drops what the keeper has."""
-        return self._logs[lane.id].oldest
+    def oldest_to_keep(self, pipeline: Pipeline) -> int:
+        """The coordinator's records carry this step, so that the standby coordinator drops what
+        the coordinator has.
+        """
+        return self._logs[pipeline.id].oldest
 
-    def visible(self, lane: Lane, step: int) -> tuple[m.Record, Payload] | None:
+    def visible(self, pipeline: Pipeline, step: int) -> tuple[m.Record, Payload] | None:
         """The record that covers the step, if readers may see it."""
-        return next(self._visible_from(lane, step), None)
+        return next(self._visible_from(pipeline, step), None)
 
     def poll(self, link: Link, poll: m.Poll) -> None:
         self._readers.poll(link, poll)
@@ -71,60 +74,60 @@ class ResultStore:
         self._readers.answer(running, ask_elsewhere)
         if running and self._grown:
             grown, self._grown = self._grown, set()
-            for lane in sorted(grown):
-                self._tidy(self._view.lanes[lane])
+            for pipeline in sorted(grown):
+                self._tidy(self._view.pipelines[pipeline])
             self._make_room()
 
-    def _visible_from(self, lane: Lane, step: int) -> Iterator[tuple[m.Record, Payload]]:
-        log = self._logs[lane.id]
-        if lane.keepers[0] != self._view.me:
-            committed = self._committed(lane)
+    def _visible_from(self, pipeline: Pipeline, step: int) -> Iterator[tuple[m.Record, Payload]]:
+        log = self._logs[pipeline.id]
+        if pipeline.coordinators[0] != self._view.me:
+            committed = self._committed(pipeline)
             return takewhile(lambda found: found[0].head.step <= committed, log.read(step))
-        if self._view.ledger.complete and (gap := log.gap_at(step, lane.resume.step)):
+        if self._view.ledger.complete and (gap := log.gap_at(step, pipeline.resume.step)):
             # No copy of these results is left, so a record without a status stands in for them.
-            blank = m.Record(gap.start, replace(lane.resume, step=gap.stop), None)
-            copy = m.ResultCopy(m.Key(m.Kind.RESULT, gap.start, KEEPER, lane.id), blank)
+            blank = m.Record(gap.start, replace(pipeline.resume, step=gap.stop), None)
+            copy = m.ResultCopy(m.Key(m.Kind.RESULT, gap.start, COORDINATOR, pipeline.id), blank)
             self._replicas.add(copy, b"", shared=True, fresh=True)
         return log.read(step)
 
     def _find(self, poll: m.Poll) -> tuple[m.Records, Iterator[tuple[m.Record, Payload]]]:
         """An answer that says where the reader stands, and the records that it may see from there."""
         nothing: Iterator[tuple[m.Record, Payload]] = iter(())
-        if poll.lane not in self._logs:
+        if poll.pipeline not in self._logs:
             return m.Records(poll.step, ask_elsewhere=True), nothing
-        lane, log = self._view.lanes[poll.lane], self._logs[poll.lane]
-        if (first := self._first(lane)) is None:
+        pipeline, log = self._view.pipelines[poll.pipeline], self._logs[poll.pipeline]
+        if (first := self._first(pipeline)) is None:
             return m.Records(poll.step, latest=0), nothing
-        end, committed = self._view.ledger.end_of(lane), self._committed(lane)
+        end, committed = self._view.ledger.end_of(pipeline), self._committed(pipeline)
         latest = min(end, max(committed, log.head.step if log.head else first))
-        asked = poll.step if poll.step >= 0 else max(log.oldest, latest + poll.step * lane.steps.stride)
+        asked = poll.step if poll.step >= 0 else max(log.oldest, latest + poll.step * pipeline.steps.stride)
         step = max(first, asked)
         answer = m.Records(step, oldest=log.oldest, ended=step >= end, latest=latest, end=end)
         if not log.oldest <= step < end:
             return answer, nothing
-        # Only the keeper can say that a result is gone for good.
-        answer.ask_elsewhere = lane.keepers[0] != self._view.me and bool(log.gap_at(step, committed))
-        return answer, takewhile(lambda found: found[0].start < end, self._visible_from(lane, step))
+        # Only the coordinator can say that a result is gone for good.
+        answer.ask_elsewhere = pipeline.coordinators[0] != self._view.me and bool(log.gap_at(step, committed))
+        return answer, takewhile(lambda found: found[0].start < end, self._visible_from(pipeline, step))
 
-    def _is_dropped(self, lane: int, step: int) -> bool:
-        return lane not in self._logs or step < self._logs[lane].oldest
+    def _is_dropped(self, pipeline: int, step: int) -> bool:
+        return pipeline not in self._logs or step < self._logs[pipeline].oldest
 
-    def _first(self, lane: Lane) -> int | None:
+    def _first(self, pipeline: Pipeline) -> int | None:
         """The analysis' first step, or None if it has yet to begin."""
-        track = self._view.ledger.tracks.get(lane.id)
-        return lane.span[0] if lane.span else track.first if track else None
+        track = self._view.ledger.tracks.get(pipeline.id)
+        return pipeline.span[0] if pipeline.span else track.first if track else None
 
-    def _committed(self, lane: Lane) -> int:
+    def _committed(self, pipeline: Pipeline) -> int:
         """The step before which the ledger vouches for every result."""
-        track = self._view.ledger.tracks.get(lane.id)
-        return lane.span[1] if lane.span else track.head.step if track else 0
+        track = self._view.ledger.tracks.get(pipeline.id)
+        return pipeline.span[1] if pipeline.span else track.head.step if track else 0
 
-    def _tidy(self, lane: Lane) -> None:
-        log, committed = self._logs[lane.id], self._committed(lane)
+    def _tidy(self, pipeline: Pipeline) -> None:
+        log, committed = self._logs[pipeline.id], self._committed(pipeline)
         while log.drop_oldest(keep_step=min(log.oldest, committed)):
             pass
-        if lane.keepers[0] == self._view.me and (first := self._first(lane)) is not None:
-            log.pack(lane, first, committed)
+        if pipeline.coordinators[0] == self._view.me and (first := self._first(pipeline)) is not None:
+            log.pack(pipeline, first, committed)
 
     def _make_room(self) -> None:
         """Drops the oldest results of the largest log until all fit. Stopped jobs give way first.
@@ -132,21 +135,21 @@ class ResultStore:
         A log that can give no more is left out of the sum, so one huge result cannot wipe out the others.
         """
         view = self._view
-        sizes = {lane: log.size_bytes for lane, log in self._logs.items()}
+        sizes = {pipeline: log.size_bytes for pipeline, log in self._logs.items()}
         room_bytes = memory.divide(view.workers[view.me].memory_limit_bytes).result_bytes
         while sum(sizes.values()) > room_bytes:
-            stopped = {lane: size for lane, size in sizes.items() if lane not in view.analyses}
+            stopped = {pipeline: size for pipeline, size in sizes.items() if pipeline not in view.analyses}
             givers = stopped if sum(stopped.values()) > STOPPED_SHARE * room_bytes else sizes
             largest = max(givers, key=givers.__getitem__)
-            if self._logs[largest].drop_oldest(self._step_to_keep(view.lanes[largest])):
+            if self._logs[largest].drop_oldest(self._step_to_keep(view.pipelines[largest])):
                 sizes[largest] = self._logs[largest].size_bytes
             else:
                 del sizes[largest]
 
-    def _step_to_keep(self, lane: Lane) -> int:
+    def _step_to_keep(self, pipeline: Pipeline) -> int:
         """Running jobs, and the one that stopped last, keep their latest result whatever its size."""
         stopped = [job for job in self._view.placement.jobs if job.state != "running"]
         last = [job for job in stopped if not job.is_peek][-1:]
-        if any(each.id == lane.id for job in stopped if job not in last for each in job.lanes):
+        if any(each.id == pipeline.id for job in stopped if job not in last for each in job.pipelines):
             return FOREVER
-        return self._committed(lane) - 1
+        return self._committed(pipeline) - 1

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from tailrace.protocol.control.jobs import KEEPER
+from tailrace.protocol.control.jobs import COORDINATOR
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire import fragments
 from tailrace.protocol.wire import messages as m
@@ -14,8 +14,8 @@ from tailrace.worker.view import Analysis, View
 LOST = "no copy is left of the analysis' program: submit it again"
 
 
-def fragment_key(lane: int, number: int) -> m.Key:
-    return m.Key(m.Kind.PROGRAM, number, KEEPER, lane)
+def fragment_key(pipeline: int, number: int) -> m.Key:
+    return m.Key(m.Kind.PROGRAM, number, COORDINATOR, pipeline)
 
 
 class Programs:
@@ -32,14 +32,14 @@ class Programs:
         self._fetched = {key: payload for key, payload in self._fetched.items() if key in needed}
 
     def share_of(self, analysis: Analysis) -> bytes | None:
-        """The program for this worker's homes, or None while it is fetching some of that."""
-        program, homes = analysis.spec.program, [*self._view.ranks_of(analysis.lane), KEEPER]
+        """The program for this worker's partitions, or None while it is fetching some of that."""
+        program, partitions = analysis.spec.program, [*self._view.ranks_of(analysis.pipeline), COORDINATOR]
         if analysis.spec.manifest is None:
-            return program.share(homes).pack()
+            return program.share(partitions).pack()
         held = {key: self._find(key) for key in self._needs(analysis)}
         if missing := {key for key, payload in held.items() if payload is None}:
-            if (keeper := analysis.lane.keepers[0]) != self._view.me and missing - self._asked:
-                self._tell(keeper, m.Want(sorted(missing - self._asked)), b"")
+            if (coordinator := analysis.pipeline.coordinators[0]) != self._view.me and missing - self._asked:
+                self._tell(coordinator, m.Want(sorted(missing - self._asked)), b"")
                 self._asked |= missing
             return None
         try:
@@ -49,36 +49,45 @@ class Programs:
 
     def receive(self, copy: m.Copy, payload: Payload) -> bool:
         """Returns whether the fragment is only for this worker to run, and not to keep for others."""
-        key, analysis = copy.key, self._view.analyses.get(copy.key.lane)
+        key, analysis = copy.key, self._view.analyses.get(copy.key.pipeline)
         if key in self._asked and analysis:
             self._fetched[key] = payload
         self._asked.discard(key)
-        return analysis is None or self._view.me not in analysis.lane.keepers
+        return analysis is None or self._view.me not in analysis.pipeline.coordinators
 
     def lacking(self, keys: list[m.Key]) -> None:
-        """The keeper has yet to get these, so they are asked for again later."""
+        """The coordinator has yet to get these, so they are asked for again later."""
         self._asked.difference_update(keys)
 
     def upload(self, upload: m.Upload, payload: Payload, running: bool) -> m.Uploaded:
-        analysis = self._view.analyses.get(upload.lane)
+        analysis = self._view.analyses.get(upload.pipeline)
         if not (
-            running and analysis and analysis.spec.manifest and analysis.lane.keepers[0] == self._view.me
+            running
+            and analysis
+            and analysis.spec.manifest
+            and analysis.pipeline.coordinators[0] == self._view.me
         ):
             return m.Uploaded(None)
         if upload.number is not None and upload.number in range(analysis.spec.manifest.count) and payload:
-            self._replicas.add(m.Copy(fragment_key(upload.lane, upload.number)), payload, shared=False)
+            self._replicas.add(m.Copy(fragment_key(upload.pipeline, upload.number)), payload, shared=False)
             return m.Uploaded([])
         return m.Uploaded([key.step for key in self._all(analysis) if not self._replicas.get(key)])
 
     def secure(self, analysis: Analysis) -> bool:
-        """At the keeper: passes the fragments on to the second. Returns whether both hold all of them."""
+        """At the coordinator: passes the fragments on to the second.
+
+        Returns whether both hold all of them.
+        """
         keys = self._all(analysis)
         for key in keys:
             self._replicas.share(key)
         return all(map(self._replicas.is_secure, keys))
 
     def is_lost(self, analysis: Analysis) -> bool:
-        """Whether a fragment has no copy left. Only the keeper of a lane that has started may ask this."""
+        """Whether a fragment has no copy left.
+
+        Only the coordinator of a pipeline that has started may ask this.
+        """
         return self._view.ledger.complete and not all(map(self._replicas.is_coming, self._all(analysis)))
 
     def _find(self, key: m.Key) -> Payload | None:
@@ -87,10 +96,12 @@ class Programs:
 
     def _all(self, analysis: Analysis) -> list[m.Key]:
         count = analysis.spec.manifest.count if analysis.spec.manifest else 0
-        return [fragment_key(analysis.lane.id, number) for number in range(count)]
+        return [fragment_key(analysis.pipeline.id, number) for number in range(count)]
 
     def _needs(self, analysis: Analysis) -> list[m.Key]:
         needs = analysis.spec.manifest.needs if analysis.spec.manifest else {}
-        view, lane = self._view, analysis.lane
-        homes = [*view.ranks_of(lane), *[KEEPER] * (lane.keepers[0] == view.me)]
-        return [fragment_key(lane.id, n) for n in sorted({n for h in homes for n in needs.get(h, ())})]
+        view, pipeline = self._view, analysis.pipeline
+        partitions = [*view.ranks_of(pipeline), *[COORDINATOR] * (pipeline.coordinators[0] == view.me)]
+        return [
+            fragment_key(pipeline.id, n) for n in sorted({n for h in partitions for n in needs.get(h, ())})
+        ]

@@ -1,6 +1,6 @@
 """Everything that a worker holds, and the one way in which it gets to be in two places.
 
-Tiles, time labels, farewells, deaths, carried state and results are all items. Whoever has one tells its
+Tiles, timestamps, farewells, deaths, carried state and results are all items. Whoever has one tells its
 holders (`Have`); a holder asks one source for what it lacks (`Want`), and confirms to them all (`Got`).
 A worker that is no longer a holder keeps its copy until both holders have confirmed.
 """
@@ -65,25 +65,29 @@ class Replicas:
         return not (self._moving or self._backlog)
 
     def get(self, key: Key) -> Item | None:
-        return self._shelf(key).get(key)
+        return self._table(key).get(key)
 
     def is_coming(self, key: Key) -> bool:
         """Whether it is here, or on its way."""
-        return key in self._shelf(key) or key in self._sources
+        return key in self._table(key) or key in self._sources
 
-    def pieces_coming(self, lane: int) -> set[tuple[int, int]]:
-        """The steps and ranks of which every tile that the lane needs is here, or some are on their way."""
-        copies = (item.copy for key, item in self.items.items() if lane in key.readers)
+    def pieces_coming(self, pipeline: int) -> set[tuple[int, int]]:
+        """The steps and ranks of which every tile that the pipeline needs is here, or some are on
+        their way.
+        """
+        copies = (item.copy for key, item in self.items.items() if pipeline in key.readers)
         here = [copy for copy in copies if isinstance(copy, TileCopy)]
-        counts = Counter((copy.key.step, copy.key.home) for copy in here)
-        needed = {(c.key.step, c.key.home): c.counts[c.key.readers.index(lane)] for c in here}
+        counts = Counter((copy.key.step, copy.key.partition) for copy in here)
+        needed = {(c.key.step, c.key.partition): c.counts[c.key.readers.index(pipeline)] for c in here}
         whole = {piece for piece, count in counts.items() if count == needed[piece]}
-        return whole | {(key.step, key.home) for key in self._sources if lane in key.readers}
+        return whole | {(key.step, key.partition) for key in self._sources if pipeline in key.readers}
 
     def blobs_beside(self, key: Key) -> Iterator[Blobs]:
-        """Returns the blobs of each state held here that has the key's home and lane."""
-        family = (key.home, key.lane)
-        return (item.blobs for other, item in self.items.items() if (other.home, other.lane) == family)
+        """Returns the blobs of each state held here that has the key's partition and pipeline."""
+        family = (key.partition, key.pipeline)
+        return (
+            item.blobs for other, item in self.items.items() if (other.partition, other.pipeline) == family
+        )
 
     def is_secure(self, key: Key) -> bool:
         """Whether both of its workers hold it."""
@@ -130,9 +134,9 @@ class Replicas:
         key = copy.key
         for link in self._sources.pop(key, ()):
             self._machine.send(link, Got([key]))
-        if key in self._shelf(key) or self._view.is_obsolete(key):
+        if key in self._table(key) or self._view.is_obsolete(key):
             return
-        item = self._shelf(key)[key] = Item(copy, payload, shared=False, blobs=blobs or {})
+        item = self._table(key)[key] = Item(copy, payload, shared=False, blobs=blobs or {})
         self._added(item)
         if not shared:
             return
@@ -161,7 +165,7 @@ class Replicas:
         """Asks `link` for those of its keys that nobody else is sending. Returns those not needed."""
         wanted, needless = [], []
         for key in keys:
-            if key in self._shelf(key) or self._view.is_obsolete(key):
+            if key in self._table(key) or self._view.is_obsolete(key):
                 needless.append(key)
             else:
                 self._sources.setdefault(key, []).append(link)
@@ -205,7 +209,7 @@ class Replicas:
 
     def forget_results(self) -> None:
         """Drops those of jobs that the placement no longer lists."""
-        for key in [key for key in self.results if key.lane not in self._view.lanes]:
+        for key in [key for key in self.results if key.pipeline not in self._view.pipelines]:
             self.drop(key)
 
     def collect(self) -> None:
@@ -214,7 +218,7 @@ class Replicas:
             self.drop(key)
 
     def drop(self, key: Key) -> None:
-        self._shelf(key).pop(key, None)
+        self._table(key).pop(key, None)
         self._moving.discard(key)
         for link in self._sources.pop(key, ()):
             self._machine.send(link, Got([key]))
@@ -234,5 +238,5 @@ class Replicas:
         for link, its_keys in keys.items():
             self._machine.send(link, Have(sorted(its_keys)))
 
-    def _shelf(self, key: Key) -> dict[Key, Item]:
+    def _table(self, key: Key) -> dict[Key, Item]:
         return self.results if key.kind is Kind.RESULT else self.items
