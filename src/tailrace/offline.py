@@ -18,7 +18,7 @@ from tailrace.protocol.arrays import dlpack, pushdown
 from tailrace.protocol.arrays.declaration import Block, assemble
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import AnalysisSpec, Part
-from tailrace.protocol.control.placement import Head
+from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import blobs, tasks
 
@@ -171,7 +171,7 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         runner.receive(arrived, payload)
     states = empty = dict.fromkeys(spec.state_bytes, PackedState(b"", {}))
     earlier: list[int] = []
-    head = Head()
+    watermark = Watermark()
     held = spec.shards and HeldShards(spec.shards)
     for step in spec.steps.between(0, len(recording.times)):
         time = float(recording.times[step])
@@ -188,18 +188,21 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
             emitted += runner.work()
         outcome, value = next((each, load) for each, load in emitted if isinstance(each, tasks.Outcome))
         if outcome.status != "failed":
-            states, since = saved_states(emitted, states), step if head.since is None else head.since
-            head = replace(head, base=step, since=since)
+            states, since = (
+                saved_states(emitted, states),
+                step if watermark.since is None else watermark.since,
+            )
+            watermark = replace(watermark, state_version=step, since=since)
         elif outcome.clock_is_behind:
-            head = head.after_time_went_back()
-            states = empty if head.base is None else states
+            watermark = watermark.after_time_went_back()
+            states = empty if watermark.state_version is None else states
         reason = outcome.reason
         if outcome.status == "ok":
-            head, reason = head.after_value(reason)
+            watermark, reason = watermark.after_value(reason)
         published = pickle.loads(value) if value else None
         if held and outcome.status == "ok":
             sharded = [(each, bytes(load)) for each, load in emitted if isinstance(each, tasks.ShardMade)]
             published = held.add(step, bool(published), sharded)
-        covers = head.since if outcome.status == "ok" and spec.states.slots else None
+        covers = watermark.since if outcome.status == "ok" and spec.states.slots else None
         yield Result(step, time, outcome.status, published, reason, since=covers)
         earlier = [step, *earlier][: spec.depth]

@@ -116,8 +116,8 @@ def test_the_states_of_older_checkpoints_are_kept_within_their_room(cluster, edg
                 bridge.put({"phi": np.ones((200, 200))}, checkpoint=True).wait(60)
                 command.line(f"Saved the states after step {step}")
         assert command.wait() == 0
-    bases = {each.base for each in files.read_history(kept / "states").snapshots}
-    assert bases >= {4, 5} and len(bases) <= 3  # Each takes 0.32 MB or more.
+    state_versions = {each.state_version for each in files.read_history(kept / "states").snapshots}
+    assert state_versions >= {4, 5} and len(state_versions) <= 3  # Each takes 0.32 MB or more.
 
 
 def test_a_run_that_is_over_as_soon_as_the_job_is_submitted_ends_the_command(

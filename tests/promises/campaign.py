@@ -21,7 +21,7 @@ from msgspec import json
 
 import tailrace
 from tests.promises import chain
-from tests.promises.chain import Leg
+from tests.promises.chain import Segment
 from tests.promises.endings import strike
 from tests.promises.faults import FAULTS, NETWORKED
 from tests.promises.network import Network
@@ -53,12 +53,12 @@ def timed(what: str, call, *arguments):
 class Campaign(ExitStack):
     """The part of a chain that one cluster serves."""
 
-    def __init__(self, directory: Path, legs: list[Leg], options: argparse.Namespace, chance) -> None:
+    def __init__(self, directory: Path, segments: list[Segment], options: argparse.Namespace, chance) -> None:
         super().__init__()
-        self.directory, self.legs, self.options, self.chance = directory, legs, options, chance
+        self.directory, self.segments, self.options, self.chance = directory, segments, options, chance
         self.saved = options.directory / "saved"
         self.broken: list[str] = []
-        self.peeks: list[tuple[Leg, np.ndarray, np.ndarray]] = []
+        self.peeks: list[tuple[Segment, np.ndarray, np.ndarray]] = []
 
     def open(self, network: Network | None) -> None:
         self.directory.mkdir()
@@ -68,7 +68,7 @@ class Campaign(ExitStack):
         print(f"the guard has priority {self.guard_priority}")
         self.jobs = {
             name: self.client.submit(
-                recipe, name=name, priority=priority, **{"resume": self.saved / name} if self.legs else {}
+                recipe, name=name, priority=priority, **{"resume": self.saved / name} if self.segments else {}
             )
             for name, recipe, priority in (
                 ("guard", chain.make_guard(), self.guard_priority),
@@ -80,60 +80,60 @@ class Campaign(ExitStack):
         for name, job in self.jobs.items():
             job.save(self.saved / name)
 
-    def launch(self, number: int, first_step: int, name: str) -> Leg:
+    def launch(self, number: int, first_step: int, name: str) -> Segment:
         holds_gil, blocks = self.chance.random() < 0.4, self.chance.choice([1, 1, 3])
         plan = Plan(number, first_step, self.chance.choice(SPLITS), holds_gil, blocks)
-        leg = Leg(plan, self.directory / name)
-        leg.guard_priority = self.guard_priority
-        leg.directory.mkdir()
+        segment = Segment(plan, self.directory / name)
+        segment.guard_priority = self.guard_priority
+        segment.directory.mkdir()
         print(f"{time.time():.3f} {name}: {plan}")
         start, packed = ("-m", "tests.promises.restarting", self.site.address), json.encode(plan).decode()
         self.simulation = [
             self.enter_context(
-                Python(*start, leg.directory / f"ranks-{n}", packed, n, prefix=self.site.on("ranks"))
+                Python(*start, segment.directory / f"ranks-{n}", packed, n, prefix=self.site.on("ranks"))
             )
             for n in range(PROCESSES)
         ]
-        return leg
+        return segment
 
     def false_start(self, first_step: int) -> None:
         """A run that dies before its first checkpoint, or that has forgotten its `first_step`."""
         first_step, most_steps = self.chance.choice([(first_step, 5), (0, 3 * CHECKPOINT_EVERY)])
-        leg = self.launch(FALSE_START, first_step, f"false{len(self.legs)}")
+        segment = self.launch(FALSE_START, first_step, f"false{len(self.segments)}")
         stop = first_step + self.chance.randrange(1, most_steps)
-        eventually(lambda: max(leg.positions()) >= stop, "the false start's steps")
+        eventually(lambda: max(segment.positions()) >= stop, "the false start's steps")
         self.end_run(is_killed=True)
 
     def start_run(self) -> None:
-        first_step = self.chance.choice(self.legs[-1].restarts()) if self.legs else 0
-        if self.legs and self.chance.random() < 0.4:
+        first_step = self.chance.choice(self.segments[-1].restarts()) if self.segments else 0
+        if self.segments and self.chance.random() < 0.4:
             self.false_start(first_step)
-        self.legs.append(self.launch(len(self.legs), first_step, f"run{len(self.legs)}"))
+        self.segments.append(self.launch(len(self.segments), first_step, f"run{len(self.segments)}"))
 
     def repaired(self) -> None:
         """Waits for a whole cluster, and for results of steps that this run has yet to put."""
-        leg = self.legs[-1]
-        eventually(lambda: min(leg.positions()) > leg.plan.first_step, "the run's first put")
+        segment = self.segments[-1]
+        eventually(lambda: min(segment.positions()) > segment.plan.first_step, "the run's first put")
         eventually(lambda: is_whole(self.client.status(), len(MACHINES)), "a whole cluster")
-        first = max(leg.positions())
+        first = max(segment.positions())
         eventually(
-            lambda: any(each.step > first and each.status == "accepted" for each in leg.told().values()),
+            lambda: any(each.step > first and each.status == "accepted" for each in segment.told().values()),
             f"an accepted step after {first}",
         )
-        leg.run = self.jobs["chain"].run
+        segment.run = self.jobs["chain"].run
 
     def fault(self, delay_s: float) -> None:
         kind, victim = self.chance.choice(self.options.faults), self.chance.randrange(len(MACHINES))
         print(f"{time.time() + delay_s:.3f} {kind}, worker {victim}\n", end="")
         strike(self.site, kind, victim, delay_s, self.chance.uniform(*self.options.lasting))
 
-    def look(self, leg: Leg, until) -> None:
+    def look(self, segment: Segment, until) -> None:
         """Saves and peeks, again and again."""
         phi = self.client.array("phi")
         while not until.done():
             timed("a save", self.save)
             mean = timed("a peek at the mean", self.client.peek, tailrace.time_average(phi), PATIENCE_S)
-            self.peeks.append((leg, timed("a peek", self.client.peek, phi, PATIENCE_S), mean))
+            self.peeks.append((segment, timed("a peek", self.client.peek, phi, PATIENCE_S), mean))
 
     def end_run(self, is_killed: bool) -> None:
         print(f"{time.time():.3f} the run is {'killed' if is_killed else 'closed'}")
@@ -141,13 +141,16 @@ class Campaign(ExitStack):
         codes = [process.wait() for process in self.simulation]
         assert is_killed or not any(codes), "a rank raised"
 
-    def judge(self, leg: Leg) -> None:
+    def judge(self, segment: Segment) -> None:
         for recipe in self.jobs.values():
-            (job,) = (job for job in recipe.runs() if job.run == leg.run)
-            leg.results |= {name: list(job.results(name, timeout=PATIENCE_S)) for name in job.analyses}
-        legs, number = self.legs[: leg.plan.number + 1], leg.plan.number
-        found, peeks = list(chain.violations(legs)), [peek[1:] for peek in self.peeks if peek[0] is leg]
-        used = leg.used("mean")
+            (job,) = (job for job in recipe.runs() if job.run == segment.run)
+            segment.results |= {name: list(job.results(name, timeout=PATIENCE_S)) for name in job.analyses}
+        segments, number = self.segments[: segment.plan.number + 1], segment.plan.number
+        found, peeks = (
+            list(chain.violations(segments)),
+            [peek[1:] for peek in self.peeks if peek[0] is segment],
+        )
+        used = segment.used("mean")
         for whole, mean in peeks:
             if not any(
                 np.array_equal(whole, field(number, step))
@@ -156,11 +159,11 @@ class Campaign(ExitStack):
             ):
                 found.append(f"a peek gave no step of this run: {whole[0, :3]}")
             if not any(
-                np.allclose(mean, chain.mean_of(chain.history(legs, "mean", step)), rtol=1e-9)
+                np.allclose(mean, chain.mean_of(chain.history(segments, "mean", step)), rtol=1e-9)
                 for step in used
             ):
                 found.append(f"a peek gave no mean of this run: {mean[0, :3]}")
-        statuses = dict(Counter(result.status for result in leg.results["sum"]))
+        statuses = dict(Counter(result.status for result in segment.results["sum"]))
         print(
             f"run {number}: {statuses}, {len(peeks)} peeks",
             *(f"  BROKEN: {each}" for each in found),
@@ -168,14 +171,16 @@ class Campaign(ExitStack):
         )
         self.broken += found
 
-    def check_tables(self, first_leg: Leg) -> None:
+    def check_tables(self, first_segment: Segment) -> None:
         """A table shows only the history that survived."""
         for name in chain.STATEFUL:
             job = self.jobs["guard" if name in chain.GUARD else "chain"]
             table = job.results(name, timeout=PATIENCE_S).to_pandas()
             shown = list(table.index[table.status.isin(["ok", "warmup"])])
             survived = [
-                s for n, s in chain.history(self.legs, name, sys.maxsize) if n >= first_leg.plan.number
+                s
+                for n, s in chain.history(self.segments, name, sys.maxsize)
+                if n >= first_segment.plan.number
             ]
             if shown != survived:
                 self.broken.append(f"the table of {name} has {shown}, and not {survived}")
@@ -183,15 +188,15 @@ class Campaign(ExitStack):
 
     def play(self, runs: int) -> None:
         self.start_run()
-        first_leg = self.legs[-1]
+        first_segment = self.segments[-1]
         for is_last in [*[False] * (runs - 1), True]:
-            leg = self.legs[-1]
+            segment = self.segments[-1]
             self.repaired()
             with ThreadPoolExecutor(1) as pool:
-                self.look(leg, striking := pool.submit(self.fault, self.chance.uniform(0, 2)))
+                self.look(segment, striking := pool.submit(self.fault, self.chance.uniform(0, 2)))
                 striking.result()
                 self.repaired()
-                eventually(lambda: len(self.legs[-1].restarts()) == 2, "two checkpoints")
+                eventually(lambda: len(self.segments[-1].restarts()) == 2, "two checkpoints")
                 time.sleep(self.chance.random())
                 offset_s = self.chance.uniform(*OFFSET_S)
                 striking = pool.submit(self.fault, max(0, offset_s))
@@ -200,8 +205,8 @@ class Campaign(ExitStack):
                 if not is_last:
                     self.start_run()
                 striking.result()
-            self.judge(leg)
-        self.check_tables(first_leg)
+            self.judge(segment)
+        self.check_tables(first_segment)
         self.save()
 
 
@@ -220,17 +225,17 @@ def main() -> None:
     options = parser.parse_args()
     options.directory.mkdir(parents=True)
     sys.stdout.reconfigure(line_buffering=True)
-    chance, until, legs, broken = random.Random(options.seed), time.time() + options.seconds, [], 0
+    chance, until, segments, broken = random.Random(options.seed), time.time() + options.seconds, [], 0
     with ExitStack() as stack:
         if network := stack.enter_context(Network()) if NETWORKED & {*options.faults} else None:
             network.move_to("analyst")
         for number in itertools.takewhile(lambda _: time.time() < until, itertools.count()):
-            with Campaign(options.directory / f"cluster{number}", legs, options, chance) as campaign:
+            with Campaign(options.directory / f"cluster{number}", segments, options, chance) as campaign:
                 campaign.open(network)
                 campaign.play(options.runs)
                 broken += len(campaign.broken)
-    checked = sum(len(results) for leg in legs for results in leg.results.values())
-    print(f"{len(legs)} runs, {checked} results, {broken} violations")
+    checked = sum(len(results) for segment in segments for results in segment.results.values())
+    print(f"{len(segments)} runs, {checked} results, {broken} violations")
     sys.exit(bool(broken))
 
 

@@ -78,7 +78,7 @@ def make_guard():
     return analyses
 
 
-class Leg:
+class Segment:
     """One run of the chain."""
 
     def __init__(self, plan: Plan, directory: Path) -> None:
@@ -117,12 +117,12 @@ class Leg:
         return [result.step for result in self.results[analysis] if result.status in ("ok", "warmup")]
 
 
-def history(legs: list[Leg], analysis: str, last_step: int) -> list[tuple[int, int]]:
-    """The runs' numbers and the steps that count towards a result of the last leg."""
+def history(segments: list[Segment], analysis: str, last_step: int) -> list[tuple[int, int]]:
+    """The runs' numbers and the steps that count towards a result of the last segment."""
     steps, stop = [], last_step + 1
-    for leg in reversed(legs):
-        steps[:0] = [(leg.plan.number, step) for step in leg.used(analysis) if step < stop]
-        stop = min(stop, leg.plan.first_step)
+    for segment in reversed(segments):
+        steps[:0] = [(segment.plan.number, step) for step in segment.used(analysis) if step < stop]
+        stop = min(stop, segment.plan.first_step)
     return steps
 
 
@@ -173,20 +173,20 @@ def _is_unbroken(steps: list[tuple[int, int]]) -> bool:
     return len(steps) >= WINDOW and steps[-1][1] - steps[-WINDOW][1] == WINDOW - 1
 
 
-def _verdicts(leg: Leg) -> Iterator[str]:
+def _verdicts(segment: Segment) -> Iterator[str]:
     told = defaultdict(Counter)
-    for each in leg.told().values():
+    for each in segment.told().values():
         told[each.step][each.status] += 1
-        boxes = leg.plan.boxes(each.rank)
+        boxes = segment.plan.boxes(each.rank)
         elements = sum(patterns()[0][box].size for box in boxes)
         if each.nbytes > elements * (8 + 4) + len(boxes) * SUMMARY_BYTES:
             yield f"rank {each.rank} gave {each.nbytes} bytes for {elements} cells at step {each.step}"
         if each.stall_s > PUT_TIMEOUT_S + TOLERANT.lateness_s:
             yield f"rank {each.rank} spent {each.stall_s:.2f} s in the put of step {each.step}"
-    for analysis, results in leg.results.items():
+    for analysis, results in segment.results.items():
         statuses = {result.step: result.status for result in results}
-        is_top = leg.priority(analysis) == max(0, leg.guard_priority)
-        if [result.step for result in results] != list(range(leg.plan.first_step, max(statuses) + 1)):
+        is_top = segment.priority(analysis) == max(0, segment.guard_priority)
+        if [result.step for result in results] != list(range(segment.plan.first_step, max(statuses) + 1)):
             yield f"{analysis} published the steps {[result.step for result in results]}"
         for step, counts in sorted(told.items()):
             status = statuses.get(step)
@@ -194,28 +194,30 @@ def _verdicts(leg: Leg) -> Iterator[str]:
                 status == "failed"
                 or (counts["skipped"] and (counts["accepted"] or status not in ("skipped", None)))
                 or (counts["accepted"] and (status is None or (is_top and status == "skipped")))
-                or (counts["accepted"] == leg.plan.size and status == "lost")
+                or (counts["accepted"] == segment.plan.size and status == "lost")
             ):
                 yield f"step {step} is {status} for {analysis}, but the ranks were told {dict(counts)}"
         skips = {step for step, status in statuses.items() if status == "skipped"}
-        for other in leg.results:
-            if leg.priority(other) <= leg.priority(analysis) and (steps := skips & {*leg.used(other)}):
+        for other in segment.results:
+            if segment.priority(other) <= segment.priority(analysis) and (
+                steps := skips & {*segment.used(other)}
+            ):
                 yield f"{analysis} skipped the steps {sorted(steps)}, which {other} got"
 
 
-def _steering(leg: Leg) -> Iterator[str]:
+def _steering(segment: Segment) -> Iterator[str]:
     """Rank 0 sees only published values of its own run, and never an older one again."""
-    published = {result.value for result in leg.results["mark"] if result.status == "ok"}
-    seen = [each.steering.get("mark", -1) for (rank, _), each in sorted(leg.told().items()) if rank == 0]
+    published = {result.value for result in segment.results["mark"] if result.status == "ok"}
+    seen = [each.steering.get("mark", -1) for (rank, _), each in sorted(segment.told().items()) if rank == 0]
     if seen != sorted(seen) or {*seen} - {-1, *published}:
         yield f"rank 0 was steered by {seen}"
 
 
-def _captures(leg: Leg) -> Iterator[str]:
-    used, number = leg.used("burst"), leg.plan.number
+def _captures(segment: Segment) -> Iterator[str]:
+    used, number = segment.used("burst"), segment.plan.number
     bursts = [step for step in used if weights(number, step)[1] < 0]
     due = [step for step in bursts if step == used[0] or used[used.index(step) - 1] not in bursts]
-    made = [result for result in leg.results["burst"] if result.value is not None]
+    made = [result for result in segment.results["burst"] if result.value is not None]
     if [result.step for result in made] != due:
         yield f"captures were made at {[result.step for result in made]}, and not at {due}"
     dropped = {step for result in made for step in result.value.dropped}
@@ -229,13 +231,13 @@ def _captures(leg: Leg) -> Iterator[str]:
             yield f"the capture at step {result.step} cannot be read: {error!r}"
 
 
-def violations(legs: list[Leg]) -> Iterator[str]:
-    """Those of the last leg."""
-    leg = legs[-1]
-    yield from (*_verdicts(leg), *_steering(leg), *_captures(leg))
-    for analysis, results in leg.results.items():
+def violations(segments: list[Segment]) -> Iterator[str]:
+    """Those of the last segment."""
+    segment = segments[-1]
+    yield from (*_verdicts(segment), *_steering(segment), *_captures(segment))
+    for analysis, results in segment.results.items():
         for result in results:
-            steps = history(legs, analysis, result.step)
+            steps = history(segments, analysis, result.step)
             if result.status == "ok" and not is_right(analysis, result.value, steps):
                 shown = getattr(result.value, "n_samples", None) or str(result.value)[:60]
                 yield f"{analysis} at step {result.step} ({shown}) is not that of its {len(steps)} steps"

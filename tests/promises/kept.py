@@ -16,7 +16,7 @@ from msgspec import json
 
 import tailrace
 from tests.promises.campaign import SPLITS
-from tests.promises.chain import Leg
+from tests.promises.chain import Segment
 from tests.promises.faults import FAULTS
 from tests.promises.processes import Python, send
 from tests.promises.restarting import CHECKPOINT_EVERY, PROCESSES, Plan, weights
@@ -50,22 +50,22 @@ def saved_restarts(top: Path, other_runs: set[str]) -> set[int]:
     return {state["step"] for state in states if state["analysis"] == "slow" and state["is_checkpoint"]}
 
 
-def batch_job(leg: Leg, kind: str, chance: random.Random) -> None:
-    top = leg.directory.parent
+def batch_job(segment: Segment, kind: str, chance: random.Random) -> None:
+    top = segment.directory.parent
     known = saved_runs(top)
-    with Site(leg.directory, "abcd"[: chance.choice([3, 4])]) as site:
+    with Site(segment.directory, "abcd"[: chance.choice([3, 4])]) as site:
 
         def start(*arguments) -> Python:
             return site.enter_context(Python(*arguments))
 
         def pass_steps(count: int) -> None:
-            stop = max(leg.positions()) + count
-            eventually(lambda: min(leg.positions()) >= stop, f"step {stop}")
+            stop = max(segment.positions()) + count
+            eventually(lambda: min(segment.positions()) >= stop, f"step {stop}")
 
         submit = (BIN / "tailrace", "submit", site.address, top / "edge.py", "--keep", top / "kept")
-        recorder, plan = start(*submit), json.encode(leg.plan).decode()
+        recorder, plan = start(*submit), json.encode(segment.plan).decode()
         simulation = [
-            start("-m", "tests.promises.restarting", site.address, leg.directory / f"ranks-{n}", plan, n)
+            start("-m", "tests.promises.restarting", site.address, segment.directory / f"ranks-{n}", plan, n)
             for n in range(PROCESSES)
         ]
         pass_steps(CHECKPOINT_EVERY)
@@ -75,14 +75,16 @@ def batch_job(leg: Leg, kind: str, chance: random.Random) -> None:
         else:
             with FAULTS[kind](site, chance.randrange(len(site.workers))):
                 time.sleep(FAULT_S)
-        eventually(lambda: any(step > leg.plan.first_step for step in saved_restarts(top, known)), "a save")
+        eventually(
+            lambda: any(step > segment.plan.first_step for step in saved_restarts(top, known)), "a save"
+        )
         pass_steps(4 * CHECKPOINT_EVERY + chance.randrange(CHECKPOINT_EVERY))
         assert recorder.pids, "the recorder has ended"
         everybody = (*simulation, recorder, site.scheduler, *site.workers)
         send(signal.SIGKILL, [pid for process in everybody for pid in process.pids])
 
 
-def check(kept: Path, legs: list[Leg]) -> str:
+def check(kept: Path, segments: list[Segment]) -> str:
     """A step that the recorder missed may be in the state. A step that it recorded is there exactly once."""
     rows = tailrace.open_results(kept)["slow"].load()
     assert list(rows.step.values) == list(range(rows.sizes["step"])), f"rows are missing: {rows.step.values}"
@@ -91,7 +93,7 @@ def check(kept: Path, legs: list[Leg]) -> str:
     for step, status, value in zip(
         rows.step.values.tolist(), rows.status.values, rows.value.values, strict=True
     ):
-        number = max(leg.plan.number for leg in legs if leg.plan.first_step <= step)
+        number = max(segment.plan.number for segment in segments if segment.plan.first_step <= step)
         with_it = {total + weights(number, step)[0] for total in totals}
         assert status in ("skipped", "missed") or value in with_it, f"step {step} is {status}, with {value}"
         totals = {"ok": {value}, "missed": totals | with_it, "skipped": totals}[status]
@@ -106,20 +108,20 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=8)
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
-    top, chance, legs = options.directory.absolute(), random.Random(options.seed), []
+    top, chance, segments = options.directory.absolute(), random.Random(options.seed), []
     top.mkdir(parents=True)
     (top / "edge.py").write_text(RECIPE)
     first_step, restarts = 0, set()
     for number in range(options.runs):
         plan = Plan(number, first_step, chance.choice(SPLITS), chance.random() < 0.4, chance.choice([1, 3]))
-        legs.append(leg := Leg(plan, top / f"run{number}"))
-        leg.directory.mkdir()
+        segments.append(segment := Segment(plan, top / f"run{number}"))
+        segment.directory.mkdir()
         known = saved_runs(top)
-        batch_job(leg, kind := chance.choice(KINDS), chance)
-        saved = {step for step in saved_restarts(top, known) if step <= leg.restarts()[0]}
+        batch_job(segment, kind := chance.choice(KINDS), chance)
+        saved = {step for step in saved_restarts(top, known) if step <= segment.restarts()[0]}
         restarts = {step for step in restarts if step <= first_step} | saved
         first_step = chance.choice(sorted(restarts)) if chance.random() < ROLLBACKS else max(restarts)
-        print(f"{plan}, {kind}: {check(top / 'kept', legs)}", flush=True)
+        print(f"{plan}, {kind}: {check(top / 'kept', segments)}", flush=True)
 
 
 if __name__ == "__main__":

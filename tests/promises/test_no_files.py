@@ -58,7 +58,7 @@ def bytes_by_file(traces: Path) -> Counter:
 
 def test_no_process_writes_simulation_data(tmp_path):
     need("strace", "prlimit")
-    traces, partition = tmp_path / "traces", tmp_path / "partition"
+    traces, partition = tmp_path / "traces", tmp_path / "home"
     traces.mkdir()
     partition.mkdir()
     strace = [

@@ -1,6 +1,6 @@
 """The scheduler's traffic by the cluster's size, calm and overloaded: python -m tests.promises.traffic.
 
-Overload lengthens the ledger at any size, so sizes are compared under the same load.
+Overload lengthens the run state at any size, so sizes are compared under the same load.
 A submit and a failover are compared between few ranks and many.
 A broken promise exits with 1.
 """

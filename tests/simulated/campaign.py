@@ -130,7 +130,7 @@ class HeadReader(Reader):
 
     def answered(self, answer, values):
         super().answered(answer, values)
-        self.since |= {record.head.step - 1: record.head.since for record in answer.records}
+        self.since |= {record.watermark.step - 1: record.watermark.since for record in answer.records}
 
 
 class Asker(Analyst):
@@ -366,8 +366,8 @@ class Campaign:
             return states[max(states)] if states else {}
         was_edited = name in ("sliced", "changed") and len(set(self.editions.values())) > 1
         assert was_edited or not states, (name, got, note)
-        base = re.search(r"state after step (\d+), since", got.reason)
-        return states[int(base[1])] if base else {}
+        state_version = re.search(r"state after step (\d+), since", got.reason)
+        return states[int(state_version[1])] if state_version else {}
 
 
 if __name__ == "__main__":

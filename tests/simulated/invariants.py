@@ -19,7 +19,7 @@ class Invariants:
         self._committed = {}
         """By pipeline: the furthest that any coordinator has committed."""
         self._judged = [0] * simulation.size
-        self._heads, self._cancelled = {}, set()
+        self._watermarks, self._cancelled = {}, set()
         self._checks = {Rank: self._check_rank, Store: self._check_store, Scheduler: self._check_scheduler}
         cluster.world.check = self._check
 
@@ -33,8 +33,8 @@ class Invariants:
 
     def _check_rank(self, machine):
         rank = machine.join.rank
-        if enrolment := machine.enrolment:
-            buffers = enrolment.buffers
+        if session := machine.session:
+            buffers = session.buffers
             self._require(
                 min(buffers.reserved, default=machine.position) >= machine.position,
                 "bounded",
@@ -61,8 +61,11 @@ class Invariants:
         pipelines = self._cluster.scheduler.machine.placement.pipelines()
         waiting = [
             pipeline
-            for pipeline, (head, reads) in self._committed.items()
-            if pipeline < 200 and pipeline in pipelines and pipeline not in self._cancelled and head <= step
+            for pipeline, (watermark, reads) in self._committed.items()
+            if pipeline < 200
+            and pipeline in pipelines
+            and pipeline not in self._cancelled
+            and watermark <= step
             if step in pipelines[pipeline].steps and rank in reads and len(self._holders[step, rank]) < 2
         ]
         self._require(
@@ -83,33 +86,39 @@ class Invariants:
                     self._holders[key.step, key.partition].add("alone")
         for pipeline, coordinator in store._coordinators.items():
             if coordinator.committed and pipeline in view.analyses:
-                head = max(coordinator.committed.step, self._committed.get(pipeline, (0,))[0])
-                self._committed[pipeline] = (head, view.analyses[pipeline].spec.reads)
+                watermark = max(coordinator.committed.step, self._committed.get(pipeline, (0,))[0])
+                self._committed[pipeline] = (watermark, view.analyses[pipeline].spec.reads)
         # The plan of memory covers the loss of one worker, and a partition may cut off several.
         is_planned = not self._storm and len(view.placement.benched) < 2
-        if store.running and view.serving and view.ledger.complete and is_planned:
+        if store.running and view.serving and view.run_state.complete and is_planned:
             room_bytes = memory.divide(view.workers[view.me].memory_limit_bytes).data_bytes
             self._require(
                 size_bytes <= room_bytes, "bounded", None, f"a store holds {size_bytes} bytes of pieces"
             )
 
     def _check_scheduler(self, scheduler):
-        ledger = scheduler.catalogue.admission.ledger
-        notice = ledger.notice
+        run_state = scheduler.registry.admission.run_state
+        schedule = run_state.schedule
         self._require(
-            set(notice.offers).isdisjoint(notice.admitted), "bounded", None, "an admitted step is on offer"
+            set(schedule.offers).isdisjoint(schedule.admitted),
+            "bounded",
+            None,
+            "an admitted step is on offer",
         )
         self._require(
-            set(notice.leased) <= set(notice.admitted), "saved", None, "a leased step is not admitted"
+            set(schedule.leased) <= set(schedule.admitted), "saved", None, "a leased step is not admitted"
         )
         self._cancelled.update(
             n.id for job in scheduler.placement.jobs if job.state != "running" for n in job.pipelines
         )
         if not scheduler.epochs:  # It is still learning from the workers.
             return
-        for pipeline, track in ledger.tracks.items():
-            before = self._heads.get((scheduler, pipeline), 0)
+        for pipeline, cursor in run_state.cursors.items():
+            before = self._watermarks.get((scheduler, pipeline), 0)
             self._require(
-                self._storm or track.head.step >= before, "whole", before, f"pipeline {pipeline} went back"
+                self._storm or cursor.watermark.step >= before,
+                "whole",
+                before,
+                f"pipeline {pipeline} went back",
             )
-            self._heads[scheduler, pipeline] = track.head.step
+            self._watermarks[scheduler, pipeline] = cursor.watermark.step

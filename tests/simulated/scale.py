@@ -53,8 +53,8 @@ def measure_ten_jobs(workers):
     scheduler = cluster.scheduler
     scheduler.messages = scheduler.bytes = 0
     world.run(timed * period_s)
-    tracks = scheduler.machine.catalogue.admission.ledger.tracks
-    assert [track.head.step for track in tracks.values()] == [simulation.position] * 10
+    cursors = scheduler.machine.registry.admission.run_state.cursors
+    assert [cursor.watermark.step for cursor in cursors.values()] == [simulation.position] * 10
     return Load(size, workers, scheduler.messages / timed, scheduler.bytes / timed)
 
 

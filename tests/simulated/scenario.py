@@ -70,16 +70,16 @@ class Cluster:
 
     def is_repaired(self):
         scheduler = self.scheduler.machine
-        placement, tally = scheduler.placement, scheduler.catalogue.admission.tally
+        placement, progress = scheduler.placement, scheduler.registry.admission.progress
         stores = [node.machine for node in self.live_workers()]
         return (
             isinstance(scheduler.phase, Running)
             and {member.id for member in placement.members} == {store.member.id for store in stores}
             and all(store.running and store.view.epoch == placement.epoch for store in stores)
             and not any(store.suspects for store in stores)
-            and tally is not None
-            and tally.settled
-            and tally.present
+            and progress is not None
+            and progress.settled
+            and progress.present
         )
 
     def submit(self, job, size, names, **options):
@@ -263,7 +263,7 @@ class _Scenario:
         if not world.run(300, cluster.is_repaired):
             return [Violation("progress", None, "the cluster was never repaired")]
 
-        if self.storm and not cluster.scheduler.machine.catalogue.unfinished():  # No process outlived it.
+        if self.storm and not cluster.scheduler.machine.registry.unfinished():  # No process outlived it.
             return self._recover_from_nothing()
         calm_from = simulation.position
 

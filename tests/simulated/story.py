@@ -58,11 +58,11 @@ class Story:
 
     @property
     def aborted(self):
-        return self.scheduler.catalogue.admission.ledger.notice.aborted
+        return self.scheduler.registry.admission.run_state.schedule.aborted
 
     @property
-    def tracks(self):
-        return self.scheduler.catalogue.admission.ledger.tracks
+    def cursors(self):
+        return self.scheduler.registry.admission.run_state.cursors
 
     def cancel(self, job):
         canceller = self.cluster.cancel(job)

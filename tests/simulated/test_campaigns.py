@@ -32,8 +32,8 @@ def _without_history(self, original, old, new, partitions, with_history):
 @pytest.mark.parametrize(
     ("owner", "name", "bug"),
     [
-        (Coordinator, "_noting_checkpoints", lambda self, head, step: head),
-        (snapshots, "surviving", lambda legs: {leg.run: 1 << 60 for leg in legs}),
+        (Coordinator, "_noting_checkpoints", lambda self, watermark, step: watermark),
+        (snapshots, "surviving", lambda segments: {segment.run: 1 << 60 for segment in segments}),
         (restore_sources, "_change", lambda old, new: ""),
         (
             restore_sources,
@@ -67,7 +67,7 @@ def test_an_analysis_that_hangs_before_its_checkpoint_delays_neither_the_next_ru
     second = Run(world, "second", 8, 1.0)
     assert world.run(5, second.is_admitted)
     (job,) = campaign.placement.fed()
-    assert {pipeline.name: pipeline.past.origin.base for pipeline in job.pipelines} == {
+    assert {pipeline.name: pipeline.past.origin.state_version for pipeline in job.pipelines} == {
         "chunked": 3,
         "total": 7,
         "rare": 6,
@@ -91,6 +91,9 @@ def test_a_replacement_stops_waiting_for_an_analysis_that_turns_out_to_hang():
     campaign.propose()
     world.run(35)
     pipelines = campaign.placement.fed()[-1].by_name()
-    tracks = campaign.cluster.scheduler.machine.catalogue.admission.ledger.tracks
-    assert all(tracks[pipelines[name].id].head.base >= run.position - 2 for name in ("chunked", "total"))
+    cursors = campaign.cluster.scheduler.machine.registry.admission.run_state.cursors
+    assert all(
+        cursors[pipelines[name].id].watermark.state_version >= run.position - 2
+        for name in ("chunked", "total")
+    )
     assert pipelines["chunked"].past.note.startswith("leaves out the steps from 4 on")

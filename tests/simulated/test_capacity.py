@@ -6,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from tailrace.protocol.control.step_timings import NAMED_WORKERS, Effort, Efforts
+from tailrace.protocol.control.step_timings import NAMED_WORKERS, StepTiming, TimingSummary
 from tailrace.scheduler.placement import rebalance
 from tests.checker.judge import USED
 from tests.simulated import scenario, story, users
@@ -21,7 +21,7 @@ def keep_measuring(world, nodes, measure):
     for node in nodes():
         store = node.machine
         if store.running and store.view.serving:
-            store.effort = measure(node.name, store.view)
+            store.timing = measure(node.name, store.view)
     world.after(WINDOW_S, keep_measuring, world, nodes, measure)
 
 
@@ -43,7 +43,7 @@ class Measured(story.Story):
             self.costs.get(r, 0) for r in view.ranks
         )
         speed = view.placement.speeds[view.me]
-        return Effort(view.me, speed, size_bytes, PERIOD_S, transfer_s, link, tasks_s, slowest)
+        return StepTiming(view.me, speed, size_bytes, PERIOD_S, transfer_s, link, tasks_s, slowest)
 
     @property
     def moves(self):
@@ -68,7 +68,7 @@ def test_a_slow_worker_is_relieved_once_and_gets_its_ranks_back(run, part, rate,
     getattr(run, part).clear()
     run.world.run(10)
     assert (run.ranks_of("worker1"), run.moves) == (4, 2)
-    assert run.scheduler.roster.evictions == 0
+    assert run.scheduler.membership.evictions == 0
     assert {got.status for got in run.results} <= set(USED)
     assert not run.finish()
 
@@ -78,8 +78,8 @@ def test_nothing_moves_for_small_differences_or_for_ranks_that_send_slowly(run):
     run.senders[5] = PIECE_BYTES / (2 * PERIOD_S)
     run.world.run(20)
     assert run.moves == 0
-    machine = run.scheduler.catalogue.run.machines[5]
-    assert run.scheduler.catalogue.admission.bottleneck == f"the ranks on {machine} send too slowly"
+    machine = run.scheduler.registry.run.machines[5]
+    assert run.scheduler.registry.admission.bottleneck == f"the ranks on {machine} send too slowly"
 
 
 def test_a_worker_that_is_slow_only_under_load_is_tried_ever_more_rarely(run, monkeypatch):
@@ -111,8 +111,8 @@ def test_a_skip_names_the_links_if_all_are_too_slow(run):
     run.links = dict.fromkeys((node.name for node in run.cluster.workers), ORDINARY / 4)
     run.world.run(3)
     run.world.task_s = 1.0
-    assert run.world.run(120, lambda: run.scheduler.catalogue.admission.ledger.latest_skip)
-    reason = run.scheduler.catalogue.admission.ledger.latest_skip.reason
+    assert run.world.run(120, lambda: run.scheduler.registry.admission.run_state.latest_skip)
+    reason = run.scheduler.registry.admission.run_state.latest_skip.reason
     assert reason.endswith("is behind, because the workers' links are too slow")
     assert run.moves == 0
 
@@ -131,8 +131,8 @@ def test_a_worker_joins_between_two_steps():
     run.world.run(10)
 
     def in_progress():
-        notice = run.scheduler.catalogue.admission.ledger.notice
-        return any(step < notice.reached for step in notice.uncommitted)
+        schedule = run.scheduler.registry.admission.run_state.schedule
+        return any(step < schedule.reached for step in schedule.uncommitted)
 
     assert run.world.run(10, lambda: not in_progress()) and run.world.run(10, in_progress)
     run.world.hung.add(100)
@@ -144,9 +144,11 @@ def test_a_worker_joins_between_two_steps():
 
 
 def test_a_summary_names_only_the_slowest_few():
-    summary = Efforts()
+    summary = TimingSummary()
     for worker in range(256):
-        summary = summary.merge(Efforts.of(Effort(worker, 0.5, 100, 5.0, 1.0, 100.0, 1.0 + worker, 0)))
+        summary = summary.merge(
+            TimingSummary.of(StepTiming(worker, 0.5, 100, 5.0, 1.0, 100.0, 1.0 + worker, 0))
+        )
     assert [each.worker for each in summary.slowest] == list(range(255, 255 - NAMED_WORKERS, -1))
     assert [each.worker for each in summary.relieved] == list(range(NAMED_WORKERS))
 
@@ -154,7 +156,7 @@ def test_a_summary_names_only_the_slowest_few():
 def _restless(cluster, world, *arguments, begin=scenario.Cluster.__init__):
     def measure(_, view):
         link = world.rng.choice([10.0, 100.0, 100.0])
-        return Effort(view.me, view.placement.speeds[view.me], 100, 5.0, 100 / link, link, 0.1, 0)
+        return StepTiming(view.me, view.placement.speeds[view.me], 100, 5.0, 100 / link, link, 0.1, 0)
 
     begin(cluster, world, *arguments)
     keep_measuring(world, cluster.live_workers, measure)

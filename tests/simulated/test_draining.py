@@ -42,7 +42,7 @@ def run_another(story, size, job, meanwhile):
     """Its numbers differ from the first run's, so that a piece of the wrong run would show."""
     with mock.patch.object(users, "cell", lambda rank, step: job * rank + step):
         simulation = Simulation(story.world, size, 0.2, name=f"run{job}-")
-        assert story.world.run(3, lambda: all(node.machine.enrolment for node in simulation.nodes))
+        assert story.world.run(3, lambda: all(node.machine.session for node in simulation.nodes))
         submitter = story.cluster.submit(job, size, ("total",))
         assert story.world.run(3, lambda: submitter.done)
         assert not submitter.refusal

@@ -17,7 +17,7 @@ from tailrace.protocol.wire import messages as m
 from tests.simulated import users
 from tests.simulated.story import SIZE, Story
 
-FROM_RANKS = (m.Attach, m.Detach, m.Complaint, m.Standing, m.Have, m.Lack, m.Secure, m.Beat)
+FROM_RANKS = (m.Attach, m.Detach, m.Complaint, m.RankStatus, m.Have, m.Lack, m.Replicate, m.Beat)
 FROM_RANKS += typing.get_args(m.AnyCopy)
 FROM_ANALYSTS = (m.Poll, m.Upload, m.Probe)
 TO_SCHEDULERS = (m.Join, m.Describe, m.Count, m.Fetch, m.Submit, m.Cancel, m.Steer, m.GiveUp)
@@ -159,7 +159,7 @@ def test_a_rank_that_talks_nonsense_can_spoil_its_own_run_and_nothing_else(seed)
     for node in story.simulation.nodes:
         story.world.kill(node)
     following = users.Simulation(story.world, SIZE, 0.2, name="next")
-    assert story.world.run(60, lambda: all(node.machine.enrolment for node in following.nodes))
+    assert story.world.run(60, lambda: all(node.machine.session for node in following.nodes))
     following.start()
     reader = story.submit(500_000, "total")
     assert story.world.run(10, lambda: any(got.status == "ok" for got in reader.reading.results))

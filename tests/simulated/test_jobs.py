@@ -74,11 +74,11 @@ def test_a_hung_analysis_is_suspended_only_once_others_would_skip_and_keeps_its_
     world, simulation = story.world, story.simulation
     world.hung.add(200)
     hung = story.submit(200, "total")
-    assert world.run(STUCK_S + 30, lambda: story.tracks[200].suspended)
-    kept, since = story.tracks[200].leased, simulation.position + 2
+    assert world.run(STUCK_S + 30, lambda: story.cursors[200].suspended)
+    kept, since = story.cursors[200].leased, simulation.position + 2
     world.run(30)
     assert statuses(story.reader, since) == {"ok"}
-    assert story.tracks[200].leased == kept
+    assert story.cursors[200].leased == kept
     world.kill(story.primary(1))
     world.run(5)
     world.hung.clear()
@@ -92,7 +92,7 @@ def test_a_hung_analysis_is_suspended_only_once_others_would_skip_and_keeps_its_
 def test_an_analysis_that_hangs_alone_is_not_suspended():
     story = Story()
     story.world.hung.add(100)
-    assert not story.world.run(3 * STUCK_S, lambda: story.tracks[100].suspended)
+    assert not story.world.run(3 * STUCK_S, lambda: story.cursors[100].suspended)
 
 
 def test_a_hung_analysis_delays_neither_close_nor_the_next_run():
@@ -104,7 +104,7 @@ def test_a_hung_analysis_delays_neither_close_nor_the_next_run():
     assert story.world.run(3, lambda: all(story.simulation.closed))
     assert [closed.undelivered for closed in story.simulation.closed] == [[]] * SIZE
     following = Simulation(story.world, SIZE, 0.2, name="next")
-    assert story.world.run(3, lambda: all(node.machine.enrolment for node in following.nodes))
+    assert story.world.run(3, lambda: all(node.machine.session for node in following.nodes))
 
 
 def test_jobs_that_come_and_go_void_no_work():

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tailrace.protocol.wire.messages import Kind
-from tailrace.scheduler.membership.timeout_factor import MAX_FACTOR, Patience
+from tailrace.scheduler.membership.timeout_factor import MAX_FACTOR, TimeoutFactor
 from tailrace.worker.storage.replicas import Replicas
 from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Story
 from tests.simulated.users import Simulation
@@ -22,7 +22,7 @@ def test_one_flow_that_backs_off_evicts_nobody(ways, stall_s):
     story.world.run(stall_s)
     story.world.heal(cuts)
     story.world.run(5)
-    assert story.scheduler.roster.evictions == 0
+    assert story.scheduler.membership.evictions == 0
     assert story.finish() == []
 
 
@@ -49,7 +49,7 @@ def test_a_slow_dial_in_a_new_epoch_evicts_nobody():
         story.scheduler.seal()
         story.world.run(4)
     assert slowed
-    assert story.scheduler.roster.evictions == 0
+    assert story.scheduler.membership.evictions == 0
     assert story.finish() == []
 
 
@@ -58,7 +58,7 @@ def test_ranks_that_are_cut_off_from_a_machine_leave_all_of_its_workers_at_once(
     cut_off = [node for node in story.cluster.workers if node.machine.member.machine == "machine0"]
     story.world.cuts |= {pair[::way] for pair in product(cut_off, story.simulation.nodes) for way in (1, -1)}
     assert story.world.run(3, lambda: {story.primary(rank) for rank in range(SIZE)}.isdisjoint(cut_off))
-    assert story.scheduler.roster.evictions == 0
+    assert story.scheduler.membership.evictions == 0
 
 
 @pytest.mark.parametrize("epoch_s", [0.3, 0.7, 2])
@@ -161,11 +161,11 @@ def test_the_next_run_waits_for_a_closing_rank_that_has_yet_to_hear_of_its_last_
     assert world.run(2, lambda: story.reader.done)
     simulation.nodes[0].paused = True
     world.run(1)
-    assert not any(node.machine.enrolment for node in following.nodes)
+    assert not any(node.machine.session for node in following.nodes)
     world.heal(cuts)
     world.resume(simulation.nodes[0])
     assert world.run(
-        2, lambda: all(simulation.closed) and all(node.machine.enrolment for node in following.nodes)
+        2, lambda: all(simulation.closed) and all(node.machine.session for node in following.nodes)
     )
     assert [closed.undelivered for closed in simulation.closed] == [[]] * SIZE
 
@@ -175,7 +175,7 @@ def test_two_workers_that_reach_no_peer_do_not_free_each_other_from_the_bench():
     world, workers = story.world, story.cluster.workers
     cuts = {pair[::way] for pair in product(workers[:2], workers) for way in (1, -1)}
     world.cuts |= cuts
-    assert not world.run(20, lambda: story.scheduler.placement.patience > 1)
+    assert not world.run(20, lambda: story.scheduler.placement.timeout_factor > 1)
     before = story.simulation.position
     world.run(60)
     used = [got for got in story.results if got.status == "ok" and got.step >= before]
@@ -184,9 +184,9 @@ def test_two_workers_that_reach_no_peer_do_not_free_each_other_from_the_bench():
     assert story.finish() == []
 
 
-def test_a_network_that_is_slower_than_the_timeouts_ends_in_patience_and_later_in_prompt_failovers():
+def test_a_network_that_is_slower_than_the_timeouts_ends_in_timeout_factor_and_later_in_prompt_failovers():
     story = Story(workers=4)
-    world, workers, roster = story.world, story.cluster.workers, story.scheduler.roster
+    world, workers, membership = story.world, story.cluster.workers, story.scheduler.membership
     post = World._post
 
     def in_bursts(world, end, item):
@@ -196,11 +196,13 @@ def test_a_network_that_is_slower_than_the_timeouts_ends_in_patience_and_later_i
 
     with mock.patch.object(World, "_post", in_bursts):
         world.run(25)
-        evictions, seen = roster.evictions, len(story.results)
+        evictions, seen = membership.evictions, len(story.results)
         world.run(35)
-    assert roster.evictions == evictions
+    assert membership.evictions == evictions
     assert any(got.status == "ok" for got in story.results[seen:])
-    assert world.run(120, lambda: story.scheduler.placement.patience == 1 and story.cluster.is_repaired())
+    assert world.run(
+        120, lambda: story.scheduler.placement.timeout_factor == 1 and story.cluster.is_repaired()
+    )
     workers[0].paused = True
     assert world.run(3, lambda: len(story.scheduler.placement.members) == 3)
     assert story.finish() == []
@@ -219,7 +221,7 @@ def test_results_go_on_while_a_machine_with_several_workers_reaches_no_other_wor
 
 @pytest.mark.parametrize("factor", [1, 8, 16])
 def test_a_patient_primary_that_is_cut_off_does_not_give_up_on_its_rank(factor):
-    with mock.patch.object(Patience, "factor", lambda *_: factor):
+    with mock.patch.object(TimeoutFactor, "factor", lambda *_: factor):
         story = Story(workers=4)
         world, rank, worker = story.world, story.simulation.nodes[2], story.primary(2)
         for end in [end for end in worker.ends.values() if end.other.node is rank]:
@@ -233,8 +235,8 @@ def test_a_patient_primary_that_is_cut_off_does_not_give_up_on_its_rank(factor):
         assert story.finish() == []
 
 
-def test_ranks_that_close_on_a_paused_primary_end_their_run_at_the_greatest_patience():
-    with mock.patch.object(Patience, "factor", lambda *_: MAX_FACTOR):
+def test_ranks_that_close_on_a_paused_primary_end_their_run_at_the_greatest_timeout_factor():
+    with mock.patch.object(TimeoutFactor, "factor", lambda *_: MAX_FACTOR):
         story = Story(workers=4)
         story.simulation.halted = set(range(SIZE))
         story.world.run(2)
@@ -247,11 +249,11 @@ def test_ranks_that_close_on_a_paused_primary_end_their_run_at_the_greatest_pati
 
 @pytest.mark.parametrize(("factor", "evictions"), [(1, 1), (4, 0)])
 def test_a_patient_scheduler_bears_a_root_that_neither_it_nor_the_ranks_hear_for_a_while(factor, evictions):
-    with mock.patch.object(Patience, "factor", lambda *_: factor):
+    with mock.patch.object(TimeoutFactor, "factor", lambda *_: factor):
         story = Story(workers=4)
         story.world.run(1)
         (root := story.primary(0)).paused = True
         story.world.run(4)
         story.world.resume(root)
         assert story.finish() == []
-    assert story.scheduler.roster.evictions == evictions
+    assert story.scheduler.membership.evictions == evictions

@@ -22,7 +22,7 @@ def tight_story(steps, workers=5, **options):
     with users.rows_by_rank(PIECE_BYTES // 8), data_room(steps * STEP_BYTES):
         story = Story(workers, period_s=1.0, buffer_bytes=4 * PIECE_BYTES + 100, **options)
         invariants = Invariants(story.cluster, story.simulation, storm=False)
-        assert story.scheduler.catalogue.admission.budget.is_lean
+        assert story.scheduler.registry.admission.budget.is_lean
         yield story
         assert invariants.violations == []
 
@@ -46,9 +46,9 @@ def test_a_job_that_only_just_fits_goes_on_after_a_loss_and_has_its_cover_back_w
         since = story.simulation.position
         story.world.run(10)
         assert statuses(story.reader, since) == {"ok"}
-        assert not story.scheduler.catalogue.admission.ledger.is_covered
+        assert not story.scheduler.registry.admission.run_state.is_covered
         story.cluster.add_worker()
-        assert story.world.run(10, lambda: story.scheduler.catalogue.admission.ledger.is_covered)
+        assert story.world.run(10, lambda: story.scheduler.registry.admission.run_state.is_covered)
 
 
 @pytest.mark.parametrize("waits", [False, True])
@@ -68,8 +68,8 @@ def test_the_others_go_on_beside_a_suspended_equal_and_close_does_not_wait_for_i
     with tight_story(5.2) as story:
         story.world.hung.add(200)
         hung = story.submit(200, "total")
-        assert story.world.run(2 * STUCK_S, lambda: story.tracks[200].suspended)
-        kept, since = story.tracks[200].leased, story.simulation.position + 2
+        assert story.world.run(2 * STUCK_S, lambda: story.cursors[200].suspended)
+        kept, since = story.cursors[200].leased, story.simulation.position + 2
         story.world.run(20)
         assert statuses(story.reader, since) == {"ok"}
         story.simulation.last_step = story.simulation.position + 1
@@ -107,7 +107,7 @@ def test_a_later_job_has_room_beside_one_that_was_suspended_for_the_sake_of_a_sm
     with tight_story(5.2) as story:
         story.submit(200, "corner")
         story.world.hung.add(100)
-        assert story.world.run(2 * STUCK_S, lambda: story.tracks[100].suspended)
+        assert story.world.run(2 * STUCK_S, lambda: story.cursors[100].suspended)
         story.world.run(5)
         higher = story.submit(300, "total", priority=1)
         story.world.run(15)
@@ -124,10 +124,10 @@ def test_the_next_run_has_room_beside_the_steps_of_a_hung_analysis(hung_for_s, s
         world.run(hung_for_s)
         story.simulation.last_step = story.simulation.position + 1
         assert world.run(STUCK_S + 5, lambda: all(story.simulation.closed))
-        kept = story.tracks[200].leased
+        kept = story.cursors[200].leased
         accepted = {put.step for put in story.simulation.logs()[0].puts if put.final == "accepted"}
         simulation = Simulation(world, size, 1.0, 4 * PIECE_BYTES, name="next")
-        assert world.run(STUCK_S, lambda: all(node.machine.enrolment for node in simulation.nodes))
+        assert world.run(STUCK_S, lambda: all(node.machine.session for node in simulation.nodes))
         submitter = story.cluster.submit(300, size, ("total",))
         assert world.run(3, lambda: submitter.done)
         assert not submitter.refusal
@@ -145,7 +145,7 @@ def test_the_last_two_workers_copy_no_more_of_a_hung_analysis_steps_than_they_ha
     with tight_story(3.1, workers=3, waits=True) as story:
         story.world.hung.add(100)
         story.world.run(5)
-        kept = story.tracks[100].leased
+        kept = story.cursors[100].leased
         story.world.kill(story.primary(1))
         story.world.run(10)
         story.world.hung.clear()
@@ -158,7 +158,7 @@ def test_a_long_lag_goes_on_beside_the_steps_that_ranks_keep_for_a_suspended_ana
     with tight_story(8.6, analysis="change") as story:
         story.world.hung.add(200)
         story.submit(200, "total")
-        assert story.world.run(2 * STUCK_S, lambda: story.tracks[200].suspended)
+        assert story.world.run(2 * STUCK_S, lambda: story.cursors[200].suspended)
         since = story.simulation.position + 4
         story.world.run(20)
         assert statuses(story.reader, since) == {"ok"}
@@ -166,17 +166,17 @@ def test_a_long_lag_goes_on_beside_the_steps_that_ranks_keep_for_a_suspended_ana
 
 def test_the_others_give_up_cover_to_go_on_beside_a_suspended_analysis_after_a_loss():
     with tight_story(5.2) as story:
-        admission = story.scheduler.catalogue.admission
+        admission = story.scheduler.registry.admission
         story.world.hung.add(200)
         story.submit(200, "total")
         story.world.run(2 * STUCK_S)
-        assert admission.ledger.is_covered
+        assert admission.run_state.is_covered
         for rank in (1, 2):
             story.world.kill(story.primary(rank))
             story.world.run(STUCK_S + 10)
             since = story.simulation.position
             story.world.run(10)
             assert statuses(story.reader, since) == {"ok"}
-        assert not admission.ledger.is_covered
+        assert not admission.run_state.is_covered
         story.world.hung.clear()
-        assert story.world.run(10, lambda: admission.ledger.is_covered)
+        assert story.world.run(10, lambda: admission.run_state.is_covered)

@@ -38,7 +38,7 @@ def test_the_others_have_room_however_many_analyses_hang(size_bytes):
         for pipeline in (200, 300)[: 1 + (size_bytes > 500)]:
             story.world.hung.add(pipeline)
             story.world.run(STUCK_S + 15)
-            assert story.tracks[pipeline].suspended
+            assert story.cursors[pipeline].suspended
         since = story.simulation.position
         story.world.run(STUCK_S)
     assert used(story.reader, since)
@@ -51,14 +51,14 @@ def test_no_tile_of_a_replaced_job_is_sent_from_its_end_on():
     story.submit(200, "corner", replaces=100)
     story.world.trace = lambda now, end, item: sent.append(item[0] if isinstance(item, tuple) else None)
     story.world.run(60)
-    end = story.tracks[100].end
+    end = story.cursors[100].end
     late = {c.key.step for c in sent if isinstance(c, m.Copy) and 100 in c.key.readers and c.key.step >= end}
     fed = {c.step for c in sent if type(c).__name__ == "Arrived" and c.rank == 1 and c.step >= end}
     assert (len(late), len(fed)) == (0, 0)
 
 
 @pytest.mark.parametrize(("number", "joining"), [(3, 1), (0, 2)])
-def test_a_reset_lifeline_and_a_planned_move_do_not_end_a_rank_that_holds_the_gil(number, joining):
+def test_a_reset_control_link_and_a_planned_move_do_not_end_a_rank_that_holds_the_gil(number, joining):
     story = Story(workers=2, period_s=35, holds_gil=True)
     story.world.run(3)
     rank, primary = story.simulation.nodes[number], story.primary(number)
@@ -86,7 +86,7 @@ def test_a_job_whose_submit_has_returned_outlives_an_unfit_worker_that_joins():
     story.world.unfit.add(("worker2", 200))
     story.cluster.add_worker()
     story.world.run(200)
-    assert 200 in story.scheduler.catalogue.jobs
+    assert 200 in story.scheduler.registry.jobs
     assert used(new)
 
 

@@ -83,8 +83,8 @@ def test_rank_0_is_steered_by_published_values_alone_in_their_order(seed):
     seen = []
 
     def note(node):
-        if node in run.simulation.nodes and node.machine.enrolment:
-            values = {name: each.decode() for name, each in node.machine.enrolment.notice.steering.items()}
+        if node in run.simulation.nodes and node.machine.session:
+            values = {name: each.decode() for name, each in node.machine.session.schedule.steering.items()}
             assert node.machine.join.rank == 0 or not values
             if values and seen[-1:] != [values]:
                 seen.append(values)

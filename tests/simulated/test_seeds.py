@@ -6,7 +6,7 @@ import pytest
 
 from tailrace.bridge.run.outbox import Outbox
 from tailrace.protocol.control.placement import Placement
-from tailrace.scheduler.membership.absent_workers import Custody
+from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.recovery import resumption
 from tests.simulated import scenario
 
@@ -43,11 +43,11 @@ def test_a_seed_replays_exactly():
 
 def _forget_once_confirmed(outbox, keys, confirm=Outbox.confirm):
     confirm(outbox, keys)
-    outbox.secured(keys)
+    outbox.replicated(keys)
 
 
 PLANTED = {
-    "silent workers are not waited for": mock.patch.object(Custody, "miss", lambda *_: None),
+    "silent workers are not waited for": mock.patch.object(AbsentWorkers, "miss", lambda *_: None),
     "a piece on one worker counts as safe": mock.patch.object(Outbox, "confirm", _forget_once_confirmed),
     "state and results have no second copy": mock.patch.object(Placement, "pair", lambda _, worker: [worker]),
     "an analysis resumes behind its results": mock.patch.object(

@@ -59,7 +59,7 @@ def test_the_wait_for_two_silent_holders_ends_on_an_operators_word():
         story.world.kill(story.world.nodes[member.address], silently=True)
     story.world.run(2 * LONG_S)
     seen = len(story.results)
-    assert {each.name for each in story.scheduler.custody.silences()} == {member.name for member in pair}
+    assert {each.name for each in story.scheduler.absences.silences()} == {member.name for member in pair}
     assert "lost" not in {got.status for got in story.results}
     for member in pair:
         story.world.start(f"operator for {member.id}", Operator(story.world, m.GiveUp(member.name)))
@@ -72,14 +72,14 @@ def test_ranks_whose_machines_lost_power_hold_their_run_open_until_an_operator_g
         story.world.kill(node, silently=True)
     story.world.run(20 * LONG_S)
     assert not story.aborted
-    silent = {rank for node in story.cluster.workers for rank in node.machine._vitals().silent_ranks}
+    silent = {rank for node in story.cluster.workers for rank in node.machine._stats().silent_ranks}
     assert silent == set(range(SIZE))
     story.world.start("operator", Operator(story.world, m.GiveUp(None)))
     assert story.world.run(3, lambda: story.reader.done)
     assert "vanished" in story.aborted
 
 
-def test_a_reset_of_one_lifeline_does_not_end_a_rank_that_holds_the_gil():
+def test_a_reset_of_one_control_link_does_not_end_a_rank_that_holds_the_gil():
     story = Story(workers=3, period_s=35, holds_gil=True)
     story.world.run(20)
     rank, primary = story.simulation.nodes[2], story.primary(2)

@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
@@ -66,7 +66,7 @@ def test_a_rank_that_reaches_no_worker_ends_its_run_and_the_workers_are_left_in_
     story.world.run(20 * RANK_TIMEOUT_S)
     assert story.aborted == "rank 3 vanished"
     assert story.reader.done
-    assert story.scheduler.roster.evictions <= 2
+    assert story.scheduler.membership.evictions <= 2
     assert len(story.scheduler.placement.members) == 4
 
 
@@ -74,7 +74,7 @@ def test_a_rank_whose_links_only_stall_counts_as_paused():
     story = Story(workers=4)
     story.cut_off(story.simulation.nodes[3])
     story.world.run(12 * RANK_TIMEOUT_S)
-    assert story.scheduler.roster.evictions <= 2
+    assert story.scheduler.membership.evictions <= 2
     story.world.heal(set(story.world.cuts))
     story.world.run(10)
     assert story.finish() == []
@@ -89,9 +89,7 @@ def test_a_restarted_simulation_replaces_one_whose_machines_lost_power():
     for node in restarted.nodes:
         node.machine.join = replace(node.machine.join, instance=f"{node.name} again")
     restarted.start()
-    assert story.world.run(
-        2 * RANK_TIMEOUT_S, lambda: all(node.machine.enrolment for node in restarted.nodes)
-    )
+    assert story.world.run(2 * RANK_TIMEOUT_S, lambda: all(node.machine.session for node in restarted.nodes))
     assert story.reader.done
     reader = story.submit(200, "corner")
     assert story.world.run(5, lambda: any(got.status == "ok" for got in reader.reading.results))
@@ -105,19 +103,19 @@ def test_close_returns_promptly_when_the_run_ends_before_the_ranks_have_heard():
         world.cuts |= cuts
         world.after(0.5, world.heal, cuts)
 
-    def move_ranks_faster_than_their_farewells(now, end, item):
+    def move_ranks_faster_than_their_end_markers(now, end, item):
         match item:
-            case (Got(keys=[Key(kind=Kind.FAREWELL)]), _) if end.node in story.simulation.nodes:
+            case (Got(keys=[Key(kind=Kind.END_MARKER)]), _) if end.node in story.simulation.nodes:
                 stall({(end.node, end.other.node)})
                 if story.scheduler.placement.primaries == before:
-                    story.scheduler.roster.blocklist.detour(
+                    story.scheduler.membership.blocklist.detour(
                         story.scheduler.placement, "sim0", 0, None, story.scheduler.ticks
                     )
                     story.scheduler.seal()
             case (Hello(), _):
                 stall({(end.other.node, end.node)})
 
-    world.trace = move_ranks_faster_than_their_farewells
+    world.trace = move_ranks_faster_than_their_end_markers
     assert story.finish() == []
     assert story.scheduler.placement.primaries != before
     assert max(closed.took_s for closed in story.simulation.closed) < 2
@@ -257,7 +255,7 @@ def test_a_rank_that_is_behind_keeps_to_its_budget_when_a_larger_job_comes():
         submitter = cluster.submit(200, 5, ("total",))
         world.run(12)
     assert (submitter.done, submitter.refusal) == (True, "")
-    pool = simulation.nodes[2].machine.enrolment.buffers.pool
+    pool = simulation.nodes[2].machine.session.buffers.pool
     assert len(pool) * pool.size_bytes <= budget_bytes
 
 
@@ -312,9 +310,9 @@ def test_a_verdict_that_only_the_root_passed_on_is_not_turned_into_a_skip():
     heard = []
 
     def cut_as_a_verdict_reaches_the_root(now, end, item):
-        if heard or end.node is not root or not isinstance(item, tuple) or not isinstance(item[0], Ledger):
+        if heard or end.node is not root or not isinstance(item, tuple) or not isinstance(item[0], RunState):
             return
-        if new := set(item[0].notice.admitted) - set(root.machine.view.ledger.notice.admitted):
+        if new := set(item[0].schedule.admitted) - set(root.machine.view.run_state.schedule.admitted):
             heard.append(max(new))
             world.cuts |= both_ways([root], cluster.workers)
             world.kill(cluster.scheduler)
@@ -353,7 +351,7 @@ def test_close_does_not_wait_for_the_votes_of_a_paused_rank():
     world, simulation, paused = story.world, story.simulation, story.simulation.nodes[2]
     simulation.halted, paused.paused = {2}, True
     assert world.run(
-        10, lambda: simulation.receipts[0][-1][0].step in simulation.nodes[0].machine.enrolment.notice.offers
+        10, lambda: simulation.receipts[0][-1][0].step in simulation.nodes[0].machine.session.schedule.offers
     )
     simulation.last_step = simulation.position + 1
     assert world.run(5, lambda: sum(map(bool, simulation.closed)) == SIZE - 1)

@@ -63,7 +63,7 @@ def test_a_scheduler_that_was_cut_off_does_not_go_on_with_the_first_worker_alone
     assert not world.run(6, lambda: len(serving(cluster)) < 2)
     world.heal(set(world.cuts))
     assert flows(story, 20)
-    assert story.scheduler.roster.evictions == 0
+    assert story.scheduler.membership.evictions == 0
     assert story.finish() == []
 
 
@@ -193,12 +193,12 @@ def test_a_verdict_that_no_surviving_worker_has_heard_outlives_a_rank_that_voted
     (survivor,) = (node.machine for node in cluster.workers if node is not root)
     follow, offers = survivor._follow, []
 
-    def miss_ledgers_after_an_offer(ledger):
+    def miss_run_states_after_an_offer(run_state):
         if not offers:
-            offers.extend(ledger.notice.offers)
-            follow(ledger)
+            offers.extend(run_state.schedule.offers)
+            follow(run_state)
 
-    with mock.patch.object(survivor, "_follow", miss_ledgers_after_an_offer):
+    with mock.patch.object(survivor, "_follow", miss_run_states_after_an_offer):
         assert world.run(5, lambda: offers)
         step = offers[-1]
         assert world.run(5, lambda: simulation.position == step)

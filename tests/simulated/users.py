@@ -255,7 +255,7 @@ class Simulation:
             totals, took_s = (outbox.totals["accepted"], outbox.totals["skipped"]), self.world.now - began
             self.closed[rank] = Closed(*totals, outbox.undelivered(), took_s, self.close_limit_s)
             self.unknown_before[rank] = (
-                node.machine.enrolment.notice.unknown_before if node.machine.enrolment else 0
+                node.machine.session.schedule.unknown_before if node.machine.session else 0
             )
             node.machine.leave_now()
             self.world.flush(node)
@@ -397,13 +397,13 @@ class Reader(Analyst):
         self.step, used = answer.step, 0
         for record, size in zip(answer.records, answer.sizes, strict=True):
             value = int(pickle.loads(values[used : used + size])) if record.status == "ok" else None
-            for step in self.steps.between(max(self.step, record.start), record.head.step):
+            for step in self.steps.between(max(self.step, record.start), record.watermark.step):
                 if record.status is None:
                     self.reading.missed.append(step)
                     continue
                 got = Got(step, record.time, record.status, value, record.reason, self.world.now)
                 self.reading.results.append(got)
-            self.step, used = record.head.step, used + size
+            self.step, used = record.watermark.step, used + size
         self.done = self.reading.ended = answer.ended
         if answer.ask_elsewhere:
             self.start_over()

@@ -2,7 +2,7 @@
 
 Links behave like TCP: ordered, delayed at random, stalled by a cut and resumed when it heals. A link that
 is reset or whose process dies drops whatever was still on its way. After a long cut each end gives the link
-up, unless it is a lifeline.
+up, unless it is a control link.
 """
 
 import heapq
@@ -172,7 +172,7 @@ class World:
         """Like a silent kill, but its peers' keepalives also end their links in time."""
         self.kill(node, silently=True)
         for end in node.ends.values():
-            if end.use is not Use.LIFELINE and not end.other.node.host:
+            if end.use is not Use.CONTROL_LINK and not end.other.node.host:
                 self.after(KEEPALIVE_S, self._give_up, end.other)
 
     def reboot(self, node):
@@ -242,11 +242,11 @@ class World:
         self.flush(node)
 
     def _recode(self, node, end, message):
-        head = frames.head(message, 0)
+        watermark = frames.head(message, 0)
         for each in (node, end.other.node):
             each.messages += 1
-            each.bytes += len(head)
-        return frames.decode(memoryview(head)[frames.PREFIX.size :])
+            each.bytes += len(watermark)
+        return frames.decode(memoryview(watermark)[frames.PREFIX.size :])
 
     def _tick(self, node):
         if node.alive:
@@ -304,7 +304,7 @@ class World:
     def _keep_alive(self, end, stalled_at):
         if end.stalled_at == stalled_at and (end.other.node, end.node) in self.cuts:
             for side in (end, end.other):
-                if side.use is not Use.LIFELINE:
+                if side.use is not Use.CONTROL_LINK:
                     self._give_up(side)
 
     def _close(self, end):

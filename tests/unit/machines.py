@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from tailrace.protocol.arrays.declaration import Block, assemble
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, JobSpec, Program, Read, Steps
-from tailrace.protocol.control.placement import Head, JobEntry, Member, Pipeline, Placement
-from tailrace.protocol.control.progress_report import Attendance, Tally
-from tailrace.protocol.control.run_state import Ledger, Notice, Track
+from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
+from tailrace.protocol.control.progress_report import ProgressReport, RankSummary
+from tailrace.protocol.control.run_state import Cursor, RunState, Schedule
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Dial, Hangup, Machine, Send
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents
@@ -21,7 +21,7 @@ from tailrace.worker.state_machine import Store
 RANK_TIMEOUT_TICKS = 5
 BLOCKS = [{"x": Block((8,), (4 * rank,), (4,), "float32")} for rank in range(2)]
 RUN = Run("run", assemble(BLOCKS), ["first", "second"], [None, None], 0.2, ["sim", "sim"])
-PUTTING = Attendance(putting=True, active=True)
+PUTTING = RankSummary(putting=True, active=True)
 
 
 def member(name, machine=None):
@@ -125,37 +125,40 @@ class DrivenStore(Driver):
         self.flush()
         self.hear(SCHEDULER, m.Fetched(RUN.id), payload=documents.pack(RUN))
         self.hear(SCHEDULER, m.Fetched("1"), payload=job_document("job1", stateful=stateful, depth=depth))
-        self.install(self.placement, Ledger())
+        self.install(self.placement, RunState())
         for rank in range(2):
             self.hear(f"rank{rank}", m.Attach(RUN.id, 1, rank))
             self.hear(f"bulk{rank}", m.Attach(RUN.id, 1, rank, bulk=True))
 
-    def install(self, placement, ledger):
+    def install(self, placement, run_state):
         self.placement = placement
-        ledger = replace(ledger, notice=replace(ledger.notice, epoch=placement.epoch))
-        self.hear(SCHEDULER, m.Seal(placement.epoch), m.Install(placement, ledger))
-        self.hear("b", Tally(placement.epoch))
+        run_state = replace(run_state, schedule=replace(run_state.schedule, epoch=placement.epoch))
+        self.hear(SCHEDULER, m.Seal(placement.epoch), m.Install(placement, run_state))
+        self.hear("b", ProgressReport(placement.epoch))
 
-    def next_epoch(self, resume=Head(), **changes):  # noqa: B008  # A head is frozen.
-        """Job 1 resumes from `resume`, and the ledger stays as it is."""
+    def next_epoch(self, resume=Watermark(), **changes):  # noqa: B008  # A watermark is frozen.
+        """Job 1 resumes from `resume`, and the run state stays as it is."""
         epoch, (entry,) = self.placement.epoch + 1, self.placement.jobs
         (pipeline,) = entry.pipelines
         pipeline = replace(pipeline, resume=resume, fences=[*pipeline.fences, (epoch, resume.step)])
         placement = replace(
             self.placement, epoch=epoch, jobs=[replace(entry, pipelines=[pipeline])], **changes
         )
-        self.install(placement, self.machine.view.ledger)
+        self.install(placement, self.machine.view.run_state)
 
     def amend(self, *jobs):
         self.placement = replace(self.placement, jobs=list(jobs), revision=self.placement.revision + 1)
         self.hear(SCHEDULER, m.Amend(self.placement.epoch, self.placement.revision, list(jobs)))
 
-    def follow(self, leased, reached, head=Head(), offers=(), **changes):  # noqa: B008
-        """Brings a ledger in which job 1 has started at step 0, and leases these steps."""
+    def follow(self, leased, reached, watermark=Watermark(), offers=(), **changes):  # noqa: B008
+        """Brings a run state in which job 1 has started at step 0, and leases these steps."""
         self.serial += 1
         leased = list(leased)
-        notice = Notice(self.placement.epoch, self.serial, reached, list(offers), leased, leased=leased)
-        self.hear(SCHEDULER, Ledger(notice, self.placement.revision, {1: Track(0, head, leased)}, **changes))
+        schedule = Schedule(self.placement.epoch, self.serial, reached, list(offers), leased, leased=leased)
+        self.hear(
+            SCHEDULER,
+            RunState(schedule, self.placement.revision, {1: Cursor(0, watermark, leased)}, **changes),
+        )
 
     def put(self, step):
         """Both ranks send their pieces, and rank 0 the time too."""
@@ -177,17 +180,17 @@ class DrivenStore(Driver):
         (answer,) = self.take("b", m.Copy | m.Lack)
         return isinstance(answer, m.Copy)
 
-    def tally(self):
+    def progress(self):
         """The latest that has gone to the scheduler, after a heartbeat's time."""
         self.tick(TIMEOUTS.beat)
         sent = (action.message for action in reversed(self.actions) if isinstance(action, Send))
-        return next(message for message in sent if isinstance(message, Tally))
+        return next(message for message in sent if isinstance(message, ProgressReport))
 
     def records(self):
         """What a reader is shown: the first step, the end and the status of each record."""
         self.hear("reader", m.Poll(1, 0, wait=False))
         (answer,) = self.take("reader", m.Records)
-        return [(record.start, record.head.step, record.status) for record in answer.records]
+        return [(record.start, record.watermark.step, record.status) for record in answer.records]
 
     def fed(self, kind):
         return self.take(EXECUTOR, kind)
@@ -204,7 +207,7 @@ class DrivenScheduler(Driver):
         super().__init__(Scheduler(100, None, RANK_TIMEOUT_TICKS))
         self.names = names
         for name in names:
-            self.hear(f"worker {name}", m.Enlist(member(name), 0, False))
+            self.hear(f"worker {name}", m.Register(member(name), 0, False))
             self.hear(name, m.Beat())  # It answers the scheduler's call at its address.
         self.report(*names)
         self.tick(TIMEOUTS.report)
@@ -223,17 +226,17 @@ class DrivenScheduler(Driver):
 
     def report(self, *names, suspects=()):
         """These workers answer their latest seal."""
-        placement, ledger = self.placement, self.machine.catalogue.admission.ledger
+        placement, run_state = self.placement, self.machine.registry.admission.run_state
         for name in names:
             seal = self.take(f"worker {name}", m.Seal)[-1]
-            self.hear(f"worker {name}", m.Report(seal.epoch, placement, ledger, {}, [], list(suspects)))
+            self.hear(f"worker {name}", m.Report(seal.epoch, placement, run_state, {}, [], list(suspects)))
 
     def start_run(self):
         for rank, blocks in enumerate(BLOCKS):
             self.hear(f"rank{rank}", m.Join(RUN.instances[rank], "", rank, 2, blocks, None, 0.2, "sim"))
         self.tick()
         self.report(*self.names)
-        self.tally()
+        self.progress()
 
     def submit(self, number, name=None, **options):
         document = job_document(name or f"job{number}", self.placement.run)
@@ -244,12 +247,14 @@ class DrivenScheduler(Driver):
         self.submit(number, name, **options)
         if self.machine.waiting_for == "the workers to take up their work":  # A job may move the ranks.
             self.report(*self.names)
-        self.tally()
-        self.tally(heads={number: Head()})
+        self.progress()
+        self.progress(watermarks={number: Watermark()})
 
-    def tally(self, **changes):
+    def progress(self, **changes):
         """The root says that every worker and rank knows the present jobs, unless `changes` say otherwise."""
         epoch, revision = self.placement.version
-        serial = self.machine.catalogue.admission.serial
-        tally = Tally(epoch, serial, revision=revision, answered=revision, adopted=revision, ranks=PUTTING)
-        self.hear(self.root, replace(tally, **changes))
+        serial = self.machine.registry.admission.serial
+        progress = ProgressReport(
+            epoch, serial, revision=revision, answered=revision, adopted=revision, ranks=PUTTING
+        )
+        self.hear(self.root, replace(progress, **changes))

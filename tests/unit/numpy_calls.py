@@ -220,13 +220,13 @@ def assert_like_numpy(draw, got, want):
 
 
 if __name__ == "__main__":
-    tally = Counter()
+    progress = Counter()
     for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
         for function in SUPPORTED:
             for place in PLACES:
                 try:
-                    tally[compare(seed, function, place).partition(":")[0]] += 1
+                    progress[compare(seed, function, place).partition(":")[0]] += 1
                 except Exception as error:
-                    tally["wrong"] += 1
+                    progress["wrong"] += 1
                     print("WRONG", function.__name__, place, repr(error), *getattr(error, "__notes__", ()))
-    print(dict(tally))
+    print(dict(progress))

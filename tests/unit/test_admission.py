@@ -1,4 +1,4 @@
-"""Credit windows, offers, verdicts and leases: tallies in and ledgers out."""
+"""Credit windows, offers, verdicts and leases: progress reports in and run states out."""
 
 from itertools import pairwise
 
@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import Steps
-from tailrace.protocol.control.placement import Head, Placement
-from tailrace.protocol.control.progress_report import NO_REVISION, Attendance, Tally
-from tailrace.protocol.control.run_state import LATE_OFFER, Ledger, Notice, Skip, Track
+from tailrace.protocol.control.placement import Placement, Watermark
+from tailrace.protocol.control.progress_report import NO_REVISION, ProgressReport, RankSummary
+from tailrace.protocol.control.run_state import LATE_OFFER, Cursor, RunState, Schedule, Skip
 from tailrace.scheduler.flow import leases
 from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.flow.credit import SUSPENDED, Cause, Credit, Refusal
@@ -23,11 +23,13 @@ def budget(jobs, *, slots=4, room=64):
 
 def credit(jobs, backlogs, *, suspended=(), most_steps=8, **limits):
     """The ranks have reached step 100. By pipeline, `backlogs` has how many steps it has yet to commit."""
-    tracks = {
-        pipeline: Track(0, Head(100 - count), list(range(100 - count, 100)), suspended=pipeline in suspended)
+    cursors = {
+        pipeline: Cursor(
+            0, Watermark(100 - count), list(range(100 - count, 100)), suspended=pipeline in suspended
+        )
         for pipeline, count in backlogs.items()
     }
-    return Credit(Ledger(Notice(reached=100), tracks=tracks), jobs, budget(jobs, **limits), most_steps)
+    return Credit(RunState(Schedule(reached=100), cursors=cursors), jobs, budget(jobs, **limits), most_steps)
 
 
 def grants(window, count):
@@ -42,8 +44,8 @@ def test_the_top_levels_window_is_the_ranks_buffers_less_the_lags_that_they_keep
 @pytest.mark.parametrize(("depth", "pipelines"), [(0, [1]), (1, [1]), (5, [])])
 def test_a_suspended_pipeline_is_charged_for_its_lag_while_an_equal_uses_the_room_for_lags(depth, pipelines):
     jobs = [job(1, depth=depth), job(2, depth=5)]
-    tracks = {1: Track(0, Head(100)), 2: Track(0, Head(50), list(range(45, 51)), suspended=True)}
-    window = Credit(Ledger(Notice(reached=100), tracks=tracks), jobs, budget(jobs, room=6), 8)
+    cursors = {1: Cursor(0, Watermark(100)), 2: Cursor(0, Watermark(50), list(range(45, 51)), suspended=True)}
+    window = Credit(RunState(Schedule(reached=100), cursors=cursors), jobs, budget(jobs, room=6), 8)
     assert window.grant(100, 100).pipelines == pipelines
 
 
@@ -94,23 +96,23 @@ class Driven:
     """Jobs that have started at step 0, with four buffers in each rank and two offers at a time."""
 
     def __init__(self, *jobs):
-        self.admission, self.now, self.state = Admission(Ledger()), 0.0, Tally(1, ranks=PUTTING)
+        self.admission, self.now, self.state = Admission(RunState()), 0.0, ProgressReport(1, ranks=PUTTING)
         self.admission.install(Placement(1, run=RUN.id, jobs=list(jobs), revision=1), budget(jobs))
         self.hear(revision=1, adopted=1, low=0)
 
     @property
-    def ledger(self):
-        return self.admission.ledger
+    def run_state(self):
+        return self.admission.run_state
 
     @property
-    def notice(self):
-        return self.ledger.notice
+    def schedule(self):
+        return self.run_state.schedule
 
     def amend(self, *jobs):
         self.admission.amend(Placement(1, run=RUN.id, jobs=list(jobs), revision=2), budget(jobs))
 
     def hear(self, yes=(), no=(), **changes):
-        """A tally, a second after the last. Returns the ledger that goes out, if one does."""
+        """A progress report, a second after the last. Returns the run state that goes out, if one does."""
         self.now += 1
         self.state = replace(self.state, yes=frozenset(yes), no=frozenset(no), **changes)
         self.admission.absorb(self.state, self.now)
@@ -119,25 +121,25 @@ class Driven:
     def step(self, count=1, committing=()):
         """The ranks vote for every offer and put a step, and these pipelines commit it."""
         for _ in range(count):
-            reached = self.notice.reached + 1
-            heads = dict.fromkeys(committing, Head(reached))
-            self.hear(self.notice.offers, reached=reached, low=reached, heads=heads)
+            reached = self.schedule.reached + 1
+            watermarks = dict.fromkeys(committing, Watermark(reached))
+            self.hear(self.schedule.offers, reached=reached, low=reached, watermarks=watermarks)
 
 
 def test_nothing_is_offered_without_a_job_and_those_steps_are_skipped():
     driven = Driven()
     driven.step(3)
-    assert (driven.notice.offers, driven.ledger.skipped, driven.ledger.accepted) == ([], 3, 0)
+    assert (driven.schedule.offers, driven.run_state.skipped, driven.run_state.accepted) == ([], 3, 0)
 
 
 def test_an_offer_is_admitted_and_leased_once_every_rank_has_voted_for_it():
     driven = Driven(job(1))
-    assert (driven.notice.offers, driven.notice.decided) == ([0, 1], 0)
-    notice = driven.hear(yes=[0]).notice
-    assert (notice.offers, notice.admitted, notice.leased, notice.decided) == ([1], [0], [0], 1)
+    assert (driven.schedule.offers, driven.schedule.decided) == ([0, 1], 0)
+    schedule = driven.hear(yes=[0]).schedule
+    assert (schedule.offers, schedule.admitted, schedule.leased, schedule.decided) == ([1], [0], [0], 1)
 
 
-def test_a_tally_without_news_sends_no_ledger():
+def test_a_progress_without_news_sends_no_run_state():
     assert Driven(job(1)).hear() is None
 
 
@@ -145,57 +147,68 @@ def test_a_step_that_a_rank_reached_without_voting_is_skipped_for_good():
     driven = Driven(job(1))
     driven.hear(no=[0], reached=1)
     driven.hear(yes=[0])
-    assert (driven.notice.is_spent(0), driven.notice.admitted, driven.ledger.skipped) == (True, [], 1)
-    assert driven.ledger.why_skipped(0, 1)[0] == LATE_OFFER
+    assert (driven.schedule.is_expired(0), driven.schedule.admitted, driven.run_state.skipped) == (
+        True,
+        [],
+        1,
+    )
+    assert driven.run_state.why_skipped(0, 1)[0] == LATE_OFFER
 
 
 def test_a_committed_step_stays_listed_until_every_rank_has_heard_its_verdict():
     driven = Driven(job(1))
     driven.hear(yes=[0], reached=1)
-    driven.hear(heads={1: Head(1)})
-    assert (driven.notice.admitted, driven.notice.leased) == ([0], [])
+    driven.hear(watermarks={1: Watermark(1)})
+    assert (driven.schedule.admitted, driven.schedule.leased) == ([0], [])
     driven.hear(low=1)
-    assert driven.notice.admitted == []
+    assert driven.schedule.admitted == []
 
 
 def test_a_lag_leases_the_latest_committed_steps_and_ranks_keep_only_the_last_of_those():
     driven = Driven(job(1, depth=3))
     driven.step(10, committing=[1])
-    past = [[step for step in steps if step < 10] for steps in (driven.notice.leased, driven.notice.kept)]
+    past = [[step for step in steps if step < 10] for steps in (driven.schedule.leased, driven.schedule.kept)]
     assert past == [[7, 8, 9], [9]]
-    assert min(driven.notice.uncommitted) == 10
+    assert min(driven.schedule.uncommitted) == 10
 
 
-def test_a_head_never_goes_back():
+def test_a_watermark_never_goes_back():
     driven = Driven(job(1))
     driven.step(3, committing=[1])
-    driven.hear(heads={1: Head(1)})
-    assert driven.ledger.tracks[1].head == Head(3)
+    driven.hear(watermarks={1: Watermark(1)})
+    assert driven.run_state.cursors[1].watermark == Watermark(3)
 
 
-def test_the_ledger_does_not_grow_beside_a_lower_job_that_never_commits():
+def test_the_run_state_does_not_grow_beside_a_lower_job_that_never_commits():
     driven = Driven(job(1, 1), job(2))
     driven.step(100, committing=[1])
-    sizes = [len(driven.notice.admitted), len(driven.notice.withheld), len(driven.ledger.tracks[2].skips)]
+    sizes = [
+        len(driven.schedule.admitted),
+        len(driven.schedule.withheld),
+        len(driven.run_state.cursors[2].skips),
+    ]
     driven.step(300, committing=[1])
     assert [
-        len(driven.notice.admitted),
-        len(driven.notice.withheld),
-        len(driven.ledger.tracks[2].skips),
+        len(driven.schedule.admitted),
+        len(driven.schedule.withheld),
+        len(driven.run_state.cursors[2].skips),
     ] == sizes
-    assert (driven.ledger.accepted, "'job2' is behind" in driven.ledger.why_skipped(300, 2)[0]) == (400, True)
+    assert (driven.run_state.accepted, "'job2' is behind" in driven.run_state.why_skipped(300, 2)[0]) == (
+        400,
+        True,
+    )
 
 
 def test_a_job_starts_once_executors_have_loaded_it_and_where_every_rank_cuts_for_it():
     driven = Driven(job(1))
     driven.step(3, committing=[1])
     driven.amend(job(1), job(2, revision=2))
-    driven.hear(driven.notice.offers, revision=2)
+    driven.hear(driven.schedule.offers, revision=2)
     driven.hear(adopted=2, since=4, loading=frozenset([2]))
-    assert 2 not in driven.ledger.tracks
+    assert 2 not in driven.run_state.cursors
     driven.hear(loading=frozenset())
-    track = driven.ledger.tracks[2]
-    assert (track.first, track.leased, driven.ledger.tracks[1].leased) == (4, [4], [3, 4])
+    cursor = driven.run_state.cursors[2]
+    assert (cursor.first, cursor.leased, driven.run_state.cursors[1].leased) == (4, [4], [3, 4])
 
 
 def test_a_replacement_starts_after_every_step_that_the_old_job_was_offered():
@@ -203,7 +216,7 @@ def test_a_replacement_starts_after_every_step_that_the_old_job_was_offered():
     driven.amend(job(1), job(2, revision=2, replaces=1))
     driven.hear(revision=2, adopted=2)
     driven.step(2)
-    old, new = driven.ledger.tracks[1], driven.ledger.tracks[2]
+    old, new = driven.run_state.cursors[1], driven.run_state.cursors[2]
     assert (old.leased, old.end, new.first, new.leased[0]) == ([0, 1], 2, 2, 2)
 
 
@@ -213,10 +226,10 @@ def test_no_step_is_offered_for_the_sake_of_a_job_that_is_still_loading():
     driven.amend(job(1), job(2, 1, revision=2))
     driven.hear(revision=2, adopted=2, loading=frozenset([2]))
     driven.step(72)
-    assert driven.ledger.accepted == len(driven.ledger.tracks[1].leased) < 72
-    assert driven.notice.offers == []
+    assert driven.run_state.accepted == len(driven.run_state.cursors[1].leased) < 72
+    assert driven.schedule.offers == []
     driven.hear(loading=frozenset())
-    assert driven.notice.offers == [80, 81]
+    assert driven.schedule.offers == [80, 81]
 
 
 def test_a_new_job_gets_the_steps_that_were_withheld_only_from_a_replaced_one():
@@ -226,8 +239,8 @@ def test_a_new_job_gets_the_steps_that_were_withheld_only_from_a_replaced_one():
     driven.step(2, committing=[1, 2])
     finished = replace(job(1), state="finished")
     driven.amend(finished, job(2, revision=2), job(3, revision=2))
-    driven.hear(driven.notice.offers)
-    assert driven.ledger.tracks[3].leased == driven.ledger.tracks[2].leased == [2, 3]
+    driven.hear(driven.schedule.offers)
+    assert driven.run_state.cursors[3].leased == driven.run_state.cursors[2].leased == [2, 3]
 
 
 @pytest.mark.parametrize(("priority", "gets"), [(-1, False), (0, False), (1, True)])
@@ -235,27 +248,27 @@ def test_a_new_job_shares_the_refusals_of_its_equals_and_betters(priority, gets)
     driven = Driven(job(1, 2), job(2))
     driven.step(40, committing=[1])
     driven.amend(job(1, 2), job(2), job(3, priority, revision=2))
-    driven.hear(driven.notice.offers, revision=2, adopted=2)
-    assert driven.ledger.tracks[3].leased == [40, 41] * gets
+    driven.hear(driven.schedule.offers, revision=2, adopted=2)
+    assert driven.run_state.cursors[3].leased == [40, 41] * gets
 
 
 def test_a_rank_that_has_yet_to_report_in_a_new_epoch_is_not_said_to_be_at_step_0():
     driven = Driven(job(1, 1), job(2))
     driven.step(40, committing=[1])
     driven.hear(reached=41, low=0, adopted=NO_REVISION)
-    assert "'job2' is behind" in driven.ledger.why_skipped(42, 2)[0]
+    assert "'job2' is behind" in driven.run_state.why_skipped(42, 2)[0]
 
 
 @pytest.mark.parametrize(("priority", "offers"), [(0, [0, 1]), (1, []), (2, [])])
 def test_the_first_step_waits_for_no_recipe_of_a_lower_priority(priority, offers):
-    admission = Admission(Ledger())
+    admission = Admission(RunState())
     admission.install(Placement(1, run=RUN.id, jobs=[job(1, 1)], revision=1), budget([job(1)]))
     admission.await_recipes([priority])
-    admission.absorb(Tally(1, ranks=PUTTING, revision=1, adopted=1, low=0), 0.0)
-    notice = admission.publish(0.0).notice
-    assert (notice.offers, notice.preparing) == (offers, bool(offers))
+    admission.absorb(ProgressReport(1, ranks=PUTTING, revision=1, adopted=1, low=0), 0.0)
+    schedule = admission.publish(0.0).schedule
+    assert (schedule.offers, schedule.preparing) == (offers, bool(offers))
     admission.publish(3.0)
-    assert not admission.ledger.notice.preparing
+    assert not admission.run_state.schedule.preparing
 
 
 @pytest.mark.parametrize("slowdown", [1.5, 2, 5])
@@ -264,13 +277,13 @@ def test_a_window_gets_unbroken_stretches_beside_a_slow_analysis(slowdown):
     driven = Driven(replace(windowed, pipelines=[replace(windowed.pipelines[0], stretch=6)]), job(2))
     given, work = set(), 0.0
     for reached in range(1, 400):
-        backlog = [step for step in driven.ledger.tracks[2].uncommitted() if step < reached - 1]
+        backlog = [step for step in driven.run_state.cursors[2].uncommitted() if step < reached - 1]
         work = work + 1 if backlog else 0.0
-        heads = {1: Head(reached)}
+        watermarks = {1: Watermark(reached)}
         if work >= slowdown:
-            work, heads[2] = work - slowdown, Head(backlog[0] + 1)
-        driven.hear(driven.notice.offers, reached=reached, low=reached, heads=heads)
-        given.update(driven.notice.admitted)
+            work, watermarks[2] = work - slowdown, Watermark(backlog[0] + 1)
+        driven.hear(driven.schedule.offers, reached=reached, low=reached, watermarks=watermarks)
+        given.update(driven.schedule.admitted)
     full = [step for step in sorted(given) if given >= set(range(step - 5, step))]
     assert len(given) >= 0.9 * 400 / slowdown
     assert len(full) >= len(given) / 4
@@ -281,32 +294,32 @@ def test_a_stuck_pipeline_is_suspended_only_once_the_window_is_full_and_only_unt
     driven = Driven(job(1), job(2))
     driven.hear(stuck=frozenset([2]))
     driven.step(committing=[1])
-    assert not driven.ledger.tracks[2].suspended
+    assert not driven.run_state.cursors[2].suspended
     driven.step(10, committing=[1])
-    track = driven.ledger.tracks[2]
-    assert (track.suspended, track.leased, driven.ledger.skipped) == (True, [0, 1, 2, 3], 0)
+    cursor = driven.run_state.cursors[2]
+    assert (cursor.suspended, cursor.leased, driven.run_state.skipped) == (True, [0, 1, 2, 3], 0)
     driven.hear(stuck=frozenset())
-    assert not driven.ledger.tracks[2].suspended
+    assert not driven.run_state.cursors[2].suspended
 
 
 def test_a_rank_that_leaves_ends_the_offers_but_no_admitted_step():
     driven = Driven(job(1))
     driven.hear(yes=[0])
-    driven.hear(reached=1, ranks=Attendance(putting=True, active=True, left=True))
-    assert (driven.notice.offers, driven.notice.leased) == ([], [0])
-    driven.hear(reached=2, ranks=Attendance(left=True))
-    assert (driven.ledger.end, driven.ledger.vacated) == (2, True)
-    assert driven.ledger.why_skipped(1, 1)[0] == "the run is ending: a rank has closed"
+    driven.hear(reached=1, ranks=RankSummary(putting=True, active=True, left=True))
+    assert (driven.schedule.offers, driven.schedule.leased) == ([], [0])
+    driven.hear(reached=2, ranks=RankSummary(left=True))
+    assert (driven.run_state.end, driven.run_state.vacated) == (2, True)
+    assert driven.run_state.why_skipped(1, 1)[0] == "the run is ending: a rank has closed"
 
 
-def test_a_new_epoch_keeps_the_verdicts_and_waits_for_a_tally_before_it_offers_more():
+def test_a_new_epoch_keeps_the_verdicts_and_waits_for_a_progress_before_it_offers_more():
     driven = Driven(job(1))
     driven.hear(yes=[0], reached=1)
-    offers = driven.notice.offers
-    notice = driven.admission.install(
+    offers = driven.schedule.offers
+    schedule = driven.admission.install(
         Placement(2, run=RUN.id, jobs=[job(1)], revision=1), budget([job(1)])
-    ).notice
-    assert (notice.version, notice.admitted, notice.offers) == ((2, 0), [0], offers)
+    ).schedule
+    assert (schedule.version, schedule.admitted, schedule.offers) == ((2, 0), [0], offers)
     assert driven.admission.publish(10.0) is None
 
 

@@ -18,7 +18,7 @@ from tailrace.campaign.rechunk import Rechunk
 from tailrace.executor import packing
 from tailrace.protocol.arrays.declaration import assemble
 from tailrace.protocol.state import snapshots
-from tailrace.protocol.state.snapshots import History, Leg, Snapshot
+from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages, documents
 from tailrace.protocol.wire.documents import Run
 from tests.system import ROOT
@@ -142,11 +142,17 @@ def checkpoint(run, step):
     return Snapshot("x", None, 1, run, 1, ord(run), step - 1, step, is_checkpoint=True)
 
 
-ROLLED_BACK = History([Leg("a", 0, 25), Leg("b", 11, 15, "a")], [checkpoint("a", 11), checkpoint("a", 21)])
-FORGOTTEN = History([Leg("a", 0, 25), Leg("b", 0, 12)], [checkpoint("a", 21), checkpoint("b", 11)])
-PASSED = History([Leg("a", 0, 25), Leg("b", 0, 40, "", (31,))], [checkpoint("a", 21), checkpoint("b", 31)])
-THINNED = History([Leg("a", 0, 25), Leg("b", 0, 50, "", (31, 41))], PASSED.snapshots)
-UNDONE = History([*FORGOTTEN.legs, Leg("d", 21, 30, "a")], [checkpoint("a", 11), *FORGOTTEN.snapshots])
+ROLLED_BACK = History(
+    [Segment("a", 0, 25), Segment("b", 11, 15, "a")], [checkpoint("a", 11), checkpoint("a", 21)]
+)
+FORGOTTEN = History([Segment("a", 0, 25), Segment("b", 0, 12)], [checkpoint("a", 21), checkpoint("b", 11)])
+PASSED = History(
+    [Segment("a", 0, 25), Segment("b", 0, 40, "", (31,))], [checkpoint("a", 21), checkpoint("b", 31)]
+)
+THINNED = History([Segment("a", 0, 25), Segment("b", 0, 50, "", (31, 41))], PASSED.snapshots)
+UNDONE = History(
+    [*FORGOTTEN.segments, Segment("d", 21, 30, "a")], [checkpoint("a", 11), *FORGOTTEN.snapshots]
+)
 
 
 @pytest.mark.parametrize(
@@ -166,19 +172,24 @@ UNDONE = History([*FORGOTTEN.legs, Leg("d", 21, 30, "a")], [checkpoint("a", 11),
 )
 def test_a_run_takes_the_furthest_state_of_its_own_history(history, first_step, stops, origin):
     history = snapshots.with_run(history, "c", first_step)
-    assert {run: stop for run, stop in snapshots.surviving(history.legs).items() if run != "c"} == stops
+    assert {run: stop for run, stop in snapshots.surviving(history.segments).items() if run != "c"} == stops
     assert next((each.step for each in reversed(snapshots.usable(history, "x"))), None) == origin
 
 
 @pytest.mark.parametrize(("clock", "follows"), [(11, "a"), (0, "e"), (30, "e")])
 def test_only_a_clock_that_goes_on_from_the_checkpoint_shows_a_second_mistake(clock, follows):
     """The run "b" was a mistake too, and "d" has undone it. Both "a" and "e" have a state for step 11."""
-    legs = [Leg("a", 0, 25), Leg("b", 0, 40, "", (31, 36)), Leg("d", 21, 30, "a"), Leg("e", 0, 12, "", (11,))]
+    segments = [
+        Segment("a", 0, 25),
+        Segment("b", 0, 40, "", (31, 36)),
+        Segment("d", 21, 30, "a"),
+        Segment("e", 0, 12, "", (11,)),
+    ]
     states = [
         replace(checkpoint(run, 11), since=0, times=snapshots.Times(first, first + 10))
         for run, first in (("a", 0), ("e", clock))
     ]
-    assert snapshots.with_run(History(legs, states), "c", 11).legs[-1].follows == follows
+    assert snapshots.with_run(History(segments, states), "c", 11).segments[-1].follows == follows
 
 
 def test_the_sample_of_format_1_resumes():
@@ -186,7 +197,7 @@ def test_the_sample_of_format_1_resumes():
     (origin,) = snapshots.usable(files.read_history(SAMPLE), "x")[-1:]
     job = compiled(average, (3, 1), shape=(6, 4))
     states = job.analyses[0].states
-    assert (origin.base, origin.since, origin.signature.scans) == (4, 0, "")
+    assert (origin.state_version, origin.since, origin.signature.scans) == (4, 0, "")
     assert (origin.signature.grid, origin.signature.shapes) == (
         states.signature.grid,
         states.signature.shapes,
@@ -234,7 +245,7 @@ def saved(run, step, line=1, is_checkpoint=True):
 def test_saved_states_are_thinned_evenly_and_the_latest_two_stay(room_bytes, most):
     kept = []
     for step in range(10, 4001, 10):
-        kept = retention.to_keep(History([Leg("a", 0, step)], [*kept, saved("a", step)]), {1}, room_bytes)
+        kept = retention.to_keep(History([Segment("a", 0, step)], [*kept, saved("a", step)]), {1}, room_bytes)
     steps = [each.step for each in kept]
     assert (len(steps), steps[-2:]) == (most, [3990, 4000])
     assert most == 2 or max(np.diff([0, *steps])) <= 2.5 * 4000 / most
@@ -243,22 +254,22 @@ def test_saved_states_are_thinned_evenly_and_the_latest_two_stay(room_bytes, mos
 def test_a_run_that_forgot_its_first_step_thins_only_its_own_states():
     old = [saved("a", step) for step in (10, 20, 30)]
     new = [saved("b", step, line=2) for step in (10, 20, 30, 40, 50)]
-    kept = retention.to_keep(History([Leg("a", 0, 30), Leg("b", 0, 50)], old + new), {2}, 3000)
+    kept = retention.to_keep(History([Segment("a", 0, 30), Segment("b", 0, 50)], old + new), {2}, 3000)
     assert kept == [*old, new[0], *new[-2:]]
-    again = History([Leg("a", 0, 30), Leg("b", 0, 50), Leg("c", 0, 5)], kept)
+    again = History([Segment("a", 0, 30), Segment("b", 0, 50), Segment("c", 0, 5)], kept)
     assert retention.to_keep(again, {3}, 3000) == kept
-    undone = History([Leg("a", 0, 30), Leg("b", 0, 50), Leg("c", 30, 35, "a")], kept)
+    undone = History([Segment("a", 0, 30), Segment("b", 0, 50), Segment("c", 30, 35, "a")], kept)
     assert retention.to_keep(undone, {1}, 3000) == old
 
 
 def test_what_a_rollback_superseded_makes_way_first_and_a_runs_end_stays_for_one_more_run():
-    legs = [Leg("a", 0, 45), Leg("b", 20, 45, "a"), Leg("c", 40, 55, "b")]
+    segments = [Segment("a", 0, 45), Segment("b", 20, 45, "a"), Segment("c", 40, 55, "b")]
     ends = [
         saved(run, step, is_checkpoint=False) for run, step in (("a", 45), ("b", 45), ("c", 52), ("c", 55))
     ]
     first = [saved("a", step) for step in (10, 20, 30, 40)]
     later = [saved("b", 30), saved("b", 40), saved("c", 50)]
     states = sorted(first + later + ends, key=lambda each: (each.run, each.step))
-    roomy = retention.to_keep(History(legs, states), {1}, None)
+    roomy = retention.to_keep(History(segments, states), {1}, None)
     assert set(states) - set(roomy) == {ends[0], ends[2]}
-    assert set(roomy) - set(retention.to_keep(History(legs, states), {1}, 7000)) == set(first[2:])
+    assert set(roomy) - set(retention.to_keep(History(segments, states), {1}, 7000)) == set(first[2:])

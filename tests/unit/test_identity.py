@@ -16,7 +16,7 @@ import tailrace
 from tailrace.campaign import recipes, sources
 from tailrace.protocol.arrays.declaration import assemble
 from tailrace.protocol.control.jobs import PADDED
-from tailrace.protocol.state.snapshots import History, Leg, Snapshot
+from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.jobs import restore_sources
@@ -39,13 +39,14 @@ def analysis_of(packed, cluster=1, **labels):
 
 def history_of(signature):
     return History(
-        [Leg("a", 0, 5), Leg("b", 5, 5, "a")], [Snapshot("x", signature, 1, "a", 1, 1, 4, 5, True, since=0)]
+        [Segment("a", 0, 5), Segment("b", 5, 5, "a")],
+        [Snapshot("x", signature, 1, "a", 1, 1, 4, 5, True, since=0)],
     )
 
 
 def restart(old, new):
-    """The lineage of `new` in a run that restarts where `old` has left a state."""
-    return restore_sources.lineage_of(2, new, history_of(old.states.signature), None, 5)
+    """The restore source of `new` in a run that restarts where `old` has left a state."""
+    return restore_sources.restore_source_of(2, new, history_of(old.states.signature), None, 5)
 
 
 def submitted(folder, head, helper="", cluster=1):
@@ -252,8 +253,8 @@ def test_a_partial_state_never_serves_an_analysis_that_may_read_more():
     padded = restart(old, in_columns)
     assert padded.origin and padded.signature.coverage == PADDED and not in_columns.states.coverage
     later = history_of(padded.signature)
-    assert restore_sources.lineage_of(3, old, later, None, 5).origin
-    assert not restore_sources.lineage_of(3, sliced(36, (1, 2)), later, None, 5).origin
+    assert restore_sources.restore_source_of(3, old, later, None, 5).origin
+    assert not restore_sources.restore_source_of(3, sliced(36, (1, 2)), later, None, 5).origin
 
 
 def test_a_state_of_format_1_belongs_to_the_definition_that_first_took_it_up():
@@ -261,11 +262,11 @@ def test_a_state_of_format_1_belongs_to_the_definition_that_first_took_it_up():
         compiled(lambda x, f=f: tailrace.time_average(f(x))).analyses[0] for f in (np.sin, np.cos)
     )
     history = history_of(replace(sine.states.signature, scans="", labels="", whole=""))
-    first = restore_sources.lineage_of(2, sine, history, None, 5)
+    first = restore_sources.restore_source_of(2, sine, history, None, 5)
     assert first.origin and "format 1" in first.remark
     history.snapshots.append(Snapshot("x", first.signature, first.line, "b", 2, 2, 9, 10, True))
-    assert restore_sources.lineage_of(3, sine, history, None, 5).origin
-    assert not restore_sources.lineage_of(3, cosine, history, None, 5).origin
+    assert restore_sources.restore_source_of(3, sine, history, None, 5).origin
+    assert not restore_sources.restore_source_of(3, cosine, history, None, 5).origin
 
 
 def test_lags_go_on_only_with_their_own_definition_and_only_if_all_are_small():

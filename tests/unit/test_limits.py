@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from tailrace.net import loops
-from tailrace.net.activity import IDLE, MOST_DEMOTION, Progress
+from tailrace.net.activity import IDLE, MOST_DEMOTION, Activity
 from tailrace.net.system import hosts
 from tailrace.net.system.limits import ceilings
 from tailrace.protocol.control.placement import Member
@@ -90,8 +90,8 @@ def test_the_core_goes_by_priority_and_then_by_cost(claims, expected):
 
 
 def test_a_new_thread_undoes_a_demotion_without_any_privilege():
-    store = Progress()
-    executor = Progress(os.dup(store.fd))
+    store = Activity()
+    executor = Activity(os.dup(store.fd))
 
     def standing():
         return os.getpriority(os.PRIO_PROCESS, threading.get_native_id()), os.sched_getscheduler(0)
@@ -111,8 +111,8 @@ def test_a_new_thread_undoes_a_demotion_without_any_privilege():
 
 def test_a_task_is_stuck_while_it_sleeps_or_has_a_core_but_not_while_it_waits_for_one():
     executor = Executor(0, 0, deadline_s=None)
-    words = Progress(os.dup(executor._progress.fd))
-    executor._gauge = psutil.Process()
+    words = Activity(os.dup(executor._activity.fd))
+    executor._handle = psutil.Process()
     used_s = []
     executor.cpu_s = lambda: sum(used_s)
     executor.kill = lambda *_, **__: pytest.fail("a slow task was killed")

@@ -102,7 +102,7 @@ def test_a_failed_handshake_proves_nothing(use):
     assert link.next() is Ending.UNKNOWN
 
 
-@pytest.mark.parametrize("use", [Use.PLAIN, Use.LIFELINE])
+@pytest.mark.parametrize("use", [Use.PLAIN, Use.CONTROL_LINK])
 @pytest.mark.parametrize("reset", [False, True])
 def test_the_peers_close_or_reset_is_evidence(use, reset):
     link = Link(use)
@@ -145,13 +145,13 @@ def test_an_idle_link_outlives_many_lost_probes():
 
 
 def test_the_kernel_gives_a_silent_scheduler_up_within_a_minute():
-    own = (link := Link(Use.UPLINK)).connection._socket
+    own = (link := Link(Use.SCHEDULER_LINK)).connection._socket
     assert 0 < own.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) < 60_000
     on_loop(link.connection.close)
 
 
-def test_the_kernel_does_not_give_a_lifeline_up():
-    own = (link := Link(Use.LIFELINE)).connection._socket
+def test_the_kernel_does_not_give_a_control_link_up():
+    own = (link := Link(Use.CONTROL_LINK)).connection._socket
     assert own.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) > 21 * 86_400_000
     on_loop(link.connection.close)
 
@@ -191,7 +191,7 @@ def test_a_forked_child_keeps_a_socket_that_took_the_number_of_a_closed_link():
 
 
 @pytest.mark.filterwarnings("ignore:This process")
-def test_a_lifeline_is_dialled_again_if_the_process_forked_while_it_was_connecting(monkeypatch):
+def test_a_control_link_is_dialled_again_if_the_process_forked_while_it_was_connecting(monkeypatch):
     made = connection.Connection.connection_made
 
     def fork_first(self, transport):
@@ -204,8 +204,8 @@ def test_a_lifeline_is_dialled_again_if_the_process_forked_while_it_was_connecti
     link = Link(Use.PLAIN, listening=False)
     assert link.next() is Ending.REFUSED
     with socket.create_server(("127.0.0.1", 0)) as server:
-        lifeline = connection.dial(link, "token", Use.LIFELINE, frames.allocate)
-        loops.call(lifeline.open(contact.join(*server.getsockname())))
+        control_link = connection.dial(link, "token", Use.CONTROL_LINK, frames.allocate)
+        loops.call(control_link.open(contact.join(*server.getsockname())))
         assert link.next() is Ending.UNKNOWN
 
 
@@ -307,7 +307,7 @@ def test_a_worker_that_hangs_up_on_a_living_scheduler_finds_its_successor(tmp_pa
         old.settimeout(WAIT_S)
         contact.write(path, contact.Contact(*old.getsockname(), "token"))
         on_loop(shell.start)
-        on_loop(shell.dial, -1, SCHEDULER, Use.UPLINK)
+        on_loop(shell.dial, -1, SCHEDULER, Use.SCHEDULER_LINK)
         with old.accept()[0]:
             on_loop(shell.opened, -1)
             contact.write(path, successor := contact.Contact(*new.getsockname(), "token"))

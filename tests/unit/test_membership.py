@@ -3,13 +3,13 @@
 import pytest
 
 from tailrace.protocol.control.placement import Placement
-from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
-from tailrace.scheduler.membership.absent_workers import Custody
+from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.fault_attribution import Blame
-from tailrace.scheduler.membership.workers import Roster, Worker
+from tailrace.scheduler.membership.workers import Membership, Worker
 from tests.unit.machines import Driver, Idle, job, member
 
 
@@ -50,64 +50,64 @@ def test_a_worker_is_cleared_only_if_the_culprit_explains_its_disputes():
 
 
 @pytest.fixture
-def roster():
+def membership():
     """Workers a, b and c serve, and have answered a seal."""
-    roster = Roster()
+    membership = Membership()
     for link, name in enumerate("abc"):
-        roster.workers[link] = Worker(
-            link, member(name), False, m.Report(1, Placement(), Ledger(), {}, [], [])
+        membership.workers[link] = Worker(
+            link, member(name), False, m.Report(1, Placement(), RunState(), {}, [], [])
         )
-    assert serving(roster) == "abc"
-    return roster
+    assert serving(membership) == "abc"
+    return membership
 
 
-def serving(roster, ticks=0, pipelines=(1,)):
-    return "".join(worker.member.id for worker in roster.select(ticks, set(pipelines))[0])
+def serving(membership, ticks=0, pipelines=(1,)):
+    return "".join(worker.member.id for worker in membership.select(ticks, set(pipelines))[0])
 
 
-def test_a_culprit_is_benched_for_a_term_that_is_longer_the_next_time(roster):
-    roster.accuse("a", ["b"])
-    assert (serving(roster), roster.evictions) == ("ac", 1)
+def test_a_culprit_is_benched_for_a_term_that_is_longer_the_next_time(membership):
+    membership.accuse("a", ["b"])
+    assert (serving(membership), membership.evictions) == ("ac", 1)
     term = TIMEOUTS.failover
-    assert (serving(roster, term - 1), serving(roster, term)) == ("ac", "abc")
-    roster.accuse("a", ["b"])
-    assert (serving(roster, term), serving(roster, 2 * term)) == ("ac", "ac")
-    assert serving(roster, term + TIMEOUTS.longest_term) == "abc"
+    assert (serving(membership, term - 1), serving(membership, term)) == ("ac", "abc")
+    membership.accuse("a", ["b"])
+    assert (serving(membership, term), serving(membership, 2 * term)) == ("ac", "ac")
+    assert serving(membership, term + TIMEOUTS.longest_term) == "abc"
 
 
-def test_a_benched_workers_accusation_counts_for_nothing(roster):
-    roster.accuse("a", ["b"])
-    serving(roster)
-    roster.accuse("b", ["a", "c"])
-    assert (serving(roster), roster.evictions) == ("ac", 1)
+def test_a_benched_workers_accusation_counts_for_nothing(membership):
+    membership.accuse("a", ["b"])
+    serving(membership)
+    membership.accuse("b", ["a", "c"])
+    assert (serving(membership), membership.evictions) == ("ac", 1)
 
 
-def test_a_silent_worker_is_evicted_but_one_whose_link_closed_has_only_left(roster):
-    roster.find("a").report = None
-    del roster.workers[roster.find("b").link]
-    roster.departed.add("b")
-    assert (serving(roster), roster.evictions) == ("c", 1)
+def test_a_silent_worker_is_evicted_but_one_whose_link_closed_has_only_left(membership):
+    membership.find("a").report = None
+    del membership.workers[membership.find("b").link]
+    membership.departed.add("b")
+    assert (serving(membership), membership.evictions) == ("c", 1)
 
 
-def test_a_seal_does_not_wait_long_for_a_worker_whose_accuser_has_answered(roster):
+def test_a_seal_does_not_wait_long_for_a_worker_whose_accuser_has_answered(membership):
     members = placed("abc").members
-    roster.find("b").report = None
-    assert roster.expects_reports(members, even_suspects=False)
-    roster.accuse("a", ["b"])
-    assert roster.expects_reports(members, even_suspects=True)
-    assert not roster.expects_reports(members, even_suspects=False)
+    membership.find("b").report = None
+    assert membership.expects_reports(members, even_suspects=False)
+    membership.accuse("a", ["b"])
+    assert membership.expects_reports(members, even_suspects=True)
+    assert not membership.expects_reports(members, even_suspects=False)
 
 
-def test_workers_that_want_to_leave_serve_only_if_all_do(roster):
-    roster.find("a").leaving = True
-    assert serving(roster) == "bc"
-    roster.find("b").leaving = roster.find("c").leaving = True
-    assert serving(roster) == "abc"
+def test_workers_that_want_to_leave_serve_only_if_all_do(membership):
+    membership.find("a").leaving = True
+    assert serving(membership) == "bc"
+    membership.find("b").leaving = membership.find("c").leaving = True
+    assert serving(membership) == "abc"
 
 
-def test_a_worker_that_cannot_load_a_pipeline_is_benched_while_that_pipeline_runs(roster):
-    roster.disqualify(roster.find("c"), 1, "no module")
-    assert (serving(roster), serving(roster, pipelines=[2])) == ("ab", "abc")
+def test_a_worker_that_cannot_load_a_pipeline_is_benched_while_that_pipeline_runs(membership):
+    membership.disqualify(membership.find("c"), 1, "no module")
+    assert (serving(membership), serving(membership, pipelines=[2])) == ("ab", "abc")
 
 
 class Missing(Driver):
@@ -115,18 +115,21 @@ class Missing(Driver):
 
     def __init__(self, present, lost_timeout_ticks=None):
         super().__init__(Idle())
-        self.custody, self.placement = Custody(self.machine, lost_timeout_ticks, lambda: 1), placed(present)
-        self.custody.regroup(placed("abcd"), set(present))
+        self.absences, self.placement = (
+            AbsentWorkers(self.machine, lost_timeout_ticks, lambda: 1),
+            placed(present),
+        )
+        self.absences.regroup(placed("abcd"), set(present))
         self.flush()
 
     @property
     def awaited(self):
-        return "".join(each.id for each in self.custody.awaited(self.placement))
+        return "".join(each.id for each in self.absences.awaited(self.placement))
 
     def wait(self, ticks):
         for _ in range(ticks):
             self.machine.tick(set())
-            self.custody.watch()
+            self.absences.watch()
         self.flush()
 
 
@@ -138,18 +141,20 @@ def test_an_absent_worker_is_awaited_only_together_with_the_other_holder_of_its_
 def test_neither_time_nor_a_failed_call_ends_the_wait_and_the_calls_go_on():
     missing = Missing("cd")
     first_call = missing.links["a"]
-    missing.custody.closed(first_call, Ending.UNKNOWN)
+    missing.absences.closed(first_call, Ending.UNKNOWN)
     missing.wait(TIMEOUTS.drain)
-    missing.custody.settle(missing.placement)
+    missing.absences.settle(missing.placement)
     assert (missing.awaited, missing.links["a"] != first_call) == ("ab", True)
-    assert [round(each.seconds) for each in missing.custody.silences()] == [600, 600]
+    assert [round(each.seconds) for each in missing.absences.silences()] == [600, 600]
 
 
 @pytest.mark.parametrize(("answerer", "awaited"), [("b", "b"), ("another process", "")])
 def test_a_refusal_proves_a_death_and_so_does_another_process_at_the_address(answerer, awaited):
     missing = Missing("cd")
-    missing.custody.closed(missing.links["a"], Ending.REFUSED)
-    missing.custody.answered(missing.links["b"], m.Vitals(True, Ledger(), 0, 0, 0, 0, member=answerer))
+    missing.absences.closed(missing.links["a"], Ending.REFUSED)
+    missing.absences.answered(
+        missing.links["b"], m.WorkerStats(True, RunState(), 0, 0, 0, 0, member=answerer)
+    )
     assert missing.awaited == awaited
 
 
@@ -163,7 +168,7 @@ def test_an_operators_timeout_ends_the_wait():
 
 def test_a_pair_is_forgotten_once_one_of_it_is_back_and_has_put_its_copies_in_place():
     missing = Missing("cd")
-    missing.custody.regroup(missing.placement, set("acd"))
-    missing.custody.settle(placed("acd"))
-    missing.custody.regroup(placed("acd"), set("cd"))
+    missing.absences.regroup(missing.placement, set("acd"))
+    missing.absences.settle(placed("acd"))
+    missing.absences.regroup(placed("acd"), set("cd"))
     assert missing.awaited == ""

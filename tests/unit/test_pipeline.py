@@ -4,7 +4,7 @@ publishes.
 
 import pytest
 
-from tailrace.protocol.control.placement import Head
+from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.run_state import Skip
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Ending
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -40,7 +40,7 @@ def published(store):
 def test_a_lag_counts_the_admitted_steps_alone():
     store = with_steps(0, 2, 5, depth=2)
     assert store.fed(tasks.Begin) == [tasks.Begin(0, []), tasks.Begin(2, [0]), tasks.Begin(5, [2, 0])]
-    store.follow([0, 2, 5], reached=6, head=Head(3))
+    store.follow([0, 2, 5], reached=6, watermark=Watermark(3))
     assert store.fed(tasks.Retain)[-1] == tasks.Retain(3, [2, 0])
 
 
@@ -55,7 +55,7 @@ def test_a_step_does_not_begin_while_an_earlier_one_is_on_offer():
 def test_no_more_steps_are_under_way_than_the_pipeline_has_room_for():
     store = with_steps(0, 1, 2, at_once=2)
     assert [each.step for each in store.fed(tasks.Begin)] == [0, 1]
-    store.follow([1, 2], reached=3, head=Head(1))
+    store.follow([1, 2], reached=3, watermark=Watermark(1))
     assert [each.step for each in store.fed(tasks.Begin)] == [2]
 
 
@@ -81,14 +81,14 @@ def test_a_worker_that_cannot_load_the_program_says_so_and_fails_no_step():
     store.put(0)
     store.hear(EXECUTOR, tasks.Loaded(1, "no module"))
     assert store.take(SCHEDULER, m.Unfit) == [m.Unfit(1, "no module")]
-    assert (published(store), store.tally().loading) == ([], {1})
+    assert (published(store), store.progress().loading) == ([], {1})
 
 
 def test_a_result_is_shown_and_committed_only_once_the_second_coordinator_has_it():
     store = with_steps(0)
     succeed(store, 0)
-    assert (store.records(), store.tally().heads) == ([], {1: Head(0)})
-    assert (published(store), store.tally().heads) == ([(0, 1, "ok")], {1: Head(1)})
+    assert (store.records(), store.progress().watermarks) == ([], {1: Watermark(0)})
+    assert (published(store), store.progress().watermarks) == ([(0, 1, "ok")], {1: Watermark(1)})
 
 
 def test_results_are_published_in_order_and_the_first_outcome_counts():
@@ -117,13 +117,19 @@ def test_a_record_waits_until_two_workers_hold_the_state_and_the_next_step_start
     assert store.fed(tasks.Carry) == []
     assert [key.kind for key in store.confirm()] == [m.Kind.STATE]
     assert [each.step for each in store.fed(tasks.Carry)] == [1]
-    assert (published(store), store.tally().heads) == ([(0, 1, "ok")], {1: Head(1, base=0)})
+    assert (published(store), store.progress().watermarks) == (
+        [(0, 1, "ok")],
+        {1: Watermark(1, state_version=0)},
+    )
 
 
 def test_a_failed_step_leaves_the_state_as_it_was():
     store = with_steps(0, stateful=True)
     store.hear(EXECUTOR, tasks.Carried(1, 0, 0), tasks.Outcome(1, 0, "failed", "raised"))
-    assert (published(store), store.tally().heads) == ([(0, 1, "failed")], {1: Head(1, base=None)})
+    assert (published(store), store.progress().watermarks) == (
+        [(0, 1, "failed")],
+        {1: Watermark(1, state_version=None)},
+    )
 
 
 def test_skipped_steps_share_a_record_for_each_reason():
@@ -153,6 +159,6 @@ def test_a_cancelled_pipeline_has_stopped_once_all_that_it_wrote_is_committed():
     store = with_steps(0, 1)
     succeed(store, 0)
     store.amend(job(1, state="cancelling", revision=2))
-    assert store.tally().stopped == set()
+    assert store.progress().stopped == set()
     assert published(store) == [(0, 1, "ok")]
-    assert (store.tally().stopped, store.tally().heads) == ({1}, {1: Head(1)})
+    assert (store.progress().stopped, store.progress().watermarks) == ({1}, {1: Watermark(1)})

@@ -8,7 +8,7 @@ from tailrace.bridge.state_machine import Rank
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.tiles import Term
 from tailrace.protocol.control.jobs import Read, Steps
-from tailrace.protocol.control.run_state import Notice
+from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import DeferredTask, Dial, Ending, Hangup, Send, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -27,7 +27,7 @@ def piece(step):
 
 def admitted(*steps, **changes):
     lists = {name: list(steps) for name in ("admitted", "leased", "uncommitted", "kept")}
-    return Notice(**lists | changes)
+    return Schedule(**lists | changes)
 
 
 class Driven:
@@ -39,12 +39,12 @@ class Driven:
         self.flush()
         self.hear("scheduler", m.Directions("run", 1, ["old", "spare"]))
         self.flush()
-        self.hear("old", m.Assignment(1, 1, list(terms)), Notice(offers=list(offers)))
+        self.hear("old", m.Assignment(1, 1, list(terms)), Schedule(offers=list(offers)))
         self.flush()
 
     def hear(self, address, *messages):
         for message in messages:
-            if isinstance(message, Notice):
+            if isinstance(message, Schedule):
                 self.serial += 1
                 message = replace(message, epoch=self.epoch, serial=self.serial)
             self.rank.deliver(self.links[address], message, b"")
@@ -109,7 +109,7 @@ def test_a_timestamp_names_the_last_two_checkpoints_up_to_its_step_whether_skipp
 def test_one_workers_copy_does_not_make_a_step_accepted_and_its_commit_does(driven):
     driven.hear("old", admitted(0))
     receipt = driven.put()
-    assert driven.sent(m.Secure) == []
+    assert driven.sent(m.Replicate) == []
     driven.hear("old", m.Got([piece(0)]))
     driven.flush()
     assert receipt.status == "pending"
@@ -123,9 +123,9 @@ def test_a_step_that_is_waited_for_is_accepted_only_with_the_earlier_pieces_on_t
     driven.hear("old", admitted(0, 1))
     receipts = [driven.put(), driven.put()]
     driven.rank.outbox.awaited = 1
-    assert [each.keys for each in driven.sent(m.Secure)] == [[piece(0)], [piece(1)]]
+    assert [each.keys for each in driven.sent(m.Replicate)] == [[piece(0)], [piece(1)]]
     for key, expected in ((piece(1), "pending"), (piece(0), "accepted")):
-        driven.hear("old", m.Secured([key]))
+        driven.hear("old", m.Replicated([key]))
         driven.flush()
         assert [receipt.status for receipt in receipts] == [expected] * 2
 
@@ -140,7 +140,7 @@ def test_a_step_that_sends_only_its_time_label_is_not_accepted_before_the_earlie
     labels = [m.Key(m.Kind.TIMESTAMP, step, 0) for step in (0, 1)]
     for keys, expected in (([labels[1]], "pending"), ([labels[0], piece(0)], "accepted")):
         driven.flush()
-        driven.hear("old", m.Secured(keys))
+        driven.hear("old", m.Replicated(keys))
         driven.flush()
         assert receipt.status == expected
 
@@ -151,7 +151,7 @@ def test_a_step_is_not_accepted_before_an_earlier_one_has_its_verdict():
     _, receipt = driven.put(), driven.put()
     driven.rank.outbox.awaited = 1
     driven.flush()
-    driven.hear("old", m.Secured([piece(1)]))
+    driven.hear("old", m.Replicated([piece(1)]))
     driven.flush()
     assert receipt.status == "pending"
     driven.hear("old", admitted(1, reached=2))
@@ -164,9 +164,9 @@ def test_a_backlog_is_not_forwarded_but_a_long_lease_is():
     driven.hear("old", admitted(0, 1))
     driven.put(), driven.put(), driven.flush()
     driven.hear("old", admitted(0, 1, reached=2, offers=[2]))
-    assert driven.sent(m.Secure) == []
+    assert driven.sent(m.Replicate) == []
     driven.hear("old", admitted(0, 1, reached=2, offers=[2], kept=[1]))
-    assert [each.keys for each in driven.sent(m.Secure)] == [[piece(0)]]
+    assert [each.keys for each in driven.sent(m.Replicate)] == [[piece(0)]]
 
 
 def test_a_failover_needs_no_scheduler_and_offers_the_new_primary_what_the_rank_holds(driven):
@@ -180,14 +180,14 @@ def test_a_failover_needs_no_scheduler_and_offers_the_new_primary_what_the_rank_
     assert driven.sent(m.Copy | m.Lack)[1:] == [m.Lack([piece(7)])]
 
 
-def test_a_rank_never_closes_an_open_lifeline(driven):
-    lifeline = driven.links["old"]
+def test_a_rank_never_closes_an_open_control_link(driven):
+    control_link = driven.links["old"]
     driven.tick(10 * TIMEOUTS.stall)
     driven.flush()
     actions = driven.actions
     driven.fail_over()
-    assert lifeline in [sent.link for sent in driven.flush(m.Detach)]
-    assert Hangup(lifeline) not in actions + driven.actions
+    assert control_link in [sent.link for sent in driven.flush(m.Detach)]
+    assert Hangup(control_link) not in actions + driven.actions
 
 
 def test_a_rank_complains_to_its_standby_and_asks_the_scheduler_only_if_that_is_silent_too(driven):
@@ -200,39 +200,39 @@ def test_a_rank_complains_to_its_standby_and_asks_the_scheduler_only_if_that_is_
     assert len(driven.sent(m.Join)) == 1
 
 
-@pytest.mark.parametrize("adrift", [False, True])
-def test_a_rank_rests_only_while_heartbeats_leave_it_nothing_else_to_do(driven, adrift):
+@pytest.mark.parametrize("stale", [False, True])
+def test_a_rank_rests_only_while_heartbeats_leave_it_nothing_else_to_do(driven, stale):
     driven.flush()
     for _ in range(TIMEOUTS.stall):
         if not driven.rank.may_rest():
             break
         assert driven.sent(m.Join | m.Complaint) == []
         driven.tick(TIMEOUTS.beat)
-        driven.hear("old", m.Beat(adrift))
-    assert driven.rank.may_rest() != adrift
-    assert len(driven.sent(m.Join)) == adrift
+        driven.hear("old", m.Beat(stale))
+    assert driven.rank.may_rest() != stale
+    assert len(driven.sent(m.Join)) == stale
 
 
 def test_a_rank_vouches_for_an_epoch_only_once_it_has_its_contract(driven):
     driven.hear("spare", m.Route(2, ["old", "spare"]))
     driven.put()
-    assert [each.epoch for each in driven.sent(m.Standing)] == [1]
+    assert [each.epoch for each in driven.sent(m.RankStatus)] == [1]
     driven.hear("old", m.Assignment(2, 1, [WHOLE]))
-    assert [each.epoch for each in driven.sent(m.Standing)] == [2]
+    assert [each.epoch for each in driven.sent(m.RankStatus)] == [2]
 
 
 def test_a_rank_votes_only_with_a_buffer_in_hand(driven):
-    driven.hear("old", Notice(offers=list(range(6))))
-    assert all(5 not in sent.message.yes for sent in driven.flush(m.Standing, deferred_tasks=False))
-    assert driven.sent(m.Standing)[-1].yes == set(range(6))
+    driven.hear("old", Schedule(offers=list(range(6))))
+    assert all(5 not in sent.message.yes for sent in driven.flush(m.RankStatus, deferred_tasks=False))
+    assert driven.sent(m.RankStatus)[-1].yes == set(range(6))
 
 
 def test_a_larger_contract_counts_once_the_promised_steps_have_room_for_it():
     driven = Driven([CORNER])
-    driven.hear("old", m.Assignment(1, 2, [CORNER, WHOLE]), Notice(offers=[0, 1]))
-    assert [sent.message.adopted for sent in driven.flush(m.Standing, deferred_tasks=False)] == [1]
+    driven.hear("old", m.Assignment(1, 2, [CORNER, WHOLE]), Schedule(offers=[0, 1]))
+    assert [sent.message.adopted for sent in driven.flush(m.RankStatus, deferred_tasks=False)] == [1]
     assert driven.put().nbytes == VALUES.itemsize
-    latest = driven.sent(m.Standing)[-1]
+    latest = driven.sent(m.RankStatus)[-1]
     assert (latest.adopted, latest.since) == (2, 1)
     assert driven.put().nbytes == VALUES.nbytes
 
@@ -241,12 +241,12 @@ def test_a_larger_contract_counts_once_the_promised_steps_have_room_for_it():
 def test_a_wider_contract_starts_after_the_step_that_the_simulation_has_been_promised(promise):
     other = replace(WHOLE, pipeline=3, reads=[Read("y", ((0, 1, 1),))])
     driven = Driven([WHOLE], offers=[0, 1])
-    driven.rank.join.blocks = driven.rank.enrolment.buffers._blocks = BLOCKS | {
+    driven.rank.join.blocks = driven.rank.session.buffers._blocks = BLOCKS | {
         "y": Block((1,), (0,), (1,), "f4")
     }
     assert not driven.rank.wants("y") if promise == "not wanted" else driven.rank.lend("x") is not None
     driven.hear("old", m.Assignment(1, 2, [WHOLE, other]))
-    latest = driven.sent(m.Standing)[-1]
+    latest = driven.sent(m.RankStatus)[-1]
     assert (latest.adopted, latest.since) == (2, 1)
     assert driven.put().nbytes == VALUES.nbytes
     assert driven.rank.wants("y")
@@ -254,7 +254,7 @@ def test_a_wider_contract_starts_after_the_step_that_the_simulation_has_been_pro
 
 def test_only_the_pipelines_that_a_step_is_offered_to_are_cut_and_the_most_urgent_go_first():
     driven = Driven([WHOLE, CORNER], offers=[])
-    driven.hear("old", Notice(offers=[0, 1], withheld={0: [1]}))
+    driven.hear("old", Schedule(offers=[0, 1], withheld={0: [1]}))
     driven.flush()
     driven.hear("old", admitted(0, 1, withheld={0: [1]}))
     assert [driven.put().nbytes, driven.put().nbytes] == [VALUES.itemsize, VALUES.nbytes]
@@ -265,10 +265,10 @@ def test_only_the_pipelines_that_a_step_is_offered_to_are_cut_and_the_most_urgen
 
 def test_a_vote_does_not_count_for_pipelines_that_its_cut_left_out():
     driven = Driven([WHOLE, CORNER], offers=[])
-    driven.hear("old", Notice(offers=[0], withheld={0: [1]}))
-    assert driven.sent(m.Standing)[-1].yes == {0}
-    driven.hear("old", Notice(offers=[0]))
-    assert [(each.yes, each.no) for each in driven.sent(m.Standing)] == [(set(), {0})]
+    driven.hear("old", Schedule(offers=[0], withheld={0: [1]}))
+    assert driven.sent(m.RankStatus)[-1].yes == {0}
+    driven.hear("old", Schedule(offers=[0]))
+    assert [(each.yes, each.no) for each in driven.sent(m.RankStatus)] == [(set(), {0})]
 
 
 def test_a_step_waits_for_its_static_array_though_the_rank_closes_at_once():
@@ -279,8 +279,8 @@ def test_a_step_waits_for_its_static_array_though_the_rank_closes_at_once():
     driven.rank.close()
     (sent,) = driven.flush()
     assert (sent.message.key, bytes(sent.payload), receipt.status) == (STATIC, VALUES.tobytes(), "pending")
-    driven.hear("old", m.Secured([STATIC]))
-    assert [each.key.kind for each in driven.sent(m.Copy)] == [m.Kind.FAREWELL]
+    driven.hear("old", m.Replicated([STATIC]))
+    assert [each.key.kind for each in driven.sent(m.Copy)] == [m.Kind.END_MARKER]
     assert receipt.status == "accepted"
 
 
@@ -288,7 +288,7 @@ def test_a_static_array_is_offered_again_in_each_epoch_and_sent_again_to_a_job_t
     driven = Driven([MESH])
     driven.rank.statics.keep({"mesh": VALUES})
     assert len(driven.flush()) == 1
-    driven.hear("old", m.Secured([STATIC]))
+    driven.hear("old", m.Replicated([STATIC]))
     driven.flush()
     driven.fail_over([MESH])
     assert driven.sent(m.Have | m.Copy) == [m.Have([STATIC])]
@@ -301,13 +301,13 @@ def test_a_static_array_is_offered_again_in_each_epoch_and_sent_again_to_a_job_t
 @pytest.mark.parametrize("put_first", [True, False])
 def test_a_step_whose_verdict_nobody_knows_is_not_called_skipped(driven, put_first):
     receipt = put_first and driven.put()
-    driven.hear("old", Notice(reached=5, unknown_before=5))
+    driven.hear("old", Schedule(reached=5, unknown_before=5))
     assert (receipt or driven.put()).wait() == "pending"
     assert driven.rank.outbox.undelivered() == [0]
     assert driven.rank.begin()[0].status == "skipped", "it never voted for this one"
 
 
-def test_a_closing_rank_hands_over_large_steps_one_at_a_time_and_no_spent_one(monkeypatch):
+def test_a_closing_rank_hands_over_large_steps_one_at_a_time_and_no_expired_one(monkeypatch):
     monkeypatch.setattr("tailrace.bridge.run.outbox.HANDOVER_BYTES", VALUES.nbytes)
     driven = Driven(offers=[0, 1, 2])
     driven.hear("old", admitted(0, 1, 2))
@@ -315,11 +315,11 @@ def test_a_closing_rank_hands_over_large_steps_one_at_a_time_and_no_spent_one(mo
         driven.put()
     driven.flush()
     driven.rank.close()
-    assert [each.keys for each in driven.sent(m.Secure)] == [[piece(2)]]
-    driven.hear("old", admitted(1, 2, reached=3), m.Secured([piece(2)]))
-    assert [each.keys for each in driven.sent(m.Secure)] == [[piece(1)]]
-    driven.hear("old", m.Secured([piece(1)]))
-    assert [each.key.kind for each in driven.sent(m.Copy)] == [m.Kind.FAREWELL]
+    assert [each.keys for each in driven.sent(m.Replicate)] == [[piece(2)]]
+    driven.hear("old", admitted(1, 2, reached=3), m.Replicated([piece(2)]))
+    assert [each.keys for each in driven.sent(m.Replicate)] == [[piece(1)]]
+    driven.hear("old", m.Replicated([piece(1)]))
+    assert [each.key.kind for each in driven.sent(m.Copy)] == [m.Kind.END_MARKER]
 
 
 @pytest.mark.parametrize(
@@ -359,16 +359,16 @@ def test_skipped_steps_are_reported_together_and_the_last_is_not_forgotten():
     driven = Driven(offers=())
     for _ in range(5):
         driven.rank.begin()
-        assert not driven.sent(m.Standing)
+        assert not driven.sent(m.RankStatus)
     assert not driven.rank.may_rest()
     later = [action.message for action in driven.rank.flush(0.2) if isinstance(action, Send)]
-    assert [message.position for message in later if isinstance(message, m.Standing)] == [5]
+    assert [message.position for message in later if isinstance(message, m.RankStatus)] == [5]
 
 
 def test_a_step_that_was_voted_for_is_reported_at_once():
     driven = Driven()
     driven.put()
-    assert [standing.position for standing in driven.sent(m.Standing)] == [1]
+    assert [rank_status.position for rank_status in driven.sent(m.RankStatus)] == [1]
 
 
 @pytest.mark.parametrize(("ending", "waits"), [(Ending.UNKNOWN, False), (Ending.CLOSED, True)])

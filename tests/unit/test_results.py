@@ -13,8 +13,8 @@ from hypothesis import strategies as st
 from tailrace.net import frames
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import COORDINATOR, Steps
-from tailrace.protocol.control.placement import Head, Pipeline
-from tailrace.protocol.control.run_state import Ledger, Track
+from tailrace.protocol.control.placement import Pipeline, Watermark
+from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.results.readers import LARGE_ANSWERS, SLICE_BYTES
 from tailrace.worker.results.store import STOPPED_SHARE, ResultStore
@@ -36,7 +36,9 @@ class Worker:
             for pipeline in pipelines
         }
         self.analyses = set(pipelines)
-        self.ledger = Ledger(tracks={pipeline: Track(0, Head()) for pipeline in pipelines}, complete=True)
+        self.run_state = RunState(
+            cursors={pipeline: Cursor(0, Watermark()) for pipeline in pipelines}, complete=True
+        )
         self.placement = SimpleNamespace(jobs=[])
         self.subject = ResultStore(self, self, self)
         self.subject.install(self)
@@ -44,7 +46,7 @@ class Worker:
     def get(self, key):
         return self.results.get(key)
 
-    def is_secure(self, key):
+    def is_replicated(self, key):
         return key in self.results
 
     def drop(self, key):
@@ -59,14 +61,14 @@ class Worker:
         self.sent.append((link, message, payload))
 
     def publish(self, pipeline, value, count=1, commit=True):
-        first = self.ledger.tracks[pipeline].head.step
+        first = self.run_state.cursors[pipeline].watermark.step
         for step in range(first, first + count):
-            record = m.Record(step, Head(step + 1), "ok", "", step / 2)
+            record = m.Record(step, Watermark(step + 1), "ok", "", step / 2)
             payload = frames.allocate(None, len(value))
             payload[:] = value
             self.add(m.ResultCopy(m.Key(m.Kind.RESULT, step, COORDINATOR, pipeline), record=record), payload)
             if commit:
-                self.ledger.tracks[pipeline] = Track(0, record.head)
+                self.run_state.cursors[pipeline] = Cursor(0, record.watermark)
             self.subject.answer(True, False)
 
     def ask(self, pipeline, step, offset=0):
@@ -79,7 +81,7 @@ class Worker:
         step = self.ask(pipeline, 0)[0].oldest
         while records := self.ask(pipeline, step)[0].records:
             steps += [record.start for record in records]
-            step = records[-1].head.step
+            step = records[-1].watermark.step
         return steps
 
 
@@ -176,7 +178,7 @@ def test_any_poll_gets_an_answer(polls, is_second):
     worker = Worker([1, 2, 3], MIB, me=int(is_second))
     worker.publish(1, NUMBER, 300)
     worker.publish(2, bytes(MIB))
-    del worker.ledger.tracks[3]
+    del worker.run_state.cursors[3]
     for poll in polls:
         answer, payload = worker.ask(*poll)
         assert len(payload) <= min(sum(answer.sizes), SLICE_BYTES)

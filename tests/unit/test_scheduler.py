@@ -2,8 +2,8 @@
 
 import pytest
 
-from tailrace.protocol.control.placement import Head
-from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.control.placement import Watermark
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -63,7 +63,7 @@ def test_a_restarted_scheduler_with_only_new_workers_lets_a_reader_keep_its_plac
 
 
 def test_a_worker_that_the_scheduler_cannot_call_back_is_refused(cluster):
-    cluster.hear("worker d", m.Enlist(member("d"), 0, False))
+    cluster.hear("worker d", m.Register(member("d"), 0, False))
     cluster.lose("d", Ending.REFUSED)
     (refusal,) = cluster.take("worker d", m.Wait)
     assert (refusal.fatal, "--host" in refusal.reason, phase(cluster)) == (True, True, Running)
@@ -120,25 +120,25 @@ def test_no_epoch_begins_without_both_coordinators_until_they_are_known_to_be_de
 
 
 def test_a_new_scheduler_fetches_the_documents_and_goes_on_with_the_workers_jobs(cluster):
-    placement, catalogue = cluster.placement, cluster.machine.catalogue
+    placement, registry = cluster.placement, cluster.machine.registry
     successor = Driver(Scheduler(1, None, RANK_TIMEOUT_TICKS))
     for name in "abc":
-        successor.hear(name, m.Enlist(member(name), placement.epoch, False))
+        successor.hear(name, m.Register(member(name), placement.epoch, False))
     for name in "abc":
         epoch = successor.take(name, m.Seal)[-1].epoch
-        successor.hear(name, m.Report(epoch, placement, catalogue.admission.ledger, {}, [], []))
+        successor.hear(name, m.Report(epoch, placement, registry.admission.run_state, {}, [], []))
     assert phase(successor) is Sealing
     for name in "abc":
         for fetch in successor.take(name, m.Fetch):
-            successor.hear(name, m.Fetched(fetch.name), payload=catalogue.documents[fetch.name])
+            successor.hear(name, m.Fetched(fetch.name), payload=registry.documents[fetch.name])
     (install,) = successor.take("a", m.Install)
     assert install.placement.epoch > placement.epoch
-    assert (install.placement.run, install.ledger.tracks.keys()) == (placement.run, {1})
+    assert (install.placement.run, install.run_state.cursors.keys()) == (placement.run, {1})
 
 
 def test_a_step_costs_messages_to_the_root_alone(cluster):
-    cluster.tally(yes=frozenset([0]), reached=1)
-    assert cluster.take(cluster.root, Ledger)[-1].notice.admitted == [0]
+    cluster.progress(yes=frozenset([0]), reached=1)
+    assert cluster.take(cluster.root, RunState)[-1].schedule.admitted == [0]
     assert cluster.actions == []
 
 
@@ -148,18 +148,18 @@ def test_a_second_job_is_an_amendment_and_is_answered_once_its_coordinator_has_s
     for name in "abc":
         document, amend = cluster.take(f"worker {name}", m.Fetched | m.Amend | m.Seal)
         assert (document.name, amend.epoch, [job.id for job in amend.jobs]) == ("2", epoch, [1, 2])
-    cluster.tally(loading=frozenset([2]))
-    cluster.tally()
+    cluster.progress(loading=frozenset([2]))
+    cluster.progress()
     assert cluster.take("analyst2", m.Answer) == []
-    cluster.tally(heads={2: Head()})
+    cluster.progress(watermarks={2: Watermark()})
     assert cluster.take("analyst2", m.Answer) == [m.Answer()]
 
 
 def test_a_silent_rank_delays_a_jobs_start_but_not_the_answer(cluster):
     cluster.submit(2)
-    cluster.tally(adopted=cluster.placement.jobs[-1].revision - 1)
+    cluster.progress(adopted=cluster.placement.jobs[-1].revision - 1)
     assert cluster.take("analyst2", m.Answer) == [m.Answer()]
-    assert 2 not in cluster.machine.catalogue.admission.ledger.tracks
+    assert 2 not in cluster.machine.registry.admission.run_state.cursors
 
 
 def test_a_submit_that_is_sent_again_changes_nothing(cluster):
@@ -172,7 +172,7 @@ def test_a_request_during_a_seal_is_served_in_the_next_epoch(cluster):
     cluster.lose("worker c", Ending.CLOSED)
     cluster.submit(2)
     cluster.report("a", "b")
-    cluster.tally()
+    cluster.progress()
     assert [job.id for job in cluster.placement.running()] == [1, 2]
 
 
@@ -199,11 +199,11 @@ def test_a_job_that_a_worker_cannot_load_is_refused_with_the_error_and_forgotten
 
 def test_cancel_is_answered_once_the_coordinator_has_stopped_and_the_ranks_have_the_new_contract(cluster):
     cluster.hear("analyst", m.Cancel(1))
-    cluster.tally(reached=3)
+    cluster.progress(reached=3)
     assert [job.state for job in cluster.placement.jobs] == ["cancelling"]
-    cluster.tally(reached=3, stopped=frozenset([1]), heads={1: Head(2)})
+    cluster.progress(reached=3, stopped=frozenset([1]), watermarks={1: Watermark(2)})
     assert (cluster.placement.pipelines()[1].span, cluster.take("analyst", m.Answer)) == ((0, 2), [])
-    cluster.tally(reached=4, since=5)
+    cluster.progress(reached=4, since=5)
     assert cluster.take("analyst", m.Answer) == [m.Answer(last_step=4)]
 
 

@@ -8,11 +8,11 @@ import pytest
 
 from tailrace.net.connection import Traffic
 from tailrace.protocol.control.placement import Member, Placement
-from tailrace.protocol.control.run_state import Ledger, Notice
-from tailrace.protocol.control.step_timings import Efforts
+from tailrace.protocol.control.run_state import RunState, Schedule
+from tailrace.protocol.control.step_timings import TimingSummary
 from tailrace.protocol.wire.messages import Key, Kind
 from tailrace.worker.ingest.intake import AT_ONCE, Intake
-from tailrace.worker.ingest.step_timer import Gauge
+from tailrace.worker.ingest.step_timer import StepTimer
 from tailrace.worker.view import View
 
 PIECE_BYTES, RANKS, TICKS_A_STEP = 10_000_000, 10, 50
@@ -34,9 +34,9 @@ class Worker:
         self.sockets = {rank: Socket() for rank in range(RANKS)}
         self.intake = Intake(self.sockets, lambda: self.now)
         members = [Member(name, name, name, 1) for name in "ab"]
-        self.view = View(Placement(members=members, speeds=[speed, 1.0]), Ledger(), "a", {}, {})
-        self.gauge = Gauge(self.intake, self._test_link, self.view)
-        self.gauge.install(self.view, RANKS * PIECE_BYTES)
+        self.view = View(Placement(members=members, speeds=[speed, 1.0]), RunState(), "a", {}, {})
+        self.step_timer = StepTimer(self.intake, self._test_link, self.view)
+        self.step_timer.install(self.view, RANKS * PIECE_BYTES)
         self.steps, self.tasks_s = 0, 0.5
 
     def _test_link(self, address):
@@ -46,14 +46,14 @@ class Worker:
     def step(self):
         """Returns how long after the put each piece was complete."""
         began_at, left, took_s = self.now, dict.fromkeys(self.sockets, PIECE_BYTES), []
-        self.view.ledger = Ledger(Notice(reached=self.steps + 1))
+        self.view.run_state = RunState(Schedule(reached=self.steps + 1))
         work = {0: (self.steps * self.tasks_s, self.steps)}
         for rank in left:
             self.intake.begin(rank, Key(Kind.PIECE, self.steps, rank), PIECE_BYTES)
         for moment in range(10 * TICKS_A_STEP):
             if moment % 10 == 0:
-                self.intake.tick(self.gauge.link_bytes_per_s)
-                self.gauge.tick(self.now, work)
+                self.intake.tick(self.step_timer.link_bytes_per_s)
+                self.step_timer.tick(self.now, work)
             self.now += 0.01
             for rank in (flowing := [rank for rank in left if not self.sockets[rank].held]):
                 size_bytes = min(left[rank], round(0.01 * min(self.sender, self.link / len(flowing))))
@@ -75,15 +75,17 @@ def test_pieces_take_turns_on_a_slow_link_and_it_stays_full():
     took_s = worker.settle()
     assert took_s[AT_ONCE - 1] < 1.5
     assert took_s[-1] == pytest.approx(4, rel=0.03)
-    effort = worker.gauge.effort
-    assert (effort.period_s, effort.needed_s, effort.tasks_s) == pytest.approx((5, 4, 0.5), rel=0.03)
+    timing = worker.step_timer.timing
+    assert (timing.period_s, timing.needed_s, timing.tasks_s) == pytest.approx((5, 4, 0.5), rel=0.03)
     assert worker.tests == 1
 
 
 def test_slow_senders_all_send_at_once_and_the_link_is_not_blamed():
     worker = Worker(link=200e6, sender=2.5e6)
     assert worker.settle()[-1] == pytest.approx(4, rel=0.03)
-    assert (worker.gauge.effort.took_s, worker.gauge.effort.needed_s) == pytest.approx((4, 0.5), rel=0.03)
+    assert (worker.step_timer.timing.took_s, worker.step_timer.timing.needed_s) == pytest.approx(
+        (4, 0.5), rel=0.03
+    )
 
 
 def test_one_bad_step_counts_for_nothing_and_two_do():
@@ -92,7 +94,7 @@ def test_one_bad_step_counts_for_nothing_and_two_do():
     worker.link, needed_s = 25e6, []
     for _ in range(3):
         worker.step()
-        needed_s.append(worker.gauge.effort.needed_s)
+        needed_s.append(worker.step_timer.timing.needed_s)
     assert needed_s == pytest.approx([0.5, 0.5, 4], rel=0.05)
 
 
@@ -103,9 +105,9 @@ def test_the_first_to_report_a_general_slowdown_does_not_seem_slow():
         worker.link = 25e6
         for _ in range(steps):
             worker.step()
-    efforts = Efforts.of(early.gauge.effort).merge(Efforts.of(late.gauge.effort))
-    assert early.gauge.effort.took_s > 4 * late.gauge.effort.took_s
-    assert efforts.speed_of(early.gauge.effort) == pytest.approx(1, rel=0.05)
+    timings = TimingSummary.of(early.step_timer.timing).merge(TimingSummary.of(late.step_timer.timing))
+    assert early.step_timer.timing.took_s > 4 * late.step_timer.timing.took_s
+    assert timings.speed_of(early.step_timer.timing) == pytest.approx(1, rel=0.05)
 
 
 def test_a_relieved_worker_sees_its_link_recover_although_its_ranks_send_no_faster():
@@ -113,7 +115,7 @@ def test_a_relieved_worker_sees_its_link_recover_although_its_ranks_send_no_fast
     worker.settle()
     worker.link = 200e6
     worker.settle()
-    assert worker.gauge.effort.link_bytes_per_s == 200e6
+    assert worker.step_timer.timing.link_bytes_per_s == 200e6
 
 
 def test_a_link_that_has_recovered_is_not_taken_to_be_as_slow_as_its_ranks():
@@ -121,14 +123,14 @@ def test_a_link_that_has_recovered_is_not_taken_to_be_as_slow_as_its_ranks():
     worker.settle()
     worker.link = 200e6
     took_s = worker.settle()
-    assert (worker.gauge.effort.link_bytes_per_s, worker.tests) == (200e6, 2)
+    assert (worker.step_timer.timing.link_bytes_per_s, worker.tests) == (200e6, 2)
     assert took_s[-1] == pytest.approx(2.5, rel=0.05)
 
 
 def test_a_fast_link_is_never_tested():
     worker = Worker(link=5e9)
     worker.settle()
-    assert (worker.tests, worker.gauge.effort.link_bytes_per_s) == (0, inf)
+    assert (worker.tests, worker.step_timer.timing.link_bytes_per_s) == (0, inf)
 
 
 def test_an_earlier_step_goes_first_and_a_closed_link_gives_up_its_turn():
@@ -158,7 +160,7 @@ def test_a_rank_of_an_earlier_run_is_not_named_as_the_slowest():
     worker = Worker(link=25e6)
     worker.view.ranks = list(range(RANKS))
     worker.settle()
-    assert worker.gauge.effort.slowest_rank in range(RANKS)
+    assert worker.step_timer.timing.slowest_rank in range(RANKS)
     worker.view.ranks = []
     worker.settle()
-    assert worker.gauge.effort.slowest_rank is None
+    assert worker.step_timer.timing.slowest_rank is None

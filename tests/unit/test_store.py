@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from tailrace.protocol.control.placement import Head
+from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.progress_report import NO_REVISION
-from tailrace.protocol.control.run_state import Ledger, Notice
+from tailrace.protocol.control.run_state import RunState, Schedule
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -20,17 +20,17 @@ def store():
     return DrivenStore()
 
 
-def standing(position=0, yes=(), no=(), epoch=1):
-    return m.Standing(
+def rank_status(position=0, yes=(), no=(), epoch=1):
+    return m.RankStatus(
         epoch, position, position, frozenset(yes), frozenset(no), NOBODY, 1, 0, m.RankPhase.PUTTING
     )
 
 
-def secure_step_0(store):
+def replicate_step_0(store):
     """Rank 1 may drop its own copy afterwards."""
     store.follow([0], reached=1)
     store.put(0)
-    store.hear("bulk1", m.Secure([piece(0, 1)]))
+    store.hear("bulk1", m.Replicate([piece(0, 1)]))
     store.confirm()
 
 
@@ -39,7 +39,7 @@ def test_a_seal_is_answered_with_what_the_store_knows_and_stops_its_work(store):
     store.take(SCHEDULER, m.Report)
     store.hear(SCHEDULER, m.Seal(2))
     (report,) = store.take(SCHEDULER, m.Report)
-    assert (report.epoch, report.placement, report.ledger.notice.admitted) == (2, store.placement, [0])
+    assert (report.epoch, report.placement, report.run_state.schedule.admitted) == (2, store.placement, [0])
     assert sorted(report.documents) == ["1", RUN.id]
     assert store.hung_up("b")
     store.put(0)
@@ -58,11 +58,13 @@ def test_the_messages_of_an_earlier_epoch_change_nothing(store):
     earlier = store.placement
     store.next_epoch()
     store.take(SCHEDULER, m.Report)
-    store.hear(SCHEDULER, m.Seal(1), m.Install(earlier, Ledger()), m.Amend(1, 9, []), Ledger(Notice(1, 9, 7)))
+    store.hear(
+        SCHEDULER, m.Seal(1), m.Install(earlier, RunState()), m.Amend(1, 9, []), RunState(Schedule(1, 9, 7))
+    )
     assert store.take(SCHEDULER, m.Report) == []
     store.hear("prober", m.Probe())
-    (vitals,) = store.take("prober", m.Vitals)
-    assert (vitals.running, vitals.version, vitals.ledger.notice.reached) == (True, (2, 1), 0)
+    (stats,) = store.take("prober", m.WorkerStats)
+    assert (stats.running, stats.version, stats.run_state.schedule.reached) == (True, (2, 1), 0)
 
 
 def test_a_new_epoch_voids_the_state_past_its_fence_and_keeps_the_pieces():
@@ -70,13 +72,13 @@ def test_a_new_epoch_voids_the_state_past_its_fence_and_keeps_the_pieces():
     store.follow([0, 1], reached=2)
     store.put(1)
     store.hear(EXECUTOR, tasks.Carried(1, 0, 0), tasks.Carried(1, 1, 0), payload=b"state")
-    store.next_epoch(resume=Head(1, 0))
+    store.next_epoch(resume=Watermark(1, 0))
     states = [m.Key(m.Kind.STATE, step, 0, 1) for step in (0, 1)]
     assert [store.holds(key) for key in (*states, piece(1, 0))] == [True, False, True]
 
 
-def test_a_rank_that_moves_is_redirected_and_its_secured_piece_stays_until_both_new_holders_have_it(store):
-    secure_step_0(store)
+def test_a_rank_that_moves_is_redirected_and_its_replicated_piece_stays_until_both_new_holders_have_it(store):
+    replicate_step_0(store)
     store.next_epoch(members=[member(name) for name in "abc"], primaries=[0, 1], standbys=[1, 2, 0])
     assert store.take("rank1", m.Route)[-1] == m.Route(2, ["b", "c"])
     store.hear("b", m.Got([piece(0, 1)]))
@@ -104,18 +106,18 @@ def test_a_piece_is_dropped_when_its_lease_ends(store):
     store.follow([0], reached=1)
     store.put(0)
     assert store.holds(piece(0, 1))
-    store.follow([], reached=1, head=Head(1))
+    store.follow([], reached=1, watermark=Watermark(1))
     assert not store.holds(piece(0, 1))
 
 
-def test_a_piece_goes_to_the_standby_only_when_asked_for_and_is_secured_once_that_has_it(store):
+def test_a_piece_goes_to_the_standby_only_when_asked_for_and_is_replicated_once_that_has_it(store):
     store.follow([0], reached=1)
     store.put(0)
     assert store.confirm() == []
-    store.hear("bulk1", m.Secure([piece(0, 1)]))
-    assert store.take("rank1", m.Secured) == []
+    store.hear("bulk1", m.Replicate([piece(0, 1)]))
+    assert store.take("rank1", m.Replicated) == []
     assert store.confirm() == [piece(0, 1)]
-    assert store.take("rank1", m.Secured) == [m.Secured([piece(0, 1)])]
+    assert store.take("rank1", m.Replicated) == [m.Replicated([piece(0, 1)])]
 
 
 def test_a_rank_cannot_supply_another_ranks_piece(store):
@@ -126,65 +128,65 @@ def test_a_rank_cannot_supply_another_ranks_piece(store):
 
 def test_an_offer_needs_every_ranks_yes_and_only_one_ranks_no(store):
     store.follow([], reached=0, offers=[0, 1, 2])
-    store.hear("rank0", standing(yes=[0, 1, 2]))
-    assert (store.tally().yes, store.tally().adopted) == (NOBODY, NO_REVISION)
-    store.hear("rank1", standing(position=1, yes=[1], no=[0]))
-    tally = store.tally()
-    assert (tally.yes, tally.no, tally.reached, tally.adopted) == ({1}, {0}, 1, 1)
+    store.hear("rank0", rank_status(yes=[0, 1, 2]))
+    assert (store.progress().yes, store.progress().adopted) == (NOBODY, NO_REVISION)
+    store.hear("rank1", rank_status(position=1, yes=[1], no=[0]))
+    progress = store.progress()
+    assert (progress.yes, progress.no, progress.reached, progress.adopted) == ({1}, {0}, 1, 1)
 
 
 def test_votes_do_not_outlive_their_epoch(store):
     store.follow([], reached=0, offers=[0])
     for rank in ("rank0", "rank1"):
-        store.hear(rank, standing(yes=[0]))
+        store.hear(rank, rank_status(yes=[0]))
     store.next_epoch()
     for rank in ("rank0", "rank1"):
-        store.hear(rank, standing(yes=[0]))
-    assert (store.tally().epoch, store.tally().yes) == (2, NOBODY)
+        store.hear(rank, rank_status(yes=[0]))
+    assert (store.progress().epoch, store.progress().yes) == (2, NOBODY)
 
 
 @pytest.mark.parametrize(
-    ("ending", "sightings", "dead"),
+    ("ending", "link_reports", "dead"),
     [
-        (Ending.CLOSED, m.Sightings(NOBODY, frozenset([1])), True),
-        (Ending.CLOSED, m.Sightings(frozenset([1]), NOBODY), False),
+        (Ending.CLOSED, m.LinkReport(NOBODY, frozenset([1])), True),
+        (Ending.CLOSED, m.LinkReport(frozenset([1]), NOBODY), False),
         (Ending.CLOSED, None, False),
-        (Ending.UNKNOWN, m.Sightings(NOBODY, NOBODY), False),
+        (Ending.UNKNOWN, m.LinkReport(NOBODY, NOBODY), False),
     ],
-    ids=["both saw a close", "the standby has a lifeline", "the standby has not said", "a local timeout"],
+    ids=["both saw a close", "the standby has a control link", "the standby has not said", "a local timeout"],
 )
 def test_a_rank_is_dead_only_on_a_close_from_its_machine_that_the_standby_confirms(
-    store, ending, sightings, dead
+    store, ending, link_reports, dead
 ):
     store.lose("rank1", ending)
-    if sightings:
-        store.hear("b", sightings)
+    if link_reports:
+        store.hear("b", link_reports)
     store.tick(2 * RANK_TIMEOUT_TICKS)
-    assert store.tally().ranks.gone == ({1} if dead else NOBODY)
+    assert store.progress().ranks.gone == ({1} if dead else NOBODY)
 
 
-def test_a_rank_that_has_said_farewell_is_not_dead_when_its_lifelines_close(store):
-    store.hear("bulk1", m.FarewellCopy(m.Key(m.Kind.FAREWELL, 3, 1)))
+def test_a_rank_that_has_said_end_marker_is_not_dead_when_its_control_links_close(store):
+    store.hear("bulk1", m.EndMarkerCopy(m.Key(m.Kind.END_MARKER, 3, 1)))
     store.lose("rank1", Ending.CLOSED)
-    store.hear("b", m.Sightings(NOBODY, frozenset([1])))
+    store.hear("b", m.LinkReport(NOBODY, frozenset([1])))
     store.tick(2 * RANK_TIMEOUT_TICKS)
-    tally = store.tally()
-    assert (tally.ranks.gone, tally.ranks.left, tally.reached) == (NOBODY, True, 3)
+    progress = store.progress()
+    assert (progress.ranks.gone, progress.ranks.left, progress.reached) == (NOBODY, True, 3)
 
 
-def test_a_silent_rank_is_named_but_ends_only_once_the_ledger_gives_it_up(store):
+def test_a_silent_rank_is_named_but_ends_only_once_the_run_state_gives_it_up(store):
     store.silent = {"rank1", "bulk1"}
     store.tick(TIMEOUTS.abandon)
     store.hear("prober", m.Probe())
-    assert store.take("prober", m.Vitals)[0].silent_ranks.keys() == {1}
-    assert store.tally().ranks.gone == NOBODY
-    store.follow([], reached=0, forsaken=True)
-    assert store.tally().ranks.gone == {1}
-    store.hear("rank1", standing())
+    assert store.take("prober", m.WorkerStats)[0].silent_ranks.keys() == {1}
+    assert store.progress().ranks.gone == NOBODY
+    store.follow([], reached=0, ranks_given_up=True)
+    assert store.progress().ranks.gone == {1}
+    store.hear("rank1", rank_status())
     assert store.take("rank1", m.Route)[-1].holders is None
 
 
-def test_a_newer_lifeline_replaces_the_older_and_a_rank_of_another_run_is_sent_away(store):
+def test_a_newer_control_link_replaces_the_older_and_a_rank_of_another_run_is_sent_away(store):
     store.hear("again", m.Attach(RUN.id, 1, 0))
     assert (store.hung_up("rank0"), len(store.take("again", m.Assignment))) == (True, 1)
     store.hear("stranger", m.Attach("earlier run", 1, 0))
@@ -211,7 +213,7 @@ def test_a_silent_peer_is_accused_once(store):
 
 
 def test_a_benched_store_may_leave_only_once_it_has_handed_everything_over(store):
-    secure_step_0(store)
+    replicate_step_0(store)
     store.machine.leave()
     pipeline = replace(store.placement.jobs[0].pipelines[0], coordinators=[0])
     store.placement = replace(store.placement, jobs=[replace(store.placement.jobs[0], pipelines=[pipeline])])
@@ -225,13 +227,13 @@ def test_a_lone_worker_secures_a_piece_by_itself_but_not_while_another_may_be_jo
     (entry,) = store.placement.jobs
     alone = replace(entry, pipelines=[replace(entry.pipelines[0], coordinators=[0], fences=[(1, 0), (2, 0)])])
     placement = replace(store.placement, epoch=2, members=[member("a")], standbys=[0], jobs=[alone])
-    store.hear(SCHEDULER, m.Seal(2), m.Install(placement, Ledger(Notice(epoch=2))))
+    store.hear(SCHEDULER, m.Seal(2), m.Install(placement, RunState(Schedule(epoch=2))))
     store.placement = placement
     store.follow([0, 1], reached=2)
     store.put(0)
-    store.hear("bulk1", m.Secure([piece(0, 1)]))
-    assert m.Secured([piece(0, 1)]) in store.take("rank1", m.Secured)
+    store.hear("bulk1", m.Replicate([piece(0, 1)]))
+    assert m.Replicated([piece(0, 1)]) in store.take("rank1", m.Replicated)
     store.hear(SCHEDULER, m.Seal(3))
     store.put(1)
-    store.hear("bulk1", m.Secure([piece(1, 1)]))
-    assert store.take("rank1", m.Secured) == []
+    store.hear("bulk1", m.Replicate([piece(1, 1)]))
+    assert store.take("rank1", m.Replicated) == []

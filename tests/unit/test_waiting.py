@@ -5,32 +5,32 @@ from unittest import mock
 import pytest
 
 from tailrace.bridge.receipt import Receipt
-from tailrace.bridge.timing.acceptance import Promptness
+from tailrace.bridge.timing.acceptance import AcceptancePredictor
 from tailrace.protocol.wire.messages import Key, Kind
 from tailrace.worker.ingest.intake import Intake
 
 
 def test_after_a_late_step_it_takes_several_prompt_ones_to_wait_again():
-    promptness, seen = Promptness(2), []
+    predictor, seen = AcceptancePredictor(2), []
     for status, deadline in [("pending", -1), ("accepted", 1e12), ("accepted", 1e12), ("accepted", -1)]:
-        promptness.time(Receipt(0, status), deadline)
-        promptness.review()
-        seen.append(promptness.is_prompt)
+        predictor.time(Receipt(0, status), deadline)
+        predictor.review()
+        seen.append(predictor.is_prompt)
     assert seen == [False, False, True, False]
 
 
 @pytest.mark.parametrize(("step_s", "expected"), [(25, [4, 5, 16, 32, 33, 34, 35]), (1, [])])
 def test_after_late_verdicts_starved_ranks_wait_only_for_long_steps_and_all_in_the_same(step_s, expected):
-    promptness, tried = Promptness(4), []
+    predictor, tried = AcceptancePredictor(4), []
     for step in range(3, 36):
-        promptness.time(Receipt(step, "accepted"), deadline := step * step_s)
-        tries = promptness.is_worth_trying(step)
+        predictor.time(Receipt(step, "accepted"), deadline := step * step_s)
+        tries = predictor.is_worth_trying(step)
         tried += [step] * tries
         is_seen_in_time = tries and step >= 20  # Only a rank that waits sees that verdicts are prompt again.
         with mock.patch(
             "tailrace.bridge.timing.acceptance.perf_counter", return_value=deadline + (not is_seen_in_time)
         ):
-            promptness.review()
+            predictor.review()
     assert tried == expected
 
 

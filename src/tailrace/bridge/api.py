@@ -22,7 +22,7 @@ from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.shell import MAX_QUIET_S, MIN_QUIET_S, SUMMARY_QUIET_S, SUMMARY_QUIET_SHARE, RankShell
 from tailrace.bridge.state_machine import Rank
 from tailrace.bridge.steering import latest_values
-from tailrace.bridge.timing.acceptance import Promptness
+from tailrace.bridge.timing.acceptance import AcceptancePredictor
 from tailrace.net import contact, loops
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.control.steering import SteeringValue
@@ -111,7 +111,7 @@ class Bridge:
         self._handover = Handover(blocks, index(first_step))
         self._lock = threading.Lock()
         self._shell = RankShell(self._machine, contact.check(address), self._lock)
-        self._prompt_by_default, self._prompt_on_request = Promptness(4), Promptness(2)
+        self._prompt_by_default, self._prompt_on_request = AcceptancePredictor(4), AcceptancePredictor(2)
         self._shell.after_flush = self._review
         self._summary: Summary | None = None
         self._worst_stall_s = self._last_put_at = 0.0
@@ -232,7 +232,7 @@ class Bridge:
         self._check_process()
         outbox = self._machine.outbox
         with self._lock:
-            pool = self._machine.enrolment.buffers.pool if self._machine.enrolment else None
+            pool = self._machine.session.buffers.pool if self._machine.session else None
             return Statistics(
                 accepted=outbox.totals["accepted"],
                 skipped=outbox.totals["skipped"],
@@ -279,19 +279,19 @@ class Bridge:
         self.__exit__(None, None if hasattr(sys, "ps1") else getattr(sys, "last_value", None), None)
 
     def _plan_wait(self, receipt: Receipt, wait: bool | None, began: float, starved: bool) -> float | None:
-        """Has the step secured if the caller may wait for it. Returns until when it should, if at all."""
+        """Has the step replicated if the caller may wait for it. Returns until when it should, if at all."""
         machine, receipt.hurry = self._machine, self._shell.hurry
-        if not (wait or (wait is None and machine.enrolment and machine.enrolment.assignment.small)):
+        if not (wait or (wait is None and machine.session and machine.session.assignment.small)):
             return None
         now = perf_counter()
-        promptness, deadline = self._prompt_on_request, began + WAIT_SHARE * self.put_timeout
+        predictor, deadline = self._prompt_on_request, began + WAIT_SHARE * self.put_timeout
         if wait is None:
-            promptness, deadline = self._prompt_by_default, min(deadline, now + DEFAULT_WAIT_S)
+            predictor, deadline = self._prompt_by_default, min(deadline, now + DEFAULT_WAIT_S)
         machine.outbox.awaited = receipt.step
-        promptness.time(receipt, deadline)
+        predictor.time(receipt, deadline)
         # If the primary cannot take all of its ranks' pieces in time, the lucky ones only hold the step up.
         feasible = machine.connected and now + machine.intake_s < deadline
-        is_likely = promptness.is_prompt or (starved and promptness.is_worth_trying(receipt.step))
+        is_likely = predictor.is_prompt or (starved and predictor.is_worth_trying(receipt.step))
         return deadline if feasible and is_likely else None
 
     def _turn_s(self, began: float) -> float:

@@ -15,7 +15,7 @@ from tailrace.bridge import _copy
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Arrays, Orders
 from tailrace.bridge.state_machine import Rank
-from tailrace.bridge.timing.starvation import Punctuality
+from tailrace.bridge.timing.starvation import StarvationDetector
 from tailrace.net import loops
 from tailrace.net.connection import Connection
 from tailrace.net.shell import Shell
@@ -53,7 +53,7 @@ class RankShell(Shell[Rank]):
 
         `put` only copies, and leaves the rest of its work to the background thread.
         """
-        self._punctuality = Punctuality()
+        self._starvation = StarvationDetector()
         self._tick_due = 0.0
         self._is_resting = False
         self._rest_alarm = _copy.timer()
@@ -92,7 +92,7 @@ class RankShell(Shell[Rank]):
             _copy.arm(self._alarm, delay_s)
 
     def hurry(self, step: int) -> None:
-        """Has the step secured at once, because somebody waits for its verdict."""
+        """Has the step replicated at once, because somebody waits for its verdict."""
         with self._lock:
             if step > self.machine.outbox.awaited and self._timer is not None:
                 self.machine.outbox.awaited = step
@@ -118,11 +118,11 @@ class RankShell(Shell[Rank]):
             self._changed.wait_for(until, timeout)
 
     def was_starved(self, now: float) -> bool:
-        return self._punctuality.was_starved(now, self._due)
+        return self._starvation.was_starved(now, self._due)
 
     def was_held_up(self) -> bool:
         """Whether the background thread has been kept from running since the last put."""
-        return self._punctuality.late_s(perf_counter(), self._due) > TICK_S
+        return self._starvation.late_s(perf_counter(), self._due) > TICK_S
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if type(message) is Beat and self.machine.may_rest(link):
@@ -165,7 +165,7 @@ class RankShell(Shell[Rank]):
         with self._lock:
             super().stop()
             self._is_resting = False
-            self.machine.enrolment = None
+            self.machine.session = None
         for alarm in (self._alarm, self._rest_alarm):
             self._loop.remove_reader(alarm)
             os.close(alarm)
@@ -183,7 +183,7 @@ class RankShell(Shell[Rank]):
             self.machine.finish(step, time, tiles)
 
     def _expect_tick(self, delay_s: float) -> None:
-        self._punctuality.woke(now := perf_counter(), self._due)
+        self._starvation.woke(now := perf_counter(), self._due)
         self._tick_due = now + delay_s
 
     def _rest(self, link: Link, beat: Beat) -> None:
@@ -219,7 +219,7 @@ class RankShell(Shell[Rank]):
     def _ring(self) -> None:
         with suppress(BlockingIOError):  # It has been set again meanwhile.
             os.read(self._alarm, 8)
-            self._punctuality.woke(perf_counter(), self._due)
+            self._starvation.woke(perf_counter(), self._due)
             self._alarm_set = False
             self.flush()
 

@@ -1,6 +1,6 @@
 """A rank as a state machine: it joins a run, puts its steps, and closes.
 
-This part lives as long as the bridge, and `Enrolment` as long as one run. The simulation's thread calls
+This part lives as long as the bridge, and `RunSession` as long as one run. The simulation's thread calls
 `wants`, `lend`, `begin`, `finish` and `close`, and the shell does the rest.
 """
 
@@ -14,10 +14,10 @@ from tailrace.bridge.arrays.buffers import Promise, Reservation
 from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.run.outbox import Outbox
-from tailrace.bridge.run.run_lookup import Inquiry
-from tailrace.bridge.run.run_session import Enrolment, Situation
+from tailrace.bridge.run.run_lookup import RunLookup
+from tailrace.bridge.run.run_session import RunSession, Situation
 from tailrace.protocol.arrays.declaration import as_list
-from tailrace.protocol.control.run_state import Notice
+from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -42,11 +42,11 @@ class Rank(Machine):
         self.promise = Promise()
         self.outbox = Outbox(self._ship)
         self.statics = Statics(join.blocks)
-        self.enrolment: Enrolment | None = None
+        self.session: RunSession | None = None
         self.closing: Closing | None = None
         self.stall_s = self.intake_s = 0.0
         self.waiting = m.Wait("the scheduler")
-        self._inquiry = Inquiry(self)
+        self._lookup = RunLookup(self)
         self._marked: dict[int, tuple[int, ...]] = {}
         """The checkpoints as of each step that has begun. A later step may begin before it finishes."""
         self._owed: set[int] = set()
@@ -54,51 +54,51 @@ class Rank(Machine):
 
     @property
     def connected(self) -> bool:
-        return self.enrolment is not None and self.enrolment.links.connected
+        return self.session is not None and self.session.links.connected
 
     @property
     def is_connecting(self) -> bool:
-        return self._inquiry.is_fresh or self.is_reaching_holders
+        return self._lookup.is_fresh or self.is_reaching_holders
 
     @property
     def is_reaching_holders(self) -> bool:
-        return self.enrolment is not None and self.enrolment.links.is_connecting
+        return self.session is not None and self.session.links.is_connecting
 
     @property
     def admitted(self) -> bool:
         """Whether the next step is admitted."""
-        notice = self.enrolment.notice if self.enrolment else Notice()
-        return self.position in notice.admitted and not (self.closing or notice.aborted)
+        schedule = self.session.schedule if self.session else Schedule()
+        return self.position in schedule.admitted and not (self.closing or schedule.aborted)
 
     @property
     def is_ready(self) -> bool:
         """Whether the next step is admitted, and no recipe is about to ask for it too."""
-        return self.admitted and self.enrolment is not None and not self.enrolment.notice.preparing
+        return self.admitted and self.session is not None and not self.session.schedule.preparing
 
     @property
     def has_voted(self) -> bool:
         """Whether it has voted for the next step."""
-        return self.enrolment is not None and self.position in self.enrolment.buffers.reserved
+        return self.session is not None and self.position in self.session.buffers.reserved
 
     def may_rest(self, heard_on: Link | None = None) -> bool:
         """Whether the shell may stop its clock, because only the primary's next heartbeat is awaited.
 
         `heard_on` is the link on which a heartbeat has just come, if one has.
         """
-        if self.enrolment is None or self.closing or self._inquiry.link is not None or self.is_connecting:
+        if self.session is None or self.closing or self._lookup.link is not None or self.is_connecting:
             return False
-        links = self.enrolment.links
+        links = self.session.links
         is_well = links.connected and links.silent_ticks <= TIMEOUTS.beat and not links.lost
-        return is_well and not self.enrolment.owes_report and heard_on in (None, links.primary)
+        return is_well and not self.session.owes_report and heard_on in (None, links.primary)
 
     def is_closed(self, *, firm: bool) -> bool:
         """Whether `close` may return. A `firm` close waits for pending steps until its caller's timeout."""
-        if self.closing is None or self.enrolment is None or self.enrolment.has_left:
+        if self.closing is None or self.session is None or self.session.has_left:
             return self.closing is not None
-        links, ticks = self.enrolment.links, self.ticks - self.closing.began_at
-        cluster_gone = links.refused and self._inquiry.failed and links.silent_ticks >= TIMEOUTS.failover
+        links, ticks = self.session.links, self.ticks - self.closing.began_at
+        cluster_gone = links.refused and self._lookup.failed and links.silent_ticks >= TIMEOUTS.failover
         if not (pending := self.outbox.pending()):
-            return cluster_gone or links.silent_ticks > TIMEOUTS.farewell or ticks > TIMEOUTS.abandon
+            return cluster_gone or links.silent_ticks > TIMEOUTS.end_marker or ticks > TIMEOUTS.abandon
         draining = links.silent_ticks < TIMEOUTS.abandon and any(
             self.outbox.entries[step].admitted for step in pending
         )
@@ -106,17 +106,17 @@ class Rank(Machine):
 
     def wants(self, name: str) -> bool:
         """Whether the next step may read the array. A no holds until `release_wants`, whatever job comes."""
-        step, enrolment = self.position, self.enrolment
+        step, session = self.position, self.session
         if any(block.static for block in as_list(self.join.blocks[name])):
             return step == self.join.first_step
-        if name in self.promise.unwanted or enrolment is None:
+        if name in self.promise.unwanted or session is None:
             wanted = False
-        elif reservation := enrolment.buffers.reserved.get(step):
+        elif reservation := session.buffers.reserved.get(step):
             wanted = name in reservation.cut.arrays
         else:
-            wanted = not enrolment.notice.is_past(step) and any(
+            wanted = not session.schedule.is_past(step) and any(
                 step in term.steps and any(read.array == name for read in term.reads)
-                for term in enrolment.buffers.terms
+                for term in session.buffers.terms
             )
         if not wanted:
             self.promise.unwanted.add(name)
@@ -129,10 +129,10 @@ class Rank(Machine):
 
     def lend(self, key: BlockKey) -> memoryview | None:
         """Returns the next step's piece from the block's offset on, if the block lies there as one part."""
-        if self.enrolment is None:
+        if self.session is None:
             return None
-        self.enrolment.buffers.lent |= {array_name(key)}
-        reservation = self.enrolment.buffers.reserved.get(self.position)
+        self.session.buffers.lent |= {array_name(key)}
+        reservation = self.session.buffers.reserved.get(self.position)
         if reservation is None or key not in reservation.cut.wholes:
             return None
         self.promise.lent.add(array_name(key))
@@ -140,16 +140,16 @@ class Rank(Machine):
 
     def begin(self, checkpoint: bool = False) -> tuple[Receipt, Reservation | None]:
         """Starts a put. Given a reservation, the caller cuts the step into it and calls `finish`."""
-        step, enrolment = self.position, self.enrolment
+        step, session = self.position, self.session
         self.position += 1
         if checkpoint:
             self.checkpoints = (*self.checkpoints[-1:], step)
         if self.promise.unwanted or self.promise.lent:
             self.promise = Promise()
-        reservation = enrolment.buffers.reserved.pop(step, None) if enrolment else None
-        if reservation and enrolment and not enrolment.said_farewell:
+        reservation = session.buffers.reserved.pop(step, None) if session else None
+        if reservation and session and not session.sent_end_marker:
             entry = self.outbox.entries[step] = reservation.entry
-            entry.admitted = step in enrolment.notice.admitted
+            entry.admitted = step in session.schedule.admitted
             assert entry.receipt
             if self.checkpoints and self.join.rank == 0:
                 self._marked[step] = self.checkpoints
@@ -168,21 +168,21 @@ class Rank(Machine):
             timestamp = m.TimestampCopy(m.Key(m.Kind.TIMESTAMP, step, 0), time, marked)
             tiles = [(timestamp, b""), *tiles]
         self.outbox.fill(step, tiles)
-        if self.enrolment and step not in self.enrolment.notice.uncommitted:
-            self.outbox.judge(self.enrolment.notice)
+        if self.session and step not in self.session.schedule.uncommitted:
+            self.outbox.judge(self.session.schedule)
         if not tiles and not self.statics.arrays:
-            self.outbox.accept_secured()
+            self.outbox.accept_replicated()
 
     def redial(self) -> None:
         """Dials the missing links now, for a rank whose next heartbeat may be several steps away."""
-        if self.enrolment:
-            self.enrolment.links.dial_missing()
+        if self.session:
+            self.session.links.dial_missing()
 
     def interrupt(self, step: int) -> None:
         """The copy did not finish. The primary hears that the piece will never come."""
         self.outbox.abandon([step])
-        if self.enrolment:
-            self.enrolment.report_again()
+        if self.session:
+            self.session.report_again()
 
     def close(self, failure: str = "") -> None:
         self.closing = self.closing or Closing(
@@ -191,47 +191,47 @@ class Rank(Machine):
 
     def leave_now(self) -> None:
         """`close` has waited long enough. What is still pending stays so."""
-        if self.enrolment:
-            self.enrolment.leave_now(self._situation)
+        if self.session:
+            self.session.leave_now(self._situation)
         self.outbox.abandon()
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
-        if link == self._inquiry.link:
-            self._inquiry.heard()
+        if link == self._lookup.link:
+            self._lookup.heard()
             if isinstance(message, m.Wait):
                 self.waiting = message
             elif isinstance(message, m.Directions):
-                self._enrol(message)
-        elif self.enrolment:
-            self._from_worker(self.enrolment, link, message)
+                self._join_run(message)
+        elif self.session:
+            self._from_worker(self.session, link, message)
 
     def opened(self, link: Link) -> None:
-        if self.enrolment:
-            self.enrolment.links.opened(link)
+        if self.session:
+            self.session.links.opened(link)
 
     def closed(self, link: Link, ending: Ending) -> None:
-        if link == self._inquiry.link:
-            self._inquiry.closed()
-        elif self.enrolment:
-            self.enrolment.links.closed(link, ending)
+        if link == self._lookup.link:
+            self._lookup.closed()
+        elif self.session:
+            self.session.links.closed(link, ending)
 
     def watch(self, heard: Set[Link]) -> None:
-        self._inquiry.watch()
-        if self.enrolment:
-            self.enrolment.watch(self.stall_s)
+        self._lookup.watch()
+        if self.session:
+            self.session.watch(self.stall_s)
 
     def advance(self, now: float) -> None:
-        if self.enrolment:
-            self.enrolment.advance(self._situation, now)
-            if self.enrolment.has_left and not self.closing:
+        if self.session:
+            self.session.advance(self._situation, now)
+            if self.session.has_left and not self.closing:
                 self._start_over()
-        links = self.enrolment.links if self.enrolment else None
+        links = self.session.links if self.session else None
         hears_holder = links is not None and links.hears_holder
-        if (links is None or links.lost) and self._inquiry.is_due and not self.is_closed(firm=True):
+        if (links is None or links.lost) and self._lookup.is_due and not self.is_closed(firm=True):
             stalled = links is not None and links.silent_ticks >= TIMEOUTS.stall
             unreachable = links.holders[0] if links and stalled else ""
-            self._inquiry.ask(replace(self.join, unreachable=unreachable, hears_holder=hears_holder))
-        self._inquiry.update(hears_holder)
+            self._lookup.ask(replace(self.join, unreachable=unreachable, hears_holder=hears_holder))
+        self._lookup.update(hears_holder)
 
     @property
     def _situation(self) -> Situation:
@@ -245,11 +245,11 @@ class Rank(Machine):
         overdue = self.ticks - self.closing.began_at >= TIMEOUTS.failover
         return m.RankPhase.OVERDUE if overdue else m.RankPhase.CLOSING
 
-    def _from_worker(self, enrolment: Enrolment, link: Link, message: Message) -> None:
-        links = enrolment.links
+    def _from_worker(self, session: RunSession, link: Link, message: Message) -> None:
+        links = session.links
         match message:
-            case Notice() if links.is_primary(link):
-                enrolment.hear(message, self.position)
+            case Schedule() if links.is_primary(link):
+                session.hear(message, self.position)
             case m.Got():
                 self.outbox.confirm(message.keys)
                 links.answered(link)
@@ -259,50 +259,50 @@ class Rank(Machine):
                     self.intake_s = message.intake_s
             case m.Want() if link == links.bulk:
                 self.outbox.supply(message.keys)
-            case m.Secured() if links.is_primary(link):
-                self.outbox.secured(message.keys)
+            case m.Replicated() if links.is_primary(link):
+                self.outbox.replicated(message.keys)
             case m.Route(epoch, None, replaced) if epoch >= links.epoch:
                 self._start_over(replaced)
             case m.Route(epoch, list(holders)):
                 links.follow(epoch, holders)
             case m.CheckEpoch():
-                links.check_epoch(link, message, enrolment.assignment.epoch)
+                links.check_epoch(link, message, session.assignment.epoch)
             case m.Assignment() if links.assigned(link, message.epoch):
-                enrolment.assign(message)
-                self._inquiry.succeeded()
+                session.assign(message)
+                self._lookup.succeeded()
                 self.intake_s, self.waiting = (
                     message.intake_s,
                     m.Wait("a job, and room for it on the workers"),
                 )
 
-    def _enrol(self, directions: m.Directions) -> None:
-        self._inquiry.end()
-        if self.enrolment is None or self.enrolment.run != directions.run:
+    def _join_run(self, directions: m.Directions) -> None:
+        self._lookup.end()
+        if self.session is None or self.session.run != directions.run:
             self._leave_run()
             self.join = replace(self.join, cohort=directions.run)
-            self.enrolment = Enrolment(self, self.join, directions.run, self.outbox, self.statics)
-        self.enrolment.links.follow(directions.epoch, directions.holders)
+            self.session = RunSession(self, self.join, directions.run, self.outbox, self.statics)
+        self.session.links.follow(directions.epoch, directions.holders)
         if not self.connected:
             self.waiting = m.Wait(f"the worker at {directions.holders[0]}")
 
     def _start_over(self, replaced: bool = False) -> None:
         """The run went on without this rank, or ended. With all of its fellows it can form another."""
-        assert self.enrolment
+        assert self.session
         # A new name keeps it out of the old run. A run that has replaced that one may know its old name.
         if not replaced:
-            self.join = replace(self.join, instance=f"{self.join.instance[:16]}{self.enrolment.run}")
-        cause = self.enrolment.notice.aborted or "it was replaced"
+            self.join = replace(self.join, instance=f"{self.join.instance[:16]}{self.session.run}")
+        cause = self.session.schedule.aborted or "it was replaced"
         self.waiting = m.Wait(f"a new run, since the last one ended: {cause}")
-        self._inquiry.succeeded()
+        self._lookup.succeeded()
         self._leave_run()
 
     def _leave_run(self) -> None:
-        if self.enrolment:
-            self.enrolment.links.hang_up()
-            self._owed.update(self.enrolment.buffers.reserved)
+        if self.session:
+            self.session.links.hang_up()
+            self._owed.update(self.session.buffers.reserved)
         self.outbox.abandon()
-        self.enrolment = None
+        self.session = None
 
     def _ship(self, message: Message, payload: Payload) -> None:
-        if self.enrolment:
-            self.enrolment.links.ship(message, payload)
+        if self.session:
+            self.session.links.ship(message, payload)

@@ -14,6 +14,6 @@ def latest_values(shell: RankShell) -> dict[str, SteeringValue]:
     if shell.was_held_up() and not machine.closing:
         # The solver has held the GIL, so the latest values may be lying unread in the socket.
         shell.take_turn(0, TURN_S)
-    enrolment = machine.enrolment
-    values = enrolment.notice.steering if enrolment else {}
+    session = machine.session
+    values = session.schedule.steering if session else {}
     return {name: numbers.decode() for name, numbers in values.items()}

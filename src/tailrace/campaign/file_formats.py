@@ -16,7 +16,7 @@ from msgspec.structs import astuple, replace
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import Signature, StateMap, StateSlot
 from tailrace.protocol.state import formats, snapshots
-from tailrace.protocol.state.snapshots import History, Leg, Snapshot, Times
+from tailrace.protocol.state.snapshots import History, Segment, Snapshot, Times
 
 FORMAT = 2
 _MOST_PIPELINES = 1 << 20
@@ -58,7 +58,7 @@ class _State(Struct):
     run: str
     job: int
     pipeline: int = field(name="lane")
-    base: int
+    state_version: int = field(name="base")
     step: int
     is_checkpoint: bool
     folder: str
@@ -69,7 +69,7 @@ class _State(Struct):
 
 
 class _History(Struct):
-    legs: list[_Run]
+    segments: list[_Run] = field(name="legs")
     snapshots: list[_State]
 
 
@@ -104,7 +104,10 @@ class _Parts(Struct):
 
 def encode_history(history: History) -> bytes:
     """Folders are stored by their names alone, so that the directory can be moved."""
-    runs = [_Run(leg.run, leg.first_step, leg.end, leg.follows, leg.checkpoints) for leg in history.legs]
+    runs = [
+        _Run(segment.run, segment.first_step, segment.end, segment.follows, segment.checkpoints)
+        for segment in history.segments
+    ]
     states = [
         _State(
             analysis=each.analysis,
@@ -113,7 +116,7 @@ def encode_history(history: History) -> bytes:
             run=each.run,
             job=each.job,
             pipeline=each.pipeline,
-            base=each.base,
+            state_version=each.state_version,
             step=each.step,
             is_checkpoint=each.is_checkpoint,
             folder=Path(each.folder).name,
@@ -129,7 +132,9 @@ def encode_history(history: History) -> bytes:
 
 def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts]) -> History:
     manifest = formats.decode(text, _Manifest, FORMAT, path)
-    legs = [Leg(r.run, r.first_step, r.end, r.follows, r.checkpoints) for r in manifest.history.legs]
+    segments = [
+        Segment(r.run, r.first_step, r.end, r.follows, r.checkpoints) for r in manifest.history.segments
+    ]
     states = [
         Snapshot(
             *(
@@ -140,14 +145,14 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
                 each.job,
                 each.pipeline,
             ),
-            *(each.base, each.step, each.is_checkpoint, each.since, each.remark, Times(*each.times)),
+            *(each.state_version, each.step, each.is_checkpoint, each.since, each.remark, Times(*each.times)),
             held=False,
             folder=str(path.parent / Path(each.folder).name),
             size_bytes=each.size_bytes,
         )
         for each in manifest.history.snapshots
     ]
-    history = History(legs, states)
+    history = History(segments, states)
     return _from_format_1(history, read_parts) if manifest.format == 1 else history
 
 
@@ -164,8 +169,11 @@ def _from_format_1(history: History, read_parts: Callable[[Path], Parts]) -> His
         return replace(state, signature=signature, since=_first_step(state, history))
 
     marked = [each for each in history.snapshots if each.is_checkpoint]
-    legs = [leg.with_checkpoints(s.step for s in marked if s.run == leg.run) for leg in history.legs]
-    return History(legs, [*map(upgraded, history.snapshots)])
+    segments = [
+        segment.with_checkpoints(s.step for s in marked if s.run == segment.run)
+        for segment in history.segments
+    ]
+    return History(segments, [*map(upgraded, history.snapshots)])
 
 
 def _first_step(state: Snapshot, history: History) -> int:
@@ -180,10 +188,10 @@ def _first_step(state: Snapshot, history: History) -> int:
 
     unknown = [each.line for each in history.snapshots if not started_in(each.line)]
     if state.line in unknown and max(unknown) - min(unknown) >= _MOST_PIPELINES:
-        return min(each.base for each in history.snapshots if each.line == state.line)
-    place = next((n for n, leg in enumerate(history.legs) if leg.run == state.run), -1)
-    runs = started_in(state.line) or snapshots.surviving(history.legs[: place + 1]).keys()
-    return min((leg.first_step for leg in history.legs if leg.run in runs), default=0)
+        return min(each.state_version for each in history.snapshots if each.line == state.line)
+    place = next((n for n, segment in enumerate(history.segments) if segment.run == state.run), -1)
+    runs = started_in(state.line) or snapshots.surviving(history.segments[: place + 1]).keys()
+    return min((segment.first_step for segment in history.segments if segment.run in runs), default=0)
 
 
 def encode_parts(parts: Parts) -> bytes:

@@ -85,12 +85,12 @@ def _within_reach(saved: History, first_step: int) -> History:
     Those are the last before any run began, and the last of all, which serve a simulation that has outlived
     its cluster and is long past its first step.
     """
-    starts = sorted({first_step, *(leg.first_step for leg in saved.legs)})
+    starts = sorted({first_step, *(segment.first_step for segment in saved.segments)})
     furthest = {
-        (each.analysis, each.line, each.run, bisect_right(starts, each.base)): each
-        for each in sorted(saved.snapshots, key=lambda each: (each.base, each.step))
+        (each.analysis, each.line, each.run, bisect_right(starts, each.state_version)): each
+        for each in sorted(saved.snapshots, key=lambda each: (each.state_version, each.step))
     }
-    return History(saved.legs, list(furthest.values()))
+    return History(saved.segments, list(furthest.values()))
 
 
 def _state_map(job: int, pipeline: int) -> Generator[Output, Payload, StateMap]:
@@ -137,7 +137,9 @@ def _borrow(snapshot: Snapshot, partition: int) -> Generator[Output, Payload, di
     """
     parts: list[Payload] = []
     while not parts or len(parts) <= packing.count_blobs(parts[0]):
-        parts.append((yield e.AskState(snapshot.pipeline, snapshot.base, partition, part=len(parts)), b""))
+        parts.append(
+            (yield e.AskState(snapshot.pipeline, snapshot.state_version, partition, part=len(parts)), b"")
+        )
         if not len(parts[-1]):
             return None
     slots: dict[int, Any] = packing.unpack(parts[0], parts[1:])

@@ -74,7 +74,7 @@ def _likeliest_states(states: list[Snapshot], run: Run) -> dict[str, Signature]:
     That is the run's own, or else the latest for the run's first step, or else the latest from before that.
     """
     first_step = FOREVER if run.is_sequel else run.first_step
-    usable = [each for each in states if each.run == run.id or each.base < first_step]
+    usable = [each for each in states if each.run == run.id or each.state_version < first_step]
     usable.sort(key=lambda each: (each.run == run.id, each.is_exact_for(first_step)))
     return {each.analysis: each.signature for each in usable}
 

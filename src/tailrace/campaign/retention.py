@@ -21,12 +21,12 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     The states of another line that a run has superseded neither count nor go, since that run may have
     forgotten its first step. The states of such a run itself do, once a restart has passed it over.
     """
-    states, stops = _without_passed_ends(history.snapshots), snapshots.surviving(history.legs)
-    later = dropwhile(lambda leg: leg.run not in stops, history.legs)
-    undone = {leg.run for leg in later if not leg.first_step and leg.run not in stops}
+    states, stops = _without_passed_ends(history.snapshots), snapshots.surviving(history.segments)
+    later = dropwhile(lambda segment: segment.run not in stops, history.segments)
+    undone = {segment.run for segment in later if not segment.first_step and segment.run not in stops}
 
     def survives(state: Snapshot) -> bool:
-        return state.base < stops.get(state.run, 0)
+        return state.state_version < stops.get(state.run, 0)
 
     places: dict[_Place, list[Snapshot]] = defaultdict(list)
     for state in sorted(states, key=lambda each: each.step):
@@ -66,7 +66,7 @@ def _without_passed_ends(states: list[Snapshot]) -> list[Snapshot]:
 def _latest(states: Iterable[Snapshot]) -> set[Snapshot]:
     """The states that always stay: each line's latest, and those at its last checkpoints."""
     by_line: dict[int, list[Snapshot]] = defaultdict(list)
-    for state in sorted(states, key=lambda each: (each.base, each.step)):
+    for state in sorted(states, key=lambda each: (each.state_version, each.step)):
         by_line[state.line].append(state)
     return {each for own in by_line.values() for each in snapshots.furthest(own, KEPT_CHECKPOINTS)}
 

@@ -121,9 +121,9 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
         captures = CaptureSaver(keep.directory, keep.captures_bytes)
 
         def record(recipe: RecipeJob, of_run: Job) -> None:
-            leg, savers = recipe.leg(of_run.run), captures.start(of_run)
+            segment, savers = recipe.segment(of_run.run), captures.start(of_run)
             asked = {name: analysis.steps for name, analysis in of_run.spec.by_name().items()}
-            recorder.record(of_run, leg.first_step, leg.follows, asked)
+            recorder.record(of_run, segment.first_step, segment.follows, asked)
             for saver in savers:
                 saver.join()
 

@@ -11,7 +11,7 @@ from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Campaign, JobEntry, Member, Placement
-from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import (
     AnalysisStatus,
     ArrayStatus,
@@ -31,80 +31,82 @@ class Survey:
 
     async def status(self) -> Status:
         placement, waiting_for, absent = self._directory.placement, "", []
-        vitals = await self._probe(placement)
-        if not _tells_all(placement, vitals):
+        stats = await self._probe(placement)
+        if not _tells_all(placement, stats):
             try:
                 overview = await self._directory.describe_once()
                 waiting_for, absent = overview.waiting_for, overview.absent
             except ClusterError as error:
-                if not any(vitals):
+                if not any(stats):
                     raise
                 waiting_for = f"the scheduler: {error}"
             if self._directory.placement is not placement:
                 placement = self._directory.placement
-                vitals = await self._probe(placement)
-        current = [each for each in vitals if each and each.ledger.notice.epoch == placement.epoch]
-        ledger = max((each.ledger for each in current), key=lambda each: each.notice.serial, default=Ledger())
+                stats = await self._probe(placement)
+        current = [each for each in stats if each and each.run_state.schedule.epoch == placement.epoch]
+        run_state = max(
+            (each.run_state for each in current), key=lambda each: each.schedule.serial, default=RunState()
+        )
         stall_s = max((each.stall_s for each in current), default=0.0)
-        run = _run(await self._directory.run(placement.run), ledger, stall_s) if placement.run else None
-        bottleneck = ledger.bottleneck if placement.fed() else ""
-        degradation = _degradation(placement, ledger)
+        run = _run(await self._directory.run(placement.run), run_state, stall_s) if placement.run else None
+        bottleneck = run_state.bottleneck if placement.fed() else ""
+        degradation = _degradation(placement, run_state)
         state: Literal["healthy", "overloaded", "degraded", "recovering"] = "healthy"
-        if not _is_current(placement, vitals) or not (ledger.complete or run is None or not absent):
+        if not _is_current(placement, stats) or not (run_state.complete or run is None or not absent):
             state = "recovering"
         elif degradation:
             state = "degraded"
         elif bottleneck:
             state = "overloaded"
         jobs = [
-            _campaign(each, placement, ledger) if isinstance(each, Campaign) else _job(each, ledger)
+            _campaign(each, placement, run_state) if isinstance(each, Campaign) else _job(each, run_state)
             for each in placement.listed()
         ]
-        workers = _workers(placement, vitals)
+        workers = _workers(placement, stats)
         silent = _silent(absent, workers, current)
         return Status(
             state, placement.epoch, waiting_for, run, jobs, workers, bottleneck, silent, degradation
         )
 
-    async def _probe(self, placement: Placement) -> list[m.Vitals | None]:
-        async def probe(member: Member) -> m.Vitals | None:
+    async def _probe(self, placement: Placement) -> list[m.WorkerStats | None]:
+        async def probe(member: Member) -> m.WorkerStats | None:
             with suppress(ClusterError):
-                return (await self._directory.caller.ask(member.address, m.Probe(), m.Vitals))[0]
+                return (await self._directory.caller.ask(member.address, m.Probe(), m.WorkerStats))[0]
             return None
 
         return await asyncio.gather(*map(probe, placement.members + placement.benched))
 
 
-def _is_current(placement: Placement, vitals: list[m.Vitals | None]) -> bool:
+def _is_current(placement: Placement, stats: list[m.WorkerStats | None]) -> bool:
     """Whether every worker runs the placement's epoch, and is in touch with a scheduler."""
-    serving = vitals[: len(placement.members)]
+    serving = stats[: len(placement.members)]
     return bool(serving) and all(
-        each and each.running and each.version[0] == placement.epoch and not each.adrift for each in serving
+        each and each.running and each.version[0] == placement.epoch and not each.stale for each in serving
     )
 
 
-def _degradation(placement: Placement, ledger: Ledger) -> str:
+def _degradation(placement: Placement, run_state: RunState) -> str:
     if any(worker == standby for worker, standby in enumerate(placement.standbys)):
         return "one worker is left, so state and results have one copy"
-    if placement.fed() and not ledger.is_covered:
+    if placement.fed() and not run_state.is_covered:
         return "cover for a lost worker is gone: the jobs would not fit in the memory of one worker fewer"
     return ""
 
 
-def _tells_all(placement: Placement, vitals: list[m.Vitals | None]) -> bool:
+def _tells_all(placement: Placement, stats: list[m.WorkerStats | None]) -> bool:
     """Whether the scheduler would have nothing to add."""
-    same = all(each and each.version == placement.version and each.ledger.end == FOREVER for each in vitals)
-    return bool(placement.running()) and same and _is_current(placement, vitals) and not placement.absent
+    same = all(each and each.version == placement.version and each.run_state.end == FOREVER for each in stats)
+    return bool(placement.running()) and same and _is_current(placement, stats) and not placement.absent
 
 
-def _silent(absent: list[Silence], workers: list[WorkerStatus], vitals: list[m.Vitals]) -> list[Silence]:
+def _silent(absent: list[Silence], workers: list[WorkerStatus], stats: list[m.WorkerStats]) -> list[Silence]:
     """Lists the silent workers and ranks.
 
     That includes a worker which has just failed to answer this client, and is not yet among the scheduler's
     `absent`.
     """
     unreachable = {each.name for each in workers if each.state == "unreachable"} - {a.name for a in absent}
-    ranks = {rank: seconds for each in vitals for rank, seconds in each.silent_ranks.items()}
+    ranks = {rank: seconds for each in stats for rank, seconds in each.silent_ranks.items()}
     return [
         *absent,
         *(Silence("worker", name, 0.0) for name in sorted(unreachable)),
@@ -112,35 +114,35 @@ def _silent(absent: list[Silence], workers: list[WorkerStatus], vitals: list[m.V
     ]
 
 
-def _run(run: Run, ledger: Ledger, stall_s: float) -> RunStatus:
+def _run(run: Run, run_state: RunState, stall_s: float) -> RunStatus:
     arrays = [ArrayStatus(layout.name, layout.shape, layout.dtype) for layout in run.layouts.values()]
-    notice = ledger.notice
-    state: Literal["running", "ended", "aborted"] = "running" if ledger.end == FOREVER else "ended"
-    if notice.aborted:
+    schedule = run_state.schedule
+    state: Literal["running", "ended", "aborted"] = "running" if run_state.end == FOREVER else "ended"
+    if schedule.aborted:
         state = "aborted"
     return RunStatus(
         run.id,
         state,
         run.size,
         arrays,
-        notice.reached,
-        ledger.accepted,
-        ledger.skipped,
+        schedule.reached,
+        run_state.accepted,
+        run_state.skipped,
         stall_s,
-        notice.aborted,
+        schedule.aborted,
         run.first_step,
         run.started,
     )
 
 
-def _job(job: JobEntry, ledger: Ledger) -> JobStatus:
+def _job(job: JobEntry, run_state: RunState) -> JobStatus:
     analyses, first = [], None
     for pipeline in job.by_name().values():
-        track = ledger.tracks.get(pipeline.id)
-        first = pipeline.span[0] if pipeline.span else track.first if track else None
-        head = track.head if track and not pipeline.span else pipeline.resume
-        suspended, resumed = bool(track and track.suspended), pipeline.past.note if pipeline.past else ""
-        analyses.append(AnalysisStatus(pipeline.name, pipeline.steps, head.step, suspended, resumed))
+        cursor = run_state.cursors.get(pipeline.id)
+        first = pipeline.span[0] if pipeline.span else cursor.first if cursor else None
+        watermark = cursor.watermark if cursor and not pipeline.span else pipeline.resume
+        suspended, resumed = bool(cursor and cursor.suspended), pipeline.past.note if pipeline.past else ""
+        analyses.append(AnalysisStatus(pipeline.name, pipeline.steps, watermark.step, suspended, resumed))
     state: Literal["starting", "running", "finished", "cancelled"] = (
         "cancelled" if job.state == "cancelling" else "starting" if first is None else job.state
     )
@@ -148,28 +150,28 @@ def _job(job: JobEntry, ledger: Ledger) -> JobStatus:
     return JobStatus(job.name, job.run, state, first, *figures, analyses, job.priority, job.id)
 
 
-def _campaign(campaign: Campaign, placement: Placement, ledger: Ledger) -> JobStatus:
+def _campaign(campaign: Campaign, placement: Placement, run_state: RunState) -> JobStatus:
     """Returns the status of the campaign's latest job, under the campaign's own id."""
     status = JobStatus(campaign.name, "", "waiting", None, 0, 0.0, [], campaign.priority, campaign.id)
     for attempt in campaign.attempts[-1:]:
         if attempt.error:
             status = replace(status, run=attempt.run, state="refused", reason=attempt.error)
         for job in (each for each in placement.jobs if each.id == attempt.job):
-            status = replace(_job(job, ledger), id=campaign.id)
+            status = replace(_job(job, run_state), id=campaign.id)
     if campaign.state != "standing":
         return (
             status
             if status.state in ("running", "finished")
             else replace(status, state="cancelled", reason="")
         )
-    if campaign.awaits(placement.run) and placement.run and ledger.end == FOREVER:
+    if campaign.awaits(placement.run) and placement.run and run_state.end == FOREVER:
         return replace(status, state="starting", reason="")
     return replace(status, state="waiting") if status.state in ("finished", "cancelled") else status
 
 
-def _workers(placement: Placement, vitals: list[m.Vitals | None]) -> list[WorkerStatus]:
+def _workers(placement: Placement, stats: list[m.WorkerStats | None]) -> list[WorkerStatus]:
     ranks, found = Counter(placement.primaries), []
-    for place, (member, own) in enumerate(zip(placement.members + placement.benched, vitals, strict=True)):
+    for place, (member, own) in enumerate(zip(placement.members + placement.benched, stats, strict=True)):
         found.append(
             WorkerStatus(
                 name=member.name,

@@ -147,12 +147,12 @@ class Job:
         Its results would otherwise look like those of a complete run.
         """
         with suppress(ClusterError):
-            ledger = (await self._directory.caller.ask(coordinator, m.Probe(), m.Vitals))[0].ledger
+            run_state = (await self._directory.caller.ask(coordinator, m.Probe(), m.WorkerStats))[0].run_state
             await self._directory.describe_once()
             placement = self._directory.placement
             aborted = next((job.aborted for job in placement.jobs if job.id == self.id), "")
-            if placement.run == self.run and end >= ledger.end:  # The job's entry may not say so yet.
-                aborted = ledger.notice.aborted
+            if placement.run == self.run and end >= run_state.end:  # The job's entry may not say so yet.
+                aborted = run_state.schedule.aborted
             if aborted and not self.aborted:
                 self.aborted = aborted
                 logger.warning("The run of job %r was aborted: %s", self.name, aborted)
@@ -206,9 +206,11 @@ class Results:
         while True:
             while self._ready:
                 record, value = self._ready[0]
-                if steps := self._pipeline.steps.between(max(self._step, record.start), record.head.step):
+                if steps := self._pipeline.steps.between(
+                    max(self._step, record.start), record.watermark.step
+                ):
                     return self._give(steps, record, value)
-                self._step = max(self._step, record.head.step)
+                self._step = max(self._step, record.watermark.step)
                 self._ready.popleft()
             if self._ended or (stop != FOREVER and not self._pipeline.steps.between(self._step, stop)):
                 return None
@@ -216,7 +218,7 @@ class Results:
 
     def _give(self, steps: range, record: m.Record, value: Payload) -> Result:
         if record.status is None:
-            self._step = record.head.step
+            self._step = record.watermark.step
             raise ResultsMissed(self._pipeline.name, steps)
         status, reason = record.status, record.reason
         try:
@@ -226,10 +228,10 @@ class Results:
         except Exception:  # A value that cannot be loaded here must not bar the way to later ones.
             self._step = steps[0] + 1
             raise
-        if record.head.capture_index and record.status == "ok":
-            event = record.head.capture_index.event_at(steps[0])
+        if record.watermark.capture_index and record.status == "ok":
+            event = record.watermark.capture_index.event_at(steps[0])
             loaded = event and Capture(event, self._job.capture_index(self._pipeline))
-        since = record.head.since if status == "ok" else None
+        since = record.watermark.since if status == "ok" else None
         result = Result(steps[0], record.time, status, loaded, reason, self._job.run, since)
         self._step = steps[0] + 1
         return result

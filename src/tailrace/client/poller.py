@@ -63,7 +63,7 @@ class Poller:
     async def _rest_of_value(self, first: m.Records, part: Payload) -> tuple[m.Records, Payload]:
         """Asks for slice after slice. If the value is dropped meanwhile, the answer says so instead."""
         value, filled = allocate(first, first.sizes[0]), 0
-        step = first.records[0].head.step - 1
+        step = first.records[0].watermark.step - 1
         while True:
             value[filled : filled + len(part)] = part
             filled += len(part)

@@ -22,7 +22,7 @@ from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import FOREVER, JobSpec
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Placement
 from tailrace.protocol.state import snapshots
-from tailrace.protocol.state.snapshots import Leg
+from tailrace.protocol.state.snapshots import Segment
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Propose
@@ -160,13 +160,13 @@ class RecipeJob(Job):
         job = next((each for each in placement.fed() if each.id == job_id), None)
         try:
             root = placement.members[placement.root].address
-            ledger = (await self._directory.caller.ask(root, m.Probe(), m.Vitals))[0].ledger
+            run_state = (await self._directory.caller.ask(root, m.Probe(), m.WorkerStats))[0].run_state
         except ClusterError:
             return True
-        return job is not None and job.pipelines[0].id not in ledger.tracks and ledger.end == FOREVER
+        return job is not None and job.pipelines[0].id not in run_state.cursors and run_state.end == FOREVER
 
-    def leg(self, run: str) -> Leg:
-        return next(leg for leg in self.campaign().history.legs if leg.run == run)
+    def segment(self, run: str) -> Segment:
+        return next(segment for segment in self.campaign().history.segments if segment.run == run)
 
     def job_of(self, attempt: Attempt) -> Job | None:
         """Returns the attempt's job, or None if the recipe was refused or the job is no longer retained."""
@@ -251,9 +251,13 @@ class RecipeResults(Results):
         With `wait`, it reads to the end of the latest run.
         """
         self._tabulated.extend(self._up_to_latest_run(wait))
-        legs = self._recipe.campaign().history.legs
-        served = [place for place, leg in enumerate(legs) if self._attempt and leg.run == self._attempt.run]
-        stops = snapshots.surviving(legs[: served[0] + 1] if served else legs)
+        segments = self._recipe.campaign().history.segments
+        served = [
+            place
+            for place, segment in enumerate(segments)
+            if self._attempt and segment.run == self._attempt.run
+        ]
+        stops = snapshots.surviving(segments[: served[0] + 1] if served else segments)
         yield from (row for row in self._tabulated if row.step < stops.get(row.run, 0))
 
     def _labels(self) -> dict[str, Labels]:

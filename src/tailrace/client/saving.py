@@ -20,7 +20,7 @@ from tailrace.protocol.state import snapshots
 from tailrace.protocol.state.snapshots import History, Snapshot
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire.campaign_messages import Pin, Pinned, Write, Written
-from tailrace.protocol.wire.messages import Probe, Vitals
+from tailrace.protocol.wire.messages import Probe, WorkerStats
 from tailrace.storage import WriterLock
 
 LOCK = "states.lease"
@@ -65,21 +65,23 @@ async def progress(directory: Directory, job_id: int) -> tuple[int | None, int]:
     """The run's latest checkpoint, and the step before which the job's states have taken in every step."""
     placement = directory.placement
     try:
-        vitals, _ = await directory.caller.ask(placement.members[placement.root].address, Probe(), Vitals)
+        stats, _ = await directory.caller.ask(placement.members[placement.root].address, Probe(), WorkerStats)
     except ClusterError:
         await directory.describe_once()
         raise
-    if vitals.version != placement.version:
+    if stats.version != placement.version:
         await directory.describe_once()
-    ledger = vitals.ledger
+    run_state = stats.run_state
     pipelines = [
         pipeline for job in placement.jobs if job.id == job_id for pipeline in job.pipelines if pipeline.past
     ]
-    tracks = [
-        track for pipeline in pipelines if (track := ledger.tracks.get(pipeline.id)) and not track.suspended
+    cursors = [
+        cursor
+        for pipeline in pipelines
+        if (cursor := run_state.cursors.get(pipeline.id)) and not cursor.suspended
     ]
-    open_steps = [step for track in tracks for step in track.uncommitted()]
-    return vitals.checkpoint, min([ledger.notice.reached, ledger.notice.decided, *open_steps])
+    open_steps = [step for cursor in cursors for step in cursor.uncommitted()]
+    return stats.checkpoint, min([run_state.schedule.reached, run_state.schedule.decided, *open_steps])
 
 
 async def _try_to_save(
@@ -105,12 +107,12 @@ async def _try_to_save(
         if (misses[each.id] < MISSES_OF_A_LOST_STATE if each.held else each.id in in_files)
     ]
     everything = await _with_folders(
-        directory, path, [before, elsewhere, History(held.history.legs, present)], misses
+        directory, path, [before, elsewhere, History(held.history.segments, present)], misses
     )
     kept = retention.to_keep(everything, {each.line for each in present}, keep_bytes)
     if not lock.is_held():
         raise ClusterError(f"it was held up for so long that it is no longer the writer of {path}")
-    await asyncio.to_thread(files.write_history, lock, History(everything.legs, kept))
+    await asyncio.to_thread(files.write_history, lock, History(everything.segments, kept))
     if source != str(path):
         await directory.ask(Pin(campaign, str(path)), Pinned, patience_s=directory.timeout_s)
 
@@ -119,21 +121,23 @@ async def _with_folders(
     directory: Directory, path: Path, histories: list[History], misses: Counter[tuple[int, int]]
 ) -> History:
     """Merges histories, of which the first is the directory's own, and gives each state a folder there."""
-    legs = reduce(snapshots.merged_legs, (history.legs for history in histories))
-    order = {leg.run: place for place, leg in enumerate(legs)}
+    segments = reduce(snapshots.merged_segments, (history.segments for history in histories))
+    order = {segment.run: place for place, segment in enumerate(segments)}
     merged = {(s.id, s.step, s.is_checkpoint): s for history in histories for s in history.snapshots}
-    states = sorted(merged.values(), key=lambda each: (order.get(each.run, -1), each.base))
+    states = sorted(merged.values(), key=lambda each: (order.get(each.run, -1), each.state_version))
     folders = {each.id: each.folder for each in histories[0].snapshots}
     sizes = {each.id: each.size_bytes for each in histories[0].snapshots if each.size_bytes}
     new = {each.id: each for each in states if each.id not in folders}
-    folders |= {key: str(path / f"step-{each.base}-{secrets.token_hex(6)}") for key, each in new.items()}
+    folders |= {
+        key: str(path / f"step-{each.state_version}-{secrets.token_hex(6)}") for key, each in new.items()
+    }
     if in_memory := [replace(each, folder=folders[key]) for key, each in new.items() if each.held]:
         await _write(directory, in_memory, misses)
     for each in (each for each in new.values() if not each.held):
         await asyncio.to_thread(shutil.copytree, each.folder, folders[each.id])
     for key in folders.keys() - sizes.keys():
         sizes[key] = await asyncio.to_thread(files.size_of, Path(folders[key]))
-    return History(legs, [replace(s, folder=folders[s.id], size_bytes=sizes[s.id]) for s in states])
+    return History(segments, [replace(s, folder=folders[s.id], size_bytes=sizes[s.id]) for s in states])
 
 
 async def _write(directory: Directory, states: list[Snapshot], misses: Counter[tuple[int, int]]) -> None:
@@ -162,10 +166,10 @@ async def _write(directory: Directory, states: list[Snapshot], misses: Counter[t
             misses[state.id] += all(answer.complete_in == epoch for answer in written)
             if misses[state.id] == MISSES_OF_A_LOST_STATE:
                 logger.warning(
-                    "No copy is left of the state of %r after step %d.", state.analysis, state.base
+                    "No copy is left of the state of %r after step %d.", state.analysis, state.state_version
                 )
             raise _DisturbedError(
-                f"no worker has all of the state of {state.analysis!r} after step {state.base}"
+                f"no worker has all of the state of {state.analysis!r} after step {state.state_version}"
             )
         await asyncio.to_thread(files.write_parts, Path(state.folder), Parts(state_map, found))
 

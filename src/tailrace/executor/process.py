@@ -20,7 +20,7 @@ import psutil
 
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
-from tailrace.net.activity import IDLE, LOADING, Progress
+from tailrace.net.activity import IDLE, LOADING, Activity
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire import tasks
 
@@ -38,19 +38,19 @@ JOIN_BYTES = 64 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
 
 
-def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int) -> None:
+def main(store: socket.socket, arena_fd: int, activity_fd: int, limit_bytes: int) -> None:
     set_up_after_fork()
     arena = memoryview(mmap.mmap(arena_fd, 0, prot=mmap.PROT_READ))
     allowed = psutil.Process().memory_info().data + limit_bytes + UNTOUCHED_BYTES
     if (site_limit := resource.getrlimit(resource.RLIMIT_DATA)[0]) != resource.RLIM_INFINITY:
         allowed = min(allowed, site_limit)
     resource.setrlimit(resource.RLIMIT_DATA, (allowed, allowed))
-    progress, runner = Progress(progress_fd), Runner()
+    activity, runner = Activity(activity_fd), Runner()
     inbox = Inbox(store, arena)
     gc.freeze()  # A full collection would walk all of Dask, and copy the pages that it shares.
     while True:
         with ThreadPoolExecutor(1, "tailrace-tasks") as thread:
-            thread.submit(_run_tasks, store, inbox, runner, progress).result()
+            thread.submit(_run_tasks, store, inbox, runner, activity).result()
 
 
 def set_up_after_fork() -> None:
@@ -61,27 +61,27 @@ def set_up_after_fork() -> None:
     np.random.seed()  # Forked from one process, all executors would draw the same numbers.
 
 
-def _run_tasks(store: socket.socket, inbox: "Inbox", runner: Runner, progress: Progress) -> None:
+def _run_tasks(store: socket.socket, inbox: "Inbox", runner: Runner, activity: Activity) -> None:
     """Returns when the executor is promoted, because only a new thread can be less nice than this one."""
-    progress.take_over()
+    activity.take_over()
     cpu_ns = time.process_time_ns()
-    while not progress.is_promoted():
+    while not activity.is_promoted():
         if idle := runner.next_step() is None:
-            progress.mark(IDLE)
+            activity.mark(IDLE)
         for message, payload in inbox.take(wait=idle):
             if type(message) is tasks.Load:
-                progress.mark(LOADING)
+                activity.mark(LOADING)
             runner.receive(message, payload)
         if outputs := runner.take():
             send_frame(store, outputs)
-        if (step := runner.next_step()) is not None and not progress.is_promoted():
-            progress.mark(step)
+        if (step := runner.next_step()) is not None and not activity.is_promoted():
+            activity.mark(step)
             if outputs := runner.work(_timer(BATCH_S)):
                 send_frame(store, outputs)
                 if type(outputs[-1][0]) is tasks.Finished:
                     before, cpu_ns = cpu_ns, time.process_time_ns()
-                    progress.charge(cpu_ns - before)
-    progress.step_down()
+                    activity.charge(cpu_ns - before)
+    activity.step_down()
 
 
 def _timer(seconds: float) -> Callable[[], bool]:

@@ -35,7 +35,7 @@ def _scheduled_ns() -> int:
     return 0
 
 
-class Progress:
+class Activity:
     def __init__(self, fd: int | None = None) -> None:
         """Maps the shared words of `fd`. Without one, it creates them, as the store does."""
         self.fd = memfd("tailrace-progress") if fd is None else fd

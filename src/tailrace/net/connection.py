@@ -135,9 +135,12 @@ class Connection(asyncio.BufferedProtocol):
             else:
                 transport.writelines(batch)
 
-    def make_lifeline(self) -> None:
-        """Gives the socket a lifeline's options. The accepting side calls it once it knows the link's use."""
-        sockets.make_lifeline(self._socket)
+    def make_control_link(self) -> None:
+        """Gives the socket a control link's options.
+
+        The accepting side calls it once it knows the link's use.
+        """
+        sockets.make_control_link(self._socket)
 
     def hold(self, held: bool) -> None:
         """Stops reading for the time being, or goes on."""
@@ -168,7 +171,7 @@ class Connection(asyncio.BufferedProtocol):
         self._transport = cast(asyncio.Transport, transport)
         self._fd = self._socket.fileno()
         _sender.own(self._fd)
-        if self._use is Use.LIFELINE and _sender.forks() != self._forks_before:
+        if self._use is Use.CONTROL_LINK and _sender.forks() != self._forks_before:
             # The child has the socket too, so this link would not close when this process dies.
             self.fail("the process forked while it was connecting")
         if self._listener is None:
@@ -253,9 +256,9 @@ class Connection(asyncio.BufferedProtocol):
             self._await_handshake(round(HANDSHAKE_TIMEOUT_S / LOOK_S))
             yield from handshake.shake(self.token.encode(), transport.write, dialled=self._dialled)
             self._cancel_timer()
-        if self._use is Use.LIFELINE:
-            sockets.make_lifeline(self._socket)
-        elif self._use is Use.UPLINK:
+        if self._use is Use.CONTROL_LINK:
+            sockets.make_control_link(self._socket)
+        elif self._use is Use.SCHEDULER_LINK:
             sockets.limit_retries(self._socket)
         self.proven = True
         self._start_writing()

@@ -58,7 +58,7 @@ class Shell(Generic[M]):
         self._unproven: set[Link] = set()
         """The links to the scheduler that have not passed the handshake."""
         self._lock = lock or nullcontext()
-        self._uplink: Link | None = None
+        self._watched_link: Link | None = None
         """A worker's latest link to the scheduler."""
         self._accepted = count(1)
         self._tasks: set[asyncio.Task[None]] = set()
@@ -120,8 +120,8 @@ class Shell(Generic[M]):
     def dial(self, link: Link, address: str, use: Use) -> None:
         made = connection.dial(_Listener(self, link), self.token, use, partial(self.allocate, link))
         self.connections[link] = made
-        if use is Use.UPLINK:
-            self._uplink = link
+        if use is Use.SCHEDULER_LINK:
+            self._watched_link = link
         if address == SCHEDULER:
             self._scheduler_link = link
             self._unproven.add(link)
@@ -138,7 +138,7 @@ class Shell(Generic[M]):
     def hangup(self, link: Link) -> None:
         self._reread_contact(link)
         if (
-            link == self._uplink
+            link == self._watched_link
         ):  # Its scheduler may have been replaced while it was cut off, and still answer.
             self._locator.failed()
         if link in self.connections:

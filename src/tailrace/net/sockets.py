@@ -7,9 +7,9 @@ from contextlib import suppress
 from tailrace.protocol.state_machine import Ending
 
 DEAD_PEER_S = 30
-LIFELINE_TIMEOUT_MS = 2**31 - 1
+CONTROL_LINK_TIMEOUT_MS = 2**31 - 1
 """The longest that the kernel takes, which is 24 days."""
-LIFELINE_RETRY_MS = 2000
+CONTROL_LINK_RETRY_MS = 2000
 
 # These are Linux's numbers, which the `socket` module does not name.
 TCP_THIN_LINEAR_TIMEOUTS = 16
@@ -39,14 +39,14 @@ def limit_retries(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * DEAD_PEER_S)
 
 
-def make_lifeline(sock: socket.socket) -> None:
+def make_control_link(sock: socket.socket) -> None:
     """Keeps the kernel from giving the connection up, however long the peer is silent.
 
     Its keepalive probes go on, and bring a reset once a machine that has lost the other end is back.
     """
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, LIFELINE_TIMEOUT_MS)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, CONTROL_LINK_TIMEOUT_MS)
     with suppress(OSError):  # Before Linux 6.15, retries after a long cut are up to two minutes apart.
-        sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, LIFELINE_RETRY_MS)
+        sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, CONTROL_LINK_RETRY_MS)
 
 
 def ending_of_error(number: int | None) -> Ending:

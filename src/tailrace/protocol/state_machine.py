@@ -31,9 +31,9 @@ class Use(Enum):
     """What a link is for, which decides how the shell treats its socket."""
 
     PLAIN = auto()
-    LIFELINE = auto()
+    CONTROL_LINK = auto()
     """The dialler never closes it once it is open, so a close proves that its process has ended."""
-    UPLINK = auto()
+    SCHEDULER_LINK = auto()
     """A worker's link to the scheduler. It ends during a long cut, so that a new one is dialled."""
     BULK = auto()
     """It carries a rank's pieces, which go out even while the solver holds the GIL."""

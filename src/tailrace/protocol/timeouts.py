@@ -1,4 +1,4 @@
-"""How long the roles wait for each other, in ticks. `docs/reference.md` lists those that users notice.
+"""How long the roles wait for each other, in ticks. `docs/reference.md` lists those that users schedule.
 
 A timeout may move work to another worker. It never gives up data, ends a run or changes a result.
 """
@@ -32,7 +32,7 @@ class Timeouts:
     """Evictions that follow each other within this time, with no result between them, are a storm."""
     stall: int = 75
     """One link is silent, while others to the same peer are heard. This allows TCP five timeouts in a row."""
-    farewell: int = 90
+    end_marker: int = 90
     """A closing rank with no step left waits until even its lone complaint would have had an answer."""
     rejoin: int = 100
     """A scheduler that has been out of touch leaves nobody out until no worker has returned for this long."""
@@ -52,7 +52,7 @@ class Timeouts:
     def __post_init__(self) -> None:
         assert list(astuple(self)) == sorted(astuple(self))
         assert self.failover >= self.suspect + self.report + self.beat
-        assert self.farewell >= self.stall + self.suspect
+        assert self.end_marker >= self.stall + self.suspect
 
 
 TIMEOUTS = Timeouts()

@@ -9,7 +9,7 @@ from msgspec import Struct
 from tailrace import storage
 from tailrace.protocol.control.jobs import ResultStatus
 from tailrace.protocol.state import formats, snapshots
-from tailrace.protocol.state.snapshots import Leg
+from tailrace.protocol.state.snapshots import Segment
 
 FORMAT = 2
 FILE_NAME = "recording.json"
@@ -52,7 +52,7 @@ def surviving(runs: Sequence[RecordedRun]) -> dict[str, int]:
     ids = ["", *(run.id for run in runs)]
     return snapshots.surviving(
         [
-            Leg(run.id, run.first_step, run.first_step, run.follows if run.follows in ids[1:] else before)
+            Segment(run.id, run.first_step, run.first_step, run.follows if run.follows in ids[1:] else before)
             for before, run in zip(ids, runs, strict=False)
         ]
     )

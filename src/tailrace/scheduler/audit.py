@@ -41,13 +41,13 @@ class AuditLog:
 
     def tick(self) -> None:
         """Logs what nobody has asked the scheduler for: a recipe's refusal, and an analysis' steering."""
-        campaigns, catalogue = self._scheduler.placement.campaigns, self._scheduler.catalogue
+        campaigns, registry = self._scheduler.placement.campaigns, self._scheduler.registry
         refused = {(c.id, a.run): (c.name, a.error) for c in campaigns for a in c.attempts if a.error}
         for (campaign, run), (name, error) in refused.items():
             if (campaign, run) not in self._refused:
                 logger.warning("refused job %r for run %s: %s", name, run, error)
         self._refused = set(refused)
-        steering = catalogue.admission.ledger.notice.steering
+        steering = registry.admission.run_state.schedule.steering
         for name, numbers in steering.items():
             if numbers != self._steering.get(name):
                 logger.info("the steering value %r is now %s", name, _show(numbers))
@@ -56,7 +56,7 @@ class AuditLog:
     def _describe(self, command: _Command, payload: Payload) -> str:
         match command:
             case m.Submit():
-                spec = validation.open_job(payload, self._scheduler.catalogue.run)
+                spec = validation.open_job(payload, self._scheduler.registry.run)
                 return "start a job" if isinstance(spec, str) else f"start job {spec.name!r}"
             case Propose():
                 return f"start job {command.name!r}"

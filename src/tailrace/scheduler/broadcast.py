@@ -16,7 +16,7 @@ FAN_OUT = 16
 def sources(placement: Placement) -> dict[str, str]:
     """Returns, by the id of each worker that is redirected, the address of the worker that it asks.
 
-    The root of the relay tree is never redirected, since every ledger would wait behind its download.
+    The root of the relay tree is never redirected, since every run state would wait behind its download.
     """
     members = placement.members[placement.root :] + placement.members[: placement.root]
     return {member.id: members[place // FAN_OUT].address for place, member in enumerate(members[FAN_OUT:])}

@@ -124,7 +124,7 @@ class _SchedulerShell(Shell[Scheduler]):
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if isinstance(message, Join):
-            needed = message.size + len(self.machine.roster.workers) + SPARE_FILES
+            needed = message.size + len(self.machine.membership.workers) + SPARE_FILES
             if needed > self._file_limit:
                 reason = f"the scheduler's `ulimit -n` is {self._file_limit}, and this run needs {needed}"
                 self._say(reason)
@@ -147,8 +147,8 @@ class _SchedulerShell(Shell[Scheduler]):
         self.machine.unix_time = time.time()
         super().tick()
         self._audit.tick()
-        while self.machine.roster.news:
-            logger.warning("%s", self.machine.roster.news.pop(0))
+        while self.machine.membership.news:
+            logger.warning("%s", self.machine.membership.news.pop(0))
         if self.machine.ticks % 10 == 1:
             waiting_for, workers = self.machine.waiting_for, len(self.machine.placement.members)
             self._say(f"waiting for {waiting_for}" if waiting_for else f"running on {workers} workers")

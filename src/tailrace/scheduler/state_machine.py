@@ -16,8 +16,8 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Member, Placement
-from tailrace.protocol.control.progress_report import Tally
-from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.control.progress_report import ProgressReport
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import SchedulerStatistics
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -25,13 +25,13 @@ from tailrace.protocol.wire import campaign_messages
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.broadcast import Broadcast
 from tailrace.scheduler.jobs.recipes import Campaigns
-from tailrace.scheduler.jobs.registry import Catalogue
-from tailrace.scheduler.jobs.requests import Desk
-from tailrace.scheduler.membership.absent_workers import Custody
-from tailrace.scheduler.membership.rendezvous import Lobby
-from tailrace.scheduler.membership.workers import Roster, Worker, name_workers
+from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.jobs.requests import RequestHandler
+from tailrace.scheduler.membership.absent_workers import AbsentWorkers
+from tailrace.scheduler.membership.rendezvous import Rendezvous
+from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
 from tailrace.scheduler.placement.rebalance import Balance
-from tailrace.scheduler.placement.step_boundaries import Borders
+from tailrace.scheduler.placement.step_boundaries import StepBoundaries
 from tailrace.scheduler.recovery import resumption
 from tailrace.scheduler.recovery.takeover import Predecessor, Takeover
 
@@ -53,7 +53,7 @@ class Running:
     """The ticks since the root last sent anything."""
     deaf_ticks: int = 0
     """The ticks since the root last showed that it hears the scheduler."""
-    tallies: list[Tally] = field(default_factory=list)
+    progress_reports: list[ProgressReport] = field(default_factory=list)
     regroup_at: int | None = None
     """The tick at which newcomers get work. Workers come in groups, and one epoch serves them all."""
 
@@ -64,29 +64,32 @@ class Scheduler(Machine):
         super().__init__()
         self.phase: Sealing | Running = Sealing(0)
         self.placement = Placement()
-        self.roster = Roster()
-        self.catalogue = Catalogue()
-        self.custody = Custody(self, lost_timeout_ticks, lambda: self._epoch)
+        self.membership = Membership()
+        self.registry = JobRegistry()
+        self.absences = AbsentWorkers(self, lost_timeout_ticks, lambda: self._epoch)
         self.epochs = 0
         self.unix_time = 0.0
         """Set by the shell, to label runs with."""
         self.predecessor = Predecessor.NONE
         """Set by the shell, from the contact file that this scheduler replaces."""
         self._epoch, self._rank_timeout_ticks = incarnation, rank_timeout_ticks
-        self._ledger = Ledger()
-        """The latest ledger that was sent under the present placement."""
-        self._campaigns = Campaigns(self.catalogue)
-        self._lobby, self._desk = Lobby(self), Desk(self, self.catalogue, self._campaigns)
-        self._takeover = Takeover(self, self.roster, self.catalogue)
-        self._balance, self._borders = Balance(self.catalogue), Borders()
-        self._applicants: dict[Link, tuple[Link, m.Enlist]] = {}
+        self._run_state = RunState()
+        """The latest run state that was sent under the present placement."""
+        self._campaigns = Campaigns(self.registry)
+        self._rendezvous, self._request_handler = (
+            Rendezvous(self),
+            RequestHandler(self, self.registry, self._campaigns),
+        )
+        self._takeover = Takeover(self, self.membership, self.registry)
+        self._balance, self._boundaries = Balance(self.registry), StepBoundaries()
+        self._applicants: dict[Link, tuple[Link, m.Register]] = {}
         """New workers, by the link on which the scheduler is checking that it can reach them."""
-        self._forsaking_until = 0
+        self._giving_up_until = 0
         """An operator has given up the ranks that are silent, and the workers have until this tick to act."""
 
     @property
     def waiting_for(self) -> str:
-        if not self.roster.workers:
+        if not self.membership.workers:
             return "a worker"
         if awaited := self._awaited():
             return f"{name_workers(awaited)}, which may hold the only copies of some data"
@@ -98,58 +101,58 @@ class Scheduler(Machine):
             return "the workers to take up their work"
         if self._has_heard_of_a_run:
             return "the workers of the simulation's run to find this scheduler"
-        if self.catalogue.run is None or self.catalogue.ended:
-            return self._lobby.state.awaited
+        if self.registry.run is None or self.registry.ended:
+            return self._rendezvous.state.awaited
         return "" if self.placement.fed() else "a job"
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         if link in self._applicants:
             self.hangup(link)
-            self._enlist(*self._applicants.pop(link))
-        elif self.custody.owns(link):
-            self.custody.answered(link, message)
-        elif worker := self.roster.workers.get(link):
+            self._register(*self._applicants.pop(link))
+        elif self.absences.owns(link):
+            self.absences.answered(link, message)
+        elif worker := self.membership.workers.get(link):
             self._from_worker(worker, message, payload)
         else:
             self._from_anyone(link, message, payload)
 
     def closed(self, link: Link, ending: Ending) -> None:
-        self._lobby.leave(link)
-        self._desk.leave(link)
+        self._rendezvous.leave(link)
+        self._request_handler.leave(link)
         self._applicants = {probe: each for probe, each in self._applicants.items() if each[0] != link}
         if link in self._applicants:
-            asker, enlist = self._applicants.pop(link)
-            reason = f"the scheduler cannot reach this worker at {enlist.member.address}"
+            asker, register = self._applicants.pop(link)
+            reason = f"the scheduler cannot reach this worker at {register.member.address}"
             self.send(asker, m.Wait(f"{reason}: give it another --host or --interface", fatal=True))
-        elif self.custody.owns(link):
-            self.custody.closed(link, ending)
-        elif worker := self.roster.workers.pop(link, None):
-            self.roster.departed.add(worker.member.id)
+        elif self.absences.owns(link):
+            self.absences.closed(link, ending)
+        elif worker := self.membership.workers.pop(link, None):
+            self.membership.departed.add(worker.member.id)
             self.seal()
 
     def watch(self, heard: Set[Link]) -> None:
-        self.custody.watch()
-        catalogue, obstacle = self.catalogue, ""
+        self.absences.watch()
+        registry, obstacle = self.registry, ""
         match self.phase:
             case Sealing():
                 self._takeover.watch(heard)
                 obstacle = self.waiting_for
             case Running() as phase:
-                self._borders.watch(catalogue.admission.ledger.notice, self.ticks)
+                self._boundaries.watch(registry.admission.run_state.schedule, self.ticks)
                 self._watch_root(phase, heard)
                 if self._should_regroup(phase):
                     self.seal()
                     obstacle = self.waiting_for
                 elif self._has_heard_of_a_run:
                     obstacle = self.waiting_for
-                elif not catalogue.may_make_way():
+                elif not registry.may_make_way():
                     obstacle = "the end of the run before it"
-        if run := self._lobby.muster(f"{self._epoch:x}", obstacle):
-            self._forsaking_until = 0
+        if run := self._rendezvous.form_run(f"{self._epoch:x}", obstacle):
+            self._giving_up_until = 0
             is_sequel = any(
-                each.cohort and each.instance == run.instances[0] for each in self._lobby.joins.values()
+                each.cohort and each.instance == run.instances[0] for each in self._rendezvous.joins.values()
             )
-            catalogue.open(replace(run, started=self.unix_time, is_sequel=is_sequel))
+            registry.open(replace(run, started=self.unix_time, is_sequel=is_sequel))
             self.seal()
 
     def advance(self, now: float) -> None:
@@ -168,7 +171,7 @@ class Scheduler(Machine):
         before = self.phase if isinstance(self.phase, Sealing) else Sealing(self.ticks)
         seen = before.placements | {self.placement.version: self.placement}
         self.phase = Sealing(self.ticks, seen, before.is_out_of_touch)
-        for worker in self.roster.workers.values():
+        for worker in self.membership.workers.values():
             worker.report = None
             self.send(worker.link, m.Seal(self._epoch, list(self.phase.placements)))
 
@@ -176,20 +179,20 @@ class Scheduler(Machine):
         name = worker.member.id
         match message, self.phase:
             case m.Fetched(document), _:
-                self.catalogue.documents[document] = payload
-            case m.Enlist(leaving=leaving), _:
+                self.registry.documents[document] = payload
+            case m.Register(leaving=leaving), _:
                 worker.leaving = leaving
                 self.seal()
             case m.Report(epoch=self._epoch) as report, Sealing() as sealing:
                 placement = sealing.placements.setdefault(report.placement.version, report.placement)
                 worker.report, sealing.reported_at = replace(report, placement=placement), self.ticks
-                self.roster.accuse(name, report.suspects)
+                self.membership.accuse(name, report.suspects)
             case m.CheckedRanks() as checked, Sealing():
                 self._takeover.note_checked(worker.link, checked)
-            case Tally(epoch=self._epoch) as tally, Running() as running:
-                running.tallies.append(tally)
-                self._desk.revision = tally.revision
-                if tally.revision == self.placement.revision:
+            case ProgressReport(epoch=self._epoch) as progress, Running() as running:
+                running.progress_reports.append(progress)
+                self._request_handler.revision = progress.revision
+                if progress.revision == self.placement.revision:
                     running.broadcast.clear()
             case m.Pull() as pull, Running() as running:
                 running.broadcast.answer(worker.link, pull)
@@ -198,38 +201,38 @@ class Scheduler(Machine):
             case campaign_messages.Unreadable(pipeline, error), Running():
                 self._campaigns.note_unreadable(pipeline, error)
             case m.Accuse(self._epoch, suspects), Running():
-                self.roster.accuse(name, suspects)
+                self.membership.accuse(name, suspects)
                 self.seal()
             case m.Unreachable(self._epoch, primary, machines), Running():
                 witness = next((i for i, each in enumerate(self.placement.members) if each.id == name), None)
                 for machine in machines:
-                    self.roster.blocklist.detour(self.placement, machine, primary, witness, self.ticks)
+                    self.membership.blocklist.detour(self.placement, machine, primary, witness, self.ticks)
             case m.Unfit(pipeline, error), Running():
                 self._handle_unfit(worker, pipeline, error)
             case m.Drained(self._epoch), Running():
-                self.custody.drained(name)
+                self.absences.drained(name)
 
     def _from_anyone(self, link: Link, message: Message, payload: Payload) -> None:
         match message:
-            case m.Enlist() if message.epoch == 0:
+            case m.Register() if message.epoch == 0:
                 probe = self.dial(message.member.address)
                 self._applicants[probe] = (link, message)
                 self.send(probe, m.Probe())
-            case m.Enlist():
-                self._enlist(link, message)
+            case m.Register():
+                self._register(link, message)
             case m.Join():
-                self._lobby.enter(link, message)
+                self._rendezvous.enter(link, message)
                 self._direct(link, message)
             case m.Describe():
                 self.send(link, self._overview(message.version))
             case m.Count():
                 self.send(
-                    link, m.Counted(SchedulerStatistics(0, 0, 0, 0, self.epochs, self.roster.evictions))
+                    link, m.Counted(SchedulerStatistics(0, 0, 0, 0, self.epochs, self.membership.evictions))
                 )
             case m.Fetch(name) | m.Cancel(name) if self._may_yet_learn_of(str(name)):
                 self.hangup(link)  # The workers may yet bring it, so the client should ask again.
             case m.Fetch():
-                self.send(link, m.Fetched(message.name), self.catalogue.documents.get(message.name, b""))
+                self.send(link, m.Fetched(message.name), self.registry.documents.get(message.name, b""))
             case (
                 m.Submit()
                 | campaign_messages.Propose()
@@ -238,17 +241,19 @@ class Scheduler(Machine):
                 | m.Hold()
                 | m.Steer()
             ):
-                self._desk.enter(link, message, payload)
+                self._request_handler.enter(link, message, payload)
             case m.GiveUp():
                 self.send(link, m.Answer(self._give_up(message.worker)))
 
-    def _enlist(self, link: Link, enlist: m.Enlist) -> None:
-        if stale := self.roster.find(enlist.member.id):
-            self.hangup(self.roster.workers.pop(stale.link).link)
-        self.roster.workers[link] = Worker(link, enlist.member, enlist.leaving, enlisted_epoch=enlist.epoch)
-        self.roster.departed.discard(enlist.member.id)
-        if enlist.epoch > self._epoch:
-            self._epoch = enlist.epoch
+    def _register(self, link: Link, register: m.Register) -> None:
+        if stale := self.membership.find(register.member.id):
+            self.hangup(self.membership.workers.pop(stale.link).link)
+        self.membership.workers[link] = Worker(
+            link, register.member, register.leaving, registered_epoch=register.epoch
+        )
+        self.membership.departed.discard(register.member.id)
+        if register.epoch > self._epoch:
+            self._epoch = register.epoch
             self._begin_seal()
         elif isinstance(self.phase, Sealing):
             self.phase.reported_at = self.ticks
@@ -260,104 +265,106 @@ class Scheduler(Machine):
 
     def _handle_unfit(self, worker: Worker, pipeline: int, error: str) -> None:
         for job in self.placement.running():
-            if job.id in self.catalogue.jobs and any(each.id == pipeline for each in job.pipelines):
-                if self._desk.is_pending(job.id) and not self.catalogue.has_started(job):
-                    self._desk.refuse(job, error)
+            if job.id in self.registry.jobs and any(each.id == pipeline for each in job.pipelines):
+                if self._request_handler.is_pending(job.id) and not self.registry.has_started(job):
+                    self._request_handler.refuse(job, error)
                 else:
-                    self.roster.disqualify(worker, pipeline, error)
+                    self.membership.disqualify(worker, pipeline, error)
 
     def _give_up(self, name: str | None) -> str:
         if name is None:
-            self._forsaking_until = self.ticks + self._rank_timeout_ticks + TIMEOUTS.failover
+            self._giving_up_until = self.ticks + self._rank_timeout_ticks + TIMEOUTS.failover
             return "" if self.placement.run else "there is no run"
-        absent = [member for member in self.custody.absent if name in (member.name, member.address)]
+        absent = [member for member in self.absences.absent if name in (member.name, member.address)]
         for member in absent:
-            self.custody.give_up(member.id)
-        silent = name_workers(self.custody.absent) if self.custody.absent else "no worker"
+            self.absences.give_up(member.id)
+        silent = name_workers(self.absences.absent) if self.absences.absent else "no worker"
         return "" if absent else f"no silent worker is called {name!r}; the cluster misses {silent}"
 
     def _direct(self, link: Link, join: m.Join) -> None:
         """Answers a rank of the present run."""
-        run, placement = self.catalogue.run, self.placement
+        run, placement = self.registry.run, self.placement
         if isinstance(self.phase, Sealing) or not run or run.instances[join.rank :][:1] != [join.instance]:
             return
         holders = [placement.members[worker].address for worker in placement.holders(join.rank)]
         if join.unreachable == holders[0]:
-            self.roster.blocklist.detour(
+            self.membership.blocklist.detour(
                 placement, join.machine, placement.primaries[join.rank], None, self.ticks
             )
-        self._lobby.leave(link)
+        self._rendezvous.leave(link)
         self.send(link, m.Directions(run.id, placement.epoch, holders))
 
     def _watch_root(self, phase: Running, heard: Set[Link]) -> None:
         """Accuses the root of the relay tree and seals, if it is silent or does not hear the scheduler."""
-        admission = self.catalogue.admission
+        admission = self.registry.admission
         phase.silent_ticks = 0 if phase.root in heard else phase.silent_ticks + 1
-        if admission.tally is None or admission.tally.serial == admission.serial:
+        if admission.progress is None or admission.progress.serial == admission.serial:
             phase.deaf_ticks = 0
         phase.deaf_ticks += 1
         if (
             max(phase.silent_ticks - TIMEOUTS.uneasy, phase.deaf_ticks)
-            > TIMEOUTS.suspect * self.placement.patience
+            > TIMEOUTS.suspect * self.placement.timeout_factor
         ):
-            self.roster.accuse("", [self.placement.members[self.placement.root].id])
+            self.membership.accuse("", [self.placement.members[self.placement.root].id])
             self.seal()
 
     def _should_regroup(self, phase: Running) -> bool:
-        """Whether to start a new epoch now. A planned change normally waits for a border between steps."""
+        """Whether to start a new epoch now. A planned change normally waits for a boundary between steps."""
         is_sealed = self.phase is not phase  # The root's silence may just have caused that.
-        if is_sealed or self.roster.blocklist.has_detour_begun(self.ticks):
+        if is_sealed or self.membership.blocklist.has_detour_begun(self.ticks):
             return True
         moving = self._balance.wants_move(self.placement, self.ticks)
         planned = (
             moving
             or (phase.regroup_at is not None and self.ticks >= phase.regroup_at)
-            or self.roster.would_change(self.placement, self.ticks, bool(self.custody.absent))
-            or self.roster.blocklist.has_detour_ended(self.ticks)
+            or self.membership.would_change(self.placement, self.ticks, bool(self.absences.absent))
+            or self.membership.blocklist.has_detour_ended(self.ticks)
         )
-        at_border = self._borders.is_good_time(self.ticks)
-        return planned and (at_border or bool(self._awaited()) or (moving and self._balance.is_behind))
+        at_boundary = self._boundaries.is_good_time(self.ticks)
+        return planned and (at_boundary or bool(self._awaited()) or (moving and self._balance.is_behind))
 
     def _run(self, phase: Running, now: float) -> None:
-        """Applies the root's tallies and the analysts' requests, and sends the next ledger if it is due."""
-        catalogue, admission = self.catalogue, self.catalogue.admission
-        tracks, awaited = admission.ledger.tracks, self._awaited()
+        """Applies the root's progress reports and the analysts' requests, and sends the next run
+        state if it is due.
+        """
+        registry, admission = self.registry, self.registry.admission
+        cursors, awaited = admission.run_state.cursors, self._awaited()
         admission.awaited = name_workers(awaited) if awaited else ""
-        for tally in phase.tallies if catalogue.run else ():
-            if admission.tally and tally.serial > admission.tally.serial:
+        for progress in phase.progress_reports if registry.run else ():
+            if admission.progress and progress.serial > admission.progress.serial:
                 phase.deaf_ticks = 0
-            admission.bottleneck = self._balance.hear(tally.efforts, self.placement)
-            admission.absorb(tally, now)
-        phase.tallies.clear()
+            admission.bottleneck = self._balance.hear(progress.timings, self.placement)
+            admission.absorb(progress, now)
+        phase.progress_reports.clear()
         if any(
-            track.head != tracks.get(pipeline, track).head
-            for pipeline, track in admission.ledger.tracks.items()
+            cursor.watermark != cursors.get(pipeline, cursor).watermark
+            for pipeline, cursor in admission.run_state.cursors.items()
         ):
-            self.roster.patience.progressed()
-        if admission.tally and admission.tally.settled and not admission.ledger.complete:
-            self.custody.settle(self.placement)
+            self.membership.timeout_factor.progressed()
+        if admission.progress and admission.progress.settled and not admission.run_state.complete:
+            self.absences.settle(self.placement)
             if not awaited:
                 admission.declare_complete()
-        admission.forsake(self._are_ranks_given_up)
-        catalogue.end_jobs()
-        self._desk.serve(self.placement)
+        admission.give_up_ranks(self._are_ranks_given_up)
+        registry.end_jobs()
+        self._request_handler.serve(self.placement)
         self._campaigns.serve(self.placement, self.ticks)
-        if catalogue.table.revision != self.placement.revision:
-            if catalogue.needs_new_epoch(self.placement):
+        if registry.table.revision != self.placement.revision:
+            if registry.needs_new_epoch(self.placement):
                 self.seal()
                 return
             self._amend(phase.broadcast)
-        if admission.tally and (ledger := admission.publish(now)):
-            self._ledger = ledger
-            self.send(phase.root, ledger)
+        if admission.progress and (run_state := admission.publish(now)):
+            self._run_state = run_state
+            self.send(phase.root, run_state)
 
     def _amend(self, broadcast: Broadcast) -> None:
         known = self.placement.documents()
-        self.placement = placement = self.catalogue.amend(self.placement)
-        new = sorted(self.catalogue.documents.keys() - known)
-        broadcast.add(self.catalogue.documents)
+        self.placement = placement = self.registry.amend(self.placement)
+        new = sorted(self.registry.documents.keys() - known)
+        broadcast.add(self.registry.documents)
         placed = {member.id for member in placement.members + placement.benched}
-        for worker in self.roster.workers.values():
+        for worker in self.membership.workers.values():
             if worker.member.id in placed:
                 broadcast.send(worker.link, worker.member.id, new)
                 self.send(
@@ -367,26 +374,26 @@ class Scheduler(Machine):
 
     def _gather(self, phase: Sealing) -> None:
         """Takes in the reports on a seal, and installs the next placement once that is safe."""
-        takeover, reports = self._takeover, self.roster.reports()
-        if reports and (inherited := takeover.catch_up(reports, self.placement, self._ledger)):
-            self.placement, self._ledger = inherited
-            self.custody.inherit(self.placement)
+        takeover, reports = self._takeover, self.membership.reports()
+        if reports and (inherited := takeover.catch_up(reports, self.placement, self._run_state)):
+            self.placement, self._run_state = inherited
+            self.absences.inherit(self.placement)
             phase.is_out_of_touch = True
         if takeover.is_fetching or not self._has_heard_enough(phase):
             return
         placement = self.placement
         missing = [member for member in placement.members + placement.benched if member.id not in reports]
         if reports:  # While nobody answers, the silence counts against no worker.
-            self.custody.miss(missing)
+            self.absences.miss(missing)
         if not self._is_in_touch(reports.keys()):
             phase.is_out_of_touch = True
         if may_be_outdated := takeover.may_be_outdated(placement):
             takeover.check_ranks(placement, self._epoch)
         if phase.is_out_of_touch:
             # The accusations date from the same trouble. Any that still holds will be made again.
-            self.roster.drop_charges()
+            self.membership.drop_charges()
             # A later placement may have workers of which this scheduler has never heard.
-            more_may_come = may_be_outdated or any(member.id not in self.custody.dead for member in missing)
+            more_may_come = may_be_outdated or any(member.id not in self.absences.dead for member in missing)
             if more_may_come and self.ticks - phase.reported_at < TIMEOUTS.rejoin:
                 return
         awaits_ranks = takeover.awaits_ranks(placement) and not self._are_ranks_given_up
@@ -396,38 +403,42 @@ class Scheduler(Machine):
     def _is_in_touch(self, reported: Set[str]) -> bool:
         """Whether those that have not reported are to blame for that, and not the scheduler's own links."""
         silent = {member.id for member in self.placement.members} - reported
-        is_borne_out = resumption.is_majority(self.placement, reported) or self.roster.is_any_accused(silent)
+        is_borne_out = resumption.is_majority(self.placement, reported) or self.membership.is_any_accused(
+            silent
+        )
         return not silent or (is_borne_out and not self._awaited())
 
     @property
     def _has_heard_of_a_run(self) -> bool:
         """Whether only new workers have come, while ranks hear old ones. A new run would erase their jobs."""
-        return self.catalogue.run is None and any(join.hears_holder for join in self._lobby.joins.values())
+        return self.registry.run is None and any(
+            join.hears_holder for join in self._rendezvous.joins.values()
+        )
 
     def _may_yet_learn_of(self, document: str) -> bool:
         """Whether this scheduler lacks a document that the workers of an earlier one may still bring."""
-        return self._may_yet_learn and document not in self.catalogue.documents
+        return self._may_yet_learn and document not in self.registry.documents
 
     @property
     def _may_yet_learn(self) -> bool:
         has_predecessor = self.predecessor is not Predecessor.NONE
-        is_early = has_predecessor and self.catalogue.run is None and self.ticks < TIMEOUTS.rejoin
+        is_early = has_predecessor and self.registry.run is None and self.ticks < TIMEOUTS.rejoin
         return not self.epochs or is_early or self._has_heard_of_a_run
 
     @property
     def _are_ranks_given_up(self) -> bool:
         """Whether silent ranks are no longer waited for."""
-        return self._lobby.has_rival(self.catalogue.run) or self.ticks < self._forsaking_until
+        return self._rendezvous.has_rival(self.registry.run) or self.ticks < self._giving_up_until
 
     def _has_heard_enough(self, phase: Sealing) -> bool:
         """Whether every report has come that a scheduler in touch with its workers would wait for."""
-        quiet_ticks, patience = self.ticks - phase.reported_at, self.placement.patience
+        quiet_ticks, timeout_factor = self.ticks - phase.reported_at, self.placement.timeout_factor
         # A closing rank does not wait long for its next primary.
-        grace_ticks = min(TIMEOUTS.report, TIMEOUTS.suspect_report * patience)
-        expected = self.roster.expects_reports(
+        grace_ticks = min(TIMEOUTS.report, TIMEOUTS.suspect_report * timeout_factor)
+        expected = self.membership.expects_reports(
             self.placement.members, even_suspects=quiet_ticks < grace_ticks
         )
-        if expected and quiet_ticks < TIMEOUTS.report * patience:
+        if expected and quiet_ticks < TIMEOUTS.report * timeout_factor:
             return False
         return not self._awaits_old_workers
 
@@ -439,10 +450,10 @@ class Scheduler(Machine):
     def _awaited(self) -> list[Member]:
         """The silent workers without which the cluster cannot safely go on."""
         if isinstance(self.phase, Running):
-            return self.custody.awaited(self.placement)
-        placement, reported = self.placement, self.roster.reports().keys()
+            return self.absences.awaited(self.placement)
+        placement, reported = self.placement, self.membership.reports().keys()
         missing = {member.id for member in placement.members} - reported
-        silent = [member for member in self.custody.absent if member.id in missing]
+        silent = [member for member in self.absences.absent if member.id in missing]
         if silent and (
             (placement.documents() and resumption.is_majority(placement, {member.id for member in silent}))
             or resumption.may_miss_results(placement, reported)
@@ -455,52 +466,56 @@ class Scheduler(Machine):
         """Ends a seal: chooses the workers that serve, places the ranks and pipelines, and tells
         every worker.
         """
-        before, catalogue = self._balance.apply(self.placement, self.ticks), self.catalogue
+        before, registry = self._balance.apply(self.placement, self.ticks), self.registry
         self._takeover.conclude(before, reports.keys())
-        self.custody.regroup(before, reports.keys())
+        self.absences.regroup(before, reports.keys())
         pipelines = {
             pipeline.id
-            for job in catalogue.jobs.values()
+            for job in registry.jobs.values()
             if job.state == "running"
             for pipeline in job.pipelines
         }
-        serving, benched = self.roster.select(self.ticks, pipelines)
-        for worker in [worker for worker in self.roster.workers.values() if worker.report is None]:
-            self.hangup(self.roster.workers.pop(worker.link).link)
-        catalogue.set_errors({} if self.custody.absent else self.roster.errors(serving))
+        serving, benched = self.membership.select(self.ticks, pipelines)
+        for worker in [worker for worker in self.membership.workers.values() if worker.report is None]:
+            self.hangup(self.membership.workers.pop(worker.link).link)
+        registry.set_errors({} if self.absences.absent else self.membership.errors(serving))
         members = [worker.member for worker in serving], [worker.member for worker in benched]
-        placement = catalogue.place(
-            before, self._epoch, members, reports, self.roster.blocklist.apply_detours(members[0], self.ticks)
+        placement = registry.place(
+            before,
+            self._epoch,
+            members,
+            reports,
+            self.membership.blocklist.apply_detours(members[0], self.ticks),
         )
         self.placement = replace(
             placement,
             rank_timeout_ticks=self._rank_timeout_ticks,
-            patience=self.roster.patience.factor(self.ticks),
-            closing=serving[0].leaving and not (self.custody.absent and catalogue.unfinished()),
-            absent=self.custody.absent,
-            custodians=sorted(self.custody.pairs),
+            timeout_factor=self.membership.timeout_factor.factor(self.ticks),
+            closing=serving[0].leaving and not (self.absences.absent and registry.unfinished()),
+            absent=self.absences.absent,
+            former_holders=sorted(self.absences.pairs),
         )
-        self._ledger = catalogue.install(self.placement)
-        install = m.Install(self.placement, self._ledger)
-        broadcast = Broadcast(self, catalogue.documents, install)
+        self._run_state = registry.install(self.placement)
+        install = m.Install(self.placement, self._run_state)
+        broadcast = Broadcast(self, registry.documents, install)
         for worker in (*serving, *benched):
-            new = sorted(catalogue.documents.keys() - set(reports[worker.member.id].documents))
+            new = sorted(registry.documents.keys() - set(reports[worker.member.id].documents))
             broadcast.send(worker.link, worker.member.id, [*new, install.name])
             worker.report = None
         self.phase = Running(serving[placement.root].link, broadcast)
         self.epochs += 1
-        for link, join in list(self._lobby.joins.items()):
+        for link, join in list(self._rendezvous.joins.items()):
             self._direct(link, join)
 
     def _overview(self, known: tuple[int, int] | None) -> m.Overview:
-        catalogue, tally = self.catalogue, self.catalogue.admission.tally
+        registry, progress = self.registry, self.registry.admission.progress
         # A simulation may be restarted before the old one is known to be dead. Then the new arrays are meant.
-        restarted = any(not join.cohort for join in self._lobby.joins.values())
-        dying = tally and (tally.ranks.severed or (restarted and not tally.present))
-        is_open = catalogue.open_run and catalogue.open_run.id == self.placement.run and not dying
-        rejected = self._lobby.state.reason if self._lobby.state.fatal else ""
+        restarted = any(not join.cohort for join in self._rendezvous.joins.values())
+        dying = progress and (progress.ranks.disconnected or (restarted and not progress.present))
+        is_open = registry.open_run and registry.open_run.id == self.placement.run and not dying
+        rejected = self._rendezvous.state.reason if self._rendezvous.state.fatal else ""
         # A reader would take an empty placement to mean that its job is gone.
         is_premature = known is not None and self._may_yet_learn and not self.placement.documents()
         placement = None if self.placement.version == known or is_premature else self.placement
         open_run = self.placement.run if is_open else ""
-        return m.Overview(placement, open_run, self.waiting_for, rejected, self.custody.silences())
+        return m.Overview(placement, open_run, self.waiting_for, rejected, self.absences.silences())

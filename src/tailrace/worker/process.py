@@ -21,7 +21,7 @@ from tailrace.net.shell import Shell
 from tailrace.net.system import hosts, limits
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.placement import ONE_THREAD, Member
-from tailrace.protocol.control.run_state import Notice
+from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import EXECUTOR, TICK_S, Ending, Link, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
@@ -39,15 +39,15 @@ from tailrace.protocol.wire.messages import (
     StateCopy,
     Stuck,
     TileCopy,
-    Vitals,
     Wait,
+    WorkerStats,
 )
 from tailrace.worker.execution import cpu_shares, executors
 from tailrace.worker.execution.batches import Batches
 from tailrace.worker.execution.executors import Executor
 from tailrace.worker.ingest.intake import LARGE_BYTES, Intake
 from tailrace.worker.ingest.link_test import PADDING, LinkTest
-from tailrace.worker.ingest.step_timer import Gauge
+from tailrace.worker.ingest.step_timer import StepTimer
 from tailrace.worker.state_machine import Store
 from tailrace.worker.storage.arena import Arena, fault_in
 
@@ -130,7 +130,7 @@ class _StoreShell(Shell[Store]):
         own = psutil.Process().memory_info()
         self._started_bytes: int = own.rss - own.shared
         self._intake = Intake(self.connections)
-        self._gauge = Gauge(self._intake, self._test_link, machine.view)
+        self._step_timer = StepTimer(self._intake, self._test_link, machine.view)
         self._fillers = Fillers()
         self._batches = Batches()
         self._cpu_s: dict[Link, float] = {}
@@ -177,7 +177,7 @@ class _StoreShell(Shell[Store]):
         if isinstance(message, Wait):
             signal.raise_signal(signal.SIGTERM)
         if isinstance(message, Attach) and not message.bulk:
-            self.connections[link].make_lifeline()
+            self.connections[link].make_control_link()
         if payload and isinstance(message, Copy):
             self._intake.end(link)
         if isinstance(message, Padding):
@@ -190,7 +190,7 @@ class _StoreShell(Shell[Store]):
             if serving != view.serving:
                 logger.info("benched" if serving else "serving")
             self._intake.expect(sizes := view.piece_sizes())
-            self._gauge.install(view, sum(sizes))
+            self._step_timer.install(view, sum(sizes))
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._arena_room_bytes))
 
     def dial(self, link: Link, address: str, use: Use) -> None:
@@ -214,13 +214,13 @@ class _StoreShell(Shell[Store]):
                 return
         elif isinstance(message, Blob) and isinstance(payload, memoryview) and link in self._executors:
             to.send(message, payload, self._arena.offset(payload))
-        elif isinstance(message, Notice):
+        elif isinstance(message, Schedule):
             to.send_latest(message)
         elif isinstance(message, Beat):
             to.send_latest(replace(message, intake_s=self._intake.slowest_s))
         elif isinstance(message, Assignment):
             to.send(replace(message, intake_s=self._intake.slowest_s))
-        elif isinstance(message, Vitals):
+        elif isinstance(message, WorkerStats):
             self._cpu_s.update((link, executor.cpu_s()) for link, executor in self._executors.items())
             cpu_s = time.process_time() + sum(self._cpu_s.values())
             to.send(replace(message, memory_bytes=self._memory_bytes(), cpu_s=cpu_s))
@@ -244,7 +244,7 @@ class _StoreShell(Shell[Store]):
             super().lost(link, reason, ending)
 
     def tick(self) -> None:
-        self._intake.tick(self._gauge.link_bytes_per_s)
+        self._intake.tick(self._step_timer.link_bytes_per_s)
         self._measure()
         super().tick()
         self._arena.tick(self._arena_room_bytes)
@@ -295,8 +295,8 @@ class _StoreShell(Shell[Store]):
         links = {
             driver.link for driver in drivers if driver.analysis.priority == top
         } & self._executors.keys()
-        self._gauge.tick(time.monotonic(), {link: self._executors[link].worked() for link in links})
-        self.machine.effort = self._gauge.effort
+        self._step_timer.tick(time.monotonic(), {link: self._executors[link].worked() for link in links})
+        self.machine.timing = self._step_timer.timing
 
     def _test_link(self, address: str) -> LinkTest:
         test = LinkTest(self._intake, self.token)

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import Member, Placement
-from tailrace.protocol.control.progress_report import Tally
-from tailrace.protocol.control.run_state import Ledger
-from tailrace.protocol.control.step_timings import Effort, Efforts
+from tailrace.protocol.control.progress_report import ProgressReport
+from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.control.step_timings import StepTiming, TimingSummary
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import blobs, campaign_messages, documents, tasks
@@ -23,11 +23,11 @@ from tailrace.protocol.wire.documents import Run
 from tailrace.worker.cluster.downloads import Downloads
 from tailrace.worker.cluster.peers import Peers
 from tailrace.worker.cluster.relay import Relay
-from tailrace.worker.cluster.scheduler_link import Uplink
+from tailrace.worker.cluster.scheduler_link import SchedulerLink
 from tailrace.worker.execution.helpers import HelperManager
 from tailrace.worker.execution.peek_driver import Borrower
 from tailrace.worker.execution.task_driver import Services, TaskDriver
-from tailrace.worker.ingest.control_links import Lifelines
+from tailrace.worker.ingest.control_links import ControlLinks
 from tailrace.worker.ingest.epoch_check import EpochCheck
 from tailrace.worker.ingest.ranks import Ranks
 from tailrace.worker.ingest.timestamps import Timestamps, timestamp_of
@@ -39,18 +39,18 @@ from tailrace.worker.storage.programs import LOST, Programs
 from tailrace.worker.storage.replicas import Item, Replicas
 from tailrace.worker.view import View
 
-_ROUTINE = (m.Copy, m.Standing, m.Beat, m.Take)
-"""These messages come often, and do not by themselves call for a new tally."""
+_ROUTINE = (m.Copy, m.RankStatus, m.Beat, m.Take)
+"""These messages come often, and do not by themselves call for a new progress report."""
 
 
 class Store(Machine):
     def __init__(self, member: Member) -> None:
         super().__init__()
         self.member = member
-        self.view = View(Placement(), Ledger(), member.id, {}, {})
+        self.view = View(Placement(), RunState(), member.id, {}, {})
         self.drivers: dict[int, TaskDriver] = {}
         self.leaving = False
-        self.effort: Effort | None = None
+        self.timing: StepTiming | None = None
         """How long this worker takes over a step. The shell measures and sets it."""
         self.refusal = ""
         """Why the scheduler will not have this worker."""
@@ -58,14 +58,16 @@ class Store(Machine):
         """The epoch of the latest seal, which is the only one that the store will install."""
         self._documents: dict[str, Payload] = {}
         self._specs: dict[int, JobSpec] = {}
-        self._uplink = Uplink(self)
-        self._downloads = Downloads(self, self._uplink, self._from_scheduler, self._find_download)
+        self._scheduler_link = SchedulerLink(self)
+        self._downloads = Downloads(self, self._scheduler_link, self._from_scheduler, self._find_download)
         self._installed: m.Install | None = None
         self._timestamps = Timestamps()
         self._peers = Peers(self)
-        self._replicas = Replicas(self, self._peers, self.view, added=self._added, secured=self._secured)
-        self._lifelines = Lifelines(self, self._peers, self.view)
-        self._ranks = Ranks(self, self._lifelines, self._replicas, self.view)
+        self._replicas = Replicas(
+            self, self._peers, self.view, added=self._added, replicated=self._replicated
+        )
+        self._control_links = ControlLinks(self, self._peers, self.view)
+        self._ranks = Ranks(self, self._control_links, self._replicas, self.view)
         self._results = ResultStore(self, self._replicas, self.view)
         self._programs = Programs(self._replicas, self.view, self._tell)
         self._helpers = HelperManager(self, self._replicas, self.view, self._tell)
@@ -78,7 +80,9 @@ class Store(Machine):
         self._executors: dict[Link, TaskDriver] = {}
         self._incoming: dict[Link, blobs.Incoming] = defaultdict(blobs.Incoming)
         self._stirred = False
-        """Whether anything but pieces, standings and heartbeats has come since the last, costly tally."""
+        """Whether anything but pieces, rank statuses and heartbeats has come since the last,
+        costly progress report.
+        """
 
     @property
     def running(self) -> bool:
@@ -98,34 +102,34 @@ class Store(Machine):
         """Whether everything has been handed over, or there is nobody to take it."""
         if self.running and not self.view.serving:
             return self.is_drained
-        forlorn = self._uplink.adrift_ticks > TIMEOUTS.failover
+        forlorn = self._scheduler_link.stale_ticks > TIMEOUTS.failover
         return self.view.placement.closing or not self.view.epoch or forlorn
 
     def leave(self) -> None:
         self.leaving = True
-        self._uplink.tell(m.Enlist(self.member, self._sealed, self.leaving))
+        self._scheduler_link.tell(m.Register(self.member, self._sealed, self.leaving))
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         self._stirred = self._stirred or not isinstance(message, _ROUTINE)
         if isinstance(message, m.EpochChecked) and self._epoch_check:
             self._epoch_check.answered(link, message)
         elif self._ranks.owns(link):
-            self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._adrift)
+            self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._stale)
         elif link in self._executors:
             self._from_executor(self._executors[link], message, payload)
         elif self._helpers.owns(link):
             self._helpers.receive(link, message, payload, self.running)
         elif link in self._peers.workers:
             self._from_peer(link, message, payload)
-        elif link in (self._uplink.link, self._downloads.link):
+        elif link in (self._scheduler_link.link, self._downloads.link):
             self._downloads.receive(message, payload)
         elif not self._peers.holds_back(link, message, payload):
             self._from_stranger(link, message, payload)
 
     def closed(self, link: Link, ending: Ending) -> None:
         self._stirred = True
-        if link == self._uplink.link:
-            self._uplink.closed()
+        if link == self._scheduler_link.link:
+            self._scheduler_link.closed()
             self._downloads.abandon()
         elif self._ranks.owns(link):
             self._ranks.closed(link, ending)
@@ -148,88 +152,95 @@ class Store(Machine):
 
     def watch(self, heard: Set[Link]) -> None:
         self._stirred = True
-        self._uplink.watch(self.running)
-        if self._uplink.is_dead:
-            self._drop_uplink()
+        self._scheduler_link.watch(self.running)
+        if self._scheduler_link.is_dead:
+            self._drop_scheduler_link()
         self._downloads.watch(heard)
         for link in self._peers.watch(heard):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
-        self._ranks.watch(heard, self._adrift)
+        self._ranks.watch(heard, self._stale)
         self._helpers.watch()
         if self.running:
             for driver in self.drivers.values():
                 driver.load_if_fetched()
         if self.running and self.ticks % TIMEOUTS.beat == 0:
             for pipeline in (
-                self._coordinators.keys() & self.view.analyses.keys() & self.view.ledger.tracks.keys()
+                self._coordinators.keys() & self.view.analyses.keys() & self.view.run_state.cursors.keys()
             ):
                 if self._programs.is_lost(self.view.analyses[pipeline]):
                     self._coordinators[pipeline].error = LOST
             for driver in self.drivers.values():
                 driver.report_losses()
-            for unreachable in self._lifelines.upheld_complaints():
-                self._uplink.tell(unreachable)
+            for unreachable in self._control_links.upheld_complaints():
+                self._scheduler_link.tell(unreachable)
 
     def advance(self, now: float) -> None:
         if not self.refusal:
-            self._uplink.dial_if_due(m.Enlist(self.member, self._sealed, self.leaving))
+            self._scheduler_link.dial_if_due(m.Register(self.member, self._sealed, self.leaving))
         if not (self._stirred or (self._relay and self._ranks.has_news)):
             return
         self._replicas.announce_more()
         if self._epoch_check and (checked := self._epoch_check.advance()):
-            self._uplink.tell(checked)
+            self._scheduler_link.tell(checked)
         if self.running:
-            self._helpers.advance(self._uplink.link)
+            self._helpers.advance(self._scheduler_link.link)
         for coordinator in self._coordinators.values():
             coordinator.advance()
         self._stirred = False
         if self._relay:
-            self._relay.pass_up(self._tally(), self._uplink.link)
+            self._relay.pass_up(self._progress(), self._scheduler_link.link)
         # A stalled handover needs a new epoch too.
         if (self._relay or self.leaving) and (suspects := self.suspects):
-            self._uplink.tell_once(m.Accuse(self.view.epoch, suspects))
+            self._scheduler_link.tell_once(m.Accuse(self.view.epoch, suspects))
         for pipeline, driver in self.drivers.items():
             if driver.is_unfit:
-                self._uplink.tell_once(m.Unfit(pipeline, driver.error))
+                self._scheduler_link.tell_once(m.Unfit(pipeline, driver.error))
         if self.is_drained:
-            self._uplink.tell_once(m.Drained(self.view.epoch))
-        self._results.answer(self.running, self._adrift)
+            self._scheduler_link.tell_once(m.Drained(self.view.epoch))
+        self._results.answer(self.running, self._stale)
 
     @property
-    def _adrift(self) -> bool:
+    def _stale(self) -> bool:
         """Whether the cluster may have gone on without this worker."""
-        return self._uplink.adrift_ticks > TIMEOUTS.suspect or bool(self._peers.suspects(TIMEOUTS.uneasy))
+        return self._scheduler_link.stale_ticks > TIMEOUTS.suspect or bool(
+            self._peers.suspects(TIMEOUTS.uneasy)
+        )
 
     def _from_scheduler(self, message: Message, payload: Payload) -> None:
-        self._uplink.heard()
+        self._scheduler_link.heard()
         match message:
-            case Ledger() if self._relay:
+            case RunState() if self._relay:
                 self._follow(message)
             case m.Seal() if message.epoch >= self._sealed and message.epoch > self.view.epoch:
                 suspects = self._peers.suspects(TIMEOUTS.uneasy, broken=False)
                 self._seal(message.epoch)
-                self._uplink.tell(self._report(message, suspects))
+                self._scheduler_link.tell(self._report(message, suspects))
             case m.Install() if message.placement.epoch == self._sealed:
                 self._install(message)
             case m.Amend() if self.running and message.epoch == self.view.epoch:
                 placement = replace(self.view.placement, revision=message.revision, jobs=message.jobs)
                 self._amend(replace(placement, campaigns=message.campaigns))
             case m.CheckEpoch() if message.epoch == self._sealed and not self.running:
-                self._epoch_check = EpochCheck(self, self._lifelines, message)
+                self._epoch_check = EpochCheck(self, self._control_links, message)
             case m.Wait():
                 self.refusal = message.reason
             case m.Fetch():
-                self._uplink.tell(m.Fetched(message.name), self._documents.get(message.name, b""))
+                self._scheduler_link.tell(m.Fetched(message.name), self._documents.get(message.name, b""))
             case m.Fetched():
                 self._documents[message.name] = payload
 
     def _report(self, seal: m.Seal, suspects: list[str]) -> m.Report:
-        placement, ledger = self.view.placement, self.view.ledger
+        placement, run_state = self.view.placement, self.view.run_state
         if placement.version in seal.known:
             placement = Placement(epoch=placement.epoch, revision=placement.revision)
-        heads, timestamps = self._results.heads(), self._held_timestamps() if ledger.vacated else []
-        return m.Report(seal.epoch, placement, ledger, heads, list(self._documents), suspects, timestamps)
+        watermarks, timestamps = (
+            self._results.watermarks(),
+            self._held_timestamps() if run_state.vacated else [],
+        )
+        return m.Report(
+            seal.epoch, placement, run_state, watermarks, list(self._documents), suspects, timestamps
+        )
 
     def _find_download(self, name: str) -> tuple[Message, Payload] | None:
         if self._installed and self._installed.name == name:
@@ -255,12 +266,12 @@ class Store(Machine):
                 self._programs.lacking(message.keys)
                 self._replicas.ask_elsewhere(link, message.keys)
             case m.Alive():
-                self._lifelines.forget_closed(message.ranks)
-            case m.Sightings():
-                self._ranks.sighted(worker, message)
-            case Ledger() if self._relay:
+                self._control_links.forget_closed(message.ranks)
+            case m.LinkReport():
+                self._ranks.take_link_report(worker, message)
+            case RunState() if self._relay:
                 self._follow(message)
-            case Tally() if self._relay:
+            case ProgressReport() if self._relay:
                 self._relay.hear(worker, message)
             case tasks.Timestamp() if self._relay:
                 self._timestamp(message)
@@ -299,33 +310,33 @@ class Store(Machine):
             case m.Upload():
                 self.send(link, self._programs.upload(message, payload, self.running))
             case m.Take():
-                complete_in = self.view.epoch if self.running and self.view.ledger.complete else 0
+                complete_in = self.view.epoch if self.running and self.view.run_state.complete else 0
                 self.send(link, *slice_of(self._replicas.get(message.key), message.offset, complete_in))
             case campaign_messages.Write():
                 self._helpers.write(link, message, self.running)
             case m.Probe(epoch):
-                self.send(link, self._vitals())
-                if epoch > self._sealed and self._uplink.note_missed(epoch):
-                    self._drop_uplink()
+                self.send(link, self._stats())
+                if epoch > self._sealed and self._scheduler_link.note_missed(epoch):
+                    self._drop_scheduler_link()
 
-    def _drop_uplink(self) -> None:
-        if (link := self._uplink.link) is not None:
+    def _drop_scheduler_link(self) -> None:
+        if (link := self._scheduler_link.link) is not None:
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
 
-    def _vitals(self) -> m.Vitals:
+    def _stats(self) -> m.WorkerStats:
         """Returns the answer to a `Probe`. The shell fills in the memory and the CPU time."""
         merged = self._relay.merged if self._relay else None
-        return m.Vitals(
+        return m.WorkerStats(
             running=self.running,
-            ledger=self.view.ledger,
+            run_state=self.view.run_state,
             stall_s=merged.stall_s if merged else 0.0,
             received_bytes=self._ranks.received_bytes,
             memory_bytes=0,
             cpu_s=0.0,
             member=self.member.id,
             version=self.view.placement.version,
-            adrift=self._uplink.adrift_ticks > TIMEOUTS.retry,
+            stale=self._scheduler_link.stale_ticks > TIMEOUTS.retry,
             silent_ranks=self._ranks.silent(),
             checkpoint=self._timestamps.latest_checkpoint,
         )
@@ -353,7 +364,7 @@ class Store(Machine):
         self._sealed, self._relay, self._coordinators = epoch, None, {}
         self._epoch_check = None
         self.view.seal()
-        self._uplink.forget_told()
+        self._scheduler_link.forget_told()
         self._peers.seal()
         self._incoming.clear()
         self._replicas.seal()
@@ -366,8 +377,8 @@ class Store(Machine):
             name: before.runs.get(name) or documents.unpack(self._documents[name], Run)
             for name in {placement.run, *(job.run for job in placement.running())} - {""}
         }
-        view = self.view = View(placement, install.ledger, self.member.id, runs, self._specs)
-        self.effort = None
+        view = self.view = View(placement, install.run_state, self.member.id, runs, self._specs)
+        self.timing = None
         self._timestamps.clear(new_run=placement.run != before.placement.run)
         self._peers.install(view, before)
         self._relay = Relay(self, self._peers, view) if view.serving else None
@@ -433,18 +444,18 @@ class Store(Machine):
             self.hangup(driver.link)
         self._executors = {driver.link: driver for driver in self.drivers.values()}
 
-    def _follow(self, ledger: Ledger) -> None:
-        """Adopts a new ledger, passes it on to workers and ranks, and drops what it has made obsolete."""
+    def _follow(self, run_state: RunState) -> None:
+        """Adopts a new run state, passes it on to workers and ranks, and drops what it has made obsolete."""
         assert self._relay
-        if ledger.notice.epoch != self.view.epoch:
+        if run_state.schedule.epoch != self.view.epoch:
             return
-        self.view.follow(ledger)
-        self._relay.pass_down(ledger)
+        self.view.follow(run_state)
+        self._relay.pass_down(run_state)
         self._ranks.announce()
         for driver in self.drivers.values():
-            driver.follow_ledger()
+            driver.follow_run_state()
         self._replicas.collect()
-        self._timestamps.drop_spent(ledger.notice)
+        self._timestamps.drop_expired(run_state.schedule)
 
     def _timestamp(self, on_timestamp: tasks.Timestamp) -> None:
         assert self._relay
@@ -470,29 +481,29 @@ class Store(Machine):
             for driver in self.drivers.values():
                 driver.added(item)
 
-    def _secured(self, key: m.Key) -> None:
+    def _replicated(self, key: m.Key) -> None:
         self._stirred = True
         if key.kind in (m.Kind.STATE, m.Kind.SHARD):
             saved = m.Saved(key.pipeline, key.step, key.partition, shard=key.kind is m.Kind.SHARD)
             self._tell(self.view.pipelines[key.pipeline].coordinators[0], saved, b"")
             for driver in self.drivers.values() if self.running else ():
-                driver.secured()
+                driver.replicated()
         elif key.kind is not m.Kind.RESULT:
-            self._ranks.secured(key)
+            self._ranks.replicated(key)
 
-    def _tally(self) -> Tally:
+    def _progress(self) -> ProgressReport:
         view, coordinators, drivers = self.view, self._coordinators.items(), self.drivers.items()
-        starting = self._coordinators.keys() & view.analyses.keys() - view.ledger.tracks.keys()
+        starting = self._coordinators.keys() & view.analyses.keys() - view.run_state.cursors.keys()
         uploading = {
-            pipeline for pipeline in sorted(starting) if not self._programs.secure(view.analyses[pipeline])
+            pipeline for pipeline in sorted(starting) if not self._programs.replicate(view.analyses[pipeline])
         }
-        own = Tally(
+        own = ProgressReport(
             epoch=view.epoch,
-            serial=view.ledger.notice.serial,
+            serial=view.run_state.schedule.serial,
             revision=view.placement.revision,
             answered=view.placement.revision,
             adopted=view.placement.revision,
-            heads={
+            watermarks={
                 pipeline: coordinator.committed
                 for pipeline, coordinator in coordinators
                 if coordinator.committed
@@ -506,9 +517,9 @@ class Store(Machine):
             stuck=frozenset(pipeline for pipeline, driver in drivers if driver.stuck or driver.is_unfit),
             stopped=frozenset(pipeline for pipeline, coordinator in coordinators if coordinator.has_stopped),
             settled=self._replicas.settled,
-            efforts=Efforts.of(self.effort),
+            timings=TimingSummary.of(self.timing),
             settings={
                 pipeline: coordinator.setting for pipeline, coordinator in coordinators if coordinator.setting
             },
         )
-        return own.merge(self._ranks.tally())
+        return own.merge(self._ranks.progress())

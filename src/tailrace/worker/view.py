@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import RESUMED, Pipeline, Placement
-from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.wire.documents import Run, bytes_by_rank
 from tailrace.protocol.wire.messages import Key, Kind
 
@@ -27,14 +27,14 @@ class View:
     def __init__(
         self,
         placement: Placement,
-        ledger: Ledger,
+        run_state: RunState,
         member: str,
         runs: Mapping[str, Run],
         specs: Mapping[int, JobSpec],
     ) -> None:
         """`runs` has the present one, and those of any jobs that are left over."""
         self.epoch = placement.epoch
-        self.ledger = ledger
+        self.run_state = run_state
         self.runs, self.run = runs, runs.get(placement.run)
         self.workers = placement.members + placement.benched
         self.me = next((i for i, worker in enumerate(self.workers) if worker.id == member), -1)
@@ -44,8 +44,8 @@ class View:
         """Whether the epoch is over, or there has been none. A sealed worker starts no work."""
         self.amend(placement, specs)
 
-    def follow(self, ledger: Ledger) -> None:
-        self.ledger = ledger
+    def follow(self, run_state: RunState) -> None:
+        self.run_state = run_state
 
     def seal(self) -> None:
         self.is_sealed = True
@@ -59,7 +59,7 @@ class View:
             for job in placement.running()
             for pipeline, spec in zip(job.pipelines, specs[job.id].analyses, strict=True)
         }
-        self.fed = [analysis for analysis in self.analyses.values() if not analysis.pipeline.leftover]
+        self.fed = [analysis for analysis in self.analyses.values() if not analysis.pipeline.draining]
         """The analyses that get this run's steps."""
         self._run_of = {pipeline.id: job.run for job in placement.jobs for pipeline in job.pipelines}
         self._static_revisions = {job.static_step: job.revision for job in placement.running()}
@@ -81,11 +81,11 @@ class View:
 
     def ranks_of(self, pipeline: Pipeline) -> list[int]:
         """The ranks of the pipeline's own run whose primary this worker is."""
-        if pipeline.leftover is None:
+        if pipeline.draining is None:
             return self.ranks
         return [rank for rank in range(self.run_of(pipeline).size) if self.primary(rank, pipeline) == self.me]
 
-    def is_leftover(self, key: Key) -> bool:
+    def is_draining(self, key: Key) -> bool:
         """Whether it is a tile of an earlier run."""
         run = self.placement.run
         return any(self._run_of.get(pipeline, run) != run for pipeline in key.readers)
@@ -110,10 +110,10 @@ class View:
         it as obsolete. A step's piece must wait until the scheduler has found room for a second copy.
         """
         if key.kind is Kind.PIECE and key.step >= 0:
-            return key.step not in self.ledger.notice.unreplicated
+            return key.step not in self.run_state.schedule.unreplicated
         if key.kind is Kind.PROGRAM:
-            return self._revisions.get(key.pipeline, 0) <= self.ledger.revision
-        return key.step >= 0 or self._static_revisions.get(key.step, 0) <= self.ledger.revision
+            return self._revisions.get(key.pipeline, 0) <= self.run_state.revision
+        return key.step >= 0 or self._static_revisions.get(key.step, 0) <= self.run_state.revision
 
     def obsolete(self, keys: list[Key]) -> list[Key]:
         """Returns the keys that no lease covers.
@@ -122,37 +122,43 @@ class View:
         """
         piece = Kind.PIECE
         samples = {(key.step, key.readers): key for key in keys if key.kind is piece}
-        spent = {alike for alike, key in samples.items() if self.is_obsolete(key)}
+        expired = {alike for alike, key in samples.items() if self.is_obsolete(key)}
         return [
             key
             for key in keys
-            if ((key.step, key.readers) in spent if key.kind is piece else self.is_obsolete(key))
+            if ((key.step, key.readers) in expired if key.kind is piece else self.is_obsolete(key))
         ]
 
     def is_obsolete(self, key: Key) -> bool:
         """Whether no lease covers the item.
 
-        Once true it stays true, so a worker with an older ledger only errs towards keeping.
+        Once true it stays true, so a worker with an older run state only errs towards keeping.
         """
         match key.kind:
-            case Kind.PIECE if self.is_leftover(key):
-                tracks = (
-                    self.ledger.tracks.get(pipeline) for pipeline in key.readers if pipeline in self.analyses
+            case Kind.PIECE if self.is_draining(key):
+                cursors = (
+                    self.run_state.cursors.get(pipeline)
+                    for pipeline in key.readers
+                    if pipeline in self.analyses
                 )
-                return not any(track and key.step in track.leased for track in tracks)
+                return not any(cursor and key.step in cursor.leased for cursor in cursors)
             case Kind.PIECE if key.step >= 0:
-                return not self.ledger.is_needed(key.step, key.readers)
+                return not self.run_state.is_needed(key.step, key.readers)
             case Kind.PIECE:
                 return key.step not in self._static_revisions
             case Kind.TIMESTAMP:
-                return self.ledger.notice.is_spent(key.step)
+                return self.run_state.schedule.is_expired(key.step)
             case Kind.STATE if (key.pipeline, key.step) in self._snapshots:
                 return False
             case Kind.STATE if key.pipeline in self.analyses or key.pipeline in self._holding_pipelines:
-                track = self.ledger.tracks.get(key.pipeline)
-                if track is None or key.step >= track.head.step or key.step == track.head.base:
+                cursor = self.run_state.cursors.get(key.pipeline)
+                if (
+                    cursor is None
+                    or key.step >= cursor.watermark.step
+                    or key.step == cursor.watermark.state_version
+                ):
                     return False
-                return key.step == RESUMED or key.step not in (*track.head.bases, *track.held)
+                return key.step == RESUMED or key.step not in (*cursor.watermark.state_versions, *cursor.held)
             case Kind.STATE:
                 return True
             case Kind.PROGRAM:
@@ -171,10 +177,10 @@ class View:
             return pipeline.resume.capture_index is not None and pipeline.resume.capture_index.has_captured(
                 step
             )
-        track = self.ledger.tracks.get(pipeline.id)
-        if track is None or step >= track.head.step:
+        cursor = self.run_state.cursors.get(pipeline.id)
+        if cursor is None or step >= cursor.watermark.step:
             return True
-        capture_index = track.head.capture_index
+        capture_index = cursor.watermark.capture_index
         return capture_index is not None and (
             step in capture_index.recent or capture_index.has_captured(step)
         )

@@ -1,8 +1,8 @@
-"""A rank's links during one run: a lifeline to each of its two holders, and a bulk link to the primary.
+"""A rank's links during one run: a control link to each of its two holders, and a bulk link to the primary.
 
-The rank never closes an open lifeline. A holder can therefore take a close as proof that the rank has died,
-however long the rank's thread goes without running. The lifeline to the standby also brings the address of a
-new primary, so that a failover needs neither the scheduler nor the contact file.
+The rank never closes an open control link. A holder can therefore take a close as proof that the rank has
+died, however long the rank's thread goes without running. The control link to the standby also brings the
+address of a new primary, so that a failover needs neither the scheduler nor the contact file.
 """
 
 from dataclasses import dataclass
@@ -13,7 +13,7 @@ from tailrace.protocol.wire import messages as m
 
 
 @dataclass(slots=True)
-class Lifeline:
+class ControlLink:
     address: str
     is_open: bool = False
 
@@ -23,7 +23,7 @@ class Links:
         self.epoch = 0
         self.holders: list[str] = []
         self.primary: Link | None = None
-        """The lifeline on which the primary has given this rank its assignment."""
+        """The control link on which the primary has given this rank its assignment."""
         self.bulk: Link | None = None
         self.silent_ticks = 0
         """The ticks since the primary's last heartbeat.
@@ -31,14 +31,14 @@ class Links:
         The primary sends them only while it hears the rank, so a heartbeat shows that both directions work.
         """
         self._machine, self._run, self._rank = machine, run, rank
-        self._lifelines: dict[Link, Lifeline] = {}
+        self._control_links: dict[Link, ControlLink] = {}
         self._bulk_is_open = False
         self._awaits_answer = False
         """Whether the primary has yet to say which of the offered copies it wants."""
         self._asked_at = 0
         """The tick of the latest dial or offer."""
-        self._severed = False
-        """The lifeline to the primary has broken, and no other has taken its place."""
+        self._disconnected = False
+        """The control link to the primary has broken, and no other has taken its place."""
         self._refusing: set[str] = set()
         self._unanswering: set[str] = set()
         """The holders whose latest dial timed out. Waiting for the next would only hold `put` up."""
@@ -53,13 +53,13 @@ class Links:
     def is_connecting(self) -> bool:
         """Whether it has only just dialled, so that a few round trips should restore all that it had.
 
-        That is a lifeline to each holder, and a primary that has asked for the copies which it lacks.
+        That is a control link to each holder, and a primary that has asked for the copies which it lacks.
         """
         if self._machine.ticks - self._asked_at >= TIMEOUTS.retry:
             return False
         if self.holders[0] in (away := self._refusing | self._unanswering):
             return False
-        opening = {each.address for each in self._lifelines.values() if not each.is_open} - away
+        opening = {each.address for each in self._control_links.values() if not each.is_open} - away
         return not self.connected or self._awaits_answer or not opening.isdisjoint(self.holders)
 
     @property
@@ -81,7 +81,7 @@ class Links:
             return
         if holders[:1] != self.holders[:1]:
             self._drop_bulk()
-            self.primary, self._severed = None, False
+            self.primary, self._disconnected = None, False
             self.silent_ticks = self._unheard_ticks = self._unvouched_ticks = 0
         self.epoch, self.holders = epoch, holders
         self._refusing &= set(holders)
@@ -90,32 +90,32 @@ class Links:
 
     def check_epoch(self, link: Link, check: m.CheckEpoch, assigned_epoch: int) -> None:
         """Answers a new scheduler. A rank that has stayed turns away from the earlier scheduler's workers."""
-        if link in self._lifelines:
+        if link in self._control_links:
             stayed = assigned_epoch <= check.latest_known
             if stayed and check.epoch > self.epoch:  # The new placement may have overtaken the question.
-                self.follow(check.epoch, [self._lifelines[link].address])
+                self.follow(check.epoch, [self._control_links[link].address])
             self._machine.send(link, m.EpochChecked(check, stayed))
 
     def assigned(self, link: Link, epoch: int) -> bool:
         """Returns whether the assignment is that of the present primary."""
         if epoch != self.epoch or not self.is_primary(link):
             return False
-        if link != self.primary:  # Whatever stalled the old lifeline will have stalled the bulk link too.
+        if link != self.primary:  # Whatever stalled the old control link will have stalled the bulk link too.
             self._drop_bulk()
-            self.primary, self._severed = link, False
+            self.primary, self._disconnected = link, False
         self.silent_ticks = self._unheard_ticks = self._unvouched_ticks = 0
         self.dial_missing()
-        for other, lifeline in list(self._lifelines.items()):
-            if lifeline.address not in self.holders:
+        for other, control_link in list(self._control_links.items()):
+            if control_link.address not in self.holders:
                 self._let_go(other)
         return True
 
     def is_primary(self, link: Link) -> bool:
-        return link in self._lifelines and self._lifelines[link].address == self.holders[0]
+        return link in self._control_links and self._control_links[link].address == self.holders[0]
 
     def heard(self, link: Link, beat: m.Beat) -> None:
         self._unheard_ticks = 0
-        if not beat.adrift:
+        if not beat.stale:
             self._unvouched_ticks = 0
         if link == self.primary:
             self.silent_ticks = 0
@@ -123,38 +123,40 @@ class Links:
     def opened(self, link: Link) -> None:
         if link == self.bulk:
             self._bulk_is_open = True
-        elif lifeline := self._lifelines.get(link):
-            lifeline.is_open = True
-            self._refusing.discard(lifeline.address)
-            self._unanswering.discard(lifeline.address)
+        elif control_link := self._control_links.get(link):
+            control_link.is_open = True
+            self._refusing.discard(control_link.address)
+            self._unanswering.discard(control_link.address)
 
     def closed(self, link: Link, ending: Ending) -> None:
-        lifeline = self._lifelines.pop(link, None)
-        was_open = lifeline.is_open if lifeline else link == self.bulk and self._bulk_is_open
+        control_link = self._control_links.pop(link, None)
+        was_open = control_link.is_open if control_link else link == self.bulk and self._bulk_is_open
         if link == self.bulk:
             self.bulk, self._bulk_is_open = None, False
         elif link == self.primary:
-            self.primary, self._severed = None, True
-        if lifeline and ending is Ending.REFUSED:
-            self._refusing.add(lifeline.address)
-        if lifeline and ending is Ending.UNKNOWN and not was_open:
-            self._unanswering.add(lifeline.address)
-        elif lifeline:
-            self._unanswering.discard(lifeline.address)
+            self.primary, self._disconnected = None, True
+        if control_link and ending is Ending.REFUSED:
+            self._refusing.add(control_link.address)
+        if control_link and ending is Ending.UNKNOWN and not was_open:
+            self._unanswering.add(control_link.address)
+        elif control_link:
+            self._unanswering.discard(control_link.address)
         if was_open:  # The next heartbeat may be minutes away, for a solver that holds the GIL.
             self.dial_missing()
 
-    def watch(self, farewell: list[m.Copy]) -> None:
+    def watch(self, end_marker: list[m.Copy]) -> None:
         """Sends heartbeats, redials, and complains to the standby about a silent primary.
 
-        The standby then also gets the `farewell`, so that a rank which has closed is not taken for a crashed
-        one.
+        The standby then also gets the `end_marker`, so that a rank which has closed is not taken for a
+        crashed one.
         """
         self.silent_ticks += 1
         self._unheard_ticks += 1
         self._unvouched_ticks += 1
         ticks = self._machine.ticks
-        if self.silent_ticks % TIMEOUTS.stall == 0 and all(each.is_open for each in self._lifelines.values()):
+        if self.silent_ticks % TIMEOUTS.stall == 0 and all(
+            each.is_open for each in self._control_links.values()
+        ):
             # After a long cut, TCP may take minutes to try an old connection again.
             for address in self.holders:
                 self._dial(address)
@@ -162,13 +164,13 @@ class Links:
             self.dial_missing()
             self.tell(m.Beat())
             if self.silent_ticks >= TIMEOUTS.suspect:
-                firm = self._severed or self.silent_ticks >= TIMEOUTS.stall
+                firm = self._disconnected or self.silent_ticks >= TIMEOUTS.stall
                 self._tell_standby(m.Complaint(self.holders[0], firm))
-                for copy in farewell:
+                for copy in end_marker:
                     self._tell_standby(copy)
 
     def dial_missing(self) -> None:
-        linked = {lifeline.address for lifeline in self._lifelines.values()}
+        linked = {control_link.address for control_link in self._control_links.values()}
         for address in self.holders:
             if address not in linked:
                 self._dial(address)
@@ -187,9 +189,9 @@ class Links:
     def ship(self, message: Message, payload: Payload = b"") -> None:
         """Sends on the bulk link, behind the pieces that are already on their way.
 
-        Summaries and timestamps pass those, on the lifeline. So does a request for second copies, which
-        frees a buffer. If the lifeline breaks, the bulk link is replaced with it, and so whatever either has
-        lost is offered again.
+        Summaries and timestamps pass those, on the control link. So does a request for second copies, which
+        frees a buffer. If the control link breaks, the bulk link is replaced with it, and so whatever either
+        has lost is offered again.
         """
         if _is_urgent(message):
             self.tell(message, payload)
@@ -207,21 +209,21 @@ class Links:
     def hang_up(self) -> None:
         """Closes all links. The rank has left the run, so it is harmless if its holders take it for dead."""
         self._drop_bulk()
-        for link in self._lifelines:
+        for link in self._control_links:
             self._machine.hangup(link)
 
     def _tell_standby(self, message: Message) -> None:
-        for link, lifeline in self._lifelines.items():
-            if lifeline.is_open and lifeline.address in self.holders[1:]:
+        for link, control_link in self._control_links.items():
+            if control_link.is_open and control_link.address in self.holders[1:]:
                 self._machine.send(link, message)
 
     def _dial(self, address: str) -> None:
-        link, self._asked_at = self._machine.dial(address, Use.LIFELINE), self._machine.ticks
-        self._lifelines[link] = Lifeline(address)
+        link, self._asked_at = self._machine.dial(address, Use.CONTROL_LINK), self._machine.ticks
+        self._control_links[link] = ControlLink(address)
         self._machine.send(link, m.Attach(self._run, self.epoch, self._rank))
 
     def _let_go(self, link: Link) -> None:
-        if self._lifelines.pop(link).is_open:
+        if self._control_links.pop(link).is_open:
             self._machine.send(link, m.Detach())
         else:
             self._machine.hangup(link)
@@ -235,4 +237,4 @@ class Links:
 def _is_urgent(message: Message) -> bool:
     if isinstance(message, m.TileCopy):
         return bool(message.parts) and all(part.summary for part in message.parts)
-    return isinstance(message, m.TimestampCopy | m.Secure)
+    return isinstance(message, m.TimestampCopy | m.Replicate)

@@ -10,9 +10,9 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from tailrace.bridge.receipt import PutStatus, Receipt
-from tailrace.protocol.control.run_state import Notice
+from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Message, Payload
-from tailrace.protocol.wire.messages import Copy, Key, Kind, Lack, Secure
+from tailrace.protocol.wire.messages import Copy, Key, Kind, Lack, Replicate
 
 HANDOVER_BYTES = 32 << 20
 """A rank that leaves hands over no further step while this much is on its way."""
@@ -20,7 +20,7 @@ HANDOVER_BYTES = 32 << 20
 
 @dataclass(slots=True)
 class OutboxEntry:
-    """What one step sends, or a job's static arrays, or the farewell."""
+    """What one step sends, or a job's static arrays, or the end marker."""
 
     receipt: Receipt | None = None
     copies: dict[Key, tuple[Copy, Payload]] | None = None
@@ -33,7 +33,7 @@ class OutboxEntry:
     """The keys of the copies that the primary is not yet known to hold."""
     admitted: bool = False
     sent: bool = False
-    securing: bool = False
+    replicating: bool = False
     """The primary has been asked to pass it on to the standby."""
 
     @property
@@ -62,15 +62,17 @@ class Outbox:
     def pending(self) -> list[int]:
         return [step for step, entry in self.entries.items() if entry.is_pending]
 
-    def is_stranded(self, notice: Notice) -> bool:
+    def is_stranded(self, schedule: Schedule) -> bool:
         """Whether the pending steps wait only for a suspended pipeline, or for room for their
         second copies.
         """
         held = {step: self.entries[step] for step in self.held()}
         return (
             bool(held)
-            and all(step in notice.stalled for step in self.pending())
-            and all(step in notice.unreplicated and p.sent and not p.unconfirmed for step, p in held.items())
+            and all(step in schedule.stalled for step in self.pending())
+            and all(
+                step in schedule.unreplicated and p.sent and not p.unconfirmed for step, p in held.items()
+            )
         )
 
     def undelivered(self) -> list[int]:
@@ -82,23 +84,23 @@ class Outbox:
             entry.unconfirmed = set(entry.copies)
             entry.kinds = frozenset(key.kind for key in entry.copies)
 
-    def judge(self, notice: Notice) -> None:
-        """Applies the verdicts and the commits, and drops what is spent."""
+    def judge(self, schedule: Schedule) -> None:
+        """Applies the verdicts and the commits, and drops what has expired."""
         for step, entry in list(self.entries.items()):
-            entry.admitted = entry.admitted or step in notice.admitted
-            if entry.receipt is None or entry.copies is None or not notice.is_past(step):
+            entry.admitted = entry.admitted or step in schedule.admitted
+            if entry.receipt is None or entry.copies is None or not schedule.is_past(step):
                 continue
             if not entry.admitted:
-                self._finish(step, None if step < notice.unknown_before else "skipped")
-            elif step not in notice.uncommitted:
+                self._finish(step, None if step < schedule.unknown_before else "skipped")
+            elif step not in schedule.uncommitted:
                 # An aborted run may have given up on this very piece, and committed the step as lost.
-                status: PutStatus | None = None if notice.aborted and entry.unconfirmed else "accepted"
-                if status and step in notice.leased:
+                status: PutStatus | None = None if schedule.aborted and entry.unconfirmed else "accepted"
+                if status and step in schedule.leased:
                     self._settle(entry, status)
                 else:
                     self._finish(step, status)
 
-    def accept_secured(self) -> None:
+    def accept_replicated(self) -> None:
         """Accepts the steps that two workers hold, with everything that they may need from this rank.
 
         A step that sends only its timestamp may still lag to earlier labels. One that sends nothing at all
@@ -112,13 +114,13 @@ class Outbox:
                 self._finish(step, "accepted")
 
     def push(self) -> None:
-        """Sends the admitted steps in order, and has those secured that need it."""
+        """Sends the admitted steps in order, and has those replicated that need it."""
         for step, entry in sorted(self.entries.items()):
             if entry.copies and entry.admitted and not entry.sent:
                 entry.sent = True
                 self.supply(list(entry.copies))
             if step <= self.awaited or entry.receipt is None or Kind.PIECE not in entry.kinds:
-                self.secure([step])
+                self.replicate([step])
 
     def supply(self, keys: list[Key]) -> None:
         for key in keys:
@@ -136,7 +138,7 @@ class Outbox:
         Call it in a new epoch, and on a new bulk link.
         """
         for entry in self.entries.values():
-            entry.securing = False
+            entry.replicating = False
         return [key for entry in self.entries.values() if entry.sent for key in entry.copies or ()]
 
     def confirm(self, keys: list[Key]) -> None:
@@ -144,25 +146,25 @@ class Outbox:
             if entry := self._holding(key):
                 entry.unconfirmed.discard(key)
 
-    def secure(self, steps: Iterable[int]) -> None:
+    def replicate(self, steps: Iterable[int]) -> None:
         for entry in map(self.entries.__getitem__, steps):
-            if entry.copies and entry.sent and not entry.securing:
-                entry.securing = True
-                self._ship(Secure(list(entry.copies)), b"")
+            if entry.copies and entry.sent and not entry.replicating:
+                entry.replicating = True
+                self._ship(Replicate(list(entry.copies)), b"")
 
-    def hand_over(self, notice: Notice) -> None:
+    def hand_over(self, schedule: Schedule) -> None:
         """Has the workers take over the steps of a rank that is leaving.
 
-        The newest go first, since the older ones are mostly spent before their turn and then need no second
+        The newest go first, since the older ones are mostly expired before their turn and then need no second
         copy.
         """
         moving_bytes = 0
         for step, entry in sorted(self.entries.items(), reverse=True):
-            if entry.sent and step not in notice.unreplicated and moving_bytes < HANDOVER_BYTES:
-                self.secure([step])
+            if entry.sent and step not in schedule.unreplicated and moving_bytes < HANDOVER_BYTES:
+                self.replicate([step])
                 moving_bytes += sum(len(payload) for _, payload in (entry.copies or {}).values())
 
-    def secured(self, keys: list[Key]) -> None:
+    def replicated(self, keys: list[Key]) -> None:
         for key in keys:
             if entry := self._holding(key):
                 assert entry.copies

@@ -7,7 +7,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Join
 
 
-class Inquiry:
+class RunLookup:
     def __init__(self, machine: Machine) -> None:
         self.link: Link | None = None
         self.failed = False
@@ -50,7 +50,7 @@ class Inquiry:
 
         A scheduler sends reminders to waiting ranks, so silence means that the link is dead.
         """
-        if self.link is not None and self._machine.ticks - self._heard_at > TIMEOUTS.farewell:
+        if self.link is not None and self._machine.ticks - self._heard_at > TIMEOUTS.end_marker:
             self.end()
 
     def closed(self) -> None:

@@ -1,4 +1,4 @@
-"""A rank's part in one run: its contract, its votes and its farewell.
+"""A rank's part in one run: its contract, its votes and its end marker.
 
 A yes vote is a promise to copy the step, so it needs a buffer in hand. Reaching a step without having
 voted yes is the no vote. Neither is ever taken back while the run lasts.
@@ -13,7 +13,7 @@ from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.outbox import Outbox, OutboxEntry
 from tailrace.protocol.control.progress_report import NO_REVISION
-from tailrace.protocol.control.run_state import Notice
+from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import MOST_STEPS
@@ -36,14 +36,14 @@ class Situation(NamedTuple):
     stall_s: float
 
 
-class Enrolment:
+class RunSession:
     def __init__(self, machine: Machine, join: m.Join, run: str, outbox: Outbox, statics: Statics) -> None:
         self.run = run
         self.links = Links(machine, run, join.rank)
-        self.notice = Notice()
+        self.schedule = Schedule()
         self.buffers = Buffers(join.blocks, join.buffer_bytes)
         self.assignment = m.Assignment(0, NO_REVISION, [])
-        self.said_farewell = False
+        self.sent_end_marker = False
         self._machine, self._rank, self._outbox, self._statics = machine, join.rank, outbox, statics
         self._votes: dict[int, Collection[int]] = {}
         """The steps that it has voted for, each with the pipelines that the offer withheld it from."""
@@ -58,24 +58,24 @@ class Enrolment:
         """
         self._offered_on: tuple[int, Link | None] = (0, None)
         """The epoch and the bulk link for which the primary knows what the outbox holds."""
-        self._told: m.Standing | None = None
+        self._told: m.RankStatus | None = None
         self._told_at = 0.0
         self.owes_report = False
         """Whether it has skipped steps that it has yet to report."""
 
     @property
     def has_left(self) -> bool:
-        """Whether two workers hold its farewell."""
-        return self.said_farewell and not self._outbox.entries
+        """Whether two workers hold its end marker."""
+        return self.sent_end_marker and not self._outbox.entries
 
-    def hear(self, notice: Notice, position: int) -> None:
-        if notice.version <= self.notice.version:
+    def hear(self, schedule: Schedule, position: int) -> None:
+        if schedule.version <= self.schedule.version:
             return
-        self.notice = notice
-        self._admitted_before = self._admitted_before.intersection(notice.offers)
-        self._outbox.judge(notice)
-        for step in self._votes.keys() - notice.offers - set(notice.admitted):
-            if not position <= step < notice.unknown_before:
+        self.schedule = schedule
+        self._admitted_before = self._admitted_before.intersection(schedule.offers)
+        self._outbox.judge(schedule)
+        for step in self._votes.keys() - schedule.offers - set(schedule.admitted):
+            if not position <= step < schedule.unknown_before:
                 del self._votes[step]
                 self.buffers.reserved.pop(step, None)
 
@@ -86,7 +86,7 @@ class Enrolment:
                 self._outbox.abandon([step])
                 del self._static_pieces[step]
         if assignment.epoch != self.assignment.epoch:
-            self._admitted_before = self._admitted_before.union(self.notice.admitted)
+            self._admitted_before = self._admitted_before.union(self.schedule.admitted)
             self._adopted = (NO_REVISION, 0)
             for step in self._static_pieces.keys() - self._outbox.entries.keys():
                 self._add(*self._static_pieces[step]).sent = True  # So it is only offered.
@@ -97,18 +97,23 @@ class Enrolment:
         self._told = None
 
     def watch(self, stall_s: float) -> None:
-        self.links.watch(self._farewell())
+        self.links.watch(self._end_marker())
         if self._told and self._told.stall_s != stall_s and self._machine.ticks % 10 == 0:
             self.report_again()
 
     def advance(self, now: Situation, clock_s: float) -> None:
         outbox, buffers = self._outbox, self.buffers
-        leaving = now.phase is not m.RankPhase.PUTTING or bool(self.notice.aborted)
+        leaving = now.phase is not m.RankPhase.PUTTING or bool(self.schedule.aborted)
         if self._add_static():  # No step may be accepted without them.
-            outbox.accept_secured()
-        # A suspended analysis must not delay `close`, so steps that the workers cannot secure stay pending.
-        if leaving and not self.said_farewell and (not outbox.pending() or outbox.is_stranded(self.notice)):
-            self._say_farewell(now)
+            outbox.accept_replicated()
+        # A suspended analysis must not delay `close`, so steps that the workers cannot replicate stay
+        # pending.
+        if (
+            leaving
+            and not self.sent_end_marker
+            and (not outbox.pending() or outbox.is_stranded(self.schedule))
+        ):
+            self._send_end_marker(now)
         if self.links.primary is None:
             return
         if not leaving:
@@ -130,38 +135,44 @@ class Enrolment:
                 self.links.offer(m.Have(keys))
         outbox.push()
         if leaving:
-            outbox.hand_over(self.notice)
+            outbox.hand_over(self.schedule)
         else:
             self._make_room(outbox.held(), self._free_steps() - len(unvoted := self._unvoted(now)))
-            needed = sum(buffers.may_take_slot(step, self.notice.withheld.get(step, ())) for step in unvoted)
+            needed = sum(
+                buffers.may_take_slot(step, self.schedule.withheld.get(step, ())) for step in unvoted
+            )
             self._make_room(outbox.in_slots(), self._free_slots() - needed)
 
     def leave_now(self, now: Situation) -> None:
-        """Gives up the pending steps, and says farewell on the lifelines, where nothing is queued."""
-        if not self.said_farewell:
-            self._say_farewell(now)
-        for copy in self._farewell():
+        """Gives up the pending steps, and sends its end marker on the control links, where
+        nothing is queued.
+        """
+        if not self.sent_end_marker:
+            self._send_end_marker(now)
+        for copy in self._end_marker():
             self.links.tell_holders(copy)
 
-    def _farewell(self) -> list[m.Copy]:
-        """The farewell, until two workers are known to hold it."""
-        entries = self._outbox.entries.values() if self.said_farewell else ()
+    def _end_marker(self) -> list[m.Copy]:
+        """The end marker, until two workers are known to hold it."""
+        entries = self._outbox.entries.values() if self.sent_end_marker else ()
         return [copy for entry in entries for copy, _ in (entry.copies or {}).values()]
 
     def _may_hand_over(self, step: int) -> bool:
         """Whether a pipeline leases the step for too long for the rank to keep it, and the workers have room.
 
-        It is false for a step that the notice does not yet list as leased.
+        It is false for a step that the schedule does not yet list as leased.
         """
-        notice = self.notice
-        return step in notice.leased and step not in notice.kept and step not in notice.unreplicated
+        schedule = self.schedule
+        return step in schedule.leased and step not in schedule.kept and step not in schedule.unreplicated
 
     def _make_room(self, held: list[int], spare: int) -> None:
         """Has the workers take over some long leases, unless the open offers leave room to `spare`."""
         if spare <= 0:
-            # The next offer will need room too, but the latest steps are likely to be spent by then.
+            # The next offer will need room too, but the latest steps are likely to have expired by then.
             candidates = held if spare else held[:-2]
-            self._outbox.secure([step for step in candidates if self._may_hand_over(step)][: max(1, -spare)])
+            self._outbox.replicate(
+                [step for step in candidates if self._may_hand_over(step)][: max(1, -spare)]
+            )
 
     def _free_steps(self) -> int:
         return MOST_STEPS - len(self._outbox.held()) - len(self.buffers.reserved)
@@ -171,7 +182,7 @@ class Enrolment:
         return self.buffers.slots - len(self._outbox.in_slots()) - reserved
 
     def _unvoted(self, now: Situation) -> list[int]:
-        return [step for step in self.notice.offers if step >= now.position and step not in self._votes]
+        return [step for step in self.schedule.offers if step >= now.position and step not in self._votes]
 
     def _vote(self, now: Situation) -> None:
         """Votes yes on the nearest offers. A step of summaries alone does not wait for a slot."""
@@ -179,24 +190,24 @@ class Enrolment:
             return
         free = self._free_slots()
         for step in unvoted[: max(0, self._free_steps())]:
-            withheld = self.notice.withheld.get(step, ())
+            withheld = self.schedule.withheld.get(step, ())
             promise = now.promise if step == now.position else None
             if self.buffers.reserve(step, withheld, promise, has_slot=free > 0):
                 self._votes[step] = withheld
             free -= self.buffers.may_take_slot(step, withheld)
 
     def _report(self, now: Situation, clock_s: float) -> None:
-        notice, entries, told = self.notice, self._outbox.entries, self._told
+        schedule, entries, told = self.schedule, self._outbox.entries, self._told
         # After a change of scheduler, a step may be offered again to pipelines that its cut has left out.
         void = {
             s
             for s, left_out in self._votes.items()
-            if left_out and not {*left_out} <= {*notice.withheld.get(s, ())}
+            if left_out and not {*left_out} <= {*schedule.withheld.get(s, ())}
         }
         yes = frozenset(self._votes.keys() - void)
-        no = frozenset(s for s in notice.offers if s in void or (s < now.position and s not in yes))
+        no = frozenset(s for s in schedule.offers if s in void or (s < now.position and s not in yes))
         low = min([now.position, *(step for step, entry in entries.items() if not entry.admitted)])
-        standing = m.Standing(
+        rank_status = m.RankStatus(
             self.assignment.epoch,
             now.position,
             low,
@@ -210,15 +221,15 @@ class Enrolment:
             self._admitted_before,
         )
         is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
-        self.owes_report = is_early and told is not None and standing.only_skips_after(told)
-        if told is None or (standing.is_news_after(told) and not self.owes_report):
-            self._told, self._told_at = standing, clock_s
-            self.links.tell(standing)
+        self.owes_report = is_early and told is not None and rank_status.only_skips_after(told)
+        if told is None or (rank_status.is_news_after(told) and not self.owes_report):
+            self._told, self._told_at = rank_status, clock_s
+            self.links.tell(rank_status)
 
     def _add_static(self) -> bool:
         """Returns whether each job's static arrays have entered the outbox, as far as they can."""
         cut_out, self._statics.pieces = self._statics.pieces, {}
-        if self._statics.arrays is None or self.said_farewell:
+        if self._statics.arrays is None or self.sent_end_marker:
             return True
         if not self.buffers.is_current:
             return False
@@ -230,15 +241,17 @@ class Enrolment:
                 self._machine.delegate(partial(self._statics.cut, step, self._rank, cut))
         return self.buffers.contract.static.keys() <= self._static_pieces.keys()
 
-    def _say_farewell(self, now: Situation) -> None:
-        """Empties the outbox and puts the farewell in it.
+    def _send_end_marker(self, now: Situation) -> None:
+        """Empties the outbox and puts the end marker in it.
 
         Once no step is pending, no worker needs the rest.
         """
-        self.said_farewell = True
+        self.sent_end_marker = True
         self._outbox.abandon()
         self._static_pieces.clear()
-        self._add(m.FarewellCopy(m.Key(m.Kind.FAREWELL, now.position, self._rank), failure=now.failure), b"")
+        self._add(
+            m.EndMarkerCopy(m.Key(m.Kind.END_MARKER, now.position, self._rank), failure=now.failure), b""
+        )
 
     def _add(self, copy: m.Copy, payload: Payload) -> OutboxEntry:
         entry = self._outbox.entries[copy.key.step] = OutboxEntry(admitted=True)

@@ -12,7 +12,7 @@ TRIES, RETRY_STEPS = 3, 16
 """Such a rank waits until this many steps in a row were late, and then once in this many steps."""
 
 
-class Promptness:
+class AcceptancePredictor:
     def __init__(self, needed: int) -> None:
         """After a late step it takes `needed` prompt ones in a row to wait again."""
         self._needed = self._streak = needed

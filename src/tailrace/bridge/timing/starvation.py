@@ -6,7 +6,7 @@ A solver that holds the GIL makes the thread late for its timers. `put` must the
 from tailrace.protocol.state_machine import TICK_S
 
 
-class Punctuality:
+class StarvationDetector:
     def __init__(self) -> None:
         self._late_s = 0.0
         """How long the thread has been overdue since the last put, up to its latest waking."""

@@ -13,7 +13,7 @@ from tailrace.client.items import ItemLostError, ItemReader
 from tailrace.client.poller import Poller
 from tailrace.errors import CaptureLost, ClusterError
 from tailrace.net import loops
-from tailrace.protocol.control.placement import Head, Pipeline
+from tailrace.protocol.control.placement import Pipeline, Watermark
 from tailrace.protocol.state.captures import Event, ShardPlan
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import messages as m
@@ -27,8 +27,8 @@ class RemoteCaptureIndex:
     ) -> None:
         self._directory, self._pipeline, self._find_shards = directory, pipeline, find_shards
         self._reader = ItemReader(directory)
-        self._head, self._ended = Head(), False
-        """The latest head that it has seen, and whether that is the analysis' last."""
+        self._watermark, self._ended = Watermark(), False
+        """The latest watermark that it has seen, and whether that is the analysis' last."""
 
     @cached_property
     def shards(self) -> ShardPlan:
@@ -37,13 +37,13 @@ class RemoteCaptureIndex:
     def events(self) -> list[Event]:
         """Returns the events whose captures the cluster holds now."""
         loops.call(self._catch_up())
-        return list(self._head.capture_index.events) if self._head.capture_index else []
+        return list(self._watermark.capture_index.events) if self._watermark.capture_index else []
 
     def expected_steps(self, event: Event) -> list[int]:
         if self._is_open(event):
             loops.call(self._catch_up())
         event = self._latest(event)
-        to_come = self._pipeline.steps.between(max(self._head.step, event.steps[-1] + 1))
+        to_come = self._pipeline.steps.between(max(self._watermark.step, event.steps[-1] + 1))
         return [*event.steps, *([] if self._ended else to_come[: event.owed])]
 
     def final_steps(self, event: Event, timeout_s: float | None) -> list[int]:
@@ -63,12 +63,14 @@ class RemoteCaptureIndex:
         loops.call(self._deliver(event, keys, sink))
 
     def _latest(self, event: Event) -> Event:
-        return (self._head.capture_index and self._head.capture_index.event_at(event.step)) or event
+        return (self._watermark.capture_index and self._watermark.capture_index.event_at(event.step)) or event
 
     def _is_held(self, event: Event) -> bool:
-        """Whether the cluster still holds the event, judging by the latest head that has been seen."""
-        capture_index = self._head.capture_index
-        return self._head.step <= event.step or bool(capture_index and capture_index.event_at(event.step))
+        """Whether the cluster still holds the event, judging by the latest watermark that has been seen."""
+        capture_index = self._watermark.capture_index
+        return self._watermark.step <= event.step or bool(
+            capture_index and capture_index.event_at(event.step)
+        )
 
     def _is_open(self, event: Event) -> bool:
         return self._latest(event).owed > 0 and not self._ended and self._is_held(event)
@@ -79,7 +81,7 @@ class RemoteCaptureIndex:
         cause = (
             "its analysis' quota needed the room for a later one. Read or save captures as they come, "
             "capture less, or give the workers more memory"
-            if self._head.capture_index
+            if self._watermark.capture_index
             else "its job was over and a new job needed the memory, or both of its coordinators were lost"
         )
         raise CaptureLost(f"the capture of step {event.step} was dropped: {cause}")
@@ -89,25 +91,28 @@ class RemoteCaptureIndex:
             await self._directory.describe_once()
         pipeline = self._placed_pipeline()
         if pipeline.span:
-            self._head, self._ended = pipeline.resume, True
+            self._watermark, self._ended = pipeline.resume, True
             return
         poller = self._poller()
         latest = await poller.latest()
-        step = max(latest - 1, self._head.step)
+        step = max(latest - 1, self._watermark.step)
         while step < latest and not self._ended:
             step = await self._follow(poller, step)
 
     async def _complete(self, event: Event) -> None:
-        poller, step = self._poller(), self._head.step
+        poller, step = self._poller(), self._watermark.step
         while self._is_open(event):
             step = await self._follow(poller, step)
 
     async def _follow(self, poller: Poller, step: int) -> int:
         """Waits for the records from a step on. Returns the step to ask for next."""
         answer, _ = await poller.records(step)
-        self._head = max([self._head, *(each.head for each in answer.records)], key=lambda head: head.step)
+        self._watermark = max(
+            [self._watermark, *(each.watermark for each in answer.records)],
+            key=lambda watermark: watermark.step,
+        )
         self._ended = self._ended or answer.ended
-        return max(answer.step, answer.oldest, self._head.step)
+        return max(answer.step, answer.oldest, self._watermark.step)
 
     def _poller(self) -> Poller:
         return Poller(self._directory, self._pipeline, None, lambda *_: asyncio.sleep(0))

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import COORDINATOR, Steps
 from tailrace.protocol.state.captures import CaptureIndex, Room
-from tailrace.protocol.state.snapshots import History, Lineage, Snapshot, Times
+from tailrace.protocol.state.snapshots import History, RestoreSource, Snapshot, Times
 from tailrace.protocol.wire import pythons
 from tailrace.protocol.wire.tasks import Timestamp
 
@@ -43,29 +43,33 @@ class Member(Struct, frozen=True):
 PEEK_PRIORITY = -(1 << 31)
 """The priority of a peek, which is below every priority that an analyst can give a job."""
 FORFEIT = -1
-"""The base of an analysis whose state must not be built on. No worker holds it."""
+"""The state version of an analysis whose state must not be built on. No worker holds it."""
 RESUMED = -2
-"""The base of an analysis that goes on from `Lineage.origin`, until its first step has changed that state."""
+"""The state version of an analysis that goes on from `RestoreSource.origin`, until its first step
+has changed that state.
+"""
 
 AFTER_NEW_CLOCK = "starts afresh, since the simulation's time went back and stayed there"
 
 
 class Checkpoint(NamedTuple):
-    """An analysis' state where the simulation can restart. `Head` explains the other fields."""
+    """An analysis' state where the simulation can restart. `Watermark` explains the other fields."""
 
     step: int
     """The step that a restart would begin with."""
-    base: int
+    state_version: int
     since: int | None
     remark: str
     times: Times
 
 
-class Head(Struct, frozen=True, array_like=True):
-    """Where an analysis stands: the steps before `step` are settled, and it carries `base`'s state."""
+class Watermark(Struct, frozen=True, array_like=True):
+    """Where an analysis stands: the steps before `step` are settled, and it carries
+    `state_version`'s state.
+    """
 
     step: int = 0
-    base: int | None = None
+    state_version: int | None = None
     capture_index: CaptureIndex | None = None
     """Its captures, if it makes any."""
     checkpoints: tuple[Checkpoint, ...] = ()
@@ -82,29 +86,35 @@ class Head(Struct, frozen=True, array_like=True):
     times: Times = Times()
     """Those of its scans' state. They have a meaning only while `since` has one."""
 
-    def after_value(self, reason: str) -> tuple["Head", str]:
-        """The head once a value has been published, and that value's reason with the remark."""
+    def after_value(self, reason: str) -> tuple["Watermark", str]:
+        """The watermark once a value has been published, and that value's reason with the remark."""
         reason = "; ".join(filter(None, [reason, self.remark and f"the analysis {self.remark}"]))
         return replace(self, remark="", clock_is_behind=False), reason
 
-    def after_time_went_back(self) -> "Head":
+    def after_time_went_back(self) -> "Watermark":
         """One such time is taken for a stray, and a second for a new clock, which needs a new state."""
         if self.clock_is_behind:
-            return replace(self, base=None, since=None, remark=AFTER_NEW_CLOCK, clock_is_behind=False)
+            return replace(
+                self, state_version=None, since=None, remark=AFTER_NEW_CLOCK, clock_is_behind=False
+            )
         return replace(self, clock_is_behind=True)
 
     @property
-    def bases(self) -> set[int]:
-        """The bases of the states that the analysis still needs."""
-        return {base for base in (self.base, *(each.base for each in self.checkpoints)) if base is not None}
+    def state_versions(self) -> set[int]:
+        """The versions of the states that the analysis still needs."""
+        return {
+            state_version
+            for state_version in (self.state_version, *(each.state_version for each in self.checkpoints))
+            if state_version is not None
+        }
 
 
-class Leftover(Struct, frozen=True):
+class Draining(Struct, frozen=True):
     """What a pipeline still needs to know of its run, once another run has taken that one's place."""
 
     end: int
     unknown_before: int
-    """As in the run's last notice."""
+    """As in the run's last schedule."""
     size_bytes: int
     """The size of one copy of the steps and the state that the pipeline holds."""
     timestamps: list[Timestamp] = []
@@ -121,7 +131,7 @@ class Pipeline(Struct, frozen=True):
     """The names of all its analyses, if there are several."""
     coordinators: list[int] = []
     """The worker that decides and publishes its results, and then the one with the second copy."""
-    resume: Head = Head()
+    resume: Watermark = Watermark()
     fences: list[tuple[int, int]] = []
     """Recent epochs and the steps they resumed at. Work past a fence, done before it, is void."""
     at_once: int = 1
@@ -139,8 +149,8 @@ class Pipeline(Struct, frozen=True):
     """Why no worker can load its program any more, so that its steps fail."""
     room: Room | None = None
     """The room that was granted for its captures, if it makes any."""
-    past: Lineage | None = None
-    leftover: Leftover | None = None
+    past: RestoreSource | None = None
+    draining: Draining | None = None
     lender: int | None = None
     """The pipeline whose state it borrows.
 
@@ -257,7 +267,7 @@ class Placement(Struct, frozen=True):
     """By worker: who holds its second copies. A lone worker is its own standby."""
     jobs: list[JobEntry] = []
     rank_timeout_ticks: int = 0
-    patience: int = 1
+    timeout_factor: int = 1
     """The factor by which the timeouts for a silent worker are lengthened."""
     closing: bool = False
     """Every worker wants to leave, and none is expected back, so there is nobody to hand over to."""
@@ -269,7 +279,7 @@ class Placement(Struct, frozen=True):
     """By worker: how much of an ordinary share its link and its cores have been measured to manage."""
     absent: list[Member] = []
     """Former workers that are silent, and not known to be dead."""
-    custodians: list[tuple[str, str]] = []
+    former_holders: list[tuple[str, str]] = []
     """Pairs of workers, by id, that may hold the only two copies of something from an earlier epoch."""
     campaigns: list[Campaign] = []
 
@@ -332,7 +342,7 @@ class Placement(Struct, frozen=True):
         """
         if (
             partition == COORDINATOR
-            or pipeline.leftover
+            or pipeline.draining
             or (pipeline.room and pipeline.room.ranks == len(self.primaries))
         ):
             return self.holders(partition, pipeline)

@@ -1,20 +1,20 @@
-"""The workers' answer to the ledger, which is merged on its way up the relay tree."""
+"""The workers' answer to the run state, which is merged on its way up the relay tree."""
 
 from msgspec import Struct
 
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import Head
+from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.steering import Setting
-from tailrace.protocol.control.step_timings import Efforts
+from tailrace.protocol.control.step_timings import TimingSummary
 from tailrace.protocol.state_machine import Message
 
 NO_REVISION = -1
 """In place of a revision: a rank has taken up no contract in this epoch."""
 NAMED_RANKS = 8
-"""A tally names no more ranks than this, so that its size is bounded."""
+"""A progress report names no more ranks than this, so that its size is bounded."""
 
 
-class Attendance(Struct, frozen=True, array_like=True):
+class RankSummary(Struct, frozen=True, array_like=True):
     """Where some ranks are in their lives. The default stands for no rank at all."""
 
     putting: bool = False
@@ -23,30 +23,30 @@ class Attendance(Struct, frozen=True, array_like=True):
     """Some rank has yet to leave, though it may be closing."""
     left: bool = False
     """Some rank has left, or has waited long enough to, so no more steps are admitted."""
-    severed: frozenset[int] = frozenset()
-    """Some of the ranks whose machines have closed their lifelines without a farewell."""
+    disconnected: frozenset[int] = frozenset()
+    """Some of the ranks whose machines have closed their control links without an end marker."""
     gone: frozenset[int] = frozenset()
     """Some of the ranks that are known to be dead, or were given up."""
     failure: str = ""
     """What a rank said as it closed because of an error."""
 
-    def merge(self, other: "Attendance") -> "Attendance":
-        return Attendance(
+    def merge(self, other: "RankSummary") -> "RankSummary":
+        return RankSummary(
             putting=self.putting or other.putting,
             active=self.active or other.active,
             left=self.left or other.left,
-            severed=some_ranks(self.severed | other.severed),
+            disconnected=some_ranks(self.disconnected | other.disconnected),
             gone=some_ranks(self.gone | other.gone),
             failure=self.failure or other.failure,
         )
 
 
-class Tally(Message):
+class ProgressReport(Message):
     """What a subtree of workers knows of its ranks and pipelines. The default stands for nothing."""
 
     epoch: int = 0
     serial: int = 0
-    """The serial of the sender's latest ledger, which shows the scheduler that it is being heard."""
+    """The serial of the sender's latest run state, which shows the scheduler that it is being heard."""
     reached: int = 0
     low: int = FOREVER
     """Every rank has put the steps before this one, and has heard their verdicts."""
@@ -63,33 +63,33 @@ class Tally(Message):
     """The latest revision whose contract every rank has taken up, leaving out those that have left."""
     since: int = 0
     """The step from which the ranks cut by those contracts."""
-    ranks: Attendance = Attendance()
-    heads: dict[int, Head] = {}
+    ranks: RankSummary = RankSummary()
+    watermarks: dict[int, Watermark] = {}
     loading: frozenset[int] = frozenset()
     """The pipelines whose program some executor has yet to load."""
     stuck: frozenset[int] = frozenset()
     """The pipelines with a task that has gone on for so long that they may be suspended."""
     stopped: frozenset[int] = frozenset()
-    """The pipelines of cancelled jobs whose coordinators will publish nothing beyond their heads."""
+    """The pipelines of cancelled jobs whose coordinators will publish nothing beyond their watermarks."""
     settled: bool = True
     """Whether every copy that had to move in this epoch has reached its holders."""
     stall_s: float = 0.0
-    efforts: Efforts = Efforts()
+    timings: TimingSummary = TimingSummary()
     """The workers' measured step times. The root leaves them out while they are unchanged."""
     settings: dict[int, Setting] = {}
-    """By pipeline: the latest committed steering value, until the ledger has it."""
+    """By pipeline: the latest committed steering value, until the run state has it."""
 
     @property
     def present(self) -> bool:
         """Whether every rank has either been heard in this epoch or left."""
         return self.adopted != NO_REVISION
 
-    def merge(self, other: "Tally") -> "Tally":
+    def merge(self, other: "ProgressReport") -> "ProgressReport":
         if self.yes is None or other.yes is None:
             yes = other.yes if self.yes is None else self.yes
         else:
             yes = self.yes & other.yes
-        return Tally(
+        return ProgressReport(
             epoch=self.epoch,
             serial=self.serial,
             reached=max(self.reached, other.reached),
@@ -102,17 +102,17 @@ class Tally(Message):
             adopted=min(self.adopted, other.adopted),
             since=max(self.since, other.since),
             ranks=self.ranks if self.ranks == other.ranks else self.ranks.merge(other.ranks),
-            heads=self.heads | other.heads,
+            watermarks=self.watermarks | other.watermarks,
             loading=self.loading | other.loading,
             stuck=self.stuck | other.stuck,
             stopped=self.stopped | other.stopped,
             settled=self.settled and other.settled,
             stall_s=max(self.stall_s, other.stall_s),
-            efforts=self.efforts.merge(other.efforts),
+            timings=self.timings.merge(other.timings),
             settings=self.settings | other.settings,
         )
 
-    def adds_to(self, sent: "Tally") -> bool:
+    def adds_to(self, sent: "ProgressReport") -> bool:
         """Whether this is worth a message of its own, leaving aside how far the pipelines have come."""
         new_votes: frozenset[int] = (self.yes or frozenset()) - (sent.yes or frozenset()) or self.no - sent.no
         steers = any(sent.settings.get(pipeline) != setting for pipeline, setting in self.settings.items())
@@ -124,7 +124,7 @@ class Tally(Message):
             *ranks,
             self.admitted,
             self.revision,
-            self.heads.keys(),
+            self.watermarks.keys(),
             self.loading,
             self.stuck,
             self.stopped,

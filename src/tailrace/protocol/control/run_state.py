@@ -1,6 +1,6 @@
 """The state of a run as the scheduler sends it down the relay tree.
 
-A ledger is a whole snapshot, so the latest one makes up for any that were lost. Its size depends on the
+A run state is a whole snapshot, so the latest one makes up for any that were lost. Its size depends on the
 analyses and their backlog, and not on the number of ranks or workers.
 """
 
@@ -11,7 +11,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import Head, Pipeline
+from tailrace.protocol.control.placement import Pipeline, Watermark
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Message
 
@@ -28,11 +28,11 @@ class Skip(NamedTuple):
     reason: str
 
 
-class Track(Struct, frozen=True, array_like=True):
+class Cursor(Struct, frozen=True, array_like=True):
     """A pipeline that has started."""
 
     first: int
-    head: Head
+    watermark: Watermark
     """How far it has committed."""
     leased: list[int] = []
     """The admitted steps whose pieces it needs: those it has yet to commit, and those it lags to."""
@@ -42,20 +42,22 @@ class Track(Struct, frozen=True, array_like=True):
     """Why steps that were offered to other pipelines were withheld from this one."""
     suspended: bool = False
     held: list[int] = []
-    """The bases of states that stay for a moment longer, because a save has begun."""
-    is_leftover: bool = False
+    """The versions of states that stay for a moment longer, because a save has begun."""
+    is_draining: bool = False
     """Its steps are those of an earlier run."""
     since: int = 0
     """The first step that it can be given, where that is later than `first`."""
 
-    def uncommitted(self, head: Head | None = None) -> list[int]:
-        """The leased steps from its head on, or from a newer head that the ledger has yet to show."""
-        start = (head or self.head).step
+    def uncommitted(self, watermark: Watermark | None = None) -> list[int]:
+        """The leased steps from its watermark on, or from a newer watermark that the run state
+        has yet to show.
+        """
+        start = (watermark or self.watermark).step
         return [step for step in self.leased if step >= start]
 
 
-class Notice(Message):
-    """The ledger as far as ranks need it. A step before `reached` that is not listed is skipped."""
+class Schedule(Message):
+    """The run state as far as ranks need it. A step before `reached` that is not listed is skipped."""
 
     epoch: int = 0
     serial: int = 0
@@ -73,7 +75,7 @@ class Notice(Message):
     stalled: list[int] = []
     """Those of them that only suspended pipelines have yet to commit."""
     kept: list[int] = []
-    """The leased steps that will soon be spent. A rank keeps their second copy, to save the traffic."""
+    """The leased steps that will soon have expired. A rank keeps their second copy, to save the traffic."""
     unreplicated: list[int] = []
     """The offered and leased steps whose second copy must stay on the ranks, for want of workers' memory."""
     aborted: str = ""
@@ -100,7 +102,7 @@ class Notice(Message):
             step += 1
         return min([step, *self.offers])
 
-    def for_rank(self, rank: int) -> "Notice":
+    def for_rank(self, rank: int) -> "Schedule":
         return replace(self, steering={}) if rank and self.steering else self
 
     def is_past(self, step: int) -> bool:
@@ -109,16 +111,16 @@ class Notice(Message):
         """
         return step < self.reached and step not in self.offers
 
-    def is_spent(self, step: int) -> bool:
+    def is_expired(self, step: int) -> bool:
         """Whether nobody will ever read the step's pieces."""
         return self.is_past(step) and step not in self.leased
 
 
-class Ledger(Message):
-    notice: Notice = field(default_factory=Notice)
+class RunState(Message):
+    schedule: Schedule = field(default_factory=Schedule)
     revision: int = 0
     """Every serving worker knows the jobs of this revision of the placement."""
-    tracks: dict[int, Track] = {}
+    cursors: dict[int, Cursor] = {}
     refused: dict[int, int] = {}
     """For some offered and admitted steps: the highest priority that had no room for the step."""
     skips: list[Skip] = []
@@ -142,7 +144,7 @@ class Ledger(Message):
 
     No lost worker can therefore have published this step or a later one.
     """
-    forsaken: bool = False
+    ranks_given_up: bool = False
     """Silent ranks are no longer waited for: another simulation is ready to run, or an operator said so."""
     is_covered: bool = True
     """The running jobs would still fit in the workers' memory after the loss of one more worker."""
@@ -150,19 +152,19 @@ class Ledger(Message):
     @property
     def is_open(self) -> bool:
         """Whether the run has neither ended nor been aborted."""
-        return self.end == FOREVER and not self.notice.aborted
+        return self.end == FOREVER and not self.schedule.aborted
 
     @property
     def bottleneck(self) -> str:
         """The reason for the latest skip, while that is recent."""
         skip = self.latest_skip
-        is_recent = skip and self.end == FOREVER and self.notice.reached - skip.stop < RECENT_STEPS
+        is_recent = skip and self.end == FOREVER and self.schedule.reached - skip.stop < RECENT_STEPS
         return skip.reason if skip and is_recent else ""
 
     def asks(self, pipeline: Pipeline, step: int) -> bool:
         """Whether the pipeline has started, and owes its readers a result for the step."""
-        track = self.tracks.get(pipeline.id)
-        return track is not None and track.first <= step < track.end and step in pipeline.steps
+        cursor = self.cursors.get(pipeline.id)
+        return cursor is not None and cursor.first <= step < cursor.end and step in pipeline.steps
 
     def gives(self, pipeline: Pipeline, step: int) -> bool:
         """Whether the pipeline gets the step if that is admitted.
@@ -171,8 +173,8 @@ class Ledger(Message):
         """
         return (
             self.asks(pipeline, step)
-            and step >= self.tracks[pipeline.id].since
-            and pipeline.id not in self.notice.withheld.get(step, ())
+            and step >= self.cursors[pipeline.id].since
+            and pipeline.id not in self.schedule.withheld.get(step, ())
         )
 
     def why_skipped(self, step: int, pipeline: int) -> tuple[str, int]:
@@ -182,7 +184,7 @@ class Ledger(Message):
         it.
         """
         until = FOREVER
-        for skip in (*reversed(self.tracks[pipeline].skips), *self.skips):
+        for skip in (*reversed(self.cursors[pipeline].skips), *self.skips):
             if skip.start <= step < skip.stop:
                 return skip.reason, min(until, skip.stop)
             if step < skip.start:
@@ -193,22 +195,22 @@ class Ledger(Message):
         """The step at which the pipeline's results end, as far as that is known."""
         if pipeline.span:
             return pipeline.span[1]
-        if pipeline.leftover:
-            return pipeline.leftover.end
-        track = self.tracks.get(pipeline.id)
-        return min(self.end, pipeline.steps.stop, track.end if track else FOREVER)
+        if pipeline.draining:
+            return pipeline.draining.end
+        cursor = self.cursors.get(pipeline.id)
+        return min(self.end, pipeline.steps.stop, cursor.end if cursor else FOREVER)
 
-    def seen_by(self, pipeline: Pipeline) -> "Ledger":
-        """Returns the ledger as the pipeline should read it.
+    def seen_by(self, pipeline: Pipeline) -> "RunState":
+        """Returns the run state as the pipeline should read it.
 
         A pipeline that is left over from an earlier run sees that run, standing still at its end.
         """
-        if (leftover := pipeline.leftover) is None:
+        if (draining := pipeline.draining) is None:
             return self
-        notice = Notice(reached=leftover.end, unknown_before=leftover.unknown_before)
-        return Ledger(notice, self.revision, self.tracks, complete=self.complete)
+        schedule = Schedule(reached=draining.end, unknown_before=draining.unknown_before)
+        return RunState(schedule, self.revision, self.cursors, complete=self.complete)
 
     def is_needed(self, step: int, pipelines: Iterable[int]) -> bool:
         """Whether any of these pipelines may still read the step's pieces. Once false, it stays false."""
-        tracks = filter(None, map(self.tracks.get, pipelines))
-        return not self.notice.is_past(step) or any(step in track.leased for track in tracks)
+        cursors = filter(None, map(self.cursors.get, pipelines))
+        return not self.schedule.is_past(step) or any(step in cursor.leased for cursor in cursors)

@@ -12,7 +12,7 @@ from tailrace.protocol.arrays import declaration, dlpack
 
 MAX_VALUE_BYTES = 8 << 10
 MAX_NAMES = 64
-"""The most steering names in one run. Every ledger carries all values, so both limits keep it small."""
+"""The most steering names in one run. Every run state carries all values, so both limits keep it small."""
 MAX_AXES = 32
 _TYPES = frozenset(np.dtype(code).name for code in "?bBhHiIqQefdFD")
 

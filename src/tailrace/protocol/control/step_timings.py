@@ -12,7 +12,7 @@ NOTICEABLE_S = 0.25
 """While a worker has headroom, its ranks move only to bring the results forward by this much."""
 
 
-class Effort(Struct, frozen=True, array_like=True):
+class StepTiming(Struct, frozen=True, array_like=True):
     """One worker's recent steps."""
 
     worker: int
@@ -69,14 +69,14 @@ class Effort(Struct, frozen=True, array_like=True):
         return log(self.step_bytes / max(self.took_s, self.latest_s)) if ordinary else None
 
 
-class Efforts(Struct, frozen=True, array_like=True):
+class TimingSummary(Struct, frozen=True, array_like=True):
     """A summary for some workers. The default stands for none."""
 
-    slowest: list[Effort] = []
+    slowest: list[StepTiming] = []
     """The workers that need the longest for a step, if that is long enough to matter."""
-    relieved: list[Effort] = []
+    relieved: list[StepTiming] = []
     """Among the workers with a reduced share, those with the most capacity to spare."""
-    latest: Effort | None = None
+    latest: StepTiming | None = None
     """The worker that takes the longest over a step, even if slow ranks are the cause."""
     full: int = 0
     """How many have no headroom."""
@@ -86,21 +86,23 @@ class Efforts(Struct, frozen=True, array_like=True):
     """The sum of their `log_rate`."""
 
     @staticmethod
-    def of(effort: Effort | None) -> "Efforts":
-        if effort is None:
-            return Efforts()
-        slowest = [effort] if effort.is_full or effort.needed_s >= NOTICEABLE_S else []
-        relieved, rate = [effort] if effort.speed < 1 else [], effort.log_rate
-        return Efforts(slowest, relieved, effort, int(effort.is_full), int(rate is not None), rate or 0.0)
+    def of(timing: StepTiming | None) -> "TimingSummary":
+        if timing is None:
+            return TimingSummary()
+        slowest = [timing] if timing.is_full or timing.needed_s >= NOTICEABLE_S else []
+        relieved, rate = [timing] if timing.speed < 1 else [], timing.log_rate
+        return TimingSummary(
+            slowest, relieved, timing, int(timing.is_full), int(rate is not None), rate or 0.0
+        )
 
-    def merge(self, other: "Efforts") -> "Efforts":
+    def merge(self, other: "TimingSummary") -> "TimingSummary":
         if self.latest is None or other.latest is None:
             return other if self.latest is None else self
         slowest = sorted(self.slowest + other.slowest, key=lambda each: -each.needed_s)
         relieved = sorted(
             self.relieved + other.relieved, key=lambda each: -each.capacity_bytes_per_s / each.speed
         )
-        return Efforts(
+        return TimingSummary(
             slowest[:NAMED_WORKERS],
             relieved[:NAMED_WORKERS],
             max(self.latest, other.latest, key=lambda each: each.took_s),
@@ -109,8 +111,8 @@ class Efforts(Struct, frozen=True, array_like=True):
             self.log_rates + other.log_rates,
         )
 
-    def speed_of(self, effort: Effort) -> float:
+    def speed_of(self, timing: StepTiming) -> float:
         """A worker's capacity over the geometric mean of what the other ordinary workers get through."""
-        own = effort.log_rate
+        own = timing.log_rate
         others = self.ordinary - (own is not None)
-        return effort.capacity_bytes_per_s / exp((self.log_rates - (own or 0.0)) / others) if others else inf
+        return timing.capacity_bytes_per_s / exp((self.log_rates - (own or 0.0)) / others) if others else inf

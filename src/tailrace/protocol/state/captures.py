@@ -2,8 +2,9 @@
 
 An analysis that captures gives the store a *shard* for each partition on every step: that partition's part of
 the array. A shard is on two workers before its step is committed. The analysis' *capture index* lists the
-steps whose shards are still needed, and is their lease. It is part of the analysis' head, so it is committed
-with each result, reaches every worker in the ledger, and stays in the placement once the job is over.
+steps whose shards are still needed, and is their lease. It is part of the analysis' watermark, so it is
+committed with each result, reaches every worker in the run state, and stays in the placement once the job is
+over.
 """
 
 from collections.abc import Iterable
@@ -15,7 +16,7 @@ from tailrace.protocol.arrays.labels import Labels
 
 MAX_STEPS = 1024
 MAX_EVENTS = 16
-"""Every record and every ledger carries the capture index, so it lists no more steps and events
+"""Every record and every run state carries the capture index, so it lists no more steps and events
 than these.
 """
 

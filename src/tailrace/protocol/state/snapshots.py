@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.jobs import FOREVER, Signature
 
 KEPT_CHECKPOINTS = 2
-MOST_LEGS = 256
+MOST_SEGMENTS = 256
 TIME_STEP_SLACK = 4
 """How many times longer than its average a run's time step may be, where its clock goes on from another's."""
 
@@ -22,7 +22,7 @@ class Times(NamedTuple):
     last: float | None = None
 
 
-class Leg(Struct, frozen=True):
+class Segment(Struct, frozen=True):
     """One run of a campaign."""
 
     run: str
@@ -34,7 +34,7 @@ class Leg(Struct, frozen=True):
     checkpoints: tuple[int, ...] = ()
     """For its last checkpoints that are known: the steps that a restart would begin with."""
 
-    def with_checkpoints(self, steps: Iterable[int]) -> "Leg":
+    def with_checkpoints(self, steps: Iterable[int]) -> "Segment":
         return replace(self, checkpoints=tuple(sorted({*self.checkpoints, *steps})[-KEPT_CHECKPOINTS:]))
 
     def may_have_checkpoint(self, step: int) -> bool:
@@ -43,7 +43,7 @@ class Leg(Struct, frozen=True):
 
 
 class Snapshot(Struct, frozen=True):
-    """An analysis' state after the step `base`, which stayed the same until `step` began."""
+    """An analysis' state after the step `state_version`, which stayed the same until `step` began."""
 
     analysis: str
     signature: Signature
@@ -52,14 +52,14 @@ class Snapshot(Struct, frozen=True):
     run: str
     job: int
     pipeline: int
-    base: int
+    state_version: int
     step: int
     is_checkpoint: bool
     """The simulation can restart at `step`."""
     since: int | None = None
     """The first step that its scans have taken in."""
     remark: str = ""
-    """What the next value has to say of it, as in `Head`."""
+    """What the next value has to say of it, as in `Watermark`."""
     times: Times = Times()
     held: bool = True
     """Whether it is in the workers' memory."""
@@ -71,20 +71,20 @@ class Snapshot(Struct, frozen=True):
     @property
     def id(self) -> tuple[int, int]:
         """Snapshots with one id have the same contents."""
-        return self.pipeline, self.base
+        return self.pipeline, self.state_version
 
     def is_exact_for(self, first_step: int) -> bool:
-        return self.base < first_step <= self.step
+        return self.state_version < first_step <= self.step
 
 
 class History(Struct, frozen=True):
-    legs: list[Leg] = []
+    segments: list[Segment] = []
     """Oldest first."""
     snapshots: list[Snapshot] = []
     """Oldest first."""
 
 
-class Lineage(Struct, frozen=True):
+class RestoreSource(Struct, frozen=True):
     """How a recipe's analysis with state carries on from earlier runs."""
 
     signature: Signature
@@ -112,14 +112,14 @@ class Lineage(Struct, frozen=True):
         return self.note
 
 
-def surviving(legs: Sequence[Leg]) -> dict[str, int]:
+def surviving(segments: Sequence[Segment]) -> dict[str, int]:
     """For each run in the history of the latest: the step from which a later run supersedes it."""
     stops: dict[str, int] = {}
-    wanted, stop = legs[-1].run if legs else "", FOREVER
-    for leg in reversed(legs):
-        if leg.run == wanted:
-            stops[leg.run] = stop
-            wanted, stop = leg.follows, min(stop, leg.first_step)
+    wanted, stop = segments[-1].run if segments else "", FOREVER
+    for segment in reversed(segments):
+        if segment.run == wanted:
+            stops[segment.run] = stop
+            wanted, stop = segment.follows, min(stop, segment.first_step)
     return stops
 
 
@@ -128,82 +128,104 @@ def with_run(history: History, run: str, first_step: int) -> History:
 
     A run whose clock shows that it should have begun at this step is passed over, unless another follows it.
     """
-    if any(leg.run == run for leg in history.legs):
+    if any(segment.run == run for segment in history.segments):
         return history
-    followed = {leg.follows for leg in history.legs}
-    legs = [
-        leg
-        for leg in history.legs
-        if leg.run in followed or not _should_have_begun_at(history, leg, first_step)
+    followed = {segment.follows for segment in history.segments}
+    segments = [
+        segment
+        for segment in history.segments
+        if segment.run in followed or not _should_have_begun_at(history, segment, first_step)
     ]
-    before = _rolled_back_into(legs, first_step) or _likeliest_before(replace(history, legs=legs), first_step)
-    leg = Leg(run, first_step, first_step, before.run if before else "")
-    return History([*history.legs, leg][-MOST_LEGS:], history.snapshots)
+    before = _rolled_back_into(segments, first_step) or _likeliest_before(
+        replace(history, segments=segments), first_step
+    )
+    segment = Segment(run, first_step, first_step, before.run if before else "")
+    return History([*history.segments, segment][-MOST_SEGMENTS:], history.snapshots)
 
 
-def _rolled_back_into(legs: Sequence[Leg], first_step: int) -> Leg | None:
+def _rolled_back_into(segments: Sequence[Segment], first_step: int) -> Segment | None:
     """The earlier run in the latest one's history that put the step before, if a run has gone on from it.
 
     Such a rollback passes over any run that was abandoned in between, whatever checkpoints that marked.
     """
-    stops = surviving(legs)
+    stops = surviving(segments)
     return next(
-        (leg for leg in legs if leg.first_step < first_step <= stops.get(leg.run, 0) <= leg.end), None
+        (
+            segment
+            for segment in segments
+            if segment.first_step < first_step <= stops.get(segment.run, 0) <= segment.end
+        ),
+        None,
     )
 
 
-def _likeliest_before(history: History, first_step: int) -> Leg | None:
+def _likeliest_before(history: History, first_step: int) -> Segment | None:
     """The latest run to have begun before the step.
 
     It gives way if it never came so far, or has no checkpoint there, and another does. So a run that was
     started with a wrong `first_step` drops out of the history again.
     """
-    earlier = [leg for leg in history.legs if leg.first_step < first_step]
+    earlier = [segment for segment in history.segments if segment.first_step < first_step]
     exact = {each.run for each in history.snapshots if each.is_exact_for(first_step)}
-    if any(leg.run in exact for leg in earlier):
-        earlier = [leg for leg in earlier if leg.run in exact or leg.may_have_checkpoint(first_step)]
-    superseded = {leg.follows for leg in earlier} - exact
-    candidates = (leg for leg in reversed(earlier) if leg.run not in superseded)
-    return max(candidates, key=lambda leg: min(leg.end, first_step), default=None)
+    if any(segment.run in exact for segment in earlier):
+        earlier = [
+            segment for segment in earlier if segment.run in exact or segment.may_have_checkpoint(first_step)
+        ]
+    superseded = {segment.follows for segment in earlier} - exact
+    candidates = (segment for segment in reversed(earlier) if segment.run not in superseded)
+    return max(candidates, key=lambda segment: min(segment.end, first_step), default=None)
 
 
-def _should_have_begun_at(history: History, leg: Leg, step: int) -> bool:
+def _should_have_begun_at(history: History, segment: Segment, step: int) -> bool:
     """Whether a run counted from 0, while its clock went on from another run's checkpoint for the step."""
-    if leg.first_step:
+    if segment.first_step:
         return False
-    others = [each for each in history.snapshots if each.run != leg.run and each.is_exact_for(step)]
-    return any(_goes_on_in_time(own, s) for own in history.snapshots if own.run == leg.run for s in others)
+    others = [each for each in history.snapshots if each.run != segment.run and each.is_exact_for(step)]
+    return any(
+        _goes_on_in_time(own, s) for own in history.snapshots if own.run == segment.run for s in others
+    )
 
 
 def _goes_on_in_time(state: Snapshot, other: Snapshot) -> bool:
     """Whether a state's first step comes just after the other's last in time, though not by its number."""
     (first, last), end, since = state.times, other.times.last, state.since
-    if first is None or last is None or end is None or since is None or since >= min(state.base, other.base):
+    if (
+        first is None
+        or last is None
+        or end is None
+        or since is None
+        or since >= min(state.state_version, other.state_version)
+    ):
         return False
-    time_step, steps_between = (last - first) / (state.base - since), other.step - other.base + since
+    time_step, steps_between = (
+        (last - first) / (state.state_version - since),
+        other.step - other.state_version + since,
+    )
     return 0 < first - end <= TIME_STEP_SLACK * steps_between * time_step
 
 
-def is_ambiguous(legs: Sequence[Leg], run: str, step: int) -> bool:
+def is_ambiguous(segments: Sequence[Segment], run: str, step: int) -> bool:
     """Whether the run counted from 0, although an earlier run has a checkpoint at the step.
 
     It may have been meant to start over, or to restart there. A later restart at that step could mean either.
     """
-    place = next((n for n, leg in enumerate(legs) if leg.run == run and not leg.first_step), 0)
-    return any(step in leg.checkpoints for leg in legs[:place])
+    place = next(
+        (n for n, segment in enumerate(segments) if segment.run == run and not segment.first_step), 0
+    )
+    return any(step in segment.checkpoints for segment in segments[:place])
 
 
-def merged_legs(older: Sequence[Leg], newer: Sequence[Leg]) -> list[Leg]:
-    others = {leg.run: leg for leg in older}
-    merged = [leg.with_checkpoints(others.pop(leg.run, leg).checkpoints) for leg in newer]
-    return [*others.values(), *merged][-MOST_LEGS:]
+def merged_segments(older: Sequence[Segment], newer: Sequence[Segment]) -> list[Segment]:
+    others = {segment.run: segment for segment in older}
+    merged = [segment.with_checkpoints(others.pop(segment.run, segment).checkpoints) for segment in newer]
+    return [*others.values(), *merged][-MOST_SEGMENTS:]
 
 
 def usable(history: History, analysis: str) -> list[Snapshot]:
     """The analysis' states that hold no step outside the latest run's history, the furthest last."""
-    stops = surviving(history.legs)
-    own = (s for s in history.snapshots if s.analysis == analysis and s.base < stops.get(s.run, 0))
-    return sorted(own, key=attrgetter("base", "step"))
+    stops = surviving(history.segments)
+    own = (s for s in history.snapshots if s.analysis == analysis and s.state_version < stops.get(s.run, 0))
+    return sorted(own, key=attrgetter("state_version", "step"))
 
 
 def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Snapshot]:
@@ -217,15 +239,15 @@ def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Sna
     kept = furthest(alive, checkpoints)
     if checkpoints < KEPT_CHECKPOINTS:
         return kept
-    marks = Leg("", 0, 0).with_checkpoints(each.step for each in alive if each.is_checkpoint)
+    marks = Segment("", 0, 0).with_checkpoints(each.step for each in alive if each.is_checkpoint)
     own = (s for s in history.snapshots if s.analysis == analysis and s not in alive)
     others = (
         each
         for each in own
         if not marks.may_have_checkpoint(each.step)
-        or _should_have_begun_at(history, history.legs[-1], each.step)
+        or _should_have_begun_at(history, history.segments[-1], each.step)
     )
-    return furthest(sorted(others, key=attrgetter("base", "step")), checkpoints) + kept
+    return furthest(sorted(others, key=attrgetter("state_version", "step")), checkpoints) + kept
 
 
 def furthest(ascending: Iterable[Snapshot], checkpoints: int) -> list[Snapshot]:

@@ -122,7 +122,7 @@ class AskState(Message):
     """Asks for a partition's part of a snapshot. A store that lacks it passes this on to its holder."""
 
     pipeline: int
-    base: int
+    state_version: int
     partition: int
     asker: int = 0
     """The worker whose helper process is asking."""

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.tiles import Term
 from tailrace.protocol.control.jobs import FOREVER, Part, ResultStatus
-from tailrace.protocol.control.placement import Campaign, Head, JobEntry, Member, Placement
-from tailrace.protocol.control.progress_report import Tally
-from tailrace.protocol.control.run_state import Ledger, Notice
+from tailrace.protocol.control.placement import Campaign, JobEntry, Member, Placement, Watermark
+from tailrace.protocol.control.progress_report import ProgressReport
+from tailrace.protocol.control.run_state import RunState, Schedule
 from tailrace.protocol.control.status import SchedulerStatistics, Silence
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Message
@@ -32,7 +32,7 @@ class Kind(IntEnum):
     PIECE = 0
     TIMESTAMP = 1
     """Rank 0's time for a step. It goes ahead of the piece, so that no task waits behind that."""
-    FAREWELL = 2
+    END_MARKER = 2
     """A rank has closed, after `step` steps."""
     STATE = 3
     RESULT = 4
@@ -56,10 +56,10 @@ class Key(Struct, frozen=True, order=True, array_like=True, gc=False):
 
 
 class Record(Struct, frozen=True, array_like=True, gc=False):
-    """An analysis' result for each step that it asks for from `start` up to `head.step`."""
+    """An analysis' result for each step that it asks for from `start` up to `watermark.step`."""
 
     start: int
-    head: Head
+    watermark: Watermark
     status: ResultStatus | None
     """None if the steps were settled, but no copy is left that says how."""
     reason: str = ""
@@ -92,7 +92,7 @@ class TimestampCopy(Copy):
     """The last two steps up to this one that were put as checkpoints."""
 
 
-class FarewellCopy(Copy):
+class EndMarkerCopy(Copy):
     failure: str = ""
     """The error that made the rank close."""
 
@@ -117,7 +117,7 @@ class ShardCopy(Copy):
     time: float
 
 
-AnyCopy: TypeAlias = Copy | TileCopy | TimestampCopy | FarewellCopy | StateCopy | ResultCopy | ShardCopy
+AnyCopy: TypeAlias = Copy | TileCopy | TimestampCopy | EndMarkerCopy | StateCopy | ResultCopy | ShardCopy
 
 
 class Have(Message):
@@ -147,7 +147,7 @@ class Got(Message):
 class Beat(Message):
     """A heartbeat."""
 
-    adrift: bool = False
+    stale: bool = False
     """From a worker that may have been replaced without knowing it."""
     intake_s: float = 0.0
     """To a rank: how long this worker may take to receive a large piece."""
@@ -195,11 +195,11 @@ class Wait(Message):
         return f"a mistake to be mended: {self.reason}" if self.fatal else self.reason
 
 
-# A rank and its holders. It has a lifeline to each, and a bulk link to its primary for pieces.
+# A rank and its holders. It has a control link to each, and a bulk link to its primary for pieces.
 
 
 class Attach(Message):
-    """A rank's first message on a lifeline or a bulk link."""
+    """A rank's first message on a control link or a bulk link."""
 
     run: str
     epoch: int
@@ -208,7 +208,7 @@ class Attach(Message):
 
 
 class Detach(Message):
-    """The rank no longer needs this lifeline. It may not close it itself, so it asks the worker to."""
+    """The rank no longer needs this control link. It may not close it itself, so it asks the worker to."""
 
 
 class Route(Message):
@@ -243,13 +243,13 @@ class Complaint(Message):
 class RankPhase(IntEnum):
     PUTTING = 0
     CLOSING = 1
-    """It will put no more. Its farewell follows once it has handed over what it holds."""
+    """It will put no more. Its end marker follows once it has handed over what it holds."""
     OVERDUE = 2
     """It has been closing for long enough. Open offers should go, or it would wait for another's vote."""
 
 
-class Standing(Message):
-    """A rank's whole state. `Tally` explains the fields that the two have in common."""
+class RankStatus(Message):
+    """A rank's whole state. `ProgressReport` explains the fields that the two have in common."""
 
     epoch: int
     position: Step
@@ -265,8 +265,8 @@ class Standing(Message):
     stall_s: float = 0.0
     admitted: frozenset[int] = frozenset()
 
-    def is_news_after(self, told: "Standing") -> bool:
-        """Whether this standing is worth sending after `told`.
+    def is_news_after(self, told: "RankStatus") -> bool:
+        """Whether this status is worth sending after `told`.
 
         A vote that drops out of the sets after its verdict does not count as a change.
         """
@@ -276,7 +276,7 @@ class Standing(Message):
             getattr(self, name) != getattr(told, name) for name in ("position", "low", "adopted", "phase")
         )
 
-    def only_skips_after(self, told: "Standing") -> bool:
+    def only_skips_after(self, told: "RankStatus") -> bool:
         """Whether the only news since `told` is that the rank has passed steps that it did not vote for."""
         passed = range(told.position, self.position)
         if not passed or any(step in passed for step in told.yes):
@@ -284,13 +284,13 @@ class Standing(Message):
         return not replace(self, position=told.position, low=told.low).is_news_after(told)
 
 
-class Secure(Message):
+class Replicate(Message):
     """Asks the primary to have its standby hold these too."""
 
     keys: list[Key]
 
 
-class Secured(Message):
+class Replicated(Message):
     """Two workers hold these, or nobody needs them any more."""
 
     keys: list[Key]
@@ -307,8 +307,8 @@ class Hello(Message):
     bulk: bool
 
 
-class Sightings(Message):
-    """To a primary: its ranks that have a lifeline to the sender, and those whose machines closed one."""
+class LinkReport(Message):
+    """To a primary: its ranks that have a control link to the sender, and those whose machines closed one."""
 
     open: frozenset[int]
     closed: frozenset[int]
@@ -319,7 +319,7 @@ class Padding(Message):
 
 
 class Alive(Message):
-    """Answers `Sightings`: the primary has heard these ranks since their lifelines were closed."""
+    """Answers `LinkReport`: the primary has heard these ranks since their control links were closed."""
 
     ranks: frozenset[int]
 
@@ -358,13 +358,13 @@ class Turn(Message):
     """From the coordinator: which state the next step starts from."""
 
     pipeline: int
-    head: Head
+    watermark: Watermark
 
 
 # A worker and the scheduler.
 
 
-class Enlist(Message):
+class Register(Message):
     """A worker introduces itself to the scheduler, or says that it wants to leave."""
 
     member: Member
@@ -386,8 +386,8 @@ class Report(Message):
     epoch: int
     placement: Placement
     """If the scheduler knows it, it is empty but for its version."""
-    ledger: Ledger
-    heads: dict[int, Head]
+    run_state: RunState
+    watermarks: dict[int, Watermark]
     documents: list[str]
     suspects: list[str]
     timestamps: list[tasks.Timestamp] = []
@@ -418,16 +418,16 @@ class CheckedRanks(Message):
     check: CheckEpoch
     stayed: frozenset[int]
     closed: frozenset[int]
-    """The ranks that ended while they still had a lifeline to this worker."""
+    """The ranks that ended while they still had a control link to this worker."""
     silent: frozenset[int]
-    """The ranks that have a lifeline to this worker, and have yet to answer."""
+    """The ranks that have a control link to this worker, and have yet to answer."""
 
 
 class Install(Message):
     """Starts a new epoch on a worker."""
 
     placement: Placement
-    ledger: Ledger
+    run_state: RunState
 
     @property
     def name(self) -> str:
@@ -640,15 +640,15 @@ class Slice(Message):
 
 
 class Probe(Message):
-    """Asks a worker for its `Vitals`. Any answer also shows that the worker can be reached."""
+    """Asks a worker for its `WorkerStats`. Any answer also shows that the worker can be reached."""
 
     epoch: int = 0
     """From a scheduler that misses the worker: its epoch."""
 
 
-class Vitals(Message):
+class WorkerStats(Message):
     running: bool
-    ledger: Ledger
+    run_state: RunState
     stall_s: float
     received_bytes: int
     memory_bytes: int
@@ -656,7 +656,7 @@ class Vitals(Message):
     member: str = ""
     version: tuple[int, int] = (0, 0)
     """The version of the worker's placement."""
-    adrift: bool = False
+    stale: bool = False
     """It has no link to the scheduler."""
     silent_ranks: dict[int, float] = {}
     """For each of its ranks that it has not heard lately: for how many seconds."""
@@ -682,11 +682,11 @@ class Died(Message):
 Wire: TypeAlias = (
     AnyCopy | Have | Want | Lack | Got | Beat
     | Join | Directions | Wait
-    | Attach | Detach | Route | Assignment | Complaint | Standing | Notice | Secure | Secured
-    | Hello | Sightings | Alive | Padding | Routed | Saved | Ended | Turn | Ledger | Tally
-    | Enlist | Seal | Report | Install | Redirect | Pull | Amend | Fetch | Fetched
+    | Attach | Detach | Route | Assignment | Complaint | RankStatus | Schedule | Replicate | Replicated
+    | Hello | LinkReport | Alive | Padding | Routed | Saved | Ended | Turn | RunState | ProgressReport
+    | Register | Seal | Report | Install | Redirect | Pull | Amend | Fetch | Fetched
     | Accuse | Unreachable | Unfit | Drained | CheckEpoch | EpochChecked | CheckedRanks
     | Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Answer
-    | Poll | Records | Take | Slice | Upload | Uploaded | Probe | Vitals
+    | Poll | Records | Take | Slice | Upload | Uploaded | Probe | WorkerStats
     | campaign_messages.Wire | tasks.Input | tasks.Output
 )  # fmt: skip

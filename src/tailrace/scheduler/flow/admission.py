@@ -1,4 +1,4 @@
-"""Deciding steps before they happen: offers, votes and verdicts. Nothing else writes the ledger.
+"""Deciding steps before they happen: offers, votes and verdicts. Nothing else writes the run state.
 
 A step is offered to the pipelines that have a credit for it, and admitted once every rank has voted for it.
 """
@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from tailrace.protocol.arrays.declaration import name_ranks
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import JobEntry, Placement
-from tailrace.protocol.control.progress_report import Attendance, Tally
-from tailrace.protocol.control.run_state import LATE_OFFER, Ledger, Skip
+from tailrace.protocol.control.progress_report import ProgressReport, RankSummary
+from tailrace.protocol.control.run_state import LATE_OFFER, RunState, Skip
 from tailrace.protocol.control.steering import Numbers
 from tailrace.scheduler.flow import leases, steering
 from tailrace.scheduler.flow.credit import Cause, Credit, Grant, Refusal
@@ -30,11 +30,13 @@ BACKLOG_S = 30.0
 MIN_BACKLOG = 8
 """A slow analysis falls no further behind than this, though memory may allow it: results should be live."""
 BATCH_S = 0.05
-"""While the verdicts are far enough ahead of the ranks, changes of the ledger are gathered for this long."""
+"""While the verdicts are far enough ahead of the ranks, changes of the run state are gathered for
+this long.
+"""
 FLOODED_BATCH_S = 0.025
-"""The least time between two ledgers under overload.
+"""The least time between two run states under overload.
 
-One ledger for each skipped step would take up the workers' time.
+One run state for each skipped step would take up the workers' time.
 """
 PREPARING_S = 2.0
 """How long `wait_for_analysis` still waits for a recipe once a job of a higher priority is ready.
@@ -45,10 +47,10 @@ RECOVERY = "recovery: the cluster was changing its placement"
 
 
 class Admission:
-    def __init__(self, ledger: Ledger) -> None:
-        self._ledger = ledger
-        self.tally: Tally | None = None
-        """The latest tally of this epoch, or None before the first."""
+    def __init__(self, run_state: RunState) -> None:
+        self._run_state = run_state
+        self.progress: ProgressReport | None = None
+        """The latest progress report of this epoch, or None before the first."""
         self.awaited = ""
         """The workers without which the cluster may be unable to go on, in words."""
         self.bottleneck = ""
@@ -56,7 +58,7 @@ class Admission:
         self._awaited_priority: int | None = None
         """The highest priority among the recipes that are still being made ready for the run's first step."""
         self._first_offer_at: float | None = None
-        self._sent, self._sent_at = ledger, 0.0
+        self._sent, self._sent_at = run_state, 0.0
         self._jobs: Sequence[JobEntry] = []
         self._running: list[JobEntry] = []
         """The running jobs that receive this run's steps."""
@@ -71,23 +73,25 @@ class Admission:
         self._refusal: Refusal | None = None
         self._refused_before = 0
         """The end of the latest steps that could be offered to no pipeline. `_refusal` says why."""
-        self._first_severed = frozenset[int]()
-        """The ranks whose lifelines closed first, which are blamed if the run is aborted."""
+        self._first_disconnected = frozenset[int]()
+        """The ranks whose control links closed first, which are blamed if the run is aborted."""
         self._inherited_offers: set[int] = set()
 
     @property
-    def ledger(self) -> Ledger:
+    def run_state(self) -> RunState:
         """The present state, which may be newer than what has been sent."""
-        return self._ledger
+        return self._run_state
 
     @property
     def verdicts_unknown(self) -> bool:
         """Whether other workers may have decided more steps under an earlier scheduler, and are gone."""
-        return self.ledger.notice.unknown_before == FOREVER
+        return self.run_state.schedule.unknown_before == FOREVER
 
     def forget_verdicts(self) -> None:
         """Treats every verdict as unknown, until every rank has said how far it has come."""
-        self._ledger = replace(self.ledger, notice=replace(self.ledger.notice, unknown_before=FOREVER))
+        self._run_state = replace(
+            self.run_state, schedule=replace(self.run_state.schedule, unknown_before=FOREVER)
+        )
 
     def inherit_offers(self) -> None:
         """Notes the offers that were open at a takeover.
@@ -96,77 +100,77 @@ class Admission:
         died or left cannot vote again. So such a step is also admitted if some rank has heard that verdict,
         or if a worker holds one of its copies, as one does of every chunk that was accepted.
         """
-        self._inherited_offers = set(self.ledger.notice.offers)
+        self._inherited_offers = set(self.run_state.schedule.offers)
 
     @property
     def serial(self) -> int:
-        return self._sent.notice.serial
+        return self._sent.schedule.serial
 
     @property
     def has_news(self) -> bool:
-        """Whether the ledger differs from the latest that was sent."""
-        return self.ledger != self._sent
+        """Whether the run state differs from the latest that was sent."""
+        return self.run_state != self._sent
 
     def has_loaded(self, job: JobEntry) -> bool:
-        tally = self.tally
+        progress = self.progress
         return (
-            tally is not None
-            and tally.revision >= job.revision
-            and tally.loading.isdisjoint(n.id for n in job.pipelines)
+            progress is not None
+            and progress.revision >= job.revision
+            and progress.loading.isdisjoint(n.id for n in job.pipelines)
         )
 
     def amend(self, placement: Placement, budget: Budget) -> None:
         """Adopts a placement's jobs and budget, without changing the epoch."""
-        cut = [step for step in self.ledger.notice.leased if step < self.ledger.notice.reached]
+        cut = [step for step in self.run_state.schedule.leased if step < self.run_state.schedule.reached]
         self._budgets = {step: self._budgets.get(step, self.budget) for step in cut if self._running}
         self._jobs, self._running, self._planned = placement.jobs, placement.fed(), budget
         self._use(budget)
 
     def _use(self, budget: Budget) -> None:
         self.budget = budget
-        if budget.is_covered != self.ledger.is_covered:
-            self._ledger = replace(self.ledger, is_covered=budget.is_covered)
+        if budget.is_covered != self.run_state.is_covered:
+            self._run_state = replace(self.run_state, is_covered=budget.is_covered)
 
-    def install(self, placement: Placement, budget: Budget) -> Ledger:
-        """Starts a new epoch, and returns its first ledger."""
+    def install(self, placement: Placement, budget: Budget) -> RunState:
+        """Starts a new epoch, and returns its first run state."""
         self.amend(placement, budget)
         before, running = (
-            self.ledger,
+            self.run_state,
             {pipeline.id for job in placement.running() for pipeline in job.pipelines},
         )
-        self._sent = self._ledger = replace(
+        self._sent = self._run_state = replace(
             before,
-            notice=replace(before.notice, epoch=placement.epoch, serial=0),
+            schedule=replace(before.schedule, epoch=placement.epoch, serial=0),
             revision=placement.revision,
-            tracks={pipeline: track for pipeline, track in before.tracks.items() if pipeline in running},
+            cursors={pipeline: cursor for pipeline, cursor in before.cursors.items() if pipeline in running},
             complete=False,
             rerouted=FOREVER,
         )
-        self.tally = None
-        return self.ledger
+        self.progress = None
+        return self.run_state
 
     def first_step_within(self, budget: Budget) -> int:
         """Returns the first step from which the steps already offered or admitted fit in the new budget."""
-        notice, room = self.ledger.notice, min(budget.slots, budget.credits)
-        future = sorted(step for step in (*notice.offers, *notice.admitted) if step >= notice.reached)
-        return future[-room - 1] + 1 if len(future) > room else notice.reached
+        schedule, room = self.run_state.schedule, min(budget.slots, budget.credits)
+        future = sorted(step for step in (*schedule.offers, *schedule.admitted) if step >= schedule.reached)
+        return future[-room - 1] + 1 if len(future) > room else schedule.reached
 
-    def absorb(self, tally: Tally, now: float) -> None:
-        """Applies a tally: admits the offers that all ranks voted for, and moves the leases on."""
-        before, old, ranks = self.ledger, self.ledger.notice, tally.ranks
-        reached = max(old.reached, tally.reached) if before.end == FOREVER else old.reached
-        agreed = (tally.yes or frozenset()) | (tally.admitted & self._inherited_offers)
+    def absorb(self, progress: ProgressReport, now: float) -> None:
+        """Applies a progress report: admits the offers that all ranks voted for, and moves the leases on."""
+        before, old, ranks = self.run_state, self.run_state.schedule, progress.ranks
+        reached = max(old.reached, progress.reached) if before.end == FOREVER else old.reached
+        agreed = (progress.yes or frozenset()) | (progress.admitted & self._inherited_offers)
         won = [step for step in old.offers if step in agreed]
-        late = [step for step in old.offers if step in tally.no and step not in won]
+        late = [step for step in old.offers if step in progress.no and step not in won]
         undecided = [step for step in old.offers if step not in won and step not in late]
         # A rank that is leaving has the offers withdrawn. Those that an earlier scheduler may have admitted
         # first wait until every rank that is still there has said what it knows of them.
         inherited = [step for step in undecided if step in self._inherited_offers]
-        offers = undecided if not ranks.left else [] if tally.present else inherited
+        offers = undecided if not ranks.left else [] if progress.present else inherited
         unknown_before = old.unknown_before
         if self.verdicts_unknown:
-            unknown_before = reached if tally.present else FOREVER
-        notice = replace(
+            unknown_before = reached if progress.present else FOREVER
+        schedule = replace(
             old,
             reached=reached,
             offers=offers,
@@ -174,70 +178,75 @@ class Admission:
             aborted=old.aborted or self._why_aborted(ranks),
             unknown_before=unknown_before,
         )
-        passed = range(min(old.reached, old.decided), min(reached, notice.decided))
-        accepted = sum(step in passed for step in notice.admitted)
-        self._ledger = replace(
+        passed = range(min(old.reached, old.decided), min(reached, schedule.decided))
+        accepted = sum(step in passed for step in schedule.admitted)
+        self._run_state = replace(
             before,
-            notice=notice,
-            revision=tally.revision,
+            schedule=schedule,
+            revision=progress.revision,
             accepted=before.accepted + accepted,
             skipped=before.skipped + len(passed) - accepted,
             end=before.end if ranks.putting else reached,
-            rerouted=min(before.rerouted, reached) if tally.present else before.rerouted,
+            rerouted=min(before.rerouted, reached) if progress.present else before.rerouted,
             vacated=before.vacated or not ranks.active,
         )
         if accepted < len(passed):
-            self._note_skip(Skip(passed.start, passed.stop, self._why_skipped(passed, tally)))
+            self._note_skip(Skip(passed.start, passed.stop, self._why_skipped(passed, progress)))
         elif (
             reached > old.reached
-            and reached - 1 not in notice.offers + notice.admitted
-            and self.ledger.tracks
+            and reached - 1 not in schedule.offers + schedule.admitted
+            and self.run_state.cursors
         ):
             # An earlier step still lacks a vote, so this one has yet to be counted, but it is skipped.
-            skip = Skip(old.reached, reached, self._why_skipped(range(old.reached, reached), tally))
-            self._ledger = replace(self.ledger, latest_skip=skip)
+            skip = Skip(old.reached, reached, self._why_skipped(range(old.reached, reached), progress))
+            self._run_state = replace(self.run_state, latest_skip=skip)
         if reached > old.reached:
             self._pace.passed(reached, now)
-        self._pace.voted(admitted=len(won), late=bool(late) and self.tally is not None)
-        self.tally = tally
-        self._ledger = steering.take_settings(self.ledger, tally)
-        ledger = leases.start_jobs(leases.renew(self.ledger, self._jobs, tally, won), self._jobs, tally)
-        self._ledger = leases.summarise(ledger, self._running, self.budget, min(tally.low, passed.stop))
+        self._pace.voted(admitted=len(won), late=bool(late) and self.progress is not None)
+        self.progress = progress
+        self._run_state = steering.take_settings(self.run_state, progress)
+        run_state = leases.start_jobs(
+            leases.renew(self.run_state, self._jobs, progress, won), self._jobs, progress
+        )
+        self._run_state = leases.summarise(
+            run_state, self._running, self.budget, min(progress.low, passed.stop)
+        )
 
-    def forsake(self, forsaken: bool) -> None:
-        if forsaken != self.ledger.forsaken:
-            self._ledger = replace(self.ledger, forsaken=forsaken)
+    def give_up_ranks(self, ranks_given_up: bool) -> None:
+        if ranks_given_up != self.run_state.ranks_given_up:
+            self._run_state = replace(self.run_state, ranks_given_up=ranks_given_up)
 
     def declare_complete(self) -> None:
-        self._ledger = replace(self.ledger, complete=True)
+        self._run_state = replace(self.run_state, complete=True)
 
     def steer(self, name: str, numbers: Numbers) -> None:
-        self._ledger = steering.with_values(self.ledger, {name: numbers})
+        self._run_state = steering.with_values(self.run_state, {name: numbers})
 
     def hold_states(self, pipelines: Iterable[int]) -> None:
         """Has the workers keep these pipelines' present states, even once the pipelines move on."""
-        tracks = dict(self.ledger.tracks)
-        for pipeline in tracks.keys() & pipelines:
-            tracks[pipeline] = replace(
-                tracks[pipeline], held=sorted({*tracks[pipeline].held, *tracks[pipeline].head.bases})
+        cursors = dict(self.run_state.cursors)
+        for pipeline in cursors.keys() & pipelines:
+            cursors[pipeline] = replace(
+                cursors[pipeline],
+                held=sorted({*cursors[pipeline].held, *cursors[pipeline].watermark.state_versions}),
             )
-        self._ledger = replace(self.ledger, tracks=tracks)
+        self._run_state = replace(self.run_state, cursors=cursors)
 
     def release_states(self, *, keep: Set[int]) -> None:
         """Ends `hold_states` for every pipeline but those in `keep`."""
-        tracks = self.ledger.tracks
+        cursors = self.run_state.cursors
         if freed := {
-            n: replace(track, held=[]) for n, track in tracks.items() if track.held and n not in keep
+            n: replace(cursor, held=[]) for n, cursor in cursors.items() if cursor.held and n not in keep
         }:
-            self._ledger = replace(self.ledger, tracks=tracks | freed)
+            self._run_state = replace(self.run_state, cursors=cursors | freed)
 
     def await_recipes(self, priorities: Iterable[int]) -> None:
         """Delays the run's first step for recipes of these priorities, unless a higher job is ready."""
         self._awaited_priority = max(priorities, default=None)
 
-    def publish(self, now: float) -> Ledger | None:
-        """Makes offers. Returns the ledger if it should go out: rarely, while verdicts are far ahead."""
-        is_first_skip = self.ledger.bottleneck and not self._sent.bottleneck  # The status should say so.
+    def publish(self, now: float) -> RunState | None:
+        """Makes offers. Returns the run state if it should go out: rarely, while verdicts are far ahead."""
+        is_first_skip = self.run_state.bottleneck and not self._sent.bottleneck  # The status should say so.
         if self._is_flooded and now - self._sent_at < FLOODED_BATCH_S and not is_first_skip:
             return None
         self._admit_copies()  # They free the ranks' buffers for the offers.
@@ -246,26 +255,27 @@ class Admission:
         if not self.has_news:
             return None
         rate = self._pace.steps_per_s(now)
-        runway_s = (self._sent.notice.decided - self.ledger.notice.reached) / rate if rate else 0.0
-        is_urgent = is_first_skip or self._urgent(self.ledger) != self._urgent(self._sent)
+        runway_s = (self._sent.schedule.decided - self.run_state.schedule.reached) / rate if rate else 0.0
+        is_urgent = is_first_skip or self._urgent(self.run_state) != self._urgent(self._sent)
         if not is_urgent and now - self._sent_at < min(runway_s / 4, BATCH_S):
             return None
-        notice = replace(self.ledger.notice, serial=self.serial + 1)
-        self._sent = self._ledger = replace(self.ledger, notice=notice)
+        schedule = replace(self.run_state.schedule, serial=self.serial + 1)
+        self._sent = self._run_state = replace(self.run_state, schedule=schedule)
         self._sent_at = now
-        return self.ledger
+        return self.run_state
 
     @property
     def _is_flooded(self) -> bool:
         """Whether steps are being refused to every pipeline, and the workers have plenty to go on with."""
-        notice = self._sent.notice
-        backlog = sum(step < notice.reached for step in notice.kept)
-        return backlog >= MIN_BACKLOG and self._refused_before > notice.reached
+        schedule = self._sent.schedule
+        backlog = sum(step < schedule.reached for step in schedule.kept)
+        return backlog >= MIN_BACKLOG and self._refused_before > schedule.reached
 
-    def _urgent(self, ledger: Ledger) -> tuple[object, ...]:
-        """Returns the parts of a ledger whose changes are sent at once, without batching.
+    def _urgent(self, run_state: RunState) -> tuple[object, ...]:
+        """Returns the parts of a run state whose changes are sent at once, without batching.
 
-        These include the heads of large captures, whose next step cannot start until the head moves.
+        These include the watermarks of large captures, whose next step cannot start until the watermark
+        moves.
         """
         pipelines = (
             pipeline
@@ -273,112 +283,120 @@ class Admission:
             for pipeline in job.pipelines
             if pipeline.room and pipeline.waits_for_commits
         )
-        heads = [track.head.step for pipeline in pipelines if (track := ledger.tracks.get(pipeline.id))]
-        return ledger.tracks.keys(), ledger.notice.steering, heads
+        watermarks = [
+            cursor.watermark.step for pipeline in pipelines if (cursor := run_state.cursors.get(pipeline.id))
+        ]
+        return run_state.cursors.keys(), run_state.schedule.steering, watermarks
 
     def _offer(self, now: float) -> None:
         """Offers as many of the coming steps as the credit windows have room for."""
-        notice, tally, running = self.ledger.notice, self.tally, self._running
-        started = [job.priority for job in running if job.pipelines[0].id in self.ledger.tracks]
-        if tally is None or tally.ranks.left or notice.aborted or not started:
+        schedule, progress, running = self.run_state.schedule, self.progress, self._running
+        started = [job.priority for job in running if job.pipelines[0].id in self.run_state.cursors]
+        if progress is None or progress.ranks.left or schedule.aborted or not started:
             return
         if self._awaited_priority is not None and self._awaited_priority >= max(started):
             return
         if self._first_offer_at is None:
             self._first_offer_at = now
-        listed, rate = {*notice.offers, *notice.admitted}, self._pace.steps_per_s(now) or 0
+        listed, rate = {*schedule.offers, *schedule.admitted}, self._pace.steps_per_s(now) or 0
         ahead = min(self.budget.ahead, max(MIN_AHEAD, int(rate * AHEAD_S)))
         # An unbroken row of offers is simply extended. Only a new row has to lead the ranks.
-        unbroken = notice.reached in listed and notice.reached + 1 in listed
-        start = notice.reached + (0 if unbroken else self._pace.lead(now))
-        room = ahead - sum(notice.reached <= step < start + ahead for step in listed)
+        unbroken = schedule.reached in listed and schedule.reached + 1 in listed
+        start = schedule.reached + (0 if unbroken else self._pace.lead(now))
+        room = ahead - sum(schedule.reached <= step < start + ahead for step in listed)
         candidates = [step for step in range(start, start + ahead) if step not in listed]
-        if room <= 0 or not candidates or len(listed) - len(notice.leased) > MAX_LISTED:
+        if room <= 0 or not candidates or len(listed) - len(schedule.leased) > MAX_LISTED:
             return
         most_steps = ahead + max(MIN_BACKLOG, int(rate * BACKLOG_S))
-        credit = Credit(self.ledger, running, self.budget, most_steps, self._budgets)
+        credit = Credit(self.run_state, running, self.budget, most_steps, self._budgets)
         for step in candidates:
             if room > 0:
-                room -= self._record(step, credit.grant(step, tally.low if tally.present else None))
-        if not any(track.suspended for track in self.ledger.tracks.values()):
+                room -= self._record(step, credit.grant(step, progress.low if progress.present else None))
+        if not any(cursor.suspended for cursor in self.run_state.cursors.values()):
             self._use(self._planned)
         elif credit.is_top_starved():  # Their steps were admitted when there was more room, as before a loss.
             self._use(self._planned.without_cover or self._planned)
-        self._suspend(self._in_the_way(credit.full, tally))
+        self._suspend(self._in_the_way(credit.full, progress))
 
     def _admit_copies(self) -> None:
         """Lets the workers make the second copies that they have room for."""
-        notice, tally = self.ledger.notice, self.tally
-        if not notice.unreplicated or tally is None:
+        schedule, progress = self.run_state.schedule, self.progress
+        if not schedule.unreplicated or progress is None:
             return
-        is_ending = bool(notice.aborted) or tally.ranks.left or not tally.ranks.putting
+        is_ending = bool(schedule.aborted) or progress.ranks.left or not progress.ranks.putting
         if is_ending:  # Closing ranks do not wait for the steps of a suspended pipeline.
-            self._suspend(tally.stuck)
-        credit = Credit(self.ledger, self._running, self.budget, MAX_CREDITS, self._budgets)
-        notice = replace(self.ledger.notice, unreplicated=credit.admit_copies(is_ending=is_ending))
-        self._ledger = replace(self.ledger, notice=notice)
+            self._suspend(progress.stuck)
+        credit = Credit(self.run_state, self._running, self.budget, MAX_CREDITS, self._budgets)
+        schedule = replace(self.run_state.schedule, unreplicated=credit.admit_copies(is_ending=is_ending))
+        self._run_state = replace(self.run_state, schedule=schedule)
 
     def _note_preparing(self, now: float) -> None:
         is_early = self._first_offer_at is not None and now - self._first_offer_at < PREPARING_S
         preparing = is_early and self._awaited_priority is not None
-        if preparing != self.ledger.notice.preparing:
-            self._ledger = replace(self.ledger, notice=replace(self.ledger.notice, preparing=preparing))
+        if preparing != self.run_state.schedule.preparing:
+            self._run_state = replace(
+                self.run_state, schedule=replace(self.run_state.schedule, preparing=preparing)
+            )
 
     def _record(self, step: int, grant: Grant) -> bool:
-        """Writes a grant into the ledger, and returns whether the step is offered.
+        """Writes a grant into the run state, and returns whether the step is offered.
 
         A step that no pipeline asks for is still offered, and costs nothing.
         """
-        ledger, notice = self.ledger, self.ledger.notice
+        run_state, schedule = self.run_state, self.run_state.schedule
         if not grant.is_offered:
             self._refusal = min(grant.withheld.values(), key=lambda each: each.cause is Cause.SUSPENDED)
             self._refused_before = step + 1
             return False
-        notice = replace(notice, offers=sorted([*notice.offers, step]))
+        schedule = replace(schedule, offers=sorted([*schedule.offers, step]))
         if self.budget.is_lean:
-            notice = replace(notice, unreplicated=[*notice.unreplicated, step])
+            schedule = replace(schedule, unreplicated=[*schedule.unreplicated, step])
         if left_out := sorted([*grant.withheld, *grant.replaced]):
-            notice = replace(notice, withheld=notice.withheld | {step: left_out})
-        tracks, latest = dict(ledger.tracks), ledger.latest_skip
-        for pipeline in sorted(grant.withheld.keys() & tracks.keys()):
+            schedule = replace(schedule, withheld=schedule.withheld | {step: left_out})
+        cursors, latest = dict(run_state.cursors), run_state.latest_skip
+        for pipeline in sorted(grant.withheld.keys() & cursors.keys()):
             latest = Skip(step, step + 1, grant.withheld[pipeline].reason)
-            tracks[pipeline] = replace(
-                tracks[pipeline], skips=leases.with_skip(tracks[pipeline].skips, latest, MAX_PIPELINE_REASONS)
+            cursors[pipeline] = replace(
+                cursors[pipeline],
+                skips=leases.with_skip(cursors[pipeline].skips, latest, MAX_PIPELINE_REASONS),
             )
-        refused = ledger.refused if grant.refused is None else ledger.refused | {step: grant.refused}
-        self._ledger = replace(ledger, notice=notice, tracks=tracks, refused=refused, latest_skip=latest)
+        refused = run_state.refused if grant.refused is None else run_state.refused | {step: grant.refused}
+        self._run_state = replace(
+            run_state, schedule=schedule, cursors=cursors, refused=refused, latest_skip=latest
+        )
         return True
 
-    def _in_the_way(self, full: set[int], tally: Tally) -> list[int]:
+    def _in_the_way(self, full: set[int], progress: ProgressReport) -> list[int]:
         """Returns the stuck pipelines whose backlog is keeping steps from a pipeline that could use them."""
         priorities = {pipeline.id: job.priority for job in self._running for pipeline in job.pipelines}
         lowest = min(
-            (level for pipeline, level in priorities.items() if pipeline not in tally.stuck), default=FOREVER
+            (level for pipeline, level in priorities.items() if pipeline not in progress.stuck),
+            default=FOREVER,
         )
         return [
             pipeline
-            for pipeline in tally.stuck
+            for pipeline in progress.stuck
             if priorities.get(pipeline) in full and priorities[pipeline] >= lowest
         ]
 
     def _suspend(self, hung: Collection[int]) -> None:
-        if tracks := {n: replace(t, suspended=True) for n, t in self.ledger.tracks.items() if n in hung}:
-            ledger = replace(self.ledger, tracks=self.ledger.tracks | tracks)
-            self._ledger = leases.summarise(ledger, self._running, self.budget, heard=0)
+        if cursors := {n: replace(t, suspended=True) for n, t in self.run_state.cursors.items() if n in hung}:
+            run_state = replace(self.run_state, cursors=self.run_state.cursors | cursors)
+            self._run_state = leases.summarise(run_state, self._running, self.budget, heard=0)
 
     def _note_skip(self, skip: Skip) -> None:
-        skips = leases.with_skip(self.ledger.skips, skip, MAX_REASONS)
-        refused = self.ledger.tracks and self._running
-        self._ledger = replace(self.ledger, skips=skips, latest_skip=skip if refused else None)
+        skips = leases.with_skip(self.run_state.skips, skip, MAX_REASONS)
+        refused = self.run_state.cursors and self._running
+        self._run_state = replace(self.run_state, skips=skips, latest_skip=skip if refused else None)
 
-    def _why_skipped(self, steps: range, tally: Tally) -> str:
-        if tally.ranks.left or self.ledger.notice.aborted:
-            return f"the run is ending: {self.ledger.notice.aborted or 'a rank has closed'}"
+    def _why_skipped(self, steps: range, progress: ProgressReport) -> str:
+        if progress.ranks.left or self.run_state.schedule.aborted:
+            return f"the run is ending: {self.run_state.schedule.aborted or 'a rank has closed'}"
         if self.awaited:
             return f"recovery: the cluster was waiting for {self.awaited}"
         if self.budget.credits == 0:
             return f"overload: {self.budget.shortfall}"
-        if self.tally is None or not (self.tally.present and tally.present):
+        if self.progress is None or not (self.progress.present and progress.present):
             return RECOVERY
         refused = (
             steps.start < self._refused_before and steps.stop <= self._refused_before + self.budget.ahead
@@ -392,9 +410,11 @@ class Admission:
             else reason
         )
 
-    def _why_aborted(self, ranks: Attendance) -> str:
+    def _why_aborted(self, ranks: RankSummary) -> str:
         """One rank's death often makes the others fail or be killed, so the first sign of trouble counts."""
-        self._first_severed = (self._first_severed or ranks.severed) if ranks.severed else frozenset()
-        if ranks.gone or (ranks.failure and self._first_severed):
-            return f"{name_ranks(self._first_severed or ranks.gone)} vanished"
+        self._first_disconnected = (
+            (self._first_disconnected or ranks.disconnected) if ranks.disconnected else frozenset()
+        )
+        if ranks.gone or (ranks.failure and self._first_disconnected):
+            return f"{name_ranks(self._first_disconnected or ranks.gone)} vanished"
         return ranks.failure

@@ -18,7 +18,7 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from tailrace.protocol.control.placement import JobEntry, Pipeline
-from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.wire.documents import LEAST_SLOTS
 from tailrace.scheduler.placement.memory_plan import MAX_CREDITS, Budget
 
@@ -93,13 +93,15 @@ def kept_lags(pipelines: Sequence[Pipeline], budget: Budget) -> int:
     return min(budget.slots // 4, max((pipeline.depth for pipeline in pipelines), default=0))
 
 
-def active_pipelines(ledger: Ledger, jobs: Sequence[JobEntry]) -> dict[int, list[Pipeline]]:
+def active_pipelines(run_state: RunState, jobs: Sequence[JobEntry]) -> dict[int, list[Pipeline]]:
     """By priority, highest first: the pipelines that are neither suspended nor at their end."""
     levels: dict[int, list[Pipeline]] = defaultdict(list)
     for job in sorted(jobs, key=lambda job: -job.priority):
         for pipeline in job.pipelines:
-            track = ledger.tracks.get(pipeline.id)
-            if track is None or not (track.suspended or track.head.step >= ledger.end_of(pipeline)):
+            cursor = run_state.cursors.get(pipeline.id)
+            if cursor is None or not (
+                cursor.suspended or cursor.watermark.step >= run_state.end_of(pipeline)
+            ):
                 levels[job.priority].append(pipeline)
     return dict(levels)
 
@@ -122,7 +124,7 @@ def _spare_steps(room: float, pipelines: list[Pipeline]) -> int:
 class Credit:
     def __init__(
         self,
-        ledger: Ledger,
+        run_state: RunState,
         jobs: Sequence[JobEntry],
         budget: Budget,
         most_steps: int,
@@ -135,13 +137,13 @@ class Credit:
         self._earlier = earlier or {}
         self.full: set[int] = set()
         """The priorities whose own windows or memory have kept a step from them."""
-        self._ledger, self._budget = ledger, budget
+        self._run_state, self._budget = run_state, budget
         self._jobs = {pipeline.id: job for job in jobs for pipeline in job.pipelines}
         self._pipelines = [pipeline for job in jobs for pipeline in job.pipelines]
         self._held = {pipeline.id: set(self._open_steps(pipeline)) for pipeline in self._pipelines}
-        self._unreplicated = set(ledger.notice.unreplicated)
+        self._unreplicated = set(run_state.schedule.unreplicated)
         self._levels: list[Level] = []
-        room, active = budget.room, active_pipelines(ledger, jobs)
+        room, active = budget.room, active_pipelines(run_state, jobs)
         self._top = {pipeline.id for pipeline in top_pipelines(active, budget)}
         self._active = {pipeline.id for pipelines in active.values() for pipeline in pipelines}
         for pipeline in self._pipelines:
@@ -162,10 +164,10 @@ class Credit:
 
         `slowest_rank` is that rank's next step, or None while some rank has yet to say where it is.
         """
-        ledger, tracks = self._ledger, self._ledger.tracks
+        run_state, cursors = self._run_state, self._run_state.cursors
         asking = {pipeline.id for pipeline in self._pipelines if self._asks(pipeline, step)}
-        withheld = {n: SUSPENDED for n in asking & tracks.keys() if tracks[n].suspended}
-        withheld |= {n: UNREADY for n in asking & tracks.keys() if step < tracks[n].since}
+        withheld = {n: SUSPENDED for n in asking & cursors.keys() if cursors[n].suspended}
+        withheld |= {n: UNREADY for n in asking & cursors.keys() if step < cursors[n].since}
         if self._budget.is_lean:
             self._unreplicated.add(step)
         granted: list[int] = []
@@ -185,10 +187,10 @@ class Credit:
                 else:
                     level.window.add(step)
                     self._held[pipeline.id].add(step)
-                    if ledger.gives(pipeline, step):
+                    if run_state.gives(pipeline, step):
                         granted.append(pipeline.id)
         replaced = [
-            n.id for n in self._pipelines if n.id in tracks and step in n.steps and step >= tracks[n.id].end
+            n.id for n in self._pipelines if n.id in cursors and step in n.steps and step >= cursors[n.id].end
         ]
         return Grant(granted, withheld, replaced, refused)
 
@@ -204,12 +206,12 @@ class Credit:
         A copy is needed once the ranks should no longer keep the step. The oldest go first, because a later
         step is not safe without them.
         """
-        notice, budget = self._ledger.notice, self._budget
+        schedule, budget = self._run_state.schedule, self._budget
         if not budget.is_lean:  # Each step is charged for both copies, but a loss may have shrunk the room.
             fits = self._in_use(self._held) <= budget.room + ROUNDING
-            return sorted(self._unreplicated.difference(notice.leased if fits else ()))
-        for step in sorted(self._unreplicated.intersection(notice.leased)):
-            if is_ending or step not in notice.kept:
+            return sorted(self._unreplicated.difference(schedule.leased if fits else ()))
+        for step in sorted(self._unreplicated.intersection(schedule.leased)):
+            if is_ending or step not in schedule.kept:
                 before = self._in_use(self._held)
                 self._unreplicated.remove(step)
                 is_free = self._in_use(self._held) <= before + ROUNDING
@@ -237,9 +239,9 @@ class Credit:
 
     def _free_slots(self) -> int:
         """How many of the top level's steps the ranks can keep, beside lags and steps that lack a copy."""
-        notice, budget = self._ledger.notice, self._budget
+        schedule, budget = self._run_state.schedule, self._budget
         top = [pipeline for pipeline in self._pipelines if pipeline.id in self._top]
-        stranded = self._unreplicated.intersection(notice.leased).difference(notice.kept)
+        stranded = self._unreplicated.intersection(schedule.leased).difference(schedule.kept)
         free = budget.slots - kept_lags(top, budget) - len(stranded)
         return min(free, LEAST_SLOTS) if budget.is_lean else free
 
@@ -265,31 +267,33 @@ class Credit:
         step comes.
         """
         return (
-            self._ledger.asks(pipeline, step)
-            if pipeline.id in self._ledger.tracks
+            self._run_state.asks(pipeline, step)
+            if pipeline.id in self._run_state.cursors
             else step in pipeline.steps
         )
 
     def _open_steps(self, pipeline: Pipeline) -> list[int]:
-        ledger, notice = self._ledger, self._ledger.notice
-        if track := ledger.tracks.get(pipeline.id):
-            return [step for step in notice.offers if ledger.gives(pipeline, step)] + track.uncommitted()
+        run_state, schedule = self._run_state, self._run_state.schedule
+        if cursor := run_state.cursors.get(pipeline.id):
+            return [
+                step for step in schedule.offers if run_state.gives(pipeline, step)
+            ] + cursor.uncommitted()
         # A pipeline that has yet to start will get the promised steps that no rank has put.
-        coming = (step for step in notice.offers + notice.admitted if step >= notice.reached)
+        coming = (step for step in schedule.offers + schedule.admitted if step >= schedule.reached)
         return [
             step
             for step in coming
-            if step in pipeline.steps and pipeline.id not in notice.withheld.get(step, ())
+            if step in pipeline.steps and pipeline.id not in schedule.withheld.get(step, ())
         ]
 
     def _unreserved_lags(self, pipeline: Pipeline, active: Mapping[int, list[Pipeline]]) -> list[int]:
         """Pipelines of one priority share the room for their lags, but a suspended one lags to
         other steps.
         """
-        if (track := self._ledger.tracks.get(pipeline.id)) is None or not track.suspended:
+        if (cursor := self._run_state.cursors.get(pipeline.id)) is None or not cursor.suspended:
             return []
         depth = max((equal.depth for equal in active.get(self._jobs[pipeline.id].priority, ())), default=0)
-        return [step for step in reversed(track.leased) if step < track.head.step][:depth]
+        return [step for step in reversed(cursor.leased) if step < cursor.watermark.step][:depth]
 
     def _has_room(self, level: Level, asking: list[Pipeline], step: int) -> bool:
         # Pipelines of fewer steps each have a credit kept for them, or skips could hit all of theirs.
@@ -315,19 +319,19 @@ class Credit:
         Evenly spread skips would never let it fill. It is the whole level's backlog that has to shrink first,
         since the window's own pipeline may be the quickest there.
         """
-        ledger = self._ledger
+        run_state = self._run_state
         return max(
             (
                 pipeline.stretch
                 for pipeline in asking
-                if pipeline.stretch > 1 and ledger.asks(pipeline, before := step - pipeline.steps.stride)
+                if pipeline.stretch > 1 and run_state.asks(pipeline, before := step - pipeline.steps.stride)
                 if before not in level.window and not self._was_given(pipeline, before)
             ),
             default=0,
         )
 
     def _was_given(self, pipeline: Pipeline, step: int) -> bool:
-        return step in self._ledger.notice.admitted and self._ledger.gives(pipeline, step)
+        return step in self._run_state.schedule.admitted and self._run_state.gives(pipeline, step)
 
     def _memory(self, priority: int | None, but: int | None = None) -> float:
         """What the pipelines of this priority and below hold, with the suspended ones.
@@ -362,9 +366,9 @@ class Credit:
         if not self._budget.is_lean:
             return sum(self._first_copy(step, pipelines) for step, pipelines in holders.items())
         copied = defaultdict(set, {step: set(pipelines) for step, pipelines in holders.items()})
-        for pipeline in self._budget.lagging & held.keys() & self._ledger.tracks.keys():
-            track = self._ledger.tracks[pipeline]
-            for step in [step for step in track.leased if step < track.head.step][-1:]:
+        for pipeline in self._budget.lagging & held.keys() & self._run_state.cursors.keys():
+            cursor = self._run_state.cursors[pipeline]
+            for step in [step for step in cursor.leased if step < cursor.watermark.step][-1:]:
                 copied[step].add(pipeline)
         total, copy_cost = 0.0, self._budget.copy_cost
         for step, pipelines in copied.items():
@@ -381,7 +385,7 @@ class Credit:
         return then.cost(pipelines) * then.step_bytes / self._budget.step_bytes
 
     def _explain(self, level: Level, slowest_rank: int | None) -> Refusal:
-        reached = self._ledger.notice.reached
+        reached = self._run_state.schedule.reached
         backlogs = {
             pipeline.id: [step for step in self._held[pipeline.id] if step < reached]
             for pipeline in level.pipelines

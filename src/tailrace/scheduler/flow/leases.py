@@ -1,101 +1,115 @@
-"""Each pipeline's track: when it starts, how far it has come, and which steps' pieces it still needs."""
+"""Each pipeline's cursor: when it starts, how far it has come, and which steps' pieces it still needs."""
 
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.placement import Head, JobEntry, Pipeline
-from tailrace.protocol.control.progress_report import Tally
-from tailrace.protocol.control.run_state import Ledger, Skip, Track
+from tailrace.protocol.control.placement import JobEntry, Pipeline, Watermark
+from tailrace.protocol.control.progress_report import ProgressReport
+from tailrace.protocol.control.run_state import Cursor, RunState, Skip
 from tailrace.scheduler.flow.credit import UNREADY, active_pipelines, kept_lags, top_pipelines
 from tailrace.scheduler.placement.memory_plan import Budget
 
 EARLIER_OVERLOAD = "overload: other analyses were behind when the job started"
 
 
-def start_jobs(ledger: Ledger, jobs: Sequence[JobEntry], tally: Tally) -> Ledger:
-    """Gives a track to each pipeline of the running jobs that every rank and every executor is ready for."""
-    notice, tracks = ledger.notice, dict(ledger.tracks)
+def start_jobs(run_state: RunState, jobs: Sequence[JobEntry], progress: ProgressReport) -> RunState:
+    """Gives a cursor to each pipeline of the running jobs that every rank and every executor is ready for."""
+    schedule, cursors = run_state.schedule, dict(run_state.cursors)
     for job in jobs:
         ids = {pipeline.id for pipeline in job.pipelines}
-        if job.state != "running" or not ids.isdisjoint(tracks) or tally.adopted < job.revision:
+        if job.state != "running" or not ids.isdisjoint(cursors) or progress.adopted < job.revision:
             continue
-        if tally.ranks.active and not ids.isdisjoint(tally.loading):
+        if progress.ranks.active and not ids.isdisjoint(progress.loading):
             continue
-        first = max(notice.reached, tally.since)
+        first = max(schedule.reached, progress.since)
         replaced = [
             pipeline.id
             for old in jobs
             if old.id == job.replaces
             for pipeline in old.pipelines
-            if pipeline.id in tracks
+            if pipeline.id in cursors
         ]
         if replaced:  # Their coordinators may publish any step that has been offered, without asking anybody.
-            first = max([first, *(step + 1 for step in notice.offers + notice.admitted)])
-            tracks |= {
-                pipeline: replace(tracks[pipeline], end=min(first, tracks[pipeline].end))
+            first = max([first, *(step + 1 for step in schedule.offers + schedule.admitted)])
+            cursors |= {
+                pipeline: replace(cursors[pipeline], end=min(first, cursors[pipeline].end))
                 for pipeline in replaced
             }
         due = first if replaced or job.due_from is None else job.due_from
-        ledger = _share_verdicts(ledger, job)
+        run_state = _share_verdicts(run_state, job)
         for pipeline in job.pipelines:
-            skips = [Skip(due, first, UNREADY.reason)] * (due < first) + _inherited_skips(ledger, pipeline)
-            tracks[pipeline.id] = Track(due, Head(due, pipeline.resume.base), skips=skips, since=first)
-        ledger = replace(ledger, tracks=dict(tracks))
-        tracks |= {pipeline.id: _lease(pipeline, ledger, notice.admitted) for pipeline in job.pipelines}
-    return replace(ledger, tracks=tracks)
+            skips = [Skip(due, first, UNREADY.reason)] * (due < first) + _inherited_skips(run_state, pipeline)
+            cursors[pipeline.id] = Cursor(
+                due, Watermark(due, pipeline.resume.state_version), skips=skips, since=first
+            )
+        run_state = replace(run_state, cursors=dict(cursors))
+        cursors |= {pipeline.id: _lease(pipeline, run_state, schedule.admitted) for pipeline in job.pipelines}
+    return replace(run_state, cursors=cursors)
 
 
-def renew(ledger: Ledger, jobs: Sequence[JobEntry], tally: Tally, won: Sequence[int]) -> Ledger:
-    """Moves the heads on, leases the newly admitted steps, and ends the leases that are over."""
-    tracks = {}
+def renew(
+    run_state: RunState, jobs: Sequence[JobEntry], progress: ProgressReport, won: Sequence[int]
+) -> RunState:
+    """Moves the watermarks on, leases the newly admitted steps, and ends the leases that are over."""
+    cursors = {}
     for job in jobs:
         for pipeline in job.pipelines:
             # A worker that has yet to hear of a job's end must not take the pipeline for one that never
             # began.
-            if (track := ledger.tracks.get(pipeline.id)) is None or (
-                job.is_over and tally.revision >= job.revision
+            if (cursor := run_state.cursors.get(pipeline.id)) is None or (
+                job.is_over and progress.revision >= job.revision
             ):
                 continue
-            head = max(track.head, tally.heads.get(pipeline.id, track.head), key=lambda head: head.step)
-            track = _lease(pipeline, ledger, [] if track.is_leftover else won)
-            committed = sum(step < head.step for step in track.leased)
-            over = job.is_over or head.step >= ledger.end_of(pipeline)
-            tracks[pipeline.id] = replace(
-                track,
-                head=head,
-                leased=[] if over else track.leased[max(0, committed - pipeline.depth) :],
-                skips=[skip for skip in track.skips if skip.stop > head.step],
-                suspended=track.suspended and pipeline.id in tally.stuck,
+            watermark = max(
+                cursor.watermark,
+                progress.watermarks.get(pipeline.id, cursor.watermark),
+                key=lambda watermark: watermark.step,
             )
-    return replace(ledger, tracks=tracks)
+            cursor = _lease(pipeline, run_state, [] if cursor.is_draining else won)
+            committed = sum(step < watermark.step for step in cursor.leased)
+            over = job.is_over or watermark.step >= run_state.end_of(pipeline)
+            cursors[pipeline.id] = replace(
+                cursor,
+                watermark=watermark,
+                leased=[] if over else cursor.leased[max(0, committed - pipeline.depth) :],
+                skips=[skip for skip in cursor.skips if skip.stop > watermark.step],
+                suspended=cursor.suspended and pipeline.id in progress.stuck,
+            )
+    return replace(run_state, cursors=cursors)
 
 
-def summarise(ledger: Ledger, running: Sequence[JobEntry], budget: Budget, heard: int) -> Ledger:
-    """Brings the notice in line with the tracks. Every rank has the verdicts of the steps before `heard`."""
-    notice, tracks = ledger.notice, [track for track in ledger.tracks.values() if not track.is_leftover]
-    leased = {step for track in tracks for step in track.leased}
-    uncommitted = {step for track in tracks for step in track.uncommitted()}
-    in_progress = {step for track in tracks if not track.suspended for step in track.uncommitted()}
+def summarise(run_state: RunState, running: Sequence[JobEntry], budget: Budget, heard: int) -> RunState:
+    """Brings the schedule in line with the cursors.
+
+    Every rank has the verdicts of the steps before `heard`.
+    """
+    schedule, cursors = (
+        run_state.schedule,
+        [cursor for cursor in run_state.cursors.values() if not cursor.is_draining],
+    )
+    leased = {step for cursor in cursors for step in cursor.leased}
+    uncommitted = {step for cursor in cursors for step in cursor.uncommitted()}
+    in_progress = {step for cursor in cursors if not cursor.suspended for step in cursor.uncommitted()}
     # A rank that was given up may yet wake, and must not take an admitted step for a skipped one.
-    admitted = [step for step in notice.admitted if step in leased or step >= heard or notice.aborted]
+    admitted = [step for step in schedule.admitted if step in leased or step >= heard or schedule.aborted]
     withheld = {
-        s: pipelines for s, pipelines in notice.withheld.items() if s in admitted or s in notice.offers
+        s: pipelines for s, pipelines in schedule.withheld.items() if s in admitted or s in schedule.offers
     }
-    refused = {step: priority for step, priority in ledger.refused.items() if step in withheld}
-    low = min((track.head.step for track in tracks), default=notice.reached)
-    notice = replace(
-        notice,
+    refused = {step: priority for step, priority in run_state.refused.items() if step in withheld}
+    low = min((cursor.watermark.step for cursor in cursors), default=schedule.reached)
+    schedule = replace(
+        schedule,
         admitted=admitted,
         withheld=withheld,
         leased=sorted(leased),
         uncommitted=sorted(uncommitted),
         stalled=sorted(uncommitted - in_progress),
-        unreplicated=[step for step in notice.unreplicated if step in leased or step in notice.offers],
-        kept=_kept(ledger, running, budget),
+        unreplicated=[step for step in schedule.unreplicated if step in leased or step in schedule.offers],
+        kept=_kept(run_state, running, budget),
     )
-    skips = [skip for skip in ledger.skips if skip.stop > low]
-    return replace(ledger, notice=notice, refused=refused, skips=skips)
+    skips = [skip for skip in run_state.skips if skip.stop > low]
+    return replace(run_state, schedule=schedule, refused=refused, skips=skips)
 
 
 def with_skip(skips: Sequence[Skip], new: Skip, most: int) -> list[Skip]:
@@ -110,36 +124,39 @@ def with_skip(skips: Sequence[Skip], new: Skip, most: int) -> list[Skip]:
     return [*skips, new]
 
 
-def _share_verdicts(ledger: Ledger, job: JobEntry) -> Ledger:
+def _share_verdicts(run_state: RunState, job: JobEntry) -> RunState:
     """Withholds from a new job the promised steps that its own priority, or a higher one, had no room for."""
-    own, withheld = {pipeline.id for pipeline in job.pipelines}, dict(ledger.notice.withheld)
-    for step, priority in ledger.refused.items():
+    own, withheld = {pipeline.id for pipeline in job.pipelines}, dict(run_state.schedule.withheld)
+    for step, priority in run_state.refused.items():
         if priority >= job.priority:
             withheld[step] = sorted({*withheld[step], *own})
-    return replace(ledger, notice=replace(ledger.notice, withheld=withheld))
+    return replace(run_state, schedule=replace(run_state.schedule, withheld=withheld))
 
 
-def _inherited_skips(ledger: Ledger, pipeline: Pipeline) -> list[Skip]:
-    steps = [step for step, pipelines in ledger.notice.withheld.items() if pipeline.id in pipelines]
+def _inherited_skips(run_state: RunState, pipeline: Pipeline) -> list[Skip]:
+    steps = [step for step, pipelines in run_state.schedule.withheld.items() if pipeline.id in pipelines]
     return [Skip(min(steps), max(steps) + 1, EARLIER_OVERLOAD)] if steps else []
 
 
-def _lease(pipeline: Pipeline, ledger: Ledger, admitted: Sequence[int]) -> Track:
-    """Returns the pipeline's track, with a lease on each of these newly admitted steps that it gets."""
-    track, fresh = ledger.tracks[pipeline.id], [step for step in admitted if ledger.gives(pipeline, step)]
-    return replace(track, leased=sorted(track.leased + fresh)) if fresh else track
+def _lease(pipeline: Pipeline, run_state: RunState, admitted: Sequence[int]) -> Cursor:
+    """Returns the pipeline's cursor, with a lease on each of these newly admitted steps that it gets."""
+    cursor, fresh = (
+        run_state.cursors[pipeline.id],
+        [step for step in admitted if run_state.gives(pipeline, step)],
+    )
+    return replace(cursor, leased=sorted(cursor.leased + fresh)) if fresh else cursor
 
 
-def _kept(ledger: Ledger, running: Sequence[JobEntry], budget: Budget) -> list[int]:
+def _kept(run_state: RunState, running: Sequence[JobEntry], budget: Budget) -> list[int]:
     """Returns the steps whose second copy stays on the ranks.
 
     These are the top level's steps in progress and its latest lags. None stay if a pipeline has a time
     window, because its backlog would not fit in a rank's buffers.
     """
-    pipelines = top_pipelines(active_pipelines(ledger, running), budget)
+    pipelines = top_pipelines(active_pipelines(run_state, running), budget)
     if any(pipeline.stretch > 1 for pipeline in pipelines):
         return []
-    tracks = [ledger.tracks[pipeline.id] for pipeline in pipelines if pipeline.id in ledger.tracks]
-    in_progress = {step for track in tracks for step in track.uncommitted()}
-    lagged = sorted({step for track in tracks for step in track.leased} - in_progress, reverse=True)
+    cursors = [run_state.cursors[pipeline.id] for pipeline in pipelines if pipeline.id in run_state.cursors]
+    in_progress = {step for cursor in cursors for step in cursor.uncommitted()}
+    lagged = sorted({step for cursor in cursors for step in cursor.leased} - in_progress, reverse=True)
     return sorted([*in_progress, *lagged[: kept_lags(pipelines, budget)]])

@@ -7,46 +7,46 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.placement import JobEntry, Leftover
-from tailrace.protocol.control.progress_report import Tally
-from tailrace.protocol.control.run_state import Ledger, Track
+from tailrace.protocol.control.placement import Draining, JobEntry
+from tailrace.protocol.control.progress_report import ProgressReport
+from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.wire.messages import Report
 from tailrace.scheduler.placement.demand import Demand
 
 
-def are_all_stuck(jobs: Iterable[JobEntry], ledger: Ledger, tally: Tally | None) -> bool:
+def are_all_stuck(jobs: Iterable[JobEntry], run_state: RunState, progress: ProgressReport | None) -> bool:
     """Whether nothing is left to do for these jobs but analyses that are stuck."""
     pipelines = [pipeline for job in jobs for pipeline in job.pipelines]
     if (
-        tally is None
-        or not ledger.complete
-        or any(pipeline.id not in ledger.tracks for pipeline in pipelines)
+        progress is None
+        or not run_state.complete
+        or any(pipeline.id not in run_state.cursors for pipeline in pipelines)
     ):
         return False
     behind = {
         pipeline.id
         for pipeline in pipelines
-        if ledger.tracks[pipeline.id].head.step < ledger.end_of(pipeline)
+        if run_state.cursors[pipeline.id].watermark.step < run_state.end_of(pipeline)
     }
-    return bool(behind) and behind <= tally.stuck
+    return bool(behind) and behind <= progress.stuck
 
 
-def leave_over(job: JobEntry, ledger: Ledger, demand: Demand) -> tuple[JobEntry, dict[int, Track]]:
-    """The job and its tracks, with all that they need to know of a run that is about to be forgotten."""
+def leave_over(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[JobEntry, dict[int, Cursor]]:
+    """The job and its cursors, with all that they need to know of a run that is about to be forgotten."""
     states = {pipeline: sum(spec.state_bytes.values()) for pipeline, _, spec in demand.claims}
-    pipelines, tracks = [], {}
+    pipelines, cursors = [], {}
     for pipeline in job.pipelines:
-        track = ledger.tracks[pipeline.id]
-        copies = sum(1 if step in ledger.notice.unreplicated else 2 for step in track.leased)
+        cursor = run_state.cursors[pipeline.id]
+        copies = sum(1 if step in run_state.schedule.unreplicated else 2 for step in cursor.leased)
         size_bytes = int(copies / 2 * demand.pinned[pipeline.id].sum() + 2 * states[pipeline.id])
-        leftover = Leftover(ledger.end_of(pipeline), ledger.notice.unknown_before, size_bytes)
-        pipelines.append(replace(pipeline, leftover=leftover))
-        tracks[pipeline.id] = replace(track, skips=[*track.skips, *ledger.skips], is_leftover=True)
-    return replace(job, pipelines=pipelines, aborted=ledger.notice.aborted), tracks
+        draining = Draining(run_state.end_of(pipeline), run_state.schedule.unknown_before, size_bytes)
+        pipelines.append(replace(pipeline, draining=draining))
+        cursors[pipeline.id] = replace(cursor, skips=[*cursor.skips, *run_state.skips], is_draining=True)
+    return replace(job, pipelines=pipelines, aborted=run_state.schedule.aborted), cursors
 
 
 def with_timestamps(job: JobEntry, reports: Mapping[str, Report]) -> JobEntry:
-    """Copies the timestamps from the workers' reports into a leftover job.
+    """Copies the timestamps from the workers' reports into a draining job.
 
     Only the workers know them, and the next run's labels will overwrite them there.
     """
@@ -57,14 +57,14 @@ def with_timestamps(job: JobEntry, reports: Mapping[str, Report]) -> JobEntry:
     return replace(
         job,
         pipelines=[
-            replace(n, leftover=n.leftover and replace(n.leftover, timestamps=timestamps))
+            replace(n, draining=n.draining and replace(n.draining, timestamps=timestamps))
             for n in job.pipelines
         ],
     )
 
 
 def held_bytes(jobs: Iterable[JobEntry]) -> int:
-    """Returns the size that each of two holders has of the steps and states that leftover jobs hold."""
+    """Returns the size that each of two holders has of the steps and states that draining jobs hold."""
     return sum(
-        pipeline.leftover.size_bytes for job in jobs for pipeline in job.pipelines if pipeline.leftover
+        pipeline.draining.size_bytes for job in jobs for pipeline in job.pipelines if pipeline.draining
     )

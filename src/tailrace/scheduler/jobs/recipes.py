@@ -15,19 +15,19 @@ from tailrace.protocol.control.placement import (
     RESUMED,
     Attempt,
     Campaign,
-    Head,
     JobEntry,
     Pipeline,
     Placement,
+    Watermark,
 )
 from tailrace.protocol.state import snapshots
-from tailrace.protocol.state.snapshots import History, Lineage
+from tailrace.protocol.state.snapshots import History, RestoreSource
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.campaign_messages import Compiled, Pin, Pinned, Propose
 from tailrace.protocol.wire.messages import Submit
 from tailrace.scheduler.jobs import restore_sources
-from tailrace.scheduler.jobs.registry import Catalogue
+from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
 
 RETAINED_CAMPAIGNS = 32
@@ -51,8 +51,8 @@ class _Offer(NamedTuple):
 
 
 class Campaigns:
-    def __init__(self, catalogue: Catalogue) -> None:
-        self._catalogue = catalogue
+    def __init__(self, registry: JobRegistry) -> None:
+        self._registry = registry
         self._offers: dict[int, _Offer] = {}
         self._held_until: dict[int, int] = {}
         """By pipeline: the tick at which the states that were held for a save are let go."""
@@ -61,14 +61,14 @@ class Campaigns:
 
     @property
     def _table(self) -> JobTable:
-        return self._catalogue.table
+        return self._registry.table
 
     def propose(self, request: Propose, recipe: Payload) -> str:
         """Takes a recipe on, or returns why not."""
-        catalogue, old = self._catalogue, self._table.standing(request.name)
-        if str(request.campaign) in catalogue.documents:
+        registry, old = self._registry, self._table.standing(request.name)
+        if str(request.campaign) in registry.documents:
             return NUMBER_TAKEN
-        if (old or self._catalogue.running(request.name)) and not request.replace:
+        if (old or self._registry.running(request.name)) and not request.replace:
             return NAME_TAKEN
         new = Campaign(
             request.campaign,
@@ -78,13 +78,13 @@ class Campaigns:
             request.resume,
             request.campaign,
         )
-        if catalogue.run and catalogue.admission.ledger.notice.reached > catalogue.run.first_step:
-            new = replace(new, joined=catalogue.run.id)
+        if registry.run and registry.admission.run_state.schedule.reached > registry.run.first_step:
+            new = replace(new, joined=registry.run.id)
         if old:
             new = replace(new, history=old.history, saved=new.saved or old.saved, cluster=old.cluster)
             self._table.retire_campaign(old.name, "replaced")
         self._table.put_campaign(new)
-        catalogue.documents[new.document] = recipe
+        registry.documents[new.document] = recipe
         return ""
 
     def cancel(self, campaign_id: int) -> int:
@@ -94,9 +94,9 @@ class Campaigns:
         ids = [attempt.job for attempt in campaign.attempts]
         if campaign.state == "standing":
             self._table.retire_campaign(campaign.name, "cancelled")
-            ids += [job.id for job in self._catalogue.running(campaign.name)]
+            ids += [job.id for job in self._registry.running(campaign.name)]
         for job_id in ids:
-            self._catalogue.cancel(job_id)
+            self._registry.cancel(job_id)
         return ids[-1] if ids else campaign_id
 
     def note_compiled(self, compiled: Compiled, packed: Payload, worker: str, epoch: int) -> None:
@@ -111,15 +111,15 @@ class Campaigns:
         """Has a pipeline start afresh, whose job cannot start because the pipeline's saved state
         is damaged.
         """
-        catalogue = self._catalogue
-        for job in (each for each in catalogue.unfinished() if not catalogue.has_started(each)):
+        registry = self._registry
+        for job in (each for each in registry.unfinished() if not registry.has_started(each)):
             for place, pipeline in enumerate(job.pipelines):
                 if pipeline.id == pipeline_id and pipeline.past and pipeline.past.origin:
-                    analysis = documents.unpack(catalogue.documents[str(job.id)], JobSpec).analyses[place]
+                    analysis = documents.unpack(registry.documents[str(job.id)], JobSpec).analyses[place]
                     fresh = replace(
                         pipeline,
                         past=restore_sources.without_state(pipeline.id, analysis, error),
-                        resume=Head(),
+                        resume=Watermark(),
                     )
                     pipelines = [fresh if each is pipeline else each for each in job.pipelines]
                     self._table.put(replace(job, pipelines=pipelines), is_new=True)
@@ -133,33 +133,28 @@ class Campaigns:
             self._table.put_campaign(replace(campaign, saved=request.saved))
             return Pinned(History())
         self._pin_states(campaign, ticks)
-        return Pinned(self._with_live_states(campaign, self._catalogue.admission.ledger.notice.reached))
+        return Pinned(self._with_live_states(campaign, self._registry.admission.run_state.schedule.reached))
 
     def _pin_states(self, campaign: Campaign, ticks: int) -> None:
         """Keeps the present states of the campaign's running pipelines for a short time, even if the
         pipelines move on.
         """
         pipelines = [pipeline.id for _, pipeline in self._live_pipelines(campaign)]
-        self._catalogue.admission.hold_states(pipelines)
+        self._registry.admission.hold_states(pipelines)
         self._held_until |= dict.fromkeys(pipelines, ticks + PIN_TICKS)
 
     def serve(self, placement: Placement, ticks: int) -> None:
         """Turns compiled recipes into jobs, and lets go of what is no longer needed."""
-        catalogue, admission = self._catalogue, self._catalogue.admission
+        registry, admission = self._registry, self._registry.admission
         self._review()  # A job that has just ended may have the state that the next one needs.
-        if not self._table.campaigns or catalogue.run is None or catalogue.run.id != placement.run:
+        if not self._table.campaigns or registry.run is None or registry.run.id != placement.run:
             return
-        run = catalogue.run.id
+        run = registry.run.id
         self._wanted_since = {run: self._wanted_since.get(run, ticks)}
         is_patient = ticks - self._wanted_since[run] < PATIENCE_TICKS
         for offer in list(self._offers.values()):
             campaign = self._table.campaigns.get(offer.compiled.campaign)
-            if (
-                campaign
-                and campaign.awaits(run)
-                and catalogue.open_run
-                and offer.is_for(run, placement.epoch)
-            ):
+            if campaign and campaign.awaits(run) and registry.open_run and offer.is_for(run, placement.epoch):
                 if self._first_step() is None:
                     continue
                 self._pin_states(campaign, ticks)
@@ -172,11 +167,11 @@ class Campaigns:
 
     def _review(self) -> None:
         """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
-        catalogue = self._catalogue
-        for job in [job for job in catalogue.jobs.values() if job.campaign]:
+        registry = self._registry
+        for job in [job for job in registry.jobs.values() if job.campaign]:
             for pipeline in job.pipelines:
                 self._settle_origin(job.id, pipeline)
-        for job in [job for job in catalogue.jobs.values() if job.holds_states and job.is_over]:
+        for job in [job for job in registry.jobs.values() if job.holds_states and job.is_over]:
             if any(pipeline.past and pipeline.past.awaits for pipeline in job.pipelines):
                 continue  # It took no step, and so has ended before the job that it replaces.
             campaign = self._table.standing(job.name) if self._is_inherited(job) else None
@@ -187,11 +182,11 @@ class Campaigns:
                     for pipeline in job.pipelines
                     for each in restore_sources.states_of(job, pipeline, pipeline.resume)
                 ]
-                history = History(campaign.history.legs, [*campaign.history.snapshots, *ended])
+                history = History(campaign.history.segments, [*campaign.history.snapshots, *ended])
                 self._table.put_campaign(replace(campaign, history=history))
         for campaign in [each for each in self._table.campaigns.values() if each.state == "standing"]:
             self._table.put_campaign(replace(campaign, history=self._pruned(campaign)))
-        in_use = {job.campaign for job in catalogue.unfinished()}
+        in_use = {job.campaign for job in registry.unfinished()}
         retired = [
             c.id for c in self._table.campaigns.values() if c.state != "standing" and c.id not in in_use
         ]
@@ -202,10 +197,10 @@ class Campaigns:
         """A job is compiled again if the only worker that has its large programs is gone."""
         for campaign in list(self._table.campaigns.values()):
             for attempt in campaign.attempts[-1:]:
-                if self._catalogue.awaits_upload(attempt.job) and all(
+                if self._registry.awaits_upload(attempt.job) and all(
                     each.id != attempt.compiler for each in placement.members
                 ):
-                    self._catalogue.discard(attempt.job)
+                    self._registry.discard(attempt.job)
                     self._table.put_campaign(replace(campaign, attempts=campaign.attempts[:-1]))
 
     def _first_step(self) -> int | None:
@@ -213,10 +208,14 @@ class Campaigns:
 
         For a run with `is_sequel`, it returns None until the ranks have reported their positions.
         """
-        run, admission = self._catalogue.run, self._catalogue.admission
+        run, admission = self._registry.run, self._registry.admission
         if run and not run.is_sequel:
             return run.first_step
-        return admission.ledger.notice.reached if admission.tally and admission.tally.present else None
+        return (
+            admission.run_state.schedule.reached
+            if admission.progress and admission.progress.present
+            else None
+        )
 
     def _is_inherited(self, job: JobEntry) -> bool:
         """Whether its states belong to the standing recipe of its name: its own, or one that replaced it."""
@@ -224,42 +223,45 @@ class Campaigns:
         return own is not None and own.state != "cancelled"
 
     def _live_pipelines(self, campaign: Campaign) -> Iterator[tuple[JobEntry, Pipeline]]:
-        for job in self._catalogue.unfinished():
+        for job in self._registry.unfinished():
             if job.name == campaign.name and self._is_inherited(job):
                 yield from ((job, pipeline) for pipeline in job.pipelines if pipeline.past)
 
     def _stuck(self) -> Set[int]:
-        tally = self._catalogue.admission.tally
-        return tally.stuck if tally else frozenset()
+        progress = self._registry.admission.progress
+        return progress.stuck if progress else frozenset()
 
-    def _head(self, pipeline: Pipeline) -> Head:
-        track = self._catalogue.admission.ledger.tracks.get(pipeline.id)
-        return track.head if track and not pipeline.span else pipeline.resume
+    def _watermark(self, pipeline: Pipeline) -> Watermark:
+        cursor = self._registry.admission.run_state.cursors.get(pipeline.id)
+        return cursor.watermark if cursor and not pipeline.span else pipeline.resume
 
     def _with_live_states(self, campaign: Campaign, reached: int) -> History:
         """The campaign's history with its running pipelines' states, as if the run were at step `reached`."""
-        run, history = self._catalogue.run, campaign.history
+        run, history = self._registry.run, campaign.history
         pipelines = self._live_pipelines(campaign)
         live = [
             each
             for job, pipeline in pipelines
-            for each in restore_sources.states_of(job, pipeline, self._head(pipeline))
+            for each in restore_sources.states_of(job, pipeline, self._watermark(pipeline))
         ]
         states = [*history.snapshots, *live]
         # Noting each checkpoint as it comes would change the placement, which all workers must then be sent.
         marked = [each for each in (states if reached else history.snapshots) if each.is_checkpoint]
-        legs = [
-            replace(leg, end=max(leg.end, reached)) if run and leg.run == run.id else leg
-            for leg in history.legs
+        segments = [
+            replace(segment, end=max(segment.end, reached)) if run and segment.run == run.id else segment
+            for segment in history.segments
         ]
-        legs = [leg.with_checkpoints(each.step for each in marked if each.run == leg.run) for leg in legs]
-        return History(legs, states)
+        segments = [
+            segment.with_checkpoints(each.step for each in marked if each.run == segment.run)
+            for segment in segments
+        ]
+        return History(segments, states)
 
     def _pruned(self, campaign: Campaign) -> History:
-        ledger = self._catalogue.admission.ledger
-        whole = self._with_live_states(campaign, 0 if ledger.end == FOREVER else ledger.end)
-        jobs = [self._catalogue.jobs.get(attempt.job) for attempt in campaign.attempts]
-        latest = [job for job in jobs if job and (job.is_over or self._catalogue.has_started(job))][-1:]
+        run_state = self._registry.admission.run_state
+        whole = self._with_live_states(campaign, 0 if run_state.end == FOREVER else run_state.end)
+        jobs = [self._registry.jobs.get(attempt.job) for attempt in campaign.attempts]
+        latest = [job for job in jobs if job and (job.is_over or self._registry.has_started(job))][-1:]
         kept = campaign.history.snapshots
         for job in latest:
             pasts = {pipeline.name: pipeline.past for pipeline in job.pipelines if pipeline.past}
@@ -267,7 +269,7 @@ class Campaigns:
                 s for n, past in pasts.items() for s in snapshots.worth_keeping(whole, n, past.checkpoints)
             ]
             kept = [each for each in dict.fromkeys(kept) if each in worthy]
-        return History(whole.legs, kept)
+        return History(whole.segments, kept)
 
     def _settle_origin(self, job_id: int, pipeline: Pipeline) -> None:
         """Gives a replacement its origin, once the pipeline that it replaces has ended or hangs.
@@ -275,32 +277,34 @@ class Campaigns:
         It takes the origin away again once the pipeline has states of its own in place of that.
         """
         past = pipeline.past
-        if past is None or not (past.awaits or (past.origin and RESUMED not in self._head(pipeline).bases)):
+        if past is None or not (
+            past.awaits or (past.origin and RESUMED not in self._watermark(pipeline).state_versions)
+        ):
             return
-        catalogue, settled = self._catalogue, replace(past, origin=None, awaits=0)
-        for job in catalogue.jobs.values():
+        registry, settled = self._registry, replace(past, origin=None, awaits=0)
+        for job in registry.jobs.values():
             for old in (each for each in job.pipelines if each.id == past.awaits):
-                head = self._head(old)
-                is_behind = head.step < catalogue.admission.ledger.end_of(old)
+                watermark = self._watermark(old)
+                is_behind = watermark.step < registry.admission.run_state.end_of(old)
                 if (old.past and old.past.awaits) or (is_behind and old.id not in self._stuck()):
                     return
-                settled = restore_sources.taking_over(past, job, old, head, is_behind)
-        pipelines = catalogue.jobs[job_id].pipelines
+                settled = restore_sources.taking_over(past, job, old, watermark, is_behind)
+        pipelines = registry.jobs[job_id].pipelines
         self._table.put_pipelines(
             job_id, [replace(n, past=settled) if n.id == pipeline.id else n for n in pipelines]
         )
 
     def _unready_priorities(self) -> list[int]:
         """Until the run has begun: the priority of each recipe whose job has yet to start."""
-        catalogue, run = self._catalogue, self._catalogue.run
-        if run is None or catalogue.admission.ledger.notice.reached > run.first_step:
+        registry, run = self._registry, self._registry.run
+        if run is None or registry.admission.run_state.schedule.reached > run.first_step:
             return []
-        starting = [job for job in catalogue.unfinished() if job.campaign and not catalogue.has_started(job)]
+        starting = [job for job in registry.unfinished() if job.campaign and not registry.has_started(job)]
         compiling = [c for c in self._table.campaigns.values() if c.awaits(run.id)]
         return [job.priority for job in starting] + [campaign.priority for campaign in compiling]
 
     def _start(self, campaign: Campaign, offer: _Offer, placement: Placement) -> None:
-        catalogue, run, first_step = self._catalogue, self._catalogue.run, self._first_step()
+        registry, run, first_step = self._registry, self._registry.run, self._first_step()
         assert run
         assert first_step is not None
         known = restore_sources.with_saved(self._with_live_states(campaign, 0), offer.compiled.saved)
@@ -308,16 +312,16 @@ class Campaigns:
         digest = hashlib.sha256(f"{campaign.id} {run.id}".encode()).digest()
         job_id, kept = (int.from_bytes(digest[:8]) >> 4) + 1, campaign.history.snapshots
         error = offer.compiled.error
-        pasts = [] if error else self._lineages(campaign, job_id, offer.packed, history)
+        pasts = [] if error else self._restore_sources(campaign, job_id, offer.packed, history)
         request = Submit(job_id, campaign.priority, replace=True)
-        error = error or catalogue.submit(request, offer.packed, placement, campaign.id)
+        error = error or registry.submit(request, offer.packed, placement, campaign.id)
         if not error:
-            job = catalogue.jobs[job_id]
+            job = registry.jobs[job_id]
             pipelines = [
                 replace(
                     pipeline,
                     past=past,
-                    resume=Head(0, RESUMED if past and (past.origin or past.awaits) else None),
+                    resume=Watermark(0, RESUMED if past and (past.origin or past.awaits) else None),
                 )
                 for pipeline, past in zip(job.pipelines, pasts, strict=True)
             ]
@@ -327,27 +331,31 @@ class Campaigns:
             origins = [past.origin for past in pasts if past and past.origin and past.origin.run != run.id]
             kept = kept + [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins]
         attempts = [*campaign.attempts, Attempt(run.id, job_id, error, offer.worker)][-RETAINED_ATTEMPTS:]
-        self._table.put_campaign(replace(campaign, attempts=attempts, history=History(history.legs, kept)))
+        self._table.put_campaign(
+            replace(campaign, attempts=attempts, history=History(history.segments, kept))
+        )
 
-    def _lineages(
+    def _restore_sources(
         self, campaign: Campaign, job_id: int, packed: Payload, history: History
-    ) -> list[Lineage | None]:
+    ) -> list[RestoreSource | None]:
         """Where each pipeline of the campaign's new job takes its state from."""
-        admission, leg = self._catalogue.admission, history.legs[-1]
+        admission, segment = self._registry.admission, history.segments[-1]
         replaced = {  # A pipeline that is stuck is not waited for, so its present state has to do.
             pipeline.name: pipeline
             for job, pipeline in self._live_pipelines(campaign)
             if job.state == "running"
-            and self._catalogue.has_started(job)
-            and not pipeline.leftover
+            and self._registry.has_started(job)
+            and not pipeline.draining
             and pipeline.id not in self._stuck()
         }
-        notice, first_step = admission.ledger.notice, leg.first_step
-        if any(map(self._catalogue.has_started, self._catalogue.running(campaign.name))):
-            first_step = max([notice.reached, *(step + 1 for step in notice.offers + notice.admitted)])
-        elif campaign.joined == leg.run:
-            first_step = notice.reached
+        schedule, first_step = admission.run_state.schedule, segment.first_step
+        if any(map(self._registry.has_started, self._registry.running(campaign.name))):
+            first_step = max([schedule.reached, *(step + 1 for step in schedule.offers + schedule.admitted)])
+        elif campaign.joined == segment.run:
+            first_step = schedule.reached
         return [
-            restore_sources.lineage_of(pipeline, analysis, history, replaced.get(analysis.name), first_step)
+            restore_sources.restore_source_of(
+                pipeline, analysis, history, replaced.get(analysis.name), first_step
+            )
             for pipeline, analysis in enumerate(documents.unpack(packed, JobSpec).analyses, job_id)
         ]

@@ -8,8 +8,15 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import FOREVER, JobSpec
-from tailrace.protocol.control.placement import PEEK_PRIORITY, Head, JobEntry, Member, Pipeline, Placement
-from tailrace.protocol.control.run_state import Ledger, Notice
+from tailrace.protocol.control.placement import (
+    PEEK_PRIORITY,
+    JobEntry,
+    Member,
+    Pipeline,
+    Placement,
+    Watermark,
+)
+from tailrace.protocol.control.run_state import RunState, Schedule
 from tailrace.protocol.state.captures import Room
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
@@ -40,12 +47,12 @@ class _Plan(NamedTuple):
     """Jobs that are over, as they will be once their captures have made way."""
 
 
-class Catalogue:
+class JobRegistry:
     def __init__(self) -> None:
         self.run: Run | None = None
         self.table = JobTable(Placement())
         self.documents: dict[str, Payload] = {}
-        self.admission = Admission(Ledger())
+        self.admission = Admission(RunState())
         self._specs: dict[int, JobSpec] = {}
         """By job id, the specification of each running job that receives this run's steps."""
         self._barred: Mapping[str, Set[int]] = {}
@@ -59,17 +66,17 @@ class Catalogue:
     @property
     def open_run(self) -> Run | None:
         """The run, unless it has ended or was aborted."""
-        return self.run if self.admission.ledger.is_open else None
+        return self.run if self.admission.run_state.is_open else None
 
     @property
     def ended(self) -> bool:
-        return self.admission.ledger.end != FOREVER
+        return self.admission.run_state.end != FOREVER
 
     def unfinished(self) -> list[JobEntry]:
         return [job for job in self.jobs.values() if not job.is_over]
 
     def has_started(self, job: JobEntry) -> bool:
-        return job.pipelines[0].id in self.admission.ledger.tracks
+        return job.pipelines[0].id in self.admission.run_state.cursors
 
     def awaits_upload(self, job_id: int) -> bool:
         spec = self._specs.get(job_id)
@@ -80,38 +87,40 @@ class Catalogue:
             and not self.admission.has_loaded(self.jobs[job_id])
         )
 
-    def restore(self, placement: Placement, ledger: Ledger) -> None:
+    def restore(self, placement: Placement, run_state: RunState) -> None:
         """Takes over from an earlier scheduler. The documents must be here already."""
         self.run = documents.unpack(self.documents[placement.run], Run) if placement.run else None
         self.table = JobTable(placement)
         self._specs = {
             job.id: documents.unpack(self.documents[job.document], JobSpec) for job in placement.fed()
         }
-        self.admission = Admission(ledger)
+        self.admission = Admission(run_state)
 
     def may_make_way(self) -> bool:
         """Whether another run may take this one's place."""
-        ledger, own = self.admission.ledger, self._own()
+        run_state, own = self.admission.run_state, self._own()
         return self.run is None or (
-            ledger.vacated and (not own or drain.are_all_stuck(own, ledger, self.admission.tally))
+            run_state.vacated and (not own or drain.are_all_stuck(own, run_state, self.admission.progress))
         )
 
     def open(self, run: Run) -> None:
         """Starts a new run.
 
-        Unfinished jobs of the old run become leftovers, or end if they are peeks or cancelled.
+        Unfinished jobs of the old run become draining jobs, or end if they are peeks or cancelled.
         """
-        ledger = self.admission.ledger
-        tracks = {pipeline: track for pipeline, track in ledger.tracks.items() if track.is_leftover}
+        run_state = self.admission.run_state
+        cursors = {pipeline: cursor for pipeline, cursor in run_state.cursors.items() if cursor.is_draining}
         for job in self._own():
             if job.is_peek or job.state == "cancelling":
-                self._end(job, "cancelled", [ledger.tracks[pipeline.id].head for pipeline in job.pipelines])
+                self._end(
+                    job, "cancelled", [run_state.cursors[pipeline.id].watermark for pipeline in job.pipelines]
+                )
             else:
-                leftover, its_tracks = drain.leave_over(job, ledger, self._demand())
-                self.table.put(leftover)
-                tracks |= its_tracks
+                draining, its_cursors = drain.leave_over(job, run_state, self._demand())
+                self.table.put(draining)
+                cursors |= its_cursors
         self._specs = {}
-        self.run, self.admission = run, Admission(Ledger(Notice(reached=run.first_step), tracks=tracks))
+        self.run, self.admission = run, Admission(RunState(Schedule(reached=run.first_step), cursors=cursors))
         self.documents[run.id] = documents.pack(run)
 
     def submit(self, request: Submit, packed: Payload, placement: Placement, campaign: int = 0) -> str:
@@ -154,7 +163,7 @@ class Catalogue:
         past = [each.name for each in spec.analyses if not each.steps.between(first)]
         if past and not campaign:
             return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
-        if campaign and first == self.admission.ledger.notice.reached:
+        if campaign and first == self.admission.run_state.schedule.reached:
             first = self.run.first_step  # No promised step is in the way, so none is cut off.
         return _Plan(first, rooms, emptied)
 
@@ -209,7 +218,7 @@ class Catalogue:
     def why_not_steer(self, names: Sequence[str]) -> str:
         """Why the run cannot take these steering names too. Nothing if it can."""
         taken = [each.steers for spec in self._specs.values() for each in spec.analyses]
-        return steering.why_too_many({*names, *taken, *self.admission.ledger.notice.steering} - {""})
+        return steering.why_too_many({*names, *taken, *self.admission.run_state.schedule.steering} - {""})
 
     def cancel(self, job_id: int) -> None:
         """Begins to cancel a job. It ends once its coordinators have reported where its results stop."""
@@ -224,34 +233,34 @@ class Catalogue:
 
     def end_jobs(self) -> None:
         """Ends the jobs whose results are all committed, and the cancelled jobs that have stopped."""
-        ledger, tally = self.admission.ledger, self.admission.tally
+        run_state, progress = self.admission.run_state, self.admission.progress
         for job in self.unfinished():
-            tracks = [ledger.tracks.get(pipeline.id) for pipeline in job.pipelines]
-            heads = [track.head if track else Head() for track in tracks]
+            cursors = [run_state.cursors.get(pipeline.id) for pipeline in job.pipelines]
+            watermarks = [cursor.watermark if cursor else Watermark() for cursor in cursors]
             if job.state == "cancelling":
                 stopped = (
-                    tally
-                    and tally.revision >= job.revision
-                    and all(n.id in tally.stopped for n in job.pipelines)
+                    progress
+                    and progress.revision >= job.revision
+                    and all(n.id in progress.stopped for n in job.pipelines)
                 )
                 if stopped or not self.has_started(job):
-                    self._end(job, "cancelled", heads)
-            elif all(tracks) and all(
-                h.step >= ledger.end_of(n) for h, n in zip(heads, job.pipelines, strict=True)
+                    self._end(job, "cancelled", watermarks)
+            elif all(cursors) and all(
+                h.step >= run_state.end_of(n) for h, n in zip(watermarks, job.pipelines, strict=True)
             ):
-                self._end(job, "finished", heads)
+                self._end(job, "finished", watermarks)
 
     def needs_new_epoch(self, placement: Placement) -> bool:
         """Whether a new job makes it worth moving ranks, which an amendment cannot do."""
         new = [self.jobs[job_id] for job_id in self._specs.keys() - {job.id for job in placement.jobs}]
-        if not new or (self.admission.ledger.tracks and all(job.is_peek for job in new)):
+        if not new or (self.admission.run_state.cursors and all(job.is_peek for job in new)):
             return False
         demand = self._demand()
         better = assignment.arrange(placement, placement.members, demand, self._barred)
         if (better.primaries, better.standbys) == (placement.primaries, placement.standbys):
             return False
         now, then = memory_plan.plan(placement, demand), memory_plan.plan(better, demand)
-        if not self.admission.ledger.tracks or now.shortfall or 2 * now.credits < then.credits:
+        if not self.admission.run_state.cursors or now.shortfall or 2 * now.credits < then.credits:
             return True
         most, least = (np.bincount(each.primaries, demand.piece).max() for each in (placement, better))
         return bool(most - least >= max(WORTHWHILE_BYTES, WORTHWHILE_SHARE * most))
@@ -283,12 +292,12 @@ class Catalogue:
             before, everyone[:serving], self._demand() if self.run else None, barred
         )
         placement = replace(placement, epoch=epoch, benched=everyone[serving:])
-        ledger, verdicts_unknown = self.admission.ledger, self.admission.verdicts_unknown
+        run_state, verdicts_unknown = self.admission.run_state, self.admission.verdicts_unknown
         for job in list(self.jobs.values()):
-            if job.run == before.run and job.pipelines[0].leftover:
+            if job.run == before.run and job.pipelines[0].draining:
                 job = drain.with_timestamps(job, reports)
             pipelines = [
-                resumption.resumed(pipeline, before, reports, ledger, verdicts_unknown)
+                resumption.resumed(pipeline, before, reports, run_state, verdicts_unknown)
                 for pipeline in job.pipelines
             ]
             pipelines = [
@@ -299,7 +308,7 @@ class Catalogue:
                 self._end(job, "cancelled", [pipeline.resume for pipeline in pipelines])
         return self._with_jobs(placement, assignment.new_places(before, placement.members))
 
-    def install(self, placement: Placement) -> Ledger:
+    def install(self, placement: Placement) -> RunState:
         return self.admission.install(
             placement, memory_plan.plan(placement, self._demand()) if self.run else memory_plan.Budget()
         )
@@ -311,18 +320,24 @@ class Catalogue:
 
     def _own(self) -> list[JobEntry]:
         """The unfinished jobs of the present run."""
-        return [job for job in self.unfinished() if not job.pipelines[0].leftover]
+        return [job for job in self.unfinished() if not job.pipelines[0].draining]
 
-    def _end(self, job: JobEntry, state: Literal["finished", "cancelled"], heads: Sequence[Head]) -> None:
-        ledger, pipelines = self.admission.ledger, []
-        for pipeline, head in zip(job.pipelines, heads, strict=True):
-            track = ledger.tracks.get(pipeline.id)
+    def _end(
+        self, job: JobEntry, state: Literal["finished", "cancelled"], watermarks: Sequence[Watermark]
+    ) -> None:
+        run_state, pipelines = self.admission.run_state, []
+        for pipeline, watermark in zip(job.pipelines, watermarks, strict=True):
+            cursor = run_state.cursors.get(pipeline.id)
             pipelines.append(
-                replace(pipeline, resume=head, span=(track.first if track else head.step, head.step))
+                replace(
+                    pipeline,
+                    resume=watermark,
+                    span=(cursor.first if cursor else watermark.step, watermark.step),
+                )
             )
         self._specs.pop(job.id, None)
-        aborted = ledger.notice.aborted if state == "finished" and self.ended else ""
-        aborted = job.aborted if job.pipelines[0].leftover else aborted
+        aborted = run_state.schedule.aborted if state == "finished" and self.ended else ""
+        aborted = job.aborted if job.pipelines[0].draining else aborted
         self.table.put(replace(job, state=state, pipelines=pipelines, aborted=aborted))
 
     def _with_jobs(self, placement: Placement, moved: Sequence[int | None]) -> Placement:
@@ -374,7 +389,7 @@ class Catalogue:
         assert self.run
         run, demand, is_peek = self.run, self._demand(claims), claims[0].priority == PEEK_PRIORITY
         # A peek moves no rank while other jobs run.
-        if not (is_peek and self.admission.ledger.tracks):
+        if not (is_peek and self.admission.run_state.cursors):
             placement = assignment.arrange(placement, placement.members, demand, self._barred)
 
         def grant(jobs: Iterable[JobEntry]) -> tuple[dict[int, Room], memory_plan.Budget]:

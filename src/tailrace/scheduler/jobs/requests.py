@@ -3,29 +3,29 @@
 from typing import TypeAlias
 
 from tailrace.protocol.control.placement import JobEntry, Placement
-from tailrace.protocol.control.progress_report import Tally
+from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Pin, Pinned, Propose
 from tailrace.scheduler.flow import steering
 from tailrace.scheduler.jobs.peeks import Peeks
 from tailrace.scheduler.jobs.recipes import Campaigns
-from tailrace.scheduler.jobs.registry import Catalogue
+from tailrace.scheduler.jobs.registry import JobRegistry
 
 REMEMBERED_REFUSALS = 64
 
 Request: TypeAlias = m.Submit | Propose | Pin | m.Cancel | m.Hold | m.Steer
 
 
-class Desk:
-    def __init__(self, machine: Machine, catalogue: Catalogue, campaigns: Campaigns) -> None:
-        self._machine, self._catalogue, self._campaigns = machine, catalogue, campaigns
-        self._peeks = Peeks(machine, catalogue)
+class RequestHandler:
+    def __init__(self, machine: Machine, registry: JobRegistry, campaigns: Campaigns) -> None:
+        self._machine, self._registry, self._campaigns = machine, registry, campaigns
+        self._peeks = Peeks(machine, registry)
         self._requests: dict[Link, tuple[Request, Payload]] = {}
         self.revision = 0
         """The latest revision of the placement that every serving worker knows."""
         self._steered: dict[Link, tuple[int, int]] = {}
-        """For each steering request: the epoch and the serial of the first ledger that has its value."""
+        """For each steering request: the epoch and the serial of the first run state that has its value."""
         self._refusals: dict[int, str] = {}
         """The jobs that were taken on, and then failed to load."""
 
@@ -47,18 +47,18 @@ class Desk:
         if (
             isinstance(request, m.Submit)
             and request.job not in asked
-            and self._catalogue.awaits_upload(request.job)
+            and self._registry.awaits_upload(request.job)
         ):
-            self._catalogue.discard(request.job)
+            self._registry.discard(request.job)
 
     def is_pending(self, job_id: int) -> bool:
         """Whether an analyst can still be told that the job is refused, as a recipe's always can."""
-        job = self._catalogue.jobs[job_id]
+        job = self._registry.jobs[job_id]
         asked = any(isinstance(each, m.Submit) and each.job == job_id for each, _ in self._requests.values())
         return (asked or bool(job.campaign)) and job.state == "running"
 
     def refuse(self, job: JobEntry, reason: str) -> None:
-        self._catalogue.discard(job.id)
+        self._registry.discard(job.id)
         self._campaigns.fail(job, reason)
         self._refusals = dict([*self._refusals.items(), (job.id, reason)][-REMEMBERED_REFUSALS:])
 
@@ -77,7 +77,7 @@ class Desk:
                 case m.Cancel():
                     answer = self._cancel(request)
                 case m.Hold(job, keep):
-                    entry = self._catalogue.jobs.get(job)
+                    entry = self._registry.jobs.get(job)
                     answer = None if entry and entry.is_peek and not keep else m.Answer()
                 case m.Steer():
                     answer = self._steer(link, request)
@@ -86,60 +86,66 @@ class Desk:
                 self._machine.send(link, answer)
 
     def _submit(self, request: m.Submit, packed: Payload, placement: Placement) -> m.Answer | None:
-        catalogue = self._catalogue
+        registry = self._registry
         if request.job in self._refusals:
             return m.Answer(self._refusals.pop(request.job))
-        if (job := catalogue.jobs.get(request.job)) is None:
-            refusal = catalogue.submit(request, packed, placement)
+        if (job := registry.jobs.get(request.job)) is None:
+            refusal = registry.submit(request, packed, placement)
             return m.Answer(refusal) if refusal else None
-        if (tally := self._tally_since(job)) is None:
+        if (progress := self._tally_since(job)) is None:
             return None
         ids = {pipeline.id for pipeline in job.pipelines}
-        if job.state != "running" or ids <= tally.heads.keys():
+        if job.state != "running" or ids <= progress.watermarks.keys():
             return m.Answer()
         # A silent rank delays the job's first step, but need not keep the analyst waiting.
-        return m.Answer() if ids.isdisjoint(tally.loading) and not catalogue.has_started(job) else None
+        return m.Answer() if ids.isdisjoint(progress.loading) and not registry.has_started(job) else None
 
     def _propose(self, request: Propose, recipe: Payload) -> m.Answer | None:
-        if (campaign := self._catalogue.table.campaigns.get(request.campaign)) is None:
+        if (campaign := self._registry.table.campaigns.get(request.campaign)) is None:
             refusal = self._campaigns.propose(request, recipe)
             return m.Answer(refusal) if refusal else None
         return m.Answer() if self.revision >= campaign.revision else None
 
     def _cancel(self, request: m.Cancel) -> m.Answer | None:
-        catalogue = self._catalogue
+        registry = self._registry
         job_id = self._campaigns.cancel(request.job)
-        catalogue.cancel(job_id)
-        if (campaign := catalogue.table.campaigns.get(request.job)) and self.revision < campaign.revision:
+        registry.cancel(job_id)
+        if (campaign := registry.table.campaigns.get(request.job)) and self.revision < campaign.revision:
             return None
-        if (job := catalogue.jobs.get(job_id)) is None:
+        if (job := registry.jobs.get(job_id)) is None:
             return m.Answer()
-        if not job.is_over or (tally := self._tally_since(job)) is None:
+        if not job.is_over or (progress := self._tally_since(job)) is None:
             return None
-        if catalogue.run is None or job.run != catalogue.run.id:
+        if registry.run is None or job.run != registry.run.id:
             return m.Answer()
-        notice = catalogue.admission.ledger.notice
+        schedule = registry.admission.run_state.schedule
         # A silent rank keeps the old contract for the steps that it has voted for. And a verdict is final,
         # so a step that was withheld from other jobs may count as accepted for this one's sake alone.
-        promised = list(notice.withheld) if tally.adopted >= job.revision else notice.offers + notice.admitted
-        last_step = max([notice.reached - 1, tally.since - 1, *promised])
-        return m.Answer(last_step=last_step if last_step >= catalogue.run.first_step else None)
+        promised = (
+            list(schedule.withheld)
+            if progress.adopted >= job.revision
+            else schedule.offers + schedule.admitted
+        )
+        last_step = max([schedule.reached - 1, progress.since - 1, *promised])
+        return m.Answer(last_step=last_step if last_step >= registry.run.first_step else None)
 
     def _steer(self, link: Link, request: m.Steer) -> m.Answer | None:
-        catalogue, admission = self._catalogue, self._catalogue.admission
-        if catalogue.run is None or catalogue.run.id != request.run:
+        registry, admission = self._registry, self._registry.admission
+        if registry.run is None or registry.run.id != request.run:
             return m.Answer(steering.NO_RUN)
         if link not in self._steered:
-            if refusal := steering.why_refused(request, admission.ledger) or catalogue.why_not_steer(
+            if refusal := steering.why_refused(request, admission.run_state) or registry.why_not_steer(
                 [request.name]
             ):
                 return m.Answer(refusal)
             admission.steer(request.name, request.numbers)
-            self._steered[link] = (admission.ledger.notice.epoch, admission.serial + admission.has_news)
-        tally = admission.tally
-        return m.Answer() if tally and (tally.epoch, tally.serial) >= self._steered[link] else None
+            self._steered[link] = (admission.run_state.schedule.epoch, admission.serial + admission.has_news)
+        progress = admission.progress
+        return m.Answer() if progress and (progress.epoch, progress.serial) >= self._steered[link] else None
 
-    def _tally_since(self, job: JobEntry) -> Tally | None:
-        """The latest tally, if every worker and every rank that answers knows the job's present state."""
-        tally = self._catalogue.admission.tally
-        return tally if tally and tally.answered >= job.revision else None
+    def _tally_since(self, job: JobEntry) -> ProgressReport | None:
+        """The latest progress report, if every worker and every rank that answers knows the job's
+        present state.
+        """
+        progress = self._registry.admission.progress
+        return progress if progress and progress.answered >= job.revision else None

@@ -5,9 +5,9 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import PADDED, AnalysisSpec, Signature
-from tailrace.protocol.control.placement import RESUMED, Checkpoint, Head, JobEntry, Pipeline
+from tailrace.protocol.control.placement import RESUMED, Checkpoint, JobEntry, Pipeline, Watermark
 from tailrace.protocol.state import snapshots
-from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, History, Lineage, Snapshot
+from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, History, RestoreSource, Snapshot
 
 AMBIGUOUS = (
     "in the latest run that counted from 0, although an earlier run has a checkpoint there too: "
@@ -15,21 +15,25 @@ AMBIGUOUS = (
 )
 
 
-def states_of(job: JobEntry, pipeline: Pipeline, head: Head) -> Iterator[Snapshot]:
+def states_of(job: JobEntry, pipeline: Pipeline, watermark: Watermark) -> Iterator[Snapshot]:
     """A pipeline's states at its checkpoints, and its latest."""
     if (past := pipeline.past) is None:
         return
-    moments: list[Checkpoint | Head] = [*head.checkpoints, head]
+    moments: list[Checkpoint | Watermark] = [*watermark.checkpoints, watermark]
     for each in moments:
-        step, base, is_checkpoint = each.step, each.base, each is not head
-        if base == RESUMED and past.origin and (step > past.origin.base or not is_checkpoint):
-            step = max(step, past.origin.base + 1)
+        step, state_version, is_checkpoint = each.step, each.state_version, each is not watermark
+        if (
+            state_version == RESUMED
+            and past.origin
+            and (step > past.origin.state_version or not is_checkpoint)
+        ):
+            step = max(step, past.origin.state_version + 1)
             # That the state stayed the same up to here is true of this run, and maybe not of the origin's.
             run = job.run if is_checkpoint or step > past.origin.step else past.origin.run
             yield replace(past.origin, run=run, step=step, is_checkpoint=is_checkpoint, remark=past.remark)
-        elif base is not None and base >= 0:
+        elif state_version is not None and state_version >= 0:
             owner = pipeline.name, past.signature, past.line, job.run, job.id, pipeline.id
-            yield Snapshot(*owner, base, step, is_checkpoint, each.since, each.remark, each.times)
+            yield Snapshot(*owner, state_version, step, is_checkpoint, each.since, each.remark, each.times)
 
 
 def with_saved(history: History, saved: History) -> History:
@@ -41,12 +45,12 @@ def with_saved(history: History, saved: History) -> History:
     ]
     held = {each.id for each in own if each.held}
     others = [replace(each, held=each.id in held) for each in saved.snapshots]
-    return History(snapshots.merged_legs(saved.legs, history.legs), others + own)
+    return History(snapshots.merged_segments(saved.segments, history.segments), others + own)
 
 
-def lineage_of(
+def restore_source_of(
     pipeline: int, analysis: AnalysisSpec, history: History, replaced: Pipeline | None, first_step: int
-) -> Lineage | None:
+) -> RestoreSource | None:
     """`replaced` is the running pipeline that it takes over from, and `first_step` is where it will begin."""
     if (signature := analysis.states.signature) is None:
         return None
@@ -59,47 +63,59 @@ def lineage_of(
     usable = _with_definitions(snapshots.usable(history, analysis.name), own)
     if fitting := [each for each in usable if not _change(each.signature, signature)]:
         resumed = _resumed(fresh, origin := fitting[-1], analysis, first_step)
-        is_restart = origin.run != history.legs[-1].run
-        if is_restart and resumed.is_whole and snapshots.is_ambiguous(history.legs, origin.run, first_step):
+        is_restart = origin.run != history.segments[-1].run
+        if (
+            is_restart
+            and resumed.is_whole
+            and snapshots.is_ambiguous(history.segments, origin.run, first_step)
+        ):
             return replace(resumed, note=f"{resumed.note} {AMBIGUOUS}", is_whole=not signature.shapes)
         return resumed
     if before := past or next(reversed(usable), None):
         return _afresh(fresh, _change(before.signature, signature))
     if own:
-        latest = max(each.base for each in own)
+        latest = max(each.state_version for each in own)
         cause = f"it has no state from before step {first_step}; its latest is from after step {latest}"
         return _afresh(fresh, cause)
-    leg = history.legs[-1]
-    return _afresh(fresh, f"it has no state from before step {leg.first_step}") if leg.first_step else fresh
+    segment = history.segments[-1]
+    return (
+        _afresh(fresh, f"it has no state from before step {segment.first_step}")
+        if segment.first_step
+        else fresh
+    )
 
 
-def taking_over(past: Lineage, job: JobEntry, old: Pipeline, head: Head, hangs: bool) -> Lineage:
-    """The lineage of a replacement, once the pipeline that it replaces has ended or hangs at `head`."""
-    origin = next((each for each in states_of(job, old, head) if not each.is_checkpoint), None)
+def taking_over(
+    past: RestoreSource, job: JobEntry, old: Pipeline, watermark: Watermark, hangs: bool
+) -> RestoreSource:
+    """The restore source of a replacement, once the pipeline that it replaces has ended or hangs
+    at `watermark`.
+    """
+    origin = next((each for each in states_of(job, old, watermark) if not each.is_checkpoint), None)
     if hangs:
-        note = f"leaves out the steps from {head.step} on, at which the job that it replaces hangs"
+        note = f"leaves out the steps from {watermark.step} on, at which the job that it replaces hangs"
         past = replace(past, note=note, is_whole=not past.signature.shapes, with_history=False)
-    elif origin is None and old.past and (remark := head.remark or old.past.remark):
+    elif origin is None and old.past and (remark := watermark.remark or old.past.remark):
         past = replace(past, note=remark, is_whole=False)
     return replace(past, origin=origin, awaits=0)
 
 
-def without_state(pipeline: int, analysis: AnalysisSpec, cause: str) -> Lineage:
+def without_state(pipeline: int, analysis: AnalysisSpec, cause: str) -> RestoreSource:
     return _afresh(_fresh(pipeline, analysis), cause)
 
 
-def _fresh(pipeline: int, analysis: AnalysisSpec) -> Lineage:
+def _fresh(pipeline: int, analysis: AnalysisSpec) -> RestoreSource:
     assert analysis.states.signature
     checkpoints = KEPT_CHECKPOINTS if analysis.snapshots > 1 else 1
-    return Lineage(analysis.states.signature, pipeline, checkpoints, "starts afresh")
+    return RestoreSource(analysis.states.signature, pipeline, checkpoints, "starts afresh")
 
 
-def _afresh(fresh: Lineage, cause: str) -> Lineage:
+def _afresh(fresh: RestoreSource, cause: str) -> RestoreSource:
     """An analysis that has only lags and windows lacks nothing, as its results say that it warms up."""
     return replace(fresh, note=f"starts afresh, since {cause}", is_whole=not fresh.signature.shapes)
 
 
-def _going_on(fresh: Lineage, old: Signature, line: int, note: str) -> Lineage:
+def _going_on(fresh: RestoreSource, old: Signature, line: int, note: str) -> RestoreSource:
     new = fresh.signature
     is_whole = not old.scans or new.optional in ("", old.optional)
     is_padded = old.coverage not in ("", new.coverage)
@@ -113,8 +129,12 @@ def _going_on(fresh: Lineage, old: Signature, line: int, note: str) -> Lineage:
     )
 
 
-def _resumed(fresh: Lineage, origin: Snapshot, analysis: AnalysisSpec, first_step: int) -> Lineage:
-    past = _going_on(fresh, origin.signature, origin.line, f"goes on from its state after step {origin.base}")
+def _resumed(
+    fresh: RestoreSource, origin: Snapshot, analysis: AnalysisSpec, first_step: int
+) -> RestoreSource:
+    past = _going_on(
+        fresh, origin.signature, origin.line, f"goes on from its state after step {origin.state_version}"
+    )
     note = past.note
     if analysis.steps.between(origin.step, first_step):
         if not fresh.signature.shapes:

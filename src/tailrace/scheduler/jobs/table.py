@@ -67,7 +67,7 @@ class JobTable:
     def retire_campaign(self, name: str, state: Literal["replaced", "cancelled"]) -> None:
         """The recipe of that name serves no more runs. Its running job is left as it is."""
         if old := self.standing(name):
-            self.put_campaign(replace(old, state=state, history=History(old.history.legs)))
+            self.put_campaign(replace(old, state=state, history=History(old.history.segments)))
 
     def remove_campaign(self, campaign_id: int) -> None:
         del self._campaigns[campaign_id]

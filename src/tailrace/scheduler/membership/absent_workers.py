@@ -16,7 +16,7 @@ REMEMBERED = 64
 """Absent workers that nobody waits for are still named in the status, up to this many."""
 
 
-class Custody:
+class AbsentWorkers:
     def __init__(self, machine: Machine, lost_timeout_ticks: int | None, epoch: Callable[[], int]) -> None:
         """If `lost_timeout_ticks` is set, a worker that is absent for that long is given up."""
         self.pairs: set[tuple[str, str]] = set()
@@ -37,7 +37,7 @@ class Custody:
         return [Silence("worker", member.name, (ticks - at) * TICK_S) for member, at in self._absent.values()]
 
     def inherit(self, placement: Placement) -> None:
-        self.pairs = set(placement.custodians)
+        self.pairs = set(placement.former_holders)
         self.miss(placement.absent)
 
     def miss(self, members: Iterable[Member]) -> None:
@@ -88,7 +88,8 @@ class Custody:
     def answered(self, link: Link, message: Message) -> None:
         self._machine.hangup(link)
         member_id = self._probes.pop(link)
-        if isinstance(message, m.Vitals) and message.member != member_id:  # Another process has its port.
+        if isinstance(message, m.WorkerStats) and message.member != member_id:
+            # Another process has its port.
             self.give_up(member_id)
 
     def closed(self, link: Link, ending: Ending) -> None:

@@ -10,7 +10,7 @@ from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Join, Wait
 
 
-class Lobby:
+class Rendezvous:
     def __init__(self, machine: Machine) -> None:
         self.joins: dict[Link, Join] = {}
         self.state = Wait("a simulation")
@@ -31,7 +31,7 @@ class Lobby:
         self.joins.pop(link, None)
         self._told.pop(link, None)
 
-    def muster(self, run_id: str, obstacle: str) -> Run | None:
+    def form_run(self, run_id: str, obstacle: str) -> Run | None:
         """Forms a run if one is complete and there is no obstacle. Tells the others why they wait."""
         cohorts: dict[str, list[Link]] = defaultdict(list)
         for link, join in self.joins.items():

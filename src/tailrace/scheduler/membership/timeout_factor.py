@@ -14,7 +14,7 @@ After a real fault, results resume and the count starts again.
 MAX_FACTOR = 8
 
 
-class Patience:
+class TimeoutFactor:
     def __init__(self) -> None:
         self._factor = 1
         self._in_a_row = self._evicted_at = self._raised_at = 0

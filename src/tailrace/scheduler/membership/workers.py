@@ -13,7 +13,7 @@ from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.messages import Report
 from tailrace.scheduler.membership.blocklist import Blocklist
 from tailrace.scheduler.membership.fault_attribution import Blame, Dispute
-from tailrace.scheduler.membership.timeout_factor import Patience
+from tailrace.scheduler.membership.timeout_factor import TimeoutFactor
 
 NAMED = 3
 DISPUTE_TICKS = 300
@@ -32,7 +32,7 @@ class Worker:
     member: Member
     leaving: bool
     report: Report | None = None
-    enlisted_epoch: int = 0
+    registered_epoch: int = 0
     """The latest epoch that it had heard of when it came to this scheduler."""
     errors: dict[int, str] = field(default_factory=dict)
     """By pipeline: why it cannot load the program."""
@@ -40,13 +40,13 @@ class Worker:
     """Whether it was already serving before the epoch in which it last failed to load a program."""
 
 
-class Roster:
+class Membership:
     def __init__(self) -> None:
         self.workers: dict[Link, Worker] = {}
         self.departed: set[str] = set()
         """The ids of the workers whose links have closed. A seal does not wait for their reports."""
         self.evictions = 0
-        self.patience = Patience()
+        self.timeout_factor = TimeoutFactor()
         self.blocklist = Blocklist()
         self.news: list[str] = []
         """Evictions in words, for the shell to log and clear."""
@@ -97,7 +97,7 @@ class Roster:
 
     def would_change(self, placement: Placement, ticks: int, some_absent: bool) -> bool:
         """Whether a new epoch would have other workers serve, other timeouts, or other pipelines fail."""
-        if self.patience.factor(ticks) < placement.patience:
+        if self.timeout_factor.factor(ticks) < placement.timeout_factor:
             return True
         placed = {member.id for member in placement.members + placement.benched}
         workers = [worker for worker in self.workers.values() if worker.member.id in placed]
@@ -115,7 +115,7 @@ class Roster:
         disputes = sorted(pair for pair in self._charges if pair[0] in here and pair[1] in here)
         self._history |= dict.fromkeys(disputes, ticks)
         if disputes and len(here) > 1:
-            self.patience.evicted(ticks)
+            self.timeout_factor.evicted(ticks)
             self._settle(disputes, here, ticks)
         for name in self._serving:
             if name not in here and name not in self.departed:

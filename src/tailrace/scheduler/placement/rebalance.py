@@ -8,9 +8,15 @@ send slowly lower nobody's capacity, and so are not moved.
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Placement
-from tailrace.protocol.control.step_timings import FULL_SHARE, NAMED_WORKERS, NOTICEABLE_S, Effort, Efforts
+from tailrace.protocol.control.step_timings import (
+    FULL_SHARE,
+    NAMED_WORKERS,
+    NOTICEABLE_S,
+    StepTiming,
+    TimingSummary,
+)
 from tailrace.protocol.state_machine import TICK_S
-from tailrace.scheduler.jobs.registry import Catalogue
+from tailrace.scheduler.jobs.registry import JobRegistry
 
 SLOWER = 0.75
 """A worker's speed is lowered only if the measured speed is at most this fraction of the present one."""
@@ -40,10 +46,10 @@ LEAST_CREDITS = 3
 
 
 class Balance:
-    def __init__(self, catalogue: Catalogue) -> None:
-        self._efforts = Efforts()
+    def __init__(self, registry: JobRegistry) -> None:
+        self._timings = TimingSummary()
         """The workers' latest measurements in this epoch."""
-        self._catalogue = catalogue
+        self._registry = registry
         self._balanced_at = 0
         """The latest tick at which no speed called for a change."""
         self._weighed: dict[int, float] = {}
@@ -63,25 +69,28 @@ class Balance:
         self._pause = (0, 0)
         """The tick until which no worker is relieved because of its cores, and the length of that pause."""
 
-    def hear(self, efforts: Efforts, placement: Placement) -> str:
-        """Takes in a tally's efforts. Returns the bottleneck in words, or nothing while all have headroom."""
-        if efforts.latest:
-            self._efforts = efforts
+    def hear(self, timings: TimingSummary, placement: Placement) -> str:
+        """Takes in a progress report's timings.
+
+        Returns the bottleneck in words, or nothing while all have headroom.
+        """
+        if timings.latest:
+            self._timings = timings
         return self._bottleneck(placement)
 
     @property
     def is_behind(self) -> bool:
         """Whether some worker takes longer over a step than the simulation does."""
-        return any(each.needed_s > each.period_s for each in self._efforts.slowest)
+        return any(each.needed_s > each.period_s for each in self._timings.slowest)
 
     @property
     def _is_optional(self) -> bool:
         """Whether every worker has headroom, so that a move could only bring results forward."""
-        return all(each.needed_s < FULL_SHARE * each.period_s for each in self._efforts.slowest)
+        return all(each.needed_s < FULL_SHARE * each.period_s for each in self._timings.slowest)
 
     def wants_move(self, placement: Placement, ticks: int) -> bool:
-        tally = self._catalogue.admission.tally
-        live = tally and not tally.ranks.left and not self._catalogue.ended and placement.fed()
+        progress = self._registry.admission.progress
+        live = progress and not progress.ranks.left and not self._registry.ended and placement.fed()
         if live:
             self._pause_if_ranks_are_costly(placement, ticks)
         measured = self._measured(placement, ticks) if live else {}
@@ -110,60 +119,60 @@ class Balance:
             self._optional = 1 + (self._optional if ticks - self._optional_at < LONGEST_REST_TICKS else 0)
             wait = OPTIONAL_WAITS[min(self._optional, len(OPTIONAL_WAITS)) - 1]
             self._optional_at = ticks + wait
-        lowered = [e for e in self._efforts.slowest if self._speeds.get(e.worker, e.speed) < e.speed]
+        lowered = [e for e in self._timings.slowest if self._speeds.get(e.worker, e.speed) < e.speed]
         if 0 < len(lowered) < NAMED_WORKERS and any(each.is_held_by_cores for each in lowered):
             self._crowded = {before.members[each.worker].id for each in lowered}
             self._watch_until = ticks + max(
                 FIRST_REST_TICKS, round(WATCHED_STEPS * lowered[0].period_s / TICK_S)
             )
-        speeds, self._speeds, self._efforts = self._speeds, {}, Efforts()
+        speeds, self._speeds, self._timings = self._speeds, {}, TimingSummary()
         self._balanced_at, self._weighed = ticks, {}
         return _with_speeds(before, speeds)
 
     def _bottleneck(self, placement: Placement) -> str:
-        effort, run = self._efforts.latest, self._catalogue.run
-        if effort is None or run is None or effort.took_s < BOTTLENECK_SHARE * effort.period_s:
+        timing, run = self._timings.latest, self._registry.run
+        if timing is None or run is None or timing.took_s < BOTTLENECK_SHARE * timing.period_s:
             return ""
-        name, most = placement.members[effort.worker].name, self._are_most_full(placement)
-        if effort.tasks_s >= effort.transfer_s:
+        name, most = placement.members[timing.worker].name, self._are_most_full(placement)
+        if timing.tasks_s >= timing.transfer_s:
             return "the workers' cores are full" if most else f"the cores of worker {name} are full"
-        if effort.link_s >= SLOWER * effort.transfer_s:
+        if timing.link_s >= SLOWER * timing.transfer_s:
             return "the workers' links are too slow" if most else f"the link of worker {name} is too slow"
-        if most or effort.slowest_rank is None:
+        if most or timing.slowest_rank is None:
             return "the ranks' links are too slow"
-        return f"the ranks on {run.machines[effort.slowest_rank]} send too slowly"
+        return f"the ranks on {run.machines[timing.slowest_rank]} send too slowly"
 
     def _are_most_full(self, placement: Placement) -> bool:
-        return 2 * self._efforts.full > len(placement.members)
+        return 2 * self._timings.full > len(placement.members)
 
     def _measured(self, placement: Placement, ticks: int) -> dict[int, float]:
         """Returns, by worker, the measured speeds that differ enough from the placement's to act on."""
         speeds = {}
-        for effort in self._efforts.relieved:
-            speed = self._efforts.speed_of(effort)
+        for timing in self._timings.relieved:
+            speed = self._timings.speed_of(timing)
             speed = 1.0 if speed >= RECOVERED else speed
-            rested = ticks >= self._rests.get(placement.members[effort.worker].id, (0, 0))[0]
-            if rested and speed >= min(1.0, FASTER * effort.speed):
-                speeds[effort.worker] = speed
-        for effort in self._efforts.slowest:
-            is_paused = effort.is_held_by_cores and ticks < self._pause[0]
-            if self._needs_relief(effort, placement) and not is_paused:
-                speeds[effort.worker] = max(LEAST_SPEED, self._efforts.speed_of(effort))
+            rested = ticks >= self._rests.get(placement.members[timing.worker].id, (0, 0))[0]
+            if rested and speed >= min(1.0, FASTER * timing.speed):
+                speeds[timing.worker] = speed
+        for timing in self._timings.slowest:
+            is_paused = timing.is_held_by_cores and ticks < self._pause[0]
+            if self._needs_relief(timing, placement) and not is_paused:
+                speeds[timing.worker] = max(LEAST_SPEED, self._timings.speed_of(timing))
         return speeds
 
-    def _needs_relief(self, effort: Effort, placement: Placement) -> bool:
-        share = max(LEAST_SPEED, self._efforts.speed_of(effort)) / effort.speed
-        if effort.needed_s > effort.period_s:
+    def _needs_relief(self, timing: StepTiming, placement: Placement) -> bool:
+        share = max(LEAST_SPEED, self._timings.speed_of(timing)) / timing.speed
+        if timing.needed_s > timing.period_s:
             return share <= (SLOWER_IF_OVERLOADED if self._are_most_full(placement) else SLOWER_IF_BEHIND)
-        is_full = effort.needed_s >= FULL_SHARE * effort.period_s
-        return share <= SLOWER and (is_full or (1 - share) * effort.needed_s >= NOTICEABLE_S)
+        is_full = timing.needed_s >= FULL_SHARE * timing.period_s
+        return share <= SLOWER and (is_full or (1 - share) * timing.needed_s >= NOTICEABLE_S)
 
     def _pause_if_ranks_are_costly(self, placement: Placement, ticks: int) -> None:
         """If full cores have lately followed some ranks to another worker, moving them again is no use."""
         crowded = {
-            placement.members[effort.worker].id
-            for effort in self._efforts.slowest
-            if effort.is_held_by_cores and self._needs_relief(effort, placement)
+            placement.members[timing.worker].id
+            for timing in self._timings.slowest
+            if timing.is_held_by_cores and self._needs_relief(timing, placement)
         }
         if ticks < self._watch_until and crowded - self._crowded:
             ended_at, length = self._pause
@@ -176,10 +185,10 @@ class Balance:
 
         The result is empty if no rank would move.
         """
-        credits = self._catalogue.preview(placement)[1].credits
+        credits = self._registry.preview(placement)[1].credits
         for share in (1, 0.5, 0.25):
             milder = {w: max(to, share * to + (1 - share) * placement.speeds[w]) for w, to in speeds.items()}
-            moved, budget = self._catalogue.preview(_with_speeds(placement, milder))
+            moved, budget = self._registry.preview(_with_speeds(placement, milder))
             if not budget.shortfall and budget.credits >= min(
                 credits, LEAST_CREDITS if self.is_behind else budget.slots
             ):

@@ -7,27 +7,29 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.placement import FORFEIT, Head, Pipeline, Placement
-from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.control.placement import FORFEIT, Pipeline, Placement, Watermark
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.wire.messages import Report
 
 _step = attrgetter("step")
 
 
-def age(placement: Placement, ledger: Ledger) -> tuple[bool, int, int, int]:
-    """Returns a sort key by which newer placements and ledgers come later."""
-    return bool(placement.run), placement.epoch, placement.revision, ledger.notice.serial
+def age(placement: Placement, run_state: RunState) -> tuple[bool, int, int, int]:
+    """Returns a sort key by which newer placements and run states come later."""
+    return bool(placement.run), placement.epoch, placement.revision, run_state.schedule.serial
 
 
-def newest(reports: Mapping[str, Report]) -> tuple[str, Placement, Ledger]:
-    """The latest placement, a worker that has its documents, and the latest ledger of its epoch.
+def newest(reports: Mapping[str, Report]) -> tuple[str, Placement, RunState]:
+    """The latest placement, a worker that has its documents, and the latest run state of its epoch.
 
-    Changes of the jobs and ledgers travel by different paths, so the two may come from different workers.
+    Changes of the jobs and run states travel by different paths, so the two may come from different workers.
     """
-    worker = max(reports, key=lambda name: age(reports[name].placement, reports[name].ledger))
+    worker = max(reports, key=lambda name: age(reports[name].placement, reports[name].run_state))
     placement = reports[worker].placement
-    ledgers = (report.ledger for report in reports.values() if report.placement.epoch == placement.epoch)
-    return worker, placement, max(ledgers, key=lambda ledger: ledger.notice.serial)
+    run_states = (
+        report.run_state for report in reports.values() if report.placement.epoch == placement.epoch
+    )
+    return worker, placement, max(run_states, key=lambda run_state: run_state.schedule.serial)
 
 
 def is_majority(placement: Placement, workers: Set[str]) -> bool:
@@ -55,26 +57,30 @@ def resumed(
     pipeline: Pipeline,
     before: Placement,
     reports: Mapping[str, Report],
-    ledger: Ledger,
+    run_state: RunState,
     verdicts_unknown: bool,
 ) -> Pipeline:
     """Resumes after the last record that every surviving coordinator holds, as an analyst may have seen it.
 
     A record that one of them lacks was never visible. Building on it would rest on a single copy.
     """
-    ledger, track = ledger.seen_by(pipeline), ledger.tracks.get(pipeline.id)
+    run_state, cursor = run_state.seen_by(pipeline), run_state.cursors.get(pipeline.id)
     if pipeline.span:
         return pipeline
-    committed = max(pipeline.resume, track.head if track else Head(), key=_step)
+    committed = max(pipeline.resume, cursor.watermark if cursor else Watermark(), key=_step)
     held = [
-        report.heads.get(pipeline.id, Head()) if report.placement.epoch == before.epoch else Head()
+        report.watermarks.get(pipeline.id, Watermark())
+        if report.placement.epoch == before.epoch
+        else Watermark()
         for coordinator in pipeline.coordinators
         if (report := reports.get(before.members[coordinator].id))
     ]
     resume = max(committed, min(held, key=_step, default=committed), key=_step)
     if held and not verdicts_unknown:
         return replace(pipeline, resume=resume)
-    if track is None:
+    if cursor is None:
         return pipeline
-    forfeited = 1 + max([ledger.notice.reached, *ledger.notice.offers, *ledger.notice.admitted])
-    return replace(pipeline, resume=replace(resume, base=FORFEIT), forfeited=forfeited)
+    forfeited = 1 + max(
+        [run_state.schedule.reached, *run_state.schedule.offers, *run_state.schedule.admitted]
+    )
+    return replace(pipeline, resume=replace(resume, state_version=FORFEIT), forfeited=forfeited)

@@ -10,12 +10,12 @@ from collections.abc import Mapping, Set
 from enum import Enum
 
 from tailrace.protocol.control.placement import Placement
-from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import CheckedRanks, CheckEpoch, Fetch, Report
-from tailrace.scheduler.jobs.registry import Catalogue
-from tailrace.scheduler.membership.workers import Roster
+from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.membership.workers import Membership
 from tailrace.scheduler.recovery import resumption
 
 
@@ -26,14 +26,14 @@ class Predecessor(Enum):
     """No contact file is replaced, so any workers are already dialling this scheduler's address."""
     ENDED = TIMEOUTS.failover
     SILENT = TIMEOUTS.dead_link
-    """Its machine has closed no link, so its idle workers notice nothing until their links time out."""
+    """Its machine has closed no link, so its idle workers schedule nothing until their links time out."""
 
 
 class Takeover:
-    def __init__(self, machine: Machine, roster: Roster, catalogue: Catalogue) -> None:
+    def __init__(self, machine: Machine, membership: Membership, registry: JobRegistry) -> None:
         self.inherited = False
         """Whether the sealed placement is an earlier scheduler's."""
-        self._machine, self._roster, self._catalogue = machine, roster, catalogue
+        self._machine, self._membership, self._registry = machine, membership, registry
         self._asked: dict[str, Link] = {}
         """The documents that are still missing, each with the worker that was asked for it."""
         self._silent_ticks = 0
@@ -46,46 +46,46 @@ class Takeover:
         return bool(self._asked)
 
     def catch_up(
-        self, reports: Mapping[str, Report], placement: Placement, ledger: Ledger
-    ) -> tuple[Placement, Ledger] | None:
-        """Returns the workers' placement and ledger if those are newer, once it has their documents."""
-        source, newest, its_ledger = resumption.newest(reports)
+        self, reports: Mapping[str, Report], placement: Placement, run_state: RunState
+    ) -> tuple[Placement, RunState] | None:
+        """Returns the workers' placement and run state if those are newer, once it has their documents."""
+        source, newest, its_run_state = resumption.newest(reports)
         if newest.epoch == placement.epoch:  # What an earlier report has taught may be the newer half.
             newest = max(placement, newest, key=lambda each: each.revision)
-            its_ledger = max(ledger, its_ledger, key=lambda each: each.notice.version)
-        if resumption.age(newest, its_ledger) <= resumption.age(placement, ledger):
+            its_run_state = max(run_state, its_run_state, key=lambda each: each.schedule.version)
+        if resumption.age(newest, its_run_state) <= resumption.age(placement, run_state):
             self._asked.clear()
             return None
-        missing = newest.documents() - self._catalogue.documents.keys()
+        missing = newest.documents() - self._registry.documents.keys()
         self._asked = {name: link for name, link in self._asked.items() if name in missing}
-        worker = self._roster.find(source)
+        worker = self._membership.find(source)
         for name in sorted(missing):
-            if worker and self._asked.get(name) not in self._roster.workers:
+            if worker and self._asked.get(name) not in self._membership.workers:
                 self._asked[name] = worker.link
                 self._machine.send(worker.link, Fetch(name))
         if missing:
             return None
         self.inherited, self._checked = True, {}
-        self._catalogue.restore(newest, its_ledger)
-        return newest, its_ledger
+        self._registry.restore(newest, its_run_state)
+        return newest, its_run_state
 
     def watch(self, heard: Set[Link]) -> None:
         """Drops a silent source. Another worker has the documents too, or this one will come back."""
-        asked = set(self._asked.values()) & self._roster.workers.keys()
+        asked = set(self._asked.values()) & self._membership.workers.keys()
         self._silent_ticks = self._silent_ticks + 1 if asked and asked.isdisjoint(heard) else 0
         if self._silent_ticks > TIMEOUTS.suspect:
-            self._machine.hangup(self._roster.workers.pop(min(asked)).link)
+            self._machine.hangup(self._membership.workers.pop(min(asked)).link)
             self._silent_ticks = 0
 
     def may_be_outdated(self, placement: Placement) -> bool:
         """Whether the missing workers could have gone on under a later placement."""
         if not self.inherited:
             return False
-        reporters = [worker for worker in self._roster.workers.values() if worker.report]
+        reporters = [worker for worker in self._membership.workers.values() if worker.report]
         if {member.id for member in placement.members} <= {worker.member.id for worker in reporters}:
             return False
         # A worker that answered an earlier scheduler's seal may have helped it to a later placement.
-        unsealed = {worker.member.id for worker in reporters if worker.enlisted_epoch <= placement.epoch}
+        unsealed = {worker.member.id for worker in reporters if worker.registered_epoch <= placement.epoch}
         if resumption.is_majority(placement, unsealed):
             return False
         ranks = self._ranks()
@@ -95,7 +95,7 @@ class Takeover:
         """Has the workers ask their ranks whether those are still with this placement."""
         if (check := CheckEpoch(epoch, placement.epoch)) != self._check:
             self._check, self._checked = check, {}
-        for link, worker in self._roster.workers.items():
+        for link, worker in self._membership.workers.items():
             if link not in self._checked and worker.report and worker.report.placement.run == placement.run:
                 self._checked[link] = None
                 self._machine.send(link, check)
@@ -111,15 +111,15 @@ class Takeover:
         """
         if not self.may_be_outdated(placement) or self._ranks().stayed:
             return False
-        answers = (answer for link, answer in self._checked.items() if link in self._roster.workers)
+        answers = (answer for link, answer in self._checked.items() if link in self._membership.workers)
         return any(answer is None or answer.silent for answer in answers)
 
     def conclude(self, placement: Placement, reported: Set[str]) -> None:
         """Tells admission what the earlier scheduler may have decided with the workers that are missing."""
-        admission, ranks = self._catalogue.admission, self._ranks()
+        admission, ranks = self._registry.admission, self._ranks()
         # A rank lets go of its holders only once it has others.
         have_moved_on = not ranks.stayed and len(ranks.closed | ranks.silent) < len(placement.primaries)
-        if self.may_be_outdated(placement) and have_moved_on and not admission.ledger.vacated:
+        if self.may_be_outdated(placement) and have_moved_on and not admission.run_state.vacated:
             admission.forget_verdicts()
         elif self.inherited and placement.run and placement.members[placement.root].id not in reported:
             admission.inherit_offers()

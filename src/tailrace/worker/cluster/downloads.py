@@ -9,21 +9,26 @@ from collections.abc import Callable, Set
 from tailrace.protocol.state_machine import Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Fetched, Install, Pull, Redirect, Seal
-from tailrace.worker.cluster.scheduler_link import Uplink
+from tailrace.worker.cluster.scheduler_link import SchedulerLink
 
 
 class Downloads:
     def __init__(
         self,
         machine: Machine,
-        uplink: Uplink,
+        scheduler_link: SchedulerLink,
         deliver: Callable[[Message, Payload], None],
         find: Callable[[str], tuple[Message, Payload] | None],
     ) -> None:
         """`deliver` takes the scheduler's messages, and `find` looks up one that this worker has had."""
         self.link: Link | None = None
         """The link to the peer that this worker is downloading from."""
-        self._machine, self._uplink, self._deliver, self._find = machine, uplink, deliver, find
+        self._machine, self._scheduler_link, self._deliver, self._find = (
+            machine,
+            scheduler_link,
+            deliver,
+            find,
+        )
         self._missing: list[str] = []
         self._silent_ticks = 0
         self._queued: deque[tuple[Message, Payload]] = deque()
@@ -61,7 +66,7 @@ class Downloads:
         self._requests.pop(link, None)
         if link == self.link:
             self.link = None
-            self._uplink.tell(Pull(list(self._missing)))
+            self._scheduler_link.tell(Pull(list(self._missing)))
 
     def watch(self, heard: Set[Link]) -> None:
         self._silent_ticks = 0 if self.link in heard else self._silent_ticks + 1

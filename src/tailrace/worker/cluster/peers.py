@@ -102,7 +102,7 @@ class Peers:
         if self._view is None:
             return []
         found = {self.workers[link] for link in self._silent_for(TIMEOUTS.stall)}
-        silent_ticks *= self._view.placement.patience
+        silent_ticks *= self._view.placement.timeout_factor
         for worker in self.workers.values():
             name = self._name(worker)
             if self._unheard.get(name, 0) >= silent_ticks + self._grace_ticks(name):
@@ -114,7 +114,7 @@ class Peers:
         return TIMEOUTS.uneasy if name in self._dialling else 0
 
     def _silent_for(self, ticks: int) -> list[Link]:
-        ticks *= self._view.placement.patience if self._view else 1
+        ticks *= self._view.placement.timeout_factor if self._view else 1
         return [link for link, count in self._silent.items() if count >= ticks]
 
     def _name(self, worker: int) -> str:

@@ -1,9 +1,9 @@
-"""The relay tree: ledgers and timestamps go down it, and tallies are merged on their way up."""
+"""The relay tree: run states and timestamps go down it, and progress reports are merged on their way up."""
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.progress_report import Tally
-from tailrace.protocol.control.step_timings import Efforts
+from tailrace.protocol.control.progress_report import ProgressReport
+from tailrace.protocol.control.step_timings import TimingSummary
 from tailrace.protocol.state_machine import Link, Machine, Message
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Beat
@@ -15,7 +15,7 @@ FAN_IN = 16
 
 class Relay:
     def __init__(self, machine: Machine, peers: Peers, view: View) -> None:
-        self.merged: Tally | None = None
+        self.merged: ProgressReport | None = None
         """None until every child has been heard in this epoch."""
         self._machine, self._view = machine, view
         count, root = len(view.placement.members), view.placement.root
@@ -23,21 +23,21 @@ class Relay:
         below = range(place * FAN_IN + 1, min(count, (place + 1) * FAN_IN + 1))
         self._children = {(child + root) % count: peers.link((child + root) % count) for child in below}
         self._parent = peers.link(((place - 1) // FAN_IN + root) % count) if place else None
-        self._tallies: dict[int, Tally] = {}
-        self._sent: Tally | None = None
+        self._progress_reports: dict[int, ProgressReport] = {}
+        self._sent: ProgressReport | None = None
         self._sent_at = 0
 
     def pass_down(self, message: Message) -> None:
         for link in self._children.values():
             self._machine.send(link, message)
 
-    def hear(self, child: int, tally: Tally) -> None:
-        self._tallies[child] = tally
+    def hear(self, child: int, progress: ProgressReport) -> None:
+        self._progress_reports[child] = progress
 
-    def pass_up(self, own: Tally, scheduler: Link | None) -> None:
-        if len(self._tallies) == len(self._children):
-            for tally in self._tallies.values():
-                own = own.merge(tally)
+    def pass_up(self, own: ProgressReport, scheduler: Link | None) -> None:
+        if len(self._progress_reports) == len(self._children):
+            for progress in self._progress_reports.values():
+                own = own.merge(progress)
             self.merged = own
         link = scheduler if self._parent is None else self._parent
         if link is None:
@@ -45,30 +45,32 @@ class Relay:
         news = self.merged and (self._sent is None or self._is_news(self.merged, self._sent))
         quiet_ticks = self._machine.ticks - self._sent_at
         if self.merged and self.merged != self._sent and (news or quiet_ticks >= TIMEOUTS.beat):
-            known = self._parent is None and self._sent and self._sent.efforts == self.merged.efforts
+            known = self._parent is None and self._sent and self._sent.timings == self.merged.timings
             self._sent, self._sent_at = self.merged, self._machine.ticks
-            self._machine.send(link, replace(self.merged, efforts=Efforts()) if known else self.merged)
+            self._machine.send(link, replace(self.merged, timings=TimingSummary()) if known else self.merged)
         elif self._parent is None and quiet_ticks >= TIMEOUTS.uneasy:
             # Other workers watch the root too, so the scheduler can do with fewer heartbeats than they.
             self._sent_at = self._machine.ticks
             self._machine.send(link, Beat())
 
-    def _is_news(self, tally: Tally, sent: Tally) -> bool:
+    def _is_news(self, progress: ProgressReport, sent: ProgressReport) -> bool:
         """The root holds back commits that change nothing for the scheduler, until the next heartbeat."""
-        if tally.adds_to(sent):
+        if progress.adds_to(sent):
             return True
-        if tally.heads == sent.heads:
+        if progress.watermarks == sent.watermarks:
             return False
-        return self._parent is not None or self._awaited(tally) != self._awaited(sent)
+        return self._parent is not None or self._awaited(progress) != self._awaited(sent)
 
-    def _awaited(self, tally: Tally) -> set[tuple[str, int, int]]:
+    def _awaited(self, progress: ProgressReport) -> set[tuple[str, int, int]]:
         """The commits that somebody waits for: a step's last in a priority level, and some pipelines' own."""
-        ledger, awaited = self._view.ledger, set()
+        run_state, awaited = self._view.run_state, set()
         for pipeline, _, _, _, priority in self._view.analyses.values():
-            if (track := ledger.tracks.get(pipeline.id)) and (head := tally.heads.get(pipeline.id)):
-                alone = track.suspended or pipeline.waits_for_commits
+            if (cursor := run_state.cursors.get(pipeline.id)) and (
+                watermark := progress.watermarks.get(pipeline.id)
+            ):
+                alone = cursor.suspended or pipeline.waits_for_commits
                 group = ("pipeline", pipeline.id) if alone else ("level", priority)
-                awaited |= {(*group, step) for step in track.uncommitted(head)}
-                if head.step < (end := ledger.end_of(pipeline)):
+                awaited |= {(*group, step) for step in cursor.uncommitted(watermark)}
+                if watermark.step < (end := run_state.end_of(pipeline)):
                     awaited.add((*group, end))
         return awaited

@@ -2,13 +2,13 @@
 
 from tailrace.protocol.state_machine import SCHEDULER, Link, Machine, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Accuse, Enlist
+from tailrace.protocol.wire.messages import Accuse, Register
 
 
-class Uplink:
+class SchedulerLink:
     def __init__(self, machine: Machine) -> None:
         self.link: Link | None = None
-        self.adrift_ticks = 0
+        self.stale_ticks = 0
         """The ticks since the worker last ran an epoch with a scheduler that had answered it."""
         self._machine = machine
         self._answered = False
@@ -17,10 +17,10 @@ class Uplink:
         self._ignored_ticks = 0
         """The ticks since it sent an accusation, which a scheduler answers at once with a seal."""
 
-    def dial_if_due(self, enlist: Enlist) -> None:
+    def dial_if_due(self, register: Register) -> None:
         if self.link is None and self._machine.ticks >= self._dial_at:
-            self.link = self._machine.dial(SCHEDULER, Use.UPLINK)
-            self.tell(enlist)
+            self.link = self._machine.dial(SCHEDULER, Use.SCHEDULER_LINK)
+            self.tell(register)
 
     def heard(self) -> None:
         self._answered = True
@@ -43,7 +43,7 @@ class Uplink:
         return self._answered and self._ignored_ticks > TIMEOUTS.stall
 
     def watch(self, running: bool) -> None:
-        self.adrift_ticks = 0 if running and self._answered else self.adrift_ticks + 1
+        self.stale_ticks = 0 if running and self._answered else self.stale_ticks + 1
         has_accused = any(isinstance(message, Accuse) for message in self._told)
         self._ignored_ticks = self._ignored_ticks + 1 if has_accused and self._answered else 0
 

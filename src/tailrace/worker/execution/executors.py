@@ -13,7 +13,7 @@ from multiprocessing.connection import Connection
 import psutil
 
 from tailrace.errors import ClusterError
-from tailrace.net.activity import IDLE, LOADING, Progress
+from tailrace.net.activity import IDLE, LOADING, Activity
 from tailrace.protocol.control.memory import EXECUTOR_BASE_BYTES
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire.messages import Died
@@ -69,9 +69,9 @@ def wake_fork_server() -> None:
 
 
 def _main(
-    module: str, store: socket.socket, arena: Connection, progress: Connection, limit_bytes: int
+    module: str, store: socket.socket, arena: Connection, activity: Connection, limit_bytes: int
 ) -> None:
-    import_module(module).main(store, arena.fileno(), progress.fileno(), limit_bytes)
+    import_module(module).main(store, arena.fileno(), activity.fileno(), limit_bytes)
 
 
 class Executor:
@@ -80,13 +80,13 @@ class Executor:
     ) -> None:
         """`module` has the process' `main`."""
         self.socket, theirs = socket.socketpair()
-        self._progress = Progress()
+        self._activity = Activity()
         self._deadline_s = deadline_s
         # Wrapped like this, plain descriptors are passed on to the child.
-        self._passed = (theirs, Connection(os.dup(arena_fd)), Connection(os.dup(self._progress.fd)))
+        self._passed = (theirs, Connection(os.dup(arena_fd)), Connection(os.dup(self._activity.fd)))
         self._process = _context.Process(target=_main, args=(module, *self._passed, limit_bytes))
-        self._gauge: psutil.Process | None = None
-        self._seen, self._ticks = self._progress.read(), 0
+        self._handle: psutil.Process | None = None
+        self._seen, self._ticks = self._activity.read(), 0
         self._batch, self._batch_ticks = 0, 0
         """The batch of tasks that was last seen running, and for how many ticks it has been."""
         self._stuck_s = 0.0
@@ -99,7 +99,7 @@ class Executor:
         """Starts the process from a thread, since that takes a second if the fork server must restart."""
         with suppress(OSError, EOFError, psutil.Error):  # Its socket closes, which reports the death.
             await asyncio.wrap_future(_starter.submit(self._process.start))
-            self._gauge = psutil.Process(self._process.pid)
+            self._handle = psutil.Process(self._process.pid)
             self._inherited_bytes = self._anonymous_bytes()
         for passed in self._passed:
             passed.close()
@@ -108,7 +108,7 @@ class Executor:
 
     @property
     def is_starting(self) -> bool:
-        return self._gauge is None
+        return self._handle is None
 
     @property
     def is_dead(self) -> bool:
@@ -118,7 +118,7 @@ class Executor:
         """
         if (self._disconnected_ticks or 0) >= EXIT_TICKS:
             return True
-        return self._gauge is not None and self._process.exitcode is not None
+        return self._handle is not None and self._process.exitcode is not None
 
     def own_bytes(self) -> int:
         """Memory that it shares neither with the store nor with the process it was forked from."""
@@ -126,14 +126,14 @@ class Executor:
 
     def cost_s(self) -> float:
         """Its CPU time for a step, or 0 until it has finished a few."""
-        return self._progress.cost_s()
+        return self._activity.cost_s()
 
     def worked(self) -> tuple[float, int]:
-        return self._progress.worked()
+        return self._activity.worked()
 
     def cpu_s(self) -> float:
         with suppress(psutil.Error):
-            return sum(self._gauge.cpu_times()[:2]) if self._gauge else 0.0
+            return sum(self._handle.cpu_times()[:2]) if self._handle else 0.0
         return 0.0
 
     def stuck_s(self) -> float:
@@ -141,15 +141,15 @@ class Executor:
 
         Waiting for a core does not count, and nor does time in which the store itself did not run.
         """
-        return self._stuck_s if self._progress.batches() == self._batch else 0.0
+        return self._stuck_s if self._activity.batches() == self._batch else 0.0
 
     @property
     def is_demoted(self) -> bool:
-        return self._progress.demotion() > 0
+        return self._activity.demotion() > 0
 
     def demote(self, demotion: int) -> None:
         """Sets by how many steps of niceness it stands behind the worker's most urgent executors."""
-        self._progress.demote(demotion)
+        self._activity.demote(demotion)
 
     def disconnect(self) -> None:
         """Its socket has closed. It counts as dead once its exit status has come, or is overdue."""
@@ -160,13 +160,13 @@ class Executor:
         if self._disconnected_ticks is not None:
             self._disconnected_ticks += 1
             return
-        if (batch := self._progress.batches()) != self._batch:
+        if (batch := self._activity.batches()) != self._batch:
             self._batch, self._batch_ticks, self._stuck_s, self._last_cpu_s = batch, 0, 0.0, None
         self._batch_ticks += 1
         if self._batch_ticks % CHECK_TICKS == 0:
             with suppress(psutil.Error):
                 self._check()
-        mark = self._progress.read()
+        mark = self._activity.read()
         self._ticks = self._ticks + 1 if mark == self._seen else 0
         self._seen, step = mark, mark[1]
         if self._deadline_s is not None and step != IDLE:
@@ -175,31 +175,31 @@ class Executor:
                 self.kill(f"overran its deadline of {deadline_s:g} s", final=True)
 
     def kill(self, cause: str = "", *, final: bool = False) -> Died:
-        step = self._progress.read()[1]
+        step = self._activity.read()[1]
         self._death = self._death or Died(None if step in (IDLE, LOADING) else step, cause, final)
-        if self._gauge:
+        if self._handle:
             with suppress(psutil.Error):
                 # Itself first: it would take a child's death for the child's answer, and finish the step.
-                for process in (self._gauge, *(self._gauge.children(recursive=True) if cause else ())):
+                for process in (self._handle, *(self._handle.children(recursive=True) if cause else ())):
                     with suppress(psutil.NoSuchProcess):
                         process.kill()
         return self._death
 
     def death(self) -> Died:
         """Returns the cause of death, and kills whatever is left of the process."""
-        code = self._process.exitcode if self._gauge else None
+        code = self._process.exitcode if self._handle else None
         if code and code < 0:
             return self.kill(f"was killed by {SIGNALS.get(-code, 'a signal')} ({signal.strsignal(-code)})")
         return self.kill("ended its process" if code is None else f"exited with status {code}")
 
     def _check(self) -> None:
         """Looks at an executor that has not moved on since the last check."""
-        if not self._gauge:
+        if not self._handle:
             return
-        status = psutil.Process(self._progress.thread() or self._gauge.pid).status()
+        status = psutil.Process(self._activity.thread() or self._handle.pid).status()
         if status == psutil.STATUS_STOPPED:
-            self._gauge.resume()  # A debugger's stop has another status, and is left alone.
-        elif self._progress.read()[1] == IDLE and status != psutil.STATUS_TRACING_STOP:
+            self._handle.resume()  # A debugger's stop has another status, and is left alone.
+        elif self._activity.read()[1] == IDLE and status != psutil.STATUS_TRACING_STOP:
             self._stuck_s = 0.0
         else:
             cpu_s, period_s = self.cpu_s(), CHECK_TICKS * TICK_S
@@ -209,7 +209,7 @@ class Executor:
 
     def _anonymous_bytes(self) -> int:
         with suppress(psutil.Error):
-            if self._gauge:
-                memory = self._gauge.memory_info()
+            if self._handle:
+                memory = self._handle.memory_info()
                 return memory.rss - memory.shared
         return 0

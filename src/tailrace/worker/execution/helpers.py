@@ -1,7 +1,7 @@
 """A store's part in campaigns: it starts the helper processes that its placement calls for, and serves them.
 
 Nothing here has to be remembered across a fault. The recipes to compile and the states to resume follow from
-the placement and the ledger, and an analyst whose save was disturbed asks again.
+the placement and the run state, and an analyst whose save was disturbed asks again.
 """
 
 from collections.abc import Callable, Hashable, Iterator, Mapping
@@ -125,7 +125,7 @@ class HelperManager:
                 sorted(key.partition for key in states if (key.pipeline, key.step) == s.id)
                 for s in write.snapshots
             ]
-            complete_in = view.epoch if running and view.ledger.complete else 0
+            complete_in = view.epoch if running and view.run_state.complete else 0
             if not states:
                 self._machine.send(link, e.Written(True, partitions, complete_in=complete_in))
                 return
@@ -215,13 +215,13 @@ class HelperManager:
         )
         ids = {a.job for a in attempts if a.run == order.run and a.compiler == view.workers[view.me].id}
         jobs = (job for job in view.placement.running() if job.id in ids)
-        return next((job for job in jobs if job.pipelines[0].id not in view.ledger.tracks), None)
+        return next((job for job in jobs if job.pipelines[0].id not in view.run_state.cursors), None)
 
     def _upload(self, helper: _HelperProcess, job: JobEntry) -> None:
         """Sends the fragments to their coordinators, once per epoch and as soon as all workers
         know the job.
         """
-        if helper.uploaded_in != self._view.epoch and self._view.ledger.revision >= job.revision:
+        if helper.uploaded_in != self._view.epoch and self._view.run_state.revision >= job.revision:
             helper.uploaded_in = self._view.epoch
             for analysis, fragments in helper.fragments.items():
                 pipeline = job.pipelines[analysis]
@@ -233,12 +233,12 @@ class HelperManager:
         order = helper.order
         assert isinstance(order, e.Resume)
         return helper.outcome is not None and (
-            order.origin.held or order.pipeline in self._view.ledger.tracks
+            order.origin.held or order.pipeline in self._view.run_state.cursors
         )
 
     def _compilations(self) -> Iterator[tuple[Hashable, e.Order]]:
-        placement, ledger = self._view.placement, self._view.ledger
-        if not placement.run or ledger.end != FOREVER:
+        placement, run_state = self._view.placement, self._view.run_state
+        if not placement.run or run_state.end != FOREVER:
             return
         for campaign in (each for each in placement.campaigns if each.awaits(placement.run)):
             limits = [member.memory_limit_bytes or 0 for member in placement.members]
@@ -265,14 +265,14 @@ class HelperManager:
             if past.origin is None:
                 for partition in partitions:
                     self._seed(pipeline, partition, b"")
-            elif view.ledger.complete:
+            elif view.run_state.complete:
                 order = e.Resume(-analysis.static_step, pipeline, partitions, past.origin, past.with_history)
                 yield (pipeline, view.epoch), order
 
     def _unseeded(self, analysis: Analysis) -> list[int]:
         view, pipeline = self._view, analysis.pipeline
-        track = view.ledger.tracks.get(pipeline.id)
-        if pipeline.resume.base != RESUMED or (track and track.head.base != RESUMED):
+        cursor = view.run_state.cursors.get(pipeline.id)
+        if pipeline.resume.state_version != RESUMED or (cursor and cursor.watermark.state_version != RESUMED):
             return []
         own = (
             partition
@@ -296,7 +296,7 @@ class HelperManager:
 
 
 def _key(borrow: e.AskState) -> m.Key:
-    return m.Key(m.Kind.STATE, borrow.base, borrow.partition, borrow.pipeline)
+    return m.Key(m.Kind.STATE, borrow.state_version, borrow.partition, borrow.pipeline)
 
 
 def _live_states(job: JobEntry) -> Iterator[Snapshot]:

@@ -11,9 +11,9 @@ from tailrace.worker.execution.task_driver import TaskDriver
 class Borrower(TaskDriver):
     def _due(self) -> int | None:
         """Returns the step that may start now, and ends the steps whose starting state is gone."""
-        lender, ledger = self.state_pipeline, self._view.ledger
-        if (track := ledger.tracks.get(lender)) and track.head.step > self._turn.step:
-            self._turn = track.head
+        lender, run_state = self.state_pipeline, self._view.run_state
+        if (cursor := run_state.cursors.get(lender)) and cursor.watermark.step > self._turn.step:
+            self._turn = cursor.watermark
         for step in sorted(self._windows.keys() - self._finished) if self._state_partitions else ():
             if self._carried is not None and step <= self._carried:
                 continue
@@ -24,6 +24,6 @@ class Borrower(TaskDriver):
                 ended = m.Ended(self._pipeline.id, step, "lost", "the job whose state it needs had moved on")
                 self._tell(self._pipeline.coordinators[0], ended, b"")
             else:
-                is_next = track and all(other >= step for other in track.uncommitted(self._turn))
+                is_next = cursor and all(other >= step for other in cursor.uncommitted(self._turn))
                 return step if is_next else None
         return None

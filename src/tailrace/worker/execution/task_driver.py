@@ -11,7 +11,7 @@ from itertools import cycle, islice, zip_longest
 from typing import NamedTuple
 
 from tailrace.protocol.control.jobs import ResultStatus
-from tailrace.protocol.control.run_state import Ledger
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import EXECUTOR, Link, Machine, Message, Payload
 from tailrace.protocol.wire import blobs, tasks
@@ -39,7 +39,7 @@ class Services(NamedTuple):
 
 class TaskDriver:
     _first: int | None
-    """The analysis' first step, once the ledger has it."""
+    """The analysis' first step, once the run state has it."""
     _windows: dict[int, list[int]]
     """The steps that have begun, each with its lagged steps."""
     _retained: tasks.Retain
@@ -74,8 +74,8 @@ class TaskDriver:
         return bool(self.error) and not self.loaded
 
     @property
-    def _ledger(self) -> Ledger:
-        return self._view.ledger.seen_by(self._pipeline)
+    def _run_state(self) -> RunState:
+        return self._view.run_state.seen_by(self._pipeline)
 
     def install(self, view: View, analysis: Analysis) -> None:
         if self.error and self.loaded:  # The new epoch may give it less to load.
@@ -101,19 +101,19 @@ class TaskDriver:
         """Another job has come or gone, which changes how many steps this one may have under way."""
         self.analysis, self._pipeline = analysis, analysis.pipeline
 
-    def follow_ledger(self) -> None:
-        """Tells the executor which steps it may drop, and begins those that the ledger has admitted."""
-        ledger, pipeline = self._ledger, self._pipeline
-        if self.fetching or (track := ledger.tracks.get(pipeline.id)) is None:
+    def follow_run_state(self) -> None:
+        """Tells the executor which steps it may drop, and begins those that the run state has admitted."""
+        run_state, pipeline = self._run_state, self._pipeline
+        if self.fetching or (cursor := run_state.cursors.get(pipeline.id)) is None:
             return
         if self._first is None:
-            self._first = track.first
+            self._first = cursor.first
             for timestamp in self._timestamps.values():
                 self.on_timestamp(timestamp)
             for item in self._replicas.items.values():
                 self.added(item)
-        start = max(track.head.step, pipeline.resume.step)
-        used = track.leased
+        start = max(cursor.watermark.step, pipeline.resume.step)
+        used = cursor.leased
         retain = tasks.Retain(start, [step for step in used if step < start][::-1][: pipeline.depth])
         if retain != self._retained:
             self._retained = retain
@@ -122,7 +122,7 @@ class TaskDriver:
             self._values = {step: values for step, values in self._values.items() if step >= start}
             self._in_use = {step: items for step, items in self._in_use.items() if step >= start}
             self._finished = {step for step in self._finished if step >= start}
-        decided = ledger.notice.decided
+        decided = run_state.schedule.decided
         done = bisect_left(used, start)
         for place, step in enumerate(used[done : done + pipeline.at_once], done):
             if step < decided and step not in self._windows:
@@ -158,12 +158,12 @@ class TaskDriver:
             self._values.setdefault(step, []).append(payload)
             self._machine.send(self.link, tasks.Value(self._view.epoch, step, self._view.me), payload)
 
-    def secured(self) -> None:
+    def replicated(self) -> None:
         """Tries to start the next step, now that some state has reached its second worker."""
         self._carry()
 
     def turn(self, turn: m.Turn) -> None:
-        self._turn = max(self._turn, turn.head, key=lambda head: head.step)
+        self._turn = max(self._turn, turn.watermark, key=lambda watermark: watermark.step)
         self._carry()
         self._report_lost_state()
 
@@ -211,7 +211,7 @@ class TaskDriver:
             self._break(f"loading the analysis {death.cause}")
             return
         # One that keeps dying between tasks is choking on its inputs, and the earliest are to blame.
-        reached = self._ledger.notice.reached
+        reached = self._run_state.schedule.reached
         open_steps = [step for step in self._windows if step < reached and step not in self._finished]
         for step in open_steps[:1] if death.step is None else [death.step]:
             self._values.pop(step, None)
@@ -227,22 +227,22 @@ class TaskDriver:
 
     def report_losses(self) -> None:
         """Ends each step for which an input will never come."""
-        ledger, pieces = self._ledger, cache(partial(self._replicas.pieces_coming, self._pipeline.id))
+        run_state, pieces = self._run_state, cache(partial(self._replicas.pieces_coming, self._pipeline.id))
         why_missing = cache(partial(self._why_missing, pieces))
         for step in self._windows:
-            if step < ledger.notice.reached:
+            if step < run_state.schedule.reached:
                 reasons = map(why_missing, self._inputs(step))
                 if reason := next(filter(None, reasons), ""):
                     self._end(step, "lost", reason)
         self._report_lost_state()
 
     def _report_lost_state(self) -> None:
-        ledger, due = self._ledger, self._due()
+        run_state, due = self._run_state, self._due()
         if (
-            ledger.complete
+            run_state.complete
             and due is not None
             and not self._helpers.is_resuming(self.state_pipeline)
-            and due < ledger.notice.reached
+            and due < run_state.schedule.reached
             and not all(map(self._replicas.is_coming, self._states()))
         ):
             reason = "no copy is left of the carried state, which starts again after this step"
@@ -255,14 +255,14 @@ class TaskDriver:
     def _why_missing(self, pieces: Callable[[], Set[tuple[int, int]]], key: m.Key) -> str:
         """Why an input will never come. Nothing if it is here, or may yet come."""
         reason = f"no copy is left of rank {key.partition}'s data for the step"
-        if self._pipeline.leftover:
+        if self._pipeline.draining:
             if key.kind is m.Kind.TIMESTAMP:
                 return "" if key.step in self._timestamps else reason
-            if not self._ledger.complete:
+            if not self._run_state.complete:
                 return ""
         elif self._ranks.never_put(key.partition, key.step):
             reason = f"rank {key.partition} closed before it put the step"
-        elif not (self._ledger.complete and self._ranks.cannot_supply(key.partition, key.step)):
+        elif not (self._run_state.complete and self._ranks.cannot_supply(key.partition, key.step)):
             return ""
         if key.kind is m.Kind.PIECE and key.step >= 0:
             return "" if (key.step, key.partition) in pieces() else reason
@@ -298,7 +298,7 @@ class TaskDriver:
         for step, values in self._values.items():
             for payload in values:
                 self._machine.send(self.link, tasks.Value(view.epoch, step, view.me), payload)
-        self.follow_ledger()
+        self.follow_run_state()
 
     def _break(self, error: str) -> None:
         """Stops the executor for good after an error in loading, and fails the steps that have begun."""
@@ -309,26 +309,26 @@ class TaskDriver:
                 self._end(step, "failed", error)
 
     def _uses(self, step: int) -> bool:
-        withheld = self._ledger.notice.withheld.get(step, ())
+        withheld = self._run_state.schedule.withheld.get(step, ())
         started = self._first is not None and step >= self._first
         return started and step in self._pipeline.steps and self._pipeline.id not in withheld
 
     def _due(self) -> int | None:
         """Returns the next step whose starting state is known.
 
-        That news comes from the ledger or from the coordinator's `Turn`, whichever arrives first.
+        That news comes from the run state or from the coordinator's `Turn`, whichever arrives first.
         """
-        track = self._ledger.tracks.get(self._pipeline.id)
-        if track and track.head.step > self._turn.step:
-            self._turn = track.head
+        cursor = self._run_state.cursors.get(self._pipeline.id)
+        if cursor and cursor.watermark.step > self._turn.step:
+            self._turn = cursor.watermark
         return min((step for step in self._windows if step >= self._turn.step), default=None)
 
     def _states(self) -> list[m.Key]:
-        base = self._turn.base
+        state_version = self._turn.state_version
         return (
             []
-            if base is None
-            else [m.Key(m.Kind.STATE, base, h, self.state_pipeline) for h in self._state_partitions]
+            if state_version is None
+            else [m.Key(m.Kind.STATE, state_version, h, self.state_pipeline) for h in self._state_partitions]
         )
 
     def _carry(self) -> None:
@@ -337,7 +337,7 @@ class TaskDriver:
         if step is None or step == self._carried or step in self._finished:
             return
         if all(map(self._can_build_on, keys := self._states())):
-            unchanged = self._unchanged if self._carried == self._turn.base else set()
+            unchanged = self._unchanged if self._carried == self._turn.state_version else set()
             self._carried, self._unchanged = step, set()
             self._in_use[step] = [*map(self._replicas.get, keys)]
             for partition, item in zip_longest(self._state_partitions, self._in_use[step]):
@@ -354,7 +354,7 @@ class TaskDriver:
         blobs that the two share.
         """
         item = self._replicas.get(key)
-        return item is not None and (not item.blobs or self._replicas.is_secure(key))
+        return item is not None and (not item.blobs or self._replicas.is_replicated(key))
 
     def _save(self, carried: tasks.Carried, packed: Payload) -> None:
         key = m.Key(m.Kind.STATE, carried.step, carried.partition, self._pipeline.id)

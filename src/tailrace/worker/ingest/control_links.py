@@ -1,6 +1,6 @@
-"""The ranks' lifelines to this worker, whichever worker is their primary, and what those show.
+"""The ranks' control links to this worker, whichever worker is their primary, and what those show.
 
-A rank never closes a lifeline, so a close from its machine is evidence of its death. Each worker that has
+A rank never closes a control link, so a close from its machine is evidence of its death. Each worker that has
 seen one tells the rank's primary. A standby also tells its ranks where a new primary is, and gathers their
 complaints about the old one, so that the scheduler hears one message and not one from each rank.
 """
@@ -14,28 +14,28 @@ from tailrace.worker.cluster.peers import Peers
 from tailrace.worker.view import View
 
 
-class Lifelines:
+class ControlLinks:
     def __init__(self, machine: Machine, peers: Peers, view: View) -> None:
         self.attached: dict[Link, m.Attach] = {}
         self._machine, self._peers, self._view = machine, peers, view
         self._latest: dict[tuple[str, int], Link] = {}
-        """By run and rank, the rank's latest lifeline."""
+        """By run and rank, the rank's latest control link."""
         self._closed: set[tuple[str, int]] = set()
         self._complaints: dict[int, tuple[int, m.Complaint]] = {}
         """By rank: its latest complaint, and the tick at which that came."""
-        self._told: dict[int, m.Sightings] = {}
-        """By primary, the sightings that were last sent to it."""
+        self._told: dict[int, m.LinkReport] = {}
+        """By primary, the link reports that were last sent to it."""
         self._changed = False
 
     def of(self, rank: int) -> Link | None:
         return self._latest.get((self._view.placement.run, rank))
 
     def was_closed(self, rank: int) -> bool:
-        """Whether the rank's machine closed its latest lifeline."""
+        """Whether the rank's machine closed its latest control link."""
         return (self._view.placement.run, rank) in self._closed
 
     def open(self) -> dict[int, Link]:
-        """The latest lifeline of each rank of the present run that has one."""
+        """The latest control link of each rank of the present run that has one."""
         return {rank: link for (run, rank), link in self._latest.items() if run == self._view.placement.run}
 
     def closed_ranks(self) -> frozenset[int]:
@@ -46,7 +46,10 @@ class Lifelines:
         self._closed = {(run, rank) for run, rank in self._closed if run == view.placement.run}
 
     def attach(self, link: Link, attach: m.Attach) -> Link:
-        """Returns the rank's latest lifeline. Two dials may overtake each other, so it need not be this."""
+        """Returns the rank's latest control link.
+
+        Two dials may overtake each other, so it need not be this.
+        """
         self.attached[link], who = attach, (attach.run, attach.rank)
         if who in self._latest:
             older, link = sorted((self._latest[who], link))
@@ -71,7 +74,7 @@ class Lifelines:
         self._machine.send(self._peers.link(witness), m.Alive(ranks))
 
     def forget_closed(self, ranks: frozenset[int]) -> None:
-        """Forgets that these ranks' lifelines closed.
+        """Forgets that these ranks' control links closed.
 
         Their primary has heard them since, so the cause was a connection reset.
         """
@@ -118,16 +121,16 @@ class Lifelines:
         suspects = self._peers.suspects(TIMEOUTS.uneasy)  # Those are accused, and not merely avoided.
         machines: dict[int, list[str]] = defaultdict(list)
         for place, count in sorted(complaining.items()):
-            agreed = 2 * count > ranks[place] and view.placement.patience == 1
+            agreed = 2 * count > ranks[place] and view.placement.timeout_factor == 1
             if (agreed or place in firm) and view.workers[place[0]].id not in suspects:
                 machines[place[0]].append(place[1])
         return [m.Unreachable(view.epoch, primary, names) for primary, names in machines.items()]
 
-    def report_sightings(self) -> None:
-        """Tells each primary which of its ranks have lifelines here.
+    def report_links(self) -> None:
+        """Tells each primary which of its ranks have control links here.
 
         A standby reports even if there are none, so that its primary knows when no worker has a rank's
-        lifeline.
+        control link.
         """
         if not self._changed:
             return
@@ -139,7 +142,7 @@ class Lifelines:
                 seen[primaries[rank]][side].add(rank)
         wards = {primary for primary in primaries if view.placement.standbys[primary] == view.me}
         for primary in sorted((wards | seen.keys() | self._told.keys()) - {view.me}):
-            sightings = m.Sightings(*map(frozenset, seen[primary]))
-            if sightings != self._told.get(primary):
-                self._told[primary] = sightings
-                self._machine.send(self._peers.link(primary), sightings)
+            link_reports = m.LinkReport(*map(frozenset, seen[primary]))
+            if link_reports != self._told.get(primary):
+                self._told[primary] = link_reports
+                self._machine.send(self._peers.link(primary), link_reports)

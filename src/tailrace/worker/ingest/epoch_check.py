@@ -5,14 +5,14 @@ The worker gathers the answers, so that the scheduler's messages do not grow wit
 
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.wire.messages import CheckedRanks, CheckEpoch, EpochChecked
-from tailrace.worker.ingest.control_links import Lifelines
+from tailrace.worker.ingest.control_links import ControlLinks
 
 
 class EpochCheck:
-    def __init__(self, machine: Machine, lifelines: Lifelines, check: CheckEpoch) -> None:
-        self._machine, self._lifelines, self._check = machine, lifelines, check
+    def __init__(self, machine: Machine, control_links: ControlLinks, check: CheckEpoch) -> None:
+        self._machine, self._control_links, self._check = machine, control_links, check
         self._asked: dict[Link, int] = {}
-        """The lifelines on which the question has gone out, each with its rank."""
+        """The control links on which the question has gone out, each with its rank."""
         self._answers: dict[int, bool] = {}
         """By rank: whether it has stayed."""
         self._told: tuple[bool, bool] | None = None
@@ -22,17 +22,20 @@ class EpochCheck:
             self._answers[self._asked[link]] = answer.stayed
 
     def advance(self) -> CheckedRanks | None:
-        """Asks on any new lifeline. Returns the answers at the start, after the first and after the last."""
-        lifelines = self._lifelines.open()
-        for rank, link in lifelines.items():
+        """Asks on any new control link.
+
+        Returns the answers at the start, after the first and after the last.
+        """
+        control_links = self._control_links.open()
+        for rank, link in control_links.items():
             if link not in self._asked:
                 self._asked[link] = rank
                 self._machine.send(link, self._check)
         stayed = frozenset(rank for rank, has_stayed in self._answers.items() if has_stayed)
-        silent = frozenset(lifelines.keys() - self._answers.keys())
+        silent = frozenset(control_links.keys() - self._answers.keys())
         if self._told == (news := (bool(stayed), bool(silent))):
             return None
         self._told = news
         return CheckedRanks(
-            self._check, stayed, self._lifelines.closed_ranks() - self._answers.keys(), silent
+            self._check, stayed, self._control_links.closed_ranks() - self._answers.keys(), silent
         )

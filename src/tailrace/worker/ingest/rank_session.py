@@ -1,27 +1,29 @@
-"""What a primary knows of each of its ranks, and the tally that adds up to."""
+"""What a primary knows of each of its ranks, and the progress report that adds up to."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.progress_report import NO_REVISION, Attendance, Tally, some_ranks
+from tailrace.protocol.control.progress_report import NO_REVISION, ProgressReport, RankSummary, some_ranks
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 
 
 @dataclass(slots=True)
-class Seat:
+class RankSession:
     link: Link | None = None
-    """The lifeline on which the rank has its assignment."""
+    """The control link on which the rank has its assignment."""
     silent_ticks: int = 0
-    severed: bool = False
-    """Whether the rank has no lifeline here, and its machine has closed one."""
+    disconnected: bool = False
+    """Whether the rank has no control link here, and its machine has closed one."""
     dead_ticks: int = 0
-    """For how many ticks the rank has been severed while no other worker has reported a lifeline to it."""
-    standing: m.Standing | None = None
-    """The rank's latest standing in this epoch."""
-    farewell: m.FarewellCopy | None = None
+    """For how many ticks the rank has been disconnected while no other worker has reported a
+    control link to it.
+    """
+    rank_status: m.RankStatus | None = None
+    """The rank's latest status in this epoch."""
+    end_marker: m.EndMarkerCopy | None = None
     gone: bool = False
     """The run is being ended without it, so whatever it brings now comes too late."""
     reached: int = 0
@@ -29,37 +31,48 @@ class Seat:
 
     This is known even after a new epoch or the rank's death.
     """
-    to_secure: set[m.Key] = field(default_factory=set)
+    to_replicate: set[m.Key] = field(default_factory=set)
     received: list[m.Key] = field(default_factory=list)
     """The copies that it has yet to be told of. That goes with the next message, to spare it a wake-up."""
 
     @property
     def has_left(self) -> bool:
-        return self.farewell is not None or self.gone
+        return self.end_marker is not None or self.gone
 
     def cannot_supply(self, step: int) -> bool:
-        standing = self.standing
+        rank_status = self.rank_status
         return self.has_left or bool(
-            standing and 0 <= step < standing.position and step not in standing.holding
+            rank_status and 0 <= step < rank_status.position and step not in rank_status.holding
         )
 
 
-def is_news(seats: Mapping[int, Seat], before: m.Standing | None, standing: m.Standing) -> bool:
-    """Whether a rank's new standing could change the tally in a way that cannot wait for the next tick.
+def is_news(
+    sessions: Mapping[int, RankSession], before: m.RankStatus | None, rank_status: m.RankStatus
+) -> bool:
+    """Whether a rank's new status could change the progress report in a way that cannot wait for the next
+    tick.
 
     Of a worker's ranks, only the first to put a step and the last to vote for one bring such news.
     """
-    if before is None or (before.adopted, before.phase) != (standing.adopted, standing.phase):
+    if before is None or (before.adopted, before.phase) != (rank_status.adopted, rank_status.phase):
         return True
-    if standing.no - before.no or standing.phase is not m.RankPhase.PUTTING:
+    if rank_status.no - before.no or rank_status.phase is not m.RankPhase.PUTTING:
         return True
-    others = [seat.standing for seat in seats.values() if seat.standing and seat.standing is not standing]
-    if standing.position > before.position and all(each.position < standing.position for each in others):
+    others = [
+        session.rank_status
+        for session in sessions.values()
+        if session.rank_status and session.rank_status is not rank_status
+    ]
+    if rank_status.position > before.position and all(
+        each.position < rank_status.position for each in others
+    ):
         return True
-    return any(all(step in each.yes for each in others) for step in standing.yes - before.yes)
+    return any(all(step in each.yes for each in others) for step in rank_status.yes - before.yes)
 
 
-def count_votes(seats: Mapping[int, Seat], offers: frozenset[int], admitted: frozenset[int]) -> Tally:
+def count_votes(
+    sessions: Mapping[int, RankSession], offers: frozenset[int], admitted: frozenset[int]
+) -> ProgressReport:
     """A worker without ranks votes too, so that every worker knows of each step that may be admitted.
 
     `admitted` has the steps that the worker itself knows an earlier scheduler to have admitted.
@@ -68,32 +81,35 @@ def count_votes(seats: Mapping[int, Seat], offers: frozenset[int], admitted: fro
     reached, low, since, stall_s, answered, adopted = 0, FOREVER, 0, 0.0, FOREVER, FOREVER
     putting = active = left = False
     failure = ""
-    for seat in seats.values():
-        standing, reached = seat.standing, max(reached, seat.reached)
-        if standing:
-            reached, stall_s = max(reached, standing.position), max(stall_s, standing.stall_s)
-            failure, admitted = failure or standing.failure, admitted | standing.admitted
-        if seat.farewell:
-            reached, failure = max(reached, seat.farewell.key.step), failure or seat.farewell.failure
-        if seat.has_left:
+    for session in sessions.values():
+        rank_status, reached = session.rank_status, max(reached, session.reached)
+        if rank_status:
+            reached, stall_s = max(reached, rank_status.position), max(stall_s, rank_status.stall_s)
+            failure, admitted = failure or rank_status.failure, admitted | rank_status.admitted
+        if session.end_marker:
+            reached, failure = (
+                max(reached, session.end_marker.key.step),
+                failure or session.end_marker.failure,
+            )
+        if session.has_left:
             yes, left = frozenset(), True
             continue
         active = True
-        own = standing.adopted if standing and seat.link is not None else NO_REVISION
+        own = rank_status.adopted if rank_status and session.link is not None else NO_REVISION
         adopted = min(adopted, own)
-        if seat.silent_ticks < TIMEOUTS.failover:
+        if session.silent_ticks < TIMEOUTS.failover:
             answered = min(answered, own)
-        if standing:
-            yes, no, low = yes & standing.yes, no | standing.no, min(low, standing.low)
-            since = max(since, standing.since)
-            putting = putting or standing.phase is m.RankPhase.PUTTING
-            left = left or standing.phase is m.RankPhase.OVERDUE
+        if rank_status:
+            yes, no, low = yes & rank_status.yes, no | rank_status.no, min(low, rank_status.low)
+            since = max(since, rank_status.since)
+            putting = putting or rank_status.phase is m.RankPhase.PUTTING
+            left = left or rank_status.phase is m.RankPhase.OVERDUE
         else:
             yes, low, putting = frozenset(), 0, True
-    missing = {rank: seat for rank, seat in seats.items() if seat.farewell is None}
-    severed = some_ranks({rank for rank, seat in missing.items() if seat.severed})
-    gone = some_ranks({rank for rank, seat in missing.items() if seat.gone})
-    return Tally(
+    missing = {rank: session for rank, session in sessions.items() if session.end_marker is None}
+    disconnected = some_ranks({rank for rank, session in missing.items() if session.disconnected})
+    gone = some_ranks({rank for rank, session in missing.items() if session.gone})
+    return ProgressReport(
         reached=reached,
         low=low,
         yes=yes,
@@ -102,6 +118,6 @@ def count_votes(seats: Mapping[int, Seat], offers: frozenset[int], admitted: fro
         answered=answered,
         adopted=adopted,
         since=since,
-        ranks=Attendance(putting, active, left, severed, gone, failure),
+        ranks=RankSummary(putting, active, left, disconnected, gone, failure),
         stall_s=stall_s,
     )

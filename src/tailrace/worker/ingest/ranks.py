@@ -1,19 +1,19 @@
 """A primary's side of its ranks: their contracts, pieces, votes and departures.
 
 Silence never ends a rank, since its thread may not run for minutes. It is gone once its machine has closed a
-lifeline and no worker has another, or once the ledger says that silent ranks are forsaken.
+control link and no worker has another, or once the run state says that silent ranks are given up.
 """
 
 from collections.abc import Set
 
 from tailrace.protocol.arrays.tiles import Term
-from tailrace.protocol.control.progress_report import Tally
+from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
-from tailrace.worker.ingest.control_links import Lifelines
-from tailrace.worker.ingest.rank_session import Seat, count_votes, is_news
+from tailrace.worker.ingest.control_links import ControlLinks
+from tailrace.worker.ingest.rank_session import RankSession, count_votes, is_news
 from tailrace.worker.storage.replicas import Replicas
 from tailrace.worker.view import View
 
@@ -26,43 +26,51 @@ In a larger run, the slowest rank would not be accepted within that wait.
 
 
 class Ranks:
-    def __init__(self, machine: Machine, lifelines: Lifelines, replicas: Replicas, view: View) -> None:
+    def __init__(self, machine: Machine, control_links: ControlLinks, replicas: Replicas, view: View) -> None:
         self.received_bytes = 0
         self.has_news = False
-        """Whether a standing has come since the last tally that calls for another."""
-        self._machine, self._lifelines, self._replicas, self._view = machine, lifelines, replicas, view
-        self._seats: dict[int, Seat] = {}
+        """Whether a rank status has come since the last progress report that calls for another."""
+        self._machine, self._control_links, self._replicas, self._view = (
+            machine,
+            control_links,
+            replicas,
+            view,
+        )
+        self._sessions: dict[int, RankSession] = {}
         self._bulk: dict[Link, m.Attach] = {}
-        self._sightings: dict[int, m.Sightings] = {}
-        """By worker, the lifelines that it has reported in this epoch."""
+        self._link_reports: dict[int, m.LinkReport] = {}
+        """By worker, the control links that it has reported in this epoch."""
         self._heard: set[int] = set()
         """The ranks that were heard since the last heartbeat."""
         self._delivered = frozenset[int]()
         """The steps of which it held a rank's copy when the epoch began. Ranks send only admitted steps."""
 
     def owns(self, link: Link) -> bool:
-        return link in self._bulk or link in self._lifelines.attached
+        return link in self._bulk or link in self._control_links.attached
 
     def install(self, view: View) -> None:
-        before = self._seats if view.placement.run == self._view.placement.run else {}
-        self._view, self._sightings = view, {}
-        self._lifelines.install(view)
-        self._seats = {rank: Seat(silent_ticks=before.get(rank, Seat()).silent_ticks) for rank in view.ranks}
+        before = self._sessions if view.placement.run == self._view.placement.run else {}
+        self._view, self._link_reports = view, {}
+        self._control_links.install(view)
+        self._sessions = {
+            rank: RankSession(silent_ticks=before.get(rank, RankSession()).silent_ticks)
+            for rank in view.ranks
+        }
         for item in self._replicas.items.values():
             self.note(item.copy)
         self._delivered = frozenset(
             key.step
             for key in self._replicas.items
-            if key.kind in (m.Kind.PIECE, m.Kind.TIMESTAMP) and not view.is_leftover(key)
+            if key.kind in (m.Kind.PIECE, m.Kind.TIMESTAMP) and not view.is_draining(key)
         )
-        for link in list(self._lifelines.attached):
+        for link in list(self._control_links.attached):
             self._route(link)
-        self._find_severed()
+        self._find_disconnected()
 
     def amend(self) -> None:
-        for rank, seat in self._seats.items():
-            if seat.link is not None:
-                self._machine.send(seat.link, self._assignment(rank))
+        for rank, session in self._sessions.items():
+            if session.link is not None:
+                self._machine.send(session.link, self._assignment(rank))
 
     def attach(self, link: Link, attach: m.Attach) -> None:
         if attach.bulk:
@@ -74,176 +82,182 @@ class Ranks:
                 self._replicas.closed(older)
             self._bulk[link] = attach
             return
-        link = self._lifelines.attach(link, attach)
+        link = self._control_links.attach(link, attach)
         if not self._view.is_sealed:
             self._route(link)
-            self._find_severed()
+            self._find_disconnected()
 
-    def receive(self, link: Link, message: Message, payload: Payload, adrift: bool) -> None:
-        attach = self._bulk.get(link) or self._lifelines.attached[link]
-        seat = self._seats.get(attach.rank) if attach.run == self._view.placement.run else None
+    def receive(self, link: Link, message: Message, payload: Payload, stale: bool) -> None:
+        attach = self._bulk.get(link) or self._control_links.attached[link]
+        session = self._sessions.get(attach.rank) if attach.run == self._view.placement.run else None
         match message:
             case m.Detach() if not attach.bulk:
-                self._lifelines.detach(link)
-                self._unseat(link, attach.rank)
+                self._control_links.detach(link)
+                self._detach_session(link, attach.rank)
             case m.Complaint() if not attach.bulk:
-                self._lifelines.complain(link, message)
-                self._machine.send(link, m.Beat(adrift))
-            case m.FarewellCopy() if seat is None and self._lifelines.of(attach.rank) == link:
+                self._control_links.complain(link, message)
+                self._machine.send(link, m.Beat(stale))
+            case m.EndMarkerCopy() if session is None and self._control_links.of(attach.rank) == link:
                 if _is_well_formed(attach.rank, message) and attach.rank < len(
                     self._view.placement.primaries
                 ):
                     self._replicas.add(message, b"", shared=True)
-            case _ if seat is None:
+            case _ if session is None:
                 pass
-            case _ if seat.gone or self._outlives_run(message):
-                self._dismiss(seat)
-            case m.Standing() if link == seat.link and message.epoch == self._view.epoch:
-                before, seat.standing = seat.standing, message
-                self.has_news = self.has_news or is_news(self._seats, before, message)
+            case _ if session.gone or self._outlives_run(message):
+                self._dismiss(session)
+            case m.RankStatus() if link == session.link and message.epoch == self._view.epoch:
+                before, session.rank_status = session.rank_status, message
+                self.has_news = self.has_news or is_news(self._sessions, before, message)
             case m.Copy() if _is_well_formed(attach.rank, message):
-                self._take(seat, message, payload)
+                self._take(session, message, payload)
             case m.Have() if not self._view.is_sealed:
                 keys = [key for key in message.keys if _may_send(attach.rank, key)]
                 self._machine.send(link, m.Got(self._replicas.consider(link, keys)))
             case m.Lack():
                 self._replicas.ask_elsewhere(link, message.keys)
-            case m.Secure():
-                seat.to_secure.update(key for key in message.keys if _may_send(attach.rank, key))
-                self._secure(seat)
+            case m.Replicate():
+                session.to_replicate.update(key for key in message.keys if _may_send(attach.rank, key))
+                self._replicate(session)
 
     def closed(self, link: Link, ending: Ending) -> None:
         if self._bulk.pop(link, None):
             return
-        rank = self._lifelines.attached[link].rank
-        self._lifelines.closed(link, ending)
-        if self._unseat(link, rank):  # It may have died, and its pending steps may yet be saved.
+        rank = self._control_links.attached[link].rank
+        self._control_links.closed(link, ending)
+        if self._detach_session(link, rank):  # It may have died, and its pending steps may yet be saved.
             for key in [key for key in self._replicas.items if key.partition == rank]:
                 self._replicas.share(key)
 
-    def sighted(self, worker: int, sightings: m.Sightings) -> None:
-        self._sightings[worker] = sightings
-        self._find_severed()
+    def take_link_report(self, worker: int, link_reports: m.LinkReport) -> None:
+        self._link_reports[worker] = link_reports
+        self._find_disconnected()
 
     def lost_witness(self, worker: int) -> None:
         """A benched worker that has gone silent no longer vouches for any rank."""
-        if worker >= len(self._view.placement.members) and (sightings := self._sightings.get(worker)):
-            self._sightings[worker] = m.Sightings(frozenset(), sightings.closed)
+        if worker >= len(self._view.placement.members) and (link_reports := self._link_reports.get(worker)):
+            self._link_reports[worker] = m.LinkReport(frozenset(), link_reports.closed)
 
     def note(self, copy: m.Copy) -> None:
         """Takes in what an item says about its rank."""
         key = copy.key
-        if key.pipeline or (seat := self._seats.get(key.partition)) is None or self._view.is_leftover(key):
+        if (
+            key.pipeline
+            or (session := self._sessions.get(key.partition)) is None
+            or self._view.is_draining(key)
+        ):
             return
-        if isinstance(copy, m.FarewellCopy):
-            seat.farewell = copy
+        if isinstance(copy, m.EndMarkerCopy):
+            session.end_marker = copy
         elif key.kind is m.Kind.DEATH:
-            seat.gone = seat.farewell is None
+            session.gone = session.end_marker is None
         else:
-            seat.reached = max(seat.reached, key.step + 1)
+            session.reached = max(session.reached, key.step + 1)
 
-    def secured(self, key: m.Key) -> None:
-        if seat := self._seats.get(key.partition):
-            self._secure(seat)
+    def replicated(self, key: m.Key) -> None:
+        if session := self._sessions.get(key.partition):
+            self._replicate(session)
 
     def announce(self) -> None:
-        for rank, seat in self._seats.items():
-            if not seat.gone:
-                self._tell(seat, self._view.ledger.notice.for_rank(rank))
-                self._secure(seat)
+        for rank, session in self._sessions.items():
+            if not session.gone:
+                self._tell(session, self._view.run_state.schedule.for_rank(rank))
+                self._replicate(session)
 
-    def watch(self, heard: Set[Link], adrift: bool) -> None:
+    def watch(self, heard: Set[Link], stale: bool) -> None:
         heard_now = {attach.rank for link, attach in self._bulk.items() if link in heard}
-        heard_now |= {rank for rank, seat in self._seats.items() if seat.link in heard}
+        heard_now |= {rank for rank, session in self._sessions.items() if session.link in heard}
         self._heard |= heard_now
-        for rank, seat in self._seats.items():
-            seat.silent_ticks = 0 if rank in heard_now else seat.silent_ticks + 1
+        for rank, session in self._sessions.items():
+            session.silent_ticks = 0 if rank in heard_now else session.silent_ticks + 1
         if self._machine.ticks % TIMEOUTS.beat == 0:
-            self._beat(adrift)
+            self._beat(stale)
         if not self._view.is_sealed:
-            self._lifelines.report_sightings()
-            for worker, sightings in self._sightings.items():
-                if alive := sightings.closed & heard_now:
-                    self._lifelines.refute(worker, alive)
-        if not (self._view.is_sealed or adrift):
-            for rank, seat in self._seats.items():
-                seat.dead_ticks = seat.dead_ticks + 1 if self._seems_dead(rank, seat) else 0
-                silent_ticks = seat.silent_ticks if self._view.ledger.forsaken else 0
-                is_overdue = max(seat.dead_ticks, silent_ticks) > self._view.placement.rank_timeout_ticks
-                if is_overdue and not seat.has_left:
+            self._control_links.report_links()
+            for worker, link_reports in self._link_reports.items():
+                if alive := link_reports.closed & heard_now:
+                    self._control_links.refute(worker, alive)
+        if not (self._view.is_sealed or stale):
+            for rank, session in self._sessions.items():
+                session.dead_ticks = session.dead_ticks + 1 if self._seems_dead(rank, session) else 0
+                silent_ticks = session.silent_ticks if self._view.run_state.ranks_given_up else 0
+                is_overdue = max(session.dead_ticks, silent_ticks) > self._view.placement.rank_timeout_ticks
+                if is_overdue and not session.has_left:
                     self._replicas.add(m.Copy(m.Key(m.Kind.DEATH, 0, rank)), b"", shared=True, fresh=True)
 
     def never_put(self, rank: int, step: int) -> bool:
-        farewell, run = self._seats[rank].farewell, self._view.run
-        return farewell is not None and run is not None and max(step, run.first_step) >= farewell.key.step
+        end_marker, run = self._sessions[rank].end_marker, self._view.run
+        return end_marker is not None and run is not None and max(step, run.first_step) >= end_marker.key.step
 
     def cannot_supply(self, rank: int, step: int) -> bool:
-        return self._seats[rank].cannot_supply(step)
+        return self._sessions[rank].cannot_supply(step)
 
     def silent(self) -> dict[int, float]:
         return {
-            rank: seat.silent_ticks * TICK_S
-            for rank, seat in self._seats.items()
-            if seat.silent_ticks >= TIMEOUTS.failover and not seat.has_left
+            rank: session.silent_ticks * TICK_S
+            for rank, session in self._sessions.items()
+            if session.silent_ticks >= TIMEOUTS.failover and not session.has_left
         }
 
-    def tally(self) -> Tally:
+    def progress(self) -> ProgressReport:
         self.has_news = False
-        return count_votes(self._seats, frozenset(self._view.ledger.notice.offers), self._delivered)
+        return count_votes(self._sessions, frozenset(self._view.run_state.schedule.offers), self._delivered)
 
-    def _beat(self, adrift: bool) -> None:
+    def _beat(self, stale: bool) -> None:
         """Sends a heartbeat to each rank that was heard, or whose machine was.
 
         A silent rank on such a machine may only be waiting for its turn on a full link.
         """
         machines = self._view.run.machines if self._view.run else []
-        reachable = {machines[rank] for rank in self._heard & self._seats.keys()}
-        for rank, seat in self._seats.items():
-            if rank in self._heard or (seat.silent_ticks < TIMEOUTS.abandon and machines[rank] in reachable):
-                self._tell(seat, m.Beat(adrift))
+        reachable = {machines[rank] for rank in self._heard & self._sessions.keys()}
+        for rank, session in self._sessions.items():
+            if rank in self._heard or (
+                session.silent_ticks < TIMEOUTS.abandon and machines[rank] in reachable
+            ):
+                self._tell(session, m.Beat(stale))
         self._heard.clear()
 
-    def _seems_dead(self, rank: int, seat: Seat) -> bool:
-        """Whether the rank's machine has closed a lifeline, and no worker has another."""
+    def _seems_dead(self, rank: int, session: RankSession) -> bool:
+        """Whether the rank's machine has closed a control link, and no worker has another."""
         view = self._view
         standby = view.placement.standbys[view.me]
-        reported = standby == view.me or standby in self._sightings
-        borne_out = reported and not any(rank in each.open for each in self._sightings.values())
-        return seat.severed and borne_out
+        reported = standby == view.me or standby in self._link_reports
+        borne_out = reported and not any(rank in each.open for each in self._link_reports.values())
+        return session.disconnected and borne_out
 
-    def _find_severed(self) -> None:
-        for rank, seat in self._seats.items():
-            closed = self._lifelines.was_closed(rank) or any(
-                rank in s.closed for s in self._sightings.values()
+    def _find_disconnected(self) -> None:
+        for rank, session in self._sessions.items():
+            closed = self._control_links.was_closed(rank) or any(
+                rank in s.closed for s in self._link_reports.values()
             )
-            seat.severed = closed and seat.link is None
+            session.disconnected = closed and session.link is None
 
-    def _unseat(self, link: Link, rank: int) -> bool:
-        seat = self._seats.get(rank)
-        if seat is None or seat.link != link:
+    def _detach_session(self, link: Link, rank: int) -> bool:
+        session = self._sessions.get(rank)
+        if session is None or session.link != link:
             return False
-        seat.link = None
-        self._find_severed()
+        session.link = None
+        self._find_disconnected()
         return True
 
     def _outlives_run(self, message: Message) -> bool:
         """Whether a rank that was given up on has woken, and is putting steps that the run never had."""
-        return isinstance(message, m.Standing) and message.position > self._view.ledger.end
+        return isinstance(message, m.RankStatus) and message.position > self._view.run_state.end
 
-    def _dismiss(self, seat: Seat) -> None:
-        seat.gone = seat.farewell is None
-        self._tell(seat, m.Route(self._view.epoch, None))
+    def _dismiss(self, session: RankSession) -> None:
+        session.gone = session.end_marker is None
+        self._tell(session, m.Route(self._view.epoch, None))
 
     def _route(self, link: Link) -> None:
-        if self._lifelines.route(link):
-            rank = self._lifelines.attached[link].rank
-            seat = self._seats[rank]
-            seat.link = link
-            if seat.gone:
-                self._dismiss(seat)
+        if self._control_links.route(link):
+            rank = self._control_links.attached[link].rank
+            session = self._sessions[rank]
+            session.link = link
+            if session.gone:
+                self._dismiss(session)
             else:
-                self._tell(seat, self._assignment(rank))
-                self._tell(seat, self._view.ledger.notice.for_rank(rank))
+                self._tell(session, self._assignment(rank))
+                self._tell(session, self._view.run_state.schedule.for_rank(rank))
 
     def _assignment(self, rank: int) -> m.Assignment:
         view = self._view
@@ -262,30 +276,30 @@ class Ranks:
         specs, ranks = [analysis.spec for analysis in view.fed], range(view.run.size)
         return sum(documents.bytes_by_rank(specs, view.run.layouts, ranks, as_read=True)) <= SMALL_BYTES
 
-    def _take(self, seat: Seat, copy: m.Copy, payload: Payload) -> None:
+    def _take(self, session: RankSession, copy: m.Copy, payload: Payload) -> None:
         self.received_bytes += len(payload)
         self._replicas.add(copy, payload, shared=False)
-        seat.received.append(copy.key)
-        self._secure(seat)
+        session.received.append(copy.key)
+        self._replicate(session)
 
-    def _tell(self, seat: Seat, message: Message) -> None:
-        if seat.link is not None:
-            if seat.received:
-                self._machine.send(seat.link, m.Got(seat.received))
-                seat.received = []
-            self._machine.send(seat.link, message)
+    def _tell(self, session: RankSession, message: Message) -> None:
+        if session.link is not None:
+            if session.received:
+                self._machine.send(session.link, m.Got(session.received))
+                session.received = []
+            self._machine.send(session.link, message)
 
-    def _secure(self, seat: Seat) -> None:
+    def _replicate(self, session: RankSession) -> None:
         """Passes on to the standby what the rank is waiting for, as it comes, and says when it is there."""
         if self._view.is_sealed and len(self._view.placement.members) == 1:
             return  # One copy is enough for a lone worker, but the seal may be for another that has come.
-        if keys := sorted(seat.to_secure):
+        if keys := sorted(session.to_replicate):
             for key in keys:
                 self._replicas.share(key)
-            done = [key for key in keys if self._replicas.is_secure(key) or self._view.is_obsolete(key)]
-            if done and seat.link is not None:
-                seat.to_secure.difference_update(done)
-                self._tell(seat, m.Secured(done))
+            done = [key for key in keys if self._replicas.is_replicated(key) or self._view.is_obsolete(key)]
+            if done and session.link is not None:
+                session.to_replicate.difference_update(done)
+                self._tell(session, m.Replicated(done))
 
 
 def _is_well_formed(rank: int, copy: m.Copy) -> bool:
@@ -293,12 +307,14 @@ def _is_well_formed(rank: int, copy: m.Copy) -> bool:
     match copy:
         case m.TileCopy(m.Key(m.Kind.PIECE) as key):
             return _may_send(rank, key) and len(copy.counts) == len(key.readers)
-        case m.TimestampCopy(m.Key(m.Kind.TIMESTAMP) as key) | m.FarewellCopy(m.Key(m.Kind.FAREWELL) as key):
+        case m.TimestampCopy(m.Key(m.Kind.TIMESTAMP) as key) | m.EndMarkerCopy(
+            m.Key(m.Kind.END_MARKER) as key
+        ):
             return _may_send(rank, key)
     return False
 
 
 def _may_send(rank: int, key: m.Key) -> bool:
     """Whether the key is one that this rank could have made."""
-    kinds = (m.Kind.PIECE, m.Kind.FAREWELL, m.Kind.TIMESTAMP if rank == 0 else None)
+    kinds = (m.Kind.PIECE, m.Kind.END_MARKER, m.Kind.TIMESTAMP if rank == 0 else None)
     return key.partition == rank and key.kind in kinds and not key.pipeline and key.step <= m.MAX_STEP

@@ -11,7 +11,7 @@ from math import inf
 from statistics import median_high, median_low
 from typing import NamedTuple, TypeAlias
 
-from tailrace.protocol.control.step_timings import NOTICEABLE_S, Effort
+from tailrace.protocol.control.step_timings import NOTICEABLE_S, StepTiming
 from tailrace.protocol.state_machine import Link
 from tailrace.worker.ingest.intake import Intake
 from tailrace.worker.ingest.link_test import LinkTest
@@ -47,7 +47,7 @@ class _Window(NamedTuple):
     tasks_s: float
 
 
-class Gauge:
+class StepTimer:
     def __init__(self, intake: Intake, test_link: Callable[[str], LinkTest], view: View) -> None:
         """`test_link` starts a test against the worker at an address."""
         self.link_bytes_per_s = inf
@@ -62,18 +62,18 @@ class Gauge:
 
     def install(self, view: View, step_bytes: int) -> None:
         """Discards the earlier windows, which were measured with other ranks or other jobs."""
-        self.effort: Effort | None = None
+        self.timing: StepTiming | None = None
         self._view, self._step_bytes = view, step_bytes
         self._windows: deque[_Window] = deque(maxlen=WINDOWS)
         self._start: _Reading | None = None
-        self._reached = view.ledger.notice.reached
+        self._reached = view.run_state.schedule.reached
 
     def tick(self, now: float, work: Work) -> None:
         if self._test:
             self._test.tick()
         if not self._view.serving:
             return
-        reading = _Reading(now, self._view.ledger.notice.reached, *self._intake.totals(), work)
+        reading = _Reading(now, self._view.run_state.schedule.reached, *self._intake.totals(), work)
         stepped, self._reached = reading.reached > self._reached, reading.reached
         if self._start is None:
             self._start = reading if stepped else None
@@ -142,7 +142,7 @@ class Gauge:
         if len(self._windows) > 1:
             slowest_rank = self._intake.take_slowest_rank()  # It may have sent for an earlier run.
             periods_s, transfers_s, links_bytes_per_s, all_tasks_s = zip(*self._windows, strict=True)
-            self.effort = Effort(
+            self.timing = StepTiming(
                 self._view.me,
                 self._speed,
                 self._step_bytes,

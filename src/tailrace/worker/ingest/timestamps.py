@@ -1,7 +1,7 @@
 """The steps' timestamps. Rank 0 sends them to the root, and they travel down the relay tree."""
 
 from tailrace.protocol.control.placement import Pipeline
-from tailrace.protocol.control.run_state import Notice
+from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.wire.messages import TimestampCopy
 from tailrace.protocol.wire.tasks import Timestamp
 
@@ -21,8 +21,8 @@ class Timestamps:
         For a pipeline of the present run, the dict stays current.
         """
         return (
-            {timestamp.step: timestamp for timestamp in pipeline.leftover.timestamps}
-            if pipeline.leftover
+            {timestamp.step: timestamp for timestamp in pipeline.draining.timestamps}
+            if pipeline.draining
             else self._by_step
         )
 
@@ -37,6 +37,6 @@ class Timestamps:
         if new_run:
             self.latest_checkpoint = None
 
-    def drop_spent(self, notice: Notice) -> None:
-        for step in [step for step in self._by_step if notice.is_spent(step)]:
+    def drop_expired(self, schedule: Schedule) -> None:
+        for step in [step for step in self._by_step if schedule.is_expired(step)]:
             del self._by_step[step]

@@ -9,11 +9,11 @@ from math import isfinite
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
-from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Head
-from tailrace.protocol.control.run_state import Ledger, Track
+from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Watermark
+from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.control.steering import Numbers, Setting
 from tailrace.protocol.state.captures import CaptureIndex, explain_drops
-from tailrace.protocol.state.snapshots import Lineage, Times
+from tailrace.protocol.state.snapshots import RestoreSource, Times
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.execution.task_driver import Services
@@ -25,16 +25,16 @@ AFTER_LOSS = "starts afresh, since no copy was left of its state"
 
 class Coordinator:
     def __init__(self, services: Services, results: ResultStore, view: View, analysis: Analysis) -> None:
-        self.committed: Head | None = None
+        self.committed: Watermark | None = None
         self.setting: Setting | None = None
-        """Its latest committed steering value, until the ledger has that."""
+        """Its latest committed steering value, until the run state has that."""
         self._steers, self._shards = analysis.spec.steers, analysis.spec.shards
         self.error = analysis.pipeline.error
         """Why every step fails, if the analysis can no longer run at all."""
         self._services, self._results, self._view = services, results, view
         self._pipeline = analysis.pipeline
         self._timestamps = services.timestamps.of(self._pipeline)
-        if self._pipeline.leftover:  # It must not steer a run that it has never seen.
+        if self._pipeline.draining:  # It must not steer a run that it has never seen.
             self._steers = ""
         self._state_partitions = set(analysis.spec.state_bytes)
         self._has_scans = bool(self._state_partitions and analysis.spec.states.slots)
@@ -68,106 +68,124 @@ class Coordinator:
 
     def advance(self) -> None:
         """Writes the records that can now be written, and moves `committed` past those on two workers."""
-        track = self._view.ledger.tracks.get(self._pipeline.id)
-        if track is None:
+        cursor = self._view.run_state.cursors.get(self._pipeline.id)
+        if cursor is None:
             return
-        if self._written.step < track.first:
-            self._written = track.head
-        while self._pipeline.id in self._view.analyses and self._write_next(track):
+        if self._written.step < cursor.first:
+            self._written = cursor.watermark
+        while self._pipeline.id in self._view.analyses and self._write_next(cursor):
             pass
-        self.committed = self.committed or track.head
+        self.committed = self.committed or cursor.watermark
         while self.committed.step < self._written.step:
             if (found := self._results.visible(self._pipeline, self.committed.step)) is None:
                 break
             record = found[0]
-            self.committed = record.head
+            self.committed = record.watermark
             if record.numbers and self._steers:
-                self.setting = Setting(record.head.step - 1, self._steers, record.numbers)
-        if self.setting and self.setting.step < track.head.step:
+                self.setting = Setting(record.watermark.step - 1, self._steers, record.numbers)
+        if self.setting and self.setting.step < cursor.watermark.step:
             self.setting = None
 
     @property
-    def _ledger(self) -> Ledger:
-        return self._view.ledger.seen_by(self._pipeline)
+    def _run_state(self) -> RunState:
+        return self._view.run_state.seen_by(self._pipeline)
 
     @property
-    def _past(self) -> Lineage | None:
+    def _past(self) -> RestoreSource | None:
         return self._view.pipelines[self._pipeline.id].past
 
-    def _write_next(self, track: Track) -> bool:
+    def _write_next(self, cursor: Cursor) -> bool:
         """Writes the next record if its outcome is known, and returns whether it did."""
-        ledger, head = self._ledger, self._written
-        notice, end = ledger.notice, ledger.end_of(self._pipeline)
-        if head.step >= end:
+        run_state, watermark = self._run_state, self._written
+        schedule, end = run_state.schedule, run_state.end_of(self._pipeline)
+        if watermark.step >= end:
             return False
-        asked = self._pipeline.steps.between(head.step, end)
+        asked = self._pipeline.steps.between(watermark.step, end)
         if not asked:
-            self._write(replace(head, step=end), "skipped")
-        elif asked[0] in track.leased:
+            self._write(replace(watermark, step=end), "skipped")
+        elif asked[0] in cursor.leased:
             return self._settle(asked[0])
-        elif asked[0] < (known := min(notice.reached, notice.decided)):
-            stop = min(known, end, *track.uncommitted(head))
-            if asked[0] < notice.unknown_before:
-                self._write(replace(head, step=min(stop, notice.unknown_before)), None)
+        elif asked[0] < (known := min(schedule.reached, schedule.decided)):
+            stop = min(known, end, *cursor.uncommitted(watermark))
+            if asked[0] < schedule.unknown_before:
+                self._write(replace(watermark, step=min(stop, schedule.unknown_before)), None)
             else:
-                reason, until = ledger.why_skipped(asked[0], self._pipeline.id)
-                self._write(replace(head, step=min(stop, until)), "skipped", reason)
+                reason, until = run_state.why_skipped(asked[0], self._pipeline.id)
+                self._write(replace(watermark, step=min(stop, until)), "skipped", reason)
         else:
             return False
         return True
 
     def _settle(self, step: int) -> bool:
-        """Writes an admitted step's record if it has failed, is lost or is secure. Returns whether it did."""
-        base, time = self._written.base, self._timestamps[step].time if step in self._timestamps else None
+        """Writes an admitted step's record if it has failed, is lost or is replicated.
+
+        Returns whether it did.
+        """
+        state_version, time = (
+            self._written.state_version,
+            self._timestamps[step].time if step in self._timestamps else None,
+        )
         ended, payload = self._outcomes.get(step, (None, b""))
         unsure = False
         if ended and time is not None and ended.status == "failed":
             pass
-        elif ended and time is not None and self._is_secure(ended):
+        elif ended and time is not None and self._is_replicated(ended):
             if self._past and self._past.awaits:  # Only its origin can say which steps the state covers.
                 return False
-            base = step if self._state_partitions else None
-        elif self.error and step < self._ledger.notice.reached:
+            state_version = step if self._state_partitions else None
+        elif self.error and step < self._run_state.schedule.reached:
             ended, payload = m.Ended(self._pipeline.id, step, "failed", self.error), b""
         elif step in self._losses:
             ended, payload = self._losses[step], b""
             # Coordinators that are gone may have published a value for it, which must not turn into `lost`.
-            ledger, forfeited = self._ledger, self._pipeline.forfeited
-            unsure_before = max(min(forfeited, ledger.rerouted), ledger.notice.unknown_before)
+            run_state, forfeited = self._run_state, self._pipeline.forfeited
+            unsure_before = max(min(forfeited, run_state.rerouted), run_state.schedule.unknown_before)
             unsure = forfeited > 0 and step < unsure_before
-            base = None if ended.restart and not unsure else base
+            state_version = None if ended.restart and not unsure else state_version
         else:
             return False
         for waiting in (self._outcomes, self._losses, self._saved, self._sharded):
             waiting.pop(step, None)
         capture_index, reason = self._index_capture(ended)
-        head = self._noting_checkpoints(replace(self._written, step=step), step)
-        head = head.after_time_went_back() if ended.clock_is_behind else self._with_base(head, base, time)
+        watermark = self._noting_checkpoints(replace(self._written, step=step), step)
+        watermark = (
+            watermark.after_time_went_back()
+            if ended.clock_is_behind
+            else self._with_state_version(watermark, state_version, time)
+        )
         if ended.status == "ok":
-            head, reason = head.after_value(reason)
-        head = self._noting_checkpoints(replace(head, step=step + 1, capture_index=capture_index), step)
+            watermark, reason = watermark.after_value(reason)
+        watermark = self._noting_checkpoints(
+            replace(watermark, step=step + 1, capture_index=capture_index), step
+        )
         status = None if unsure else ended.status
-        self._write(head, status, reason, time, payload, ended.numbers if self._steers else None)
+        self._write(watermark, status, reason, time, payload, ended.numbers if self._steers else None)
         for worker in self._state_workers:
             self._services.tell(worker, m.Turn(self._pipeline.id, self._written), b"")
         return True
 
-    def _with_base(self, head: Head, base: int | None, time: float | None) -> Head:
-        """Gives the head another state, and notes which steps that covers."""
-        if not self._has_scans or base == head.base:
-            return replace(head, base=base)
-        if base is None:
-            return replace(head, base=None, since=None, remark=AFTER_LOSS, clock_is_behind=False)
+    def _with_state_version(
+        self, watermark: Watermark, state_version: int | None, time: float | None
+    ) -> Watermark:
+        """Gives the watermark another state, and notes which steps that covers."""
+        if not self._has_scans or state_version == watermark.state_version:
+            return replace(watermark, state_version=state_version)
+        if state_version is None:
+            return replace(
+                watermark, state_version=None, since=None, remark=AFTER_LOSS, clock_is_behind=False
+            )
         time = time if time is not None and isfinite(time) else None
-        if head.since is not None:
-            return replace(head, base=base, times=Times(head.times.first, time))
+        if watermark.since is not None:
+            return replace(watermark, state_version=state_version, times=Times(watermark.times.first, time))
         past = self._past
-        origin = past.origin if past and head.base == RESUMED else None
-        remark = head.remark or (past.remark if past else "")
-        since, first_time = (origin.since, origin.times.first) if origin else (base, time)
-        return replace(head, base=base, since=since, remark=remark, times=Times(first_time, time))
+        origin = past.origin if past and watermark.state_version == RESUMED else None
+        remark = watermark.remark or (past.remark if past else "")
+        since, first_time = (origin.since, origin.times.first) if origin else (state_version, time)
+        return replace(
+            watermark, state_version=state_version, since=since, remark=remark, times=Times(first_time, time)
+        )
 
-    def _is_secure(self, ended: m.Ended) -> bool:
+    def _is_replicated(self, ended: m.Ended) -> bool:
         """Whether all that the step has made is on two workers. A step in warm-up has no shards."""
         sharding = self._shards.size_bytes.keys() if self._shards and ended.status == "ok" else set[int]()
         saved, sharded = self._saved.get(ended.step, set()), self._sharded.get(ended.step, set())
@@ -186,35 +204,35 @@ class Coordinator:
         capture_index = capture_index.within(room.quota)
         return capture_index, explain_drops(capture_index.events[-1], room.quota)
 
-    def _noting_checkpoints(self, head: Head, step: int) -> Head:
-        """Records the head's state for each checkpoint at which it is current.
+    def _noting_checkpoints(self, watermark: Watermark, step: int) -> Watermark:
+        """Records the watermark's state for each checkpoint at which it is current.
 
         The step's timestamp lists the checkpoints.
         """
-        past, base, noted = self._pipeline.past, head.base, head.checkpoints
-        if past is None or base is None or base == FORFEIT:
-            return head
-        first = max(base, noted[-1].step if noted else 0)
+        past, state_version, noted = self._pipeline.past, watermark.state_version, watermark.checkpoints
+        if past is None or state_version is None or state_version == FORFEIT:
+            return watermark
+        first = max(state_version, noted[-1].step if noted else 0)
         named = self._timestamps[step].checkpoints if step in self._timestamps else ()
         marked = [
-            Checkpoint(each + 1, base, head.since, head.remark, head.times)
+            Checkpoint(each + 1, state_version, watermark.since, watermark.remark, watermark.times)
             for each in named
-            if first <= each < head.step
+            if first <= each < watermark.step
         ]
-        return replace(head, checkpoints=(*noted, *marked)[-past.checkpoints :]) if marked else head
+        return replace(watermark, checkpoints=(*noted, *marked)[-past.checkpoints :]) if marked else watermark
 
     def _write(
         self,
-        head: Head,
+        watermark: Watermark,
         status: ResultStatus | None,
         reason: str = "",
         time: float | None = None,
         value: Payload = b"",
         numbers: Numbers | None = None,
     ) -> None:
-        start, self._written = self._written.step, head
+        start, self._written = self._written.step, watermark
         record = m.Record(
-            start, head, status, reason, time, self._results.oldest_to_keep(self._pipeline), numbers
+            start, watermark, status, reason, time, self._results.oldest_to_keep(self._pipeline), numbers
         )
         copy = m.ResultCopy(m.Key(m.Kind.RESULT, start, COORDINATOR, self._pipeline.id), record)
         self._services.replicas.add(copy, value, shared=True, fresh=True)

@@ -12,7 +12,7 @@ from itertools import pairwise
 from msgspec import msgpack
 
 from tailrace.protocol.control.jobs import COORDINATOR
-from tailrace.protocol.control.placement import Head, Pipeline
+from tailrace.protocol.control.placement import Pipeline, Watermark
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.storage.replicas import Item, Replicas
@@ -37,20 +37,20 @@ class ResultLog:
         self._packed_until = 0
 
     @property
-    def head(self) -> Head | None:
-        return _record(self._items[-1]).head if self._items else None
+    def watermark(self) -> Watermark | None:
+        return _record(self._items[-1]).watermark if self._items else None
 
     def add(self, item: Item) -> None:
         record = _record(item)
         self.oldest = max(self.oldest, record.oldest)
         place = bisect_right(self._items, record.start, key=_start)
         before = self._items[place - 1] if place else None
-        if before and before.copy.key.page and record.head.step <= _record(before).head.step:
+        if before and before.copy.key.page and record.watermark.step <= _record(before).watermark.step:
             self._replicas.drop(item.copy.key)
             return
         if item.copy.key.page:
             place = self._place(record.start)
-            for _ in range(self._place(record.head.step) - place):
+            for _ in range(self._place(record.watermark.step) - place):
                 self._drop(place)
         self._items.insert(place, item)
         self.size_bytes += _size_bytes(item)
@@ -62,26 +62,26 @@ class ResultLog:
 
     def read(self, step: int) -> Iterator[tuple[m.Record, Payload]]:
         """The records from the one that covers `step`, up to the first that is missing or has one copy."""
-        while (item := self._covering(step)) and self._replicas.is_secure(item.copy.key):
+        while (item := self._covering(step)) and self._replicas.is_replicated(item.copy.key):
             if item.copy.key.page:
-                yield from (each for each in _decode_page(item.payload) if step < each[0].head.step)
+                yield from (each for each in _decode_page(item.payload) if step < each[0].watermark.step)
             else:
                 yield _record(item), item.payload
-            step = _record(item).head.step
+            step = _record(item).watermark.step
 
     def gap_at(self, step: int, limit: int) -> range:
         """The steps around `step`, and before `limit`, that no record covers. Empty if one covers `step`."""
         if step >= limit or self._covering(step):
             return range(0)
         place = bisect_right(self._items, step, key=_start)
-        start = _record(self._items[place - 1]).head.step if place else self.oldest
+        start = _record(self._items[place - 1]).watermark.step if place else self.oldest
         return range(start, min([limit, *map(_start, self._items[place : place + 1])]))
 
     def drop_oldest(self, keep_step: int) -> bool:
         """Drops the first item, unless it reaches `keep_step` or another worker may yet ask for it."""
-        if not self._items or not self._replicas.is_secure(self._items[0].copy.key):
+        if not self._items or not self._replicas.is_replicated(self._items[0].copy.key):
             return False
-        if (stop := _record(self._items[0]).head.step) > keep_step:
+        if (stop := _record(self._items[0]).watermark.step) > keep_step:
             return False
         self.oldest = max(self.oldest, stop)
         self._drop(0)
@@ -100,10 +100,10 @@ class ResultLog:
             if high == len(self._items) or _start(self._items[high]) >= committed:
                 return
             items = self._items[low:high]
-            if not all(self._replicas.is_secure(item.copy.key) for item in items):
+            if not all(self._replicas.is_replicated(item.copy.key) for item in items):
                 return
             self._packed_until = border
-            follows = _record(self._items[low - 1]).head.step if low else max(first, self.oldest)
+            follows = _record(self._items[low - 1]).watermark.step if low else max(first, self.oldest)
             if _start(items[0]) <= follows and _make_a_page(items, self._items[high]):
                 self._add_page(pipeline, items)
                 return
@@ -111,13 +111,17 @@ class ResultLog:
     def _add_page(self, pipeline: Pipeline, items: list[Item]) -> None:
         """The key has the step of the last record, so the page is void if any of its records is."""
         key = m.Key(m.Kind.RESULT, _start(items[-1]), COORDINATOR, pipeline.id, page=True)
-        extent = m.Record(_start(items[0]), _record(items[-1]).head, None, oldest=self.oldest)
+        extent = m.Record(_start(items[0]), _record(items[-1]).watermark, None, oldest=self.oldest)
         encoded = msgpack.encode([(_record(item), item.payload) for item in items])
         self._replicas.add(m.ResultCopy(key, extent), encoded, shared=True, fresh=True)
 
     def _covering(self, step: int) -> Item | None:
         place = bisect_right(self._items, step, key=_start)
-        return self._items[place - 1] if place and step < _record(self._items[place - 1]).head.step else None
+        return (
+            self._items[place - 1]
+            if place and step < _record(self._items[place - 1]).watermark.step
+            else None
+        )
 
     def _place(self, step: int) -> int:
         """The index of the first item that starts at `step` or later."""
@@ -135,7 +139,7 @@ def _make_a_page(items: list[Item], following: Item) -> bool:
         len(items) > 1
         and not any(item.copy.key.page for item in items)
         and sum(len(item.payload) for item in items) <= PAGE_BYTES
-        and all(_record(one).head.step == _start(other) for one, other in pairwise([*items, following]))
+        and all(_record(one).watermark.step == _start(other) for one, other in pairwise([*items, following]))
     )
 
 

@@ -109,10 +109,10 @@ class Readers:
                 break
             answer.records.append(record)
             answer.sizes.append(len(value))
-            answer.ended = record.head.step >= answer.end
+            answer.ended = record.watermark.step >= answer.end
             if size_bytes > SLICE_BYTES:
                 transfer = _Transfer(record, memoryview(value), self._machine.ticks)
-                self._transfers[poll.pipeline, record.head.step - 1] = transfer
+                self._transfers[poll.pipeline, record.watermark.step - 1] = transfer
                 return answer, [transfer.value[poll.offset :][:SLICE_BYTES]]
             values.append(value)
         return answer, values

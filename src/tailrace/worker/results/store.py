@@ -1,7 +1,7 @@
 """The retained results of the analyses that this worker keeps, and which of them a reader may see.
 
 A reader must never see a result that a later epoch could replace. The coordinator shows a record once the
-second coordinator has confirmed it. The standby coordinator shows it once the ledger says that the
+second coordinator has confirmed it. The standby coordinator shows it once the run state says that the
 coordinator has committed it.
 """
 
@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER
-from tailrace.protocol.control.placement import Head, Pipeline
+from tailrace.protocol.control.placement import Pipeline, Watermark
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.results.log import ResultLog
@@ -45,8 +45,8 @@ class ResultStore:
                 self.added(item)
         self._grown = kept
 
-    def heads(self) -> dict[int, Head]:
-        return {pipeline: head for pipeline, log in self._logs.items() if (head := log.head)}
+    def watermarks(self) -> dict[int, Watermark]:
+        return {pipeline: watermark for pipeline, log in self._logs.items() if (watermark := log.watermark)}
 
     def added(self, item: Item) -> None:
         if log := self._logs.get(item.copy.key.pipeline):
@@ -82,8 +82,8 @@ class ResultStore:
         log = self._logs[pipeline.id]
         if pipeline.coordinators[0] != self._view.me:
             committed = self._committed(pipeline)
-            return takewhile(lambda found: found[0].head.step <= committed, log.read(step))
-        if self._view.ledger.complete and (gap := log.gap_at(step, pipeline.resume.step)):
+            return takewhile(lambda found: found[0].watermark.step <= committed, log.read(step))
+        if self._view.run_state.complete and (gap := log.gap_at(step, pipeline.resume.step)):
             # No copy of these results is left, so a record without a status stands in for them.
             blank = m.Record(gap.start, replace(pipeline.resume, step=gap.stop), None)
             copy = m.ResultCopy(m.Key(m.Kind.RESULT, gap.start, COORDINATOR, pipeline.id), blank)
@@ -98,8 +98,8 @@ class ResultStore:
         pipeline, log = self._view.pipelines[poll.pipeline], self._logs[poll.pipeline]
         if (first := self._first(pipeline)) is None:
             return m.Records(poll.step, latest=0), nothing
-        end, committed = self._view.ledger.end_of(pipeline), self._committed(pipeline)
-        latest = min(end, max(committed, log.head.step if log.head else first))
+        end, committed = self._view.run_state.end_of(pipeline), self._committed(pipeline)
+        latest = min(end, max(committed, log.watermark.step if log.watermark else first))
         asked = poll.step if poll.step >= 0 else max(log.oldest, latest + poll.step * pipeline.steps.stride)
         step = max(first, asked)
         answer = m.Records(step, oldest=log.oldest, ended=step >= end, latest=latest, end=end)
@@ -114,13 +114,13 @@ class ResultStore:
 
     def _first(self, pipeline: Pipeline) -> int | None:
         """The analysis' first step, or None if it has yet to begin."""
-        track = self._view.ledger.tracks.get(pipeline.id)
-        return pipeline.span[0] if pipeline.span else track.first if track else None
+        cursor = self._view.run_state.cursors.get(pipeline.id)
+        return pipeline.span[0] if pipeline.span else cursor.first if cursor else None
 
     def _committed(self, pipeline: Pipeline) -> int:
-        """The step before which the ledger vouches for every result."""
-        track = self._view.ledger.tracks.get(pipeline.id)
-        return pipeline.span[1] if pipeline.span else track.head.step if track else 0
+        """The step before which the run state vouches for every result."""
+        cursor = self._view.run_state.cursors.get(pipeline.id)
+        return pipeline.span[1] if pipeline.span else cursor.watermark.step if cursor else 0
 
     def _tidy(self, pipeline: Pipeline) -> None:
         log, committed = self._logs[pipeline.id], self._committed(pipeline)

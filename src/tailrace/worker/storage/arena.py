@@ -21,7 +21,7 @@ RESERVE_STEPS = 6
 RESERVE_BYTES = 96 << 20
 """Bounds on the spare buffers that are faulted in ahead of need.
 
-When steps are short, a piece stays for several steps after its analysis, until the ledger releases it. A
+When steps are short, a piece stays for several steps after its analysis, until the run state releases it. A
 store that had to fault in fresh pages meanwhile would fall behind, and then need still more. At least one
 step is kept in reserve, however large the pieces are.
 """

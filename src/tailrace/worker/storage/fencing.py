@@ -13,9 +13,9 @@ def rule(before: View, view: View) -> Callable[[m.Key], bool]:
         if pipeline.fences[0][0] <= before.epoch or pipeline.id not in before.pipelines:
             limits[pipeline.id] = next(step for epoch, step in pipeline.fences if epoch > before.epoch)
         else:  # This worker was away for longer than the fences go back.
-            track = before.ledger.tracks.get(pipeline.id)
+            cursor = before.run_state.cursors.get(pipeline.id)
             limits[pipeline.id] = max(
-                before.pipelines[pipeline.id].resume.step, track.head.step if track else 0
+                before.pipelines[pipeline.id].resume.step, cursor.watermark.step if cursor else 0
             )
 
     def is_void(key: m.Key) -> bool:
@@ -23,7 +23,7 @@ def rule(before: View, view: View) -> Callable[[m.Key], bool]:
             return False
         if key.pipeline:
             return key.step >= limits.get(key.pipeline, 0)
-        outlives_run = key.kind is m.Kind.PIECE and (key.step < 0 or view.is_leftover(key))
+        outlives_run = key.kind is m.Kind.PIECE and (key.step < 0 or view.is_draining(key))
         return view.placement.run != before.placement.run and not outlives_run
 
     return is_void

@@ -73,7 +73,7 @@ class Programs:
             return m.Uploaded([])
         return m.Uploaded([key.step for key in self._all(analysis) if not self._replicas.get(key)])
 
-    def secure(self, analysis: Analysis) -> bool:
+    def replicate(self, analysis: Analysis) -> bool:
         """At the coordinator: passes the fragments on to the second.
 
         Returns whether both hold all of them.
@@ -81,14 +81,14 @@ class Programs:
         keys = self._all(analysis)
         for key in keys:
             self._replicas.share(key)
-        return all(map(self._replicas.is_secure, keys))
+        return all(map(self._replicas.is_replicated, keys))
 
     def is_lost(self, analysis: Analysis) -> bool:
         """Whether a fragment has no copy left.
 
         Only the coordinator of a pipeline that has started may ask this.
         """
-        return self._view.ledger.complete and not all(map(self._replicas.is_coming, self._all(analysis)))
+        return self._view.run_state.complete and not all(map(self._replicas.is_coming, self._all(analysis)))
 
     def _find(self, key: m.Key) -> Payload | None:
         item = self._replicas.get(key)

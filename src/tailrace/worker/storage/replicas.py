@@ -1,6 +1,6 @@
 """Everything that a worker holds, and the one way in which it gets to be in two places.
 
-Tiles, timestamps, farewells, deaths, carried state and results are all items. Whoever has one tells its
+Tiles, timestamps, end markers, deaths, carried state and results are all items. Whoever has one tells its
 holders (`Have`); a holder asks one source for what it lacks (`Want`), and confirms to them all (`Got`).
 A worker that is no longer a holder keeps its copy until both holders have confirmed.
 """
@@ -46,13 +46,13 @@ class Replicas:
         view: View,
         *,
         added: Callable[[Item], None],
-        secured: Callable[[Key], None],
+        replicated: Callable[[Key], None],
     ) -> None:
         self.items: dict[Key, Item] = {}
         """Every item except the results, which are kept apart because they are many and long-lived."""
         self.results: dict[Key, Item] = {}
         self._machine, self._peers, self._view = machine, peers, view
-        self._added, self._secured = added, secured
+        self._added, self._replicated = added, replicated
         self._sources: dict[Key, list[Link]] = {}
         """For each item on its way, the links that have offered it. The first has been asked to send it."""
         self._moving: set[Key] = set()
@@ -89,7 +89,7 @@ class Replicas:
             item.blobs for other, item in self.items.items() if (other.partition, other.pipeline) == family
         )
 
-    def is_secure(self, key: Key) -> bool:
+    def is_replicated(self, key: Key) -> bool:
         """Whether both of its workers hold it."""
         item = self.get(key)
         return item is not None and item.shared and not item.waiting
@@ -153,7 +153,7 @@ class Replicas:
         item.shared = True
         item.waiting = set(self._view.holders(key)) - {self._view.me}
         if not item.waiting:
-            self._secured(key)
+            self._replicated(key)
         elif not self._view.is_sealed:
             link = self._peers.link(next(iter(item.waiting)), item.largest)
             if fresh:
@@ -189,7 +189,7 @@ class Replicas:
                 if not item.waiting:
                     self._moving.discard(key)
                     if self._view.me in self._view.holders(key):
-                        self._secured(key)
+                        self._replicated(key)
                     else:
                         self.drop(key)
 
@@ -213,7 +213,7 @@ class Replicas:
             self.drop(key)
 
     def collect(self) -> None:
-        """Drops what the latest ledger has made obsolete."""
+        """Drops what the latest run state has made obsolete."""
         for key in self._view.obsolete([*self.items, *self._sources]):
             self.drop(key)
 
