@@ -5,6 +5,20 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 
 | Entry | Question |
 |---|---|
+| [names.md](names.md) | What are things called, and what were they called in the older entries? |
+| [takeover.md](takeover.md) | What may a scheduler believe after it has been out of touch? |
+| [verdicts.md](verdicts.md) | Who gets a step, and what is its rank told? |
+| [lean-budget.md](lean-budget.md) | How does the main job fit into half the memory? |
+| [sketch.md](sketch.md) | How does the POD of a whole field run without state of its size? |
+| [summaries.md](summaries.md) | What may a rank reduce, and how does an alert pass the transfer? |
+| [state-identity.md](state-identity.md) | When is a saved state the same analysis' state? |
+| [alignment.md](alignment.md) | How do two labelled arrays meet? |
+| [broadcasts.md](broadcasts.md) | How does a placement reach every worker without the scheduler sending it to each? |
+| [gil-failover.md](gil-failover.md) | How does a failover finish while the solver holds the GIL? |
+| [full-windows.md](full-windows.md) | How does a window fill under overload, and stay cheap? |
+| [recording-files.md](recording-files.md) | What does a recording cost in files, and how does it survive its disk? |
+| [slurm.md](slurm.md) | How does a chain of batch jobs run unattended? |
+| [huge-pages.md](huge-pages.md) | What else was tried to get more from each core? |
 | [large-runs.md](large-runs.md) | What did the runs on hundreds of machines teach? |
 | [capacity.md](capacity.md) | How do ranks leave a slow worker, and why is a failover not local? |
 | [baseline.md](baseline.md) | Which commit are later versions measured against? |
