@@ -23,7 +23,7 @@ import tailrace
 from benchmarks import usage
 from benchmarks.simulation import PATIENCE_S, Pace, Played, Simulation
 from benchmarks.workload import Checker, main_job
-from tailrace.protocol.arrays import pushdown
+from tailrace.protocol.wire import pushdown
 
 ON_WORKERS_HELP = "the ranks send plain elements, and neither summarise nor narrow them"
 

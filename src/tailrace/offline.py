@@ -14,13 +14,13 @@ from tailrace.executor.packing import PackedState
 from tailrace.executor.runner import Emitted, Runner
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
 from tailrace.graph.api import labelling
-from tailrace.protocol.arrays import dlpack, pushdown
+from tailrace.protocol.arrays import dlpack
 from tailrace.protocol.arrays.declaration import Block, assemble
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.protocol.control.jobs import AnalysisSpec, Part
+from tailrace.protocol.control.jobs import AnalysisSpec, Part, Timestamp
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.state_machine import Payload
-from tailrace.protocol.wire import blobs, tasks
+from tailrace.protocol.wire import blobs, pushdown, tasks
 
 Recipe = Callable[[Mapping[str, VirtualArray]], Mapping[str, Analysis]]
 
@@ -177,7 +177,7 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         time = float(recording.times[step])
         runner.receive(tasks.Retain(step, earlier))
         runner.receive(tasks.Begin(step, earlier))
-        runner.receive(tasks.Timestamp(step, time))
+        runner.receive(Timestamp(step, time))
         for arrived, payload in recording.piece(spec, step):
             runner.receive(arrived, payload)
         for partition, state in states.items():

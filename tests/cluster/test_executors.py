@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.protocol.wire import pythons
+from tailrace.protocol import pythons
 from tests.cluster.playing import published, run, values
 
 LIMIT_BYTES = 400_000_000

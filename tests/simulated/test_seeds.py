@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from tailrace.bridge.run.outbox import Outbox
+from tailrace.bridge.outbox import Outbox
 from tailrace.protocol.control.placement import Placement
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.recovery import resumption

@@ -18,10 +18,10 @@ from tailrace import offline
 from tailrace.executor.packing import PackedState
 from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job, source
-from tailrace.protocol.arrays import boxes, pushdown
+from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Layout
-from tailrace.protocol.control.jobs import AnalysisSpec, Part
-from tailrace.protocol.wire import tasks
+from tailrace.protocol.control.jobs import AnalysisSpec, Part, Timestamp
+from tailrace.protocol.wire import pushdown, tasks
 
 STATIC_STEP = -1
 
@@ -132,9 +132,7 @@ class Simulation:
                         primaries[rank], tasks.Arrived(step, rank, moved, 3 * n, len(tiles)), own
                     )
         for step in used:
-            self.last_run.tell_all(
-                tasks.Timestamp(step, float(step if self.times is None else self.times[step]))
-            )
+            self.last_run.tell_all(Timestamp(step, float(step if self.times is None else self.times[step])))
         return self.last_run.finish()
 
 

@@ -15,8 +15,7 @@ from msgspec.structs import replace
 import tailrace
 from tailrace.campaign import recipes, sources
 from tailrace.protocol.arrays.declaration import assemble
-from tailrace.protocol.control.jobs import PADDED
-from tailrace.protocol.state.snapshots import History, Segment, Snapshot
+from tailrace.protocol.state.snapshots import PADDED, History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.jobs import restore_sources

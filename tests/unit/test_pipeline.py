@@ -4,6 +4,7 @@ publishes.
 
 import pytest
 
+from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.run_state import Skip
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Ending
@@ -62,8 +63,8 @@ def test_no_more_steps_are_under_way_than_the_pipeline_has_room_for():
 def test_a_new_executor_is_given_everything_again_and_a_second_crash_fails_the_step():
     store = with_steps(0)
     crash(store, 0)
-    kinds = [type(each) for each in store.fed(tasks.Load | tasks.Timestamp | tasks.Arrived | tasks.Begin)]
-    assert kinds == [tasks.Load, tasks.Timestamp, tasks.Arrived, tasks.Arrived, tasks.Begin]
+    kinds = [type(each) for each in store.fed(tasks.Load | Timestamp | tasks.Arrived | tasks.Begin)]
+    assert kinds == [tasks.Load, Timestamp, tasks.Arrived, tasks.Arrived, tasks.Begin]
     assert published(store) == []
     crash(store, 0)
     assert (published(store), store.fed(tasks.Begin)) == ([(0, 1, "failed")], [])

@@ -16,10 +16,11 @@ from tailrace.bridge.arrays.blocks import all_blocks
 from tailrace.bridge.arrays.cutting import RankContract
 from tailrace.executor.kernels.summaries import summarise
 from tailrace.graph import Contract, compile_job, source
-from tailrace.protocol.arrays import boxes, declaration, pushdown
+from tailrace.protocol.arrays import boxes, declaration
 from tailrace.protocol.arrays.summaries import LEVELS, SUMMARISED, SUMMARY, SummarySpec
-from tailrace.protocol.arrays.tiles import Term
-from tailrace.protocol.wire import documents, tasks
+from tailrace.protocol.control.jobs import Timestamp
+from tailrace.protocol.wire import documents, pushdown, tasks
+from tailrace.protocol.wire.tiles import Term
 from tailrace.scheduler.placement.demand import Claim, Demand
 from tailrace.simd import _native
 from tests.unit.harness import _Run
@@ -98,7 +99,7 @@ class Ranks:
                         runs[pipeline].post(runs[pipeline].primaries[rank], arrived, payload)
         for run in runs:
             for step in range(len(fields)):
-                run.tell_all(tasks.Timestamp(step, float(step)))
+                run.tell_all(Timestamp(step, float(step)))
         return [run.finish() for run in runs]
 
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tailrace.executor import bytecode
-from tailrace.protocol.wire import pythons
+from tailrace.protocol import pythons
 
 
 def local_class():

@@ -6,12 +6,12 @@ from msgspec.structs import replace
 
 from tailrace.bridge.state_machine import Rank
 from tailrace.protocol.arrays.declaration import Block
-from tailrace.protocol.arrays.tiles import Term
 from tailrace.protocol.control.jobs import Read, Steps
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import DeferredTask, Dial, Ending, Hangup, Send, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.tiles import Term
 
 BLOCKS = {"x": Block((8,), (4,), (4,), "float32"), "mesh": Block((8,), (4,), (4,), "float32", static=True)}
 WHOLE = Term(1, -1, Steps(), [Read("x", ((4, 8, 1),))])
@@ -308,7 +308,7 @@ def test_a_step_whose_verdict_nobody_knows_is_not_called_skipped(driven, put_fir
 
 
 def test_a_closing_rank_hands_over_large_steps_one_at_a_time_and_no_expired_one(monkeypatch):
-    monkeypatch.setattr("tailrace.bridge.run.outbox.HANDOVER_BYTES", VALUES.nbytes)
+    monkeypatch.setattr("tailrace.bridge.outbox.HANDOVER_BYTES", VALUES.nbytes)
     driven = Driven(offers=[0, 1, 2])
     driven.hear("old", admitted(0, 1, 2))
     for _ in range(3):

@@ -15,7 +15,7 @@ import pytest
 from tailrace import map_chunks, scan, without_copies
 from tailrace.executor import outcomes, packing, pieces
 from tailrace.executor.runner import Runner
-from tailrace.protocol.control.jobs import COORDINATOR, Read
+from tailrace.protocol.control.jobs import COORDINATOR, Read, Timestamp
 from tailrace.protocol.wire.tasks import (
     Arrived,
     Begin,
@@ -26,7 +26,6 @@ from tailrace.protocol.wire.tasks import (
     Loaded,
     Outcome,
     Retain,
-    Timestamp,
     Value,
 )
 from tests.unit.harness import STATIC_STEP, Simulation

@@ -12,9 +12,9 @@ from tailrace.bridge.arrays.cutting import Cut
 from tailrace.executor.pieces import BoxReader, PartIndex
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Block, assemble
-from tailrace.protocol.arrays.tiles import Tile
 from tailrace.protocol.control.jobs import Read
 from tailrace.protocol.wire.documents import bytes_by_rank
+from tailrace.protocol.wire.tiles import Tile
 from tailrace.scheduler.jobs.validation import _is_inside
 
 X = np.arange(12.0)

@@ -5,11 +5,10 @@ from itertools import product
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tailrace.protocol.arrays import tiles
 from tailrace.protocol.arrays.declaration import Block
-from tailrace.protocol.arrays.tiles import Term
 from tailrace.protocol.control.jobs import Read, Steps
-from tailrace.protocol.wire import documents
+from tailrace.protocol.wire import documents, tiles
+from tailrace.protocol.wire.tiles import Term
 
 SIDE = 12
 BLOCKS = {name: Block((SIDE, SIDE), (0, 0), (SIDE, SIDE), "uint8") for name in "xy"}

@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from tailrace.bridge.receipt import Receipt
-from tailrace.bridge.timing.acceptance import AcceptancePredictor
+from tailrace.bridge.timing import AcceptancePredictor
 from tailrace.protocol.wire.messages import Key, Kind
 from tailrace.worker.ingest.intake import Intake
 
@@ -27,9 +27,7 @@ def test_after_late_verdicts_starved_ranks_wait_only_for_long_steps_and_all_in_t
         tries = predictor.is_worth_trying(step)
         tried += [step] * tries
         is_seen_in_time = tries and step >= 20  # Only a rank that waits sees that verdicts are prompt again.
-        with mock.patch(
-            "tailrace.bridge.timing.acceptance.perf_counter", return_value=deadline + (not is_seen_in_time)
-        ):
+        with mock.patch("tailrace.bridge.timing.perf_counter", return_value=deadline + (not is_seen_in_time)):
             predictor.review()
     assert tried == expected
 

@@ -21,8 +21,7 @@ from tailrace.bridge.arrays.blocks import all_blocks, blocks_of, checked_declara
 from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.shell import MAX_QUIET_S, MIN_QUIET_S, SUMMARY_QUIET_S, SUMMARY_QUIET_SHARE, RankShell
 from tailrace.bridge.state_machine import Rank
-from tailrace.bridge.steering import latest_values
-from tailrace.bridge.timing.acceptance import AcceptancePredictor
+from tailrace.bridge.timing import AcceptancePredictor
 from tailrace.net import contact, loops
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.control.steering import SteeringValue
@@ -39,6 +38,8 @@ DEFAULT_WAIT_S = 0.009
 TURN_S = 0.05
 """The most that the background thread is given in a put, if the solver holds the GIL between puts."""
 FIRST_TURN_S = 0.005
+STEERING_TURN_S = 0.009
+"""These two replace it in the first put, and in `steering`."""
 FAILURE_CHARACTERS = 200
 
 
@@ -226,7 +227,15 @@ class Bridge:
     def steering(self) -> dict[str, SteeringValue]:
         """On rank 0, this run's latest steering values. It is empty on the others, and never waits."""
         self._check_process()
-        return latest_values(self._shell)
+        machine, shell = self._machine, self._shell
+        if machine.join.rank != 0:
+            return {}
+        if shell.was_held_up() and not machine.closing:
+            # The solver has held the GIL, so the latest values may be lying unread in the socket.
+            shell.take_turn(0, STEERING_TURN_S)
+        session = machine.session
+        values = session.schedule.steering if session else {}
+        return {name: numbers.decode() for name, numbers in values.items()}
 
     def statistics(self) -> Statistics:
         self._check_process()

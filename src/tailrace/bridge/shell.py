@@ -15,7 +15,7 @@ from tailrace.bridge import _copy
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Arrays, Orders
 from tailrace.bridge.state_machine import Rank
-from tailrace.bridge.timing.starvation import StarvationDetector
+from tailrace.bridge.timing import StarvationDetector
 from tailrace.net import loops
 from tailrace.net.connection import Connection
 from tailrace.net.shell import Shell

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from tailrace.bridge.arrays.blocks import BlockKey, array_name
 from tailrace.bridge.arrays.buffers import Promise, Reservation
 from tailrace.bridge.arrays.statics import Statics
+from tailrace.bridge.outbox import Outbox
 from tailrace.bridge.receipt import Receipt
-from tailrace.bridge.run.outbox import Outbox
 from tailrace.bridge.run.run_lookup import RunLookup
 from tailrace.bridge.run.run_session import RunSession, Situation
 from tailrace.protocol.arrays.declaration import as_list

@@ -14,9 +14,9 @@ from msgspec import Struct, field
 from msgspec.structs import astuple, replace
 
 from tailrace.protocol.arrays import boxes
-from tailrace.protocol.control.jobs import Signature, StateMap, StateSlot
+from tailrace.protocol.control.jobs import StateMap, StateSlot
 from tailrace.protocol.state import formats, snapshots
-from tailrace.protocol.state.snapshots import History, Segment, Snapshot, Times
+from tailrace.protocol.state.snapshots import History, Segment, Signature, Snapshot, Times
 
 FORMAT = 2
 _MOST_PIPELINES = 1 << 20

@@ -18,8 +18,8 @@ import numpy as np
 from tailrace import storage
 from tailrace.campaign import file_formats
 from tailrace.campaign.file_formats import Parts
+from tailrace.protocol import pythons
 from tailrace.protocol.state.snapshots import History
-from tailrace.protocol.wire import pythons
 
 MANIFEST = "states.json"
 PARTS = "parts.json"

@@ -19,9 +19,9 @@ from tailrace.graph.ir import fallbacks, scans
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Source
 from tailrace.protocol.arrays.declaration import check_name
-from tailrace.protocol.control.jobs import FOREVER, AnalysisSpec, JobSpec, Signature
+from tailrace.protocol.control.jobs import FOREVER, AnalysisSpec, JobSpec
 from tailrace.protocol.state.public_calls import observed_by
-from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, Snapshot
+from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, Signature, Snapshot
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run

@@ -15,8 +15,9 @@ from tailrace.client.items import ItemLostError, ItemReader
 from tailrace.client.job import Job
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
-from tailrace.protocol.control.jobs import COORDINATOR, PADDED, AnalysisSpec, JobSpec
+from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import Pipeline, Placement
+from tailrace.protocol.state.snapshots import PADDED
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire import fragments
 from tailrace.protocol.wire import messages as m

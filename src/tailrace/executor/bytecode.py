@@ -1,4 +1,4 @@
-"""Pickling by cloudpickle, with any bytecode marked by its Python's version. See `protocol.wire.pythons`."""
+"""Pickling by cloudpickle, with any bytecode marked by its Python's version. See `protocol.pythons`."""
 
 import io
 import marshal
@@ -10,7 +10,7 @@ from typing import Any
 
 import cloudpickle
 
-from tailrace.protocol.wire import pythons
+from tailrace.protocol import pythons
 
 
 def _reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[Any, ...]]:

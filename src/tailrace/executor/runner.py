@@ -28,7 +28,7 @@ from tailrace.executor.program import (
     TIMESTAMP,
 )
 from tailrace.protocol.control import steering
-from tailrace.protocol.control.jobs import COORDINATOR, Part
+from tailrace.protocol.control.jobs import COORDINATOR, Part, Timestamp
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import blobs
 from tailrace.protocol.wire.tasks import (
@@ -44,7 +44,6 @@ from tailrace.protocol.wire.tasks import (
     Output,
     Retain,
     ShardMade,
-    Timestamp,
     Value,
 )
 

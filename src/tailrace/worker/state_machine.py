@@ -10,7 +10,7 @@ from collections.abc import Set
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.control.jobs import JobSpec, Timestamp
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState
@@ -273,7 +273,7 @@ class Store(Machine):
                 self._follow(message)
             case ProgressReport() if self._relay:
                 self._relay.hear(worker, message)
-            case tasks.Timestamp() if self._relay:
+            case Timestamp() if self._relay:
                 self._timestamp(message)
             case _:
                 self._tell(self.view.me, message, payload)
@@ -457,14 +457,14 @@ class Store(Machine):
         self._replicas.collect()
         self._timestamps.drop_expired(run_state.schedule)
 
-    def _timestamp(self, on_timestamp: tasks.Timestamp) -> None:
+    def _timestamp(self, on_timestamp: Timestamp) -> None:
         assert self._relay
         self._timestamps.add(on_timestamp)
         self._relay.pass_down(on_timestamp)
         for driver in self.drivers.values():
             driver.on_timestamp(on_timestamp)
 
-    def _held_timestamps(self) -> list[tasks.Timestamp]:
+    def _held_timestamps(self) -> list[Timestamp]:
         copies = (item.copy for item in self._replicas.items.values())
         return [timestamp_of(copy) for copy in copies if isinstance(copy, m.TimestampCopy)]
 

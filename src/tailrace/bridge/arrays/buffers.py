@@ -10,13 +10,13 @@ from functools import partial
 from typing import NamedTuple
 
 from tailrace.bridge.arrays.cutting import Cut, RankContract
+from tailrace.bridge.outbox import OutboxEntry
 from tailrace.bridge.receipt import Receipt
-from tailrace.bridge.run.outbox import OutboxEntry
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Buffer, Pool
 from tailrace.protocol.arrays.declaration import Declaration
-from tailrace.protocol.arrays.tiles import Term
 from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots
+from tailrace.protocol.wire.tiles import Term
 
 SLACK_SHARE = 0.05
 """Buffers may be this much too large, so that a small job which comes and goes costs no fresh set."""

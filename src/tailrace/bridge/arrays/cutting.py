@@ -10,13 +10,13 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace.bridge.arrays.blocks import BlockKey, all_blocks, array_name, blocks_of, first_blocks
-from tailrace.protocol.arrays import boxes, pushdown, tiles
+from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Block, Declaration, as_list
 from tailrace.protocol.arrays.summaries import native_reduction
-from tailrace.protocol.arrays.tiles import Term, Tile
 from tailrace.protocol.control.jobs import Part, Read
-from tailrace.protocol.wire import documents
+from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.messages import Key, Kind, TileCopy
+from tailrace.protocol.wire.tiles import Term, Tile
 from tailrace.simd import _native
 
 ALIGN_BYTES = 64

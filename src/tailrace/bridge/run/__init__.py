@@ -1,1 +1,1 @@
-"""A rank's part in a run: its links, its votes, and the steps that it still answers for."""
+"""A rank's part in a run: finding the run, its links and its votes."""

@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 from tailrace.bridge.arrays.buffers import Buffers, Promise
 from tailrace.bridge.arrays.statics import Statics
+from tailrace.bridge.outbox import Outbox, OutboxEntry
 from tailrace.bridge.run.links import Links
-from tailrace.bridge.run.outbox import Outbox, OutboxEntry
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Link, Machine, Payload

@@ -23,11 +23,11 @@ from tailrace.graph.ir import fallbacks, history, resumable, scans, turnover
 from tailrace.graph.ir.expressions import Expression, Selection
 from tailrace.graph.ir.fields import JOIN_BYTES, MOST_STAGES, Source
 from tailrace.graph.ir.warmup import together
-from tailrace.protocol.arrays import boxes, pushdown
+from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.summaries import SummarySpec
 from tailrace.protocol.control.jobs import COORDINATOR, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read, Sharer
-from tailrace.protocol.wire import documents
+from tailrace.protocol.wire import documents, pushdown
 
 FRAMES_A_STAGE = 12
 _RECURSION_LOCK = Lock()

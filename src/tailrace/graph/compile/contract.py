@@ -8,10 +8,10 @@ from typing import NamedTuple
 from rich.filesize import decimal
 
 from tailrace.graph.api.timeline import describe
-from tailrace.protocol.arrays import boxes, pushdown
+from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import JobSpec, Read, Steps
-from tailrace.protocol.wire import documents
+from tailrace.protocol.wire import documents, pushdown
 
 
 class Reading(NamedTuple):

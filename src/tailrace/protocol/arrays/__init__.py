@@ -1,1 +1,1 @@
-"""The simulation's arrays, and the parts of them that ranks send."""
+"""The simulation's arrays, and their boxes, labels and summaries."""

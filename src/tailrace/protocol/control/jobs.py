@@ -12,6 +12,8 @@ from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.arrays.summaries import SummarySpec
 from tailrace.protocol.state.captures import ShardPlan
+from tailrace.protocol.state.snapshots import Signature
+from tailrace.protocol.state_machine import Message
 
 FOREVER = sys.maxsize
 COORDINATOR = -1
@@ -36,6 +38,15 @@ class Steps(Struct, frozen=True, array_like=True):
     def between(self, low: int, high: int = FOREVER) -> range:
         low = max(low, self.start)
         return range(low + (self.start - low) % self.stride, min(high, self.stop), self.stride)
+
+
+class Timestamp(Message):
+    """The simulation time of a step."""
+
+    step: int
+    time: float
+    checkpoints: tuple[int, ...] = ()
+    """As in `TimestampCopy`."""
 
 
 class Read(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
@@ -104,33 +115,6 @@ class StateSlot(Struct, frozen=True, array_like=True, gc=False):
     kind: Literal["value", "lag", "window"] = "value"
     length: int = 0
     """For a lag or a window: how many steps of the chunk it holds."""
-
-
-class Signature(Struct, frozen=True):
-    """The identity of an analysis' state, whatever the decomposition."""
-
-    scans: str
-    """A digest of the definitions of its scans. It is empty in format 1, whose digests are of no use."""
-    grid: str
-    """The types and shapes of the simulation's arrays behind the scans, in words."""
-    shapes: str
-    """The types and shapes of the scans' arrays, in words. It is empty if there are only lags and windows."""
-    labels: str = ""
-    """A digest of the coordinates and units of the simulation's arrays."""
-    whole: str = ""
-    """A digest of the definition of the whole analysis."""
-    coverage: str = ""
-    """As `StateMap.coverage`, or PADDED."""
-    history: str = ""
-    """A digest of the definitions of its lags and windows, if those go with a checkpoint."""
-    doubt: str = ""
-    """Why `scans` is not the same on another cluster, if it is not."""
-    optional: str = ""
-    """As `StateMap.optional`."""
-
-
-PADDED = "padded"
-"""The coverage of a partial state that was cut into other chunks. Those have zeros where it had nothing."""
 
 
 class StateMap(Struct, frozen=True):

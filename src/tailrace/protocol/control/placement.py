@@ -5,11 +5,10 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import COORDINATOR, Steps
+from tailrace.protocol import pythons
+from tailrace.protocol.control.jobs import COORDINATOR, Steps, Timestamp
 from tailrace.protocol.state.captures import CaptureIndex, Room
 from tailrace.protocol.state.snapshots import History, RestoreSource, Snapshot, Times
-from tailrace.protocol.wire import pythons
-from tailrace.protocol.wire.tasks import Timestamp
 
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 """A worker's environment. Workers are the unit of parallelism, so BLAS must not add its own."""

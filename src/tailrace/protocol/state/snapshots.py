@@ -1,5 +1,6 @@
 """The history of a campaign, and the states that it keeps so that a later run can go on from them."""
 
+import sys
 from collections.abc import Iterable, Sequence
 from operator import attrgetter
 from typing import NamedTuple
@@ -7,12 +8,37 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import FOREVER, Signature
-
 KEPT_CHECKPOINTS = 2
 MOST_SEGMENTS = 256
 TIME_STEP_SLACK = 4
 """How many times longer than its average a run's time step may be, where its clock goes on from another's."""
+
+
+class Signature(Struct, frozen=True):
+    """The identity of an analysis' state, whatever the decomposition."""
+
+    scans: str
+    """A digest of the definitions of its scans. It is empty in format 1, whose digests are of no use."""
+    grid: str
+    """The types and shapes of the simulation's arrays behind the scans, in words."""
+    shapes: str
+    """The types and shapes of the scans' arrays, in words. It is empty if there are only lags and windows."""
+    labels: str = ""
+    """A digest of the coordinates and units of the simulation's arrays."""
+    whole: str = ""
+    """A digest of the definition of the whole analysis."""
+    coverage: str = ""
+    """As `StateMap.coverage`, or PADDED."""
+    history: str = ""
+    """A digest of the definitions of its lags and windows, if those go with a checkpoint."""
+    doubt: str = ""
+    """Why `scans` is not the same on another cluster, if it is not."""
+    optional: str = ""
+    """As `StateMap.optional`."""
+
+
+PADDED = "padded"
+"""The coverage of a partial state that was cut into other chunks. Those have zeros where it had nothing."""
 
 
 class Times(NamedTuple):
@@ -115,7 +141,7 @@ class RestoreSource(Struct, frozen=True):
 def surviving(segments: Sequence[Segment]) -> dict[str, int]:
     """For each run in the history of the latest: the step from which a later run supersedes it."""
     stops: dict[str, int] = {}
-    wanted, stop = segments[-1].run if segments else "", FOREVER
+    wanted, stop = segments[-1].run if segments else "", sys.maxsize
     for segment in reversed(segments):
         if segment.run == wanted:
             stops[segment.run] = stop

@@ -1,1 +1,1 @@
-"""The messages, and the forms in which large values travel."""
+"""The messages, and the forms in which pieces and other large values travel."""

@@ -7,8 +7,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays.declaration import Block
-from tailrace.protocol.arrays.tiles import Term
-from tailrace.protocol.control.jobs import FOREVER, Part, ResultStatus
+from tailrace.protocol.control.jobs import FOREVER, Part, ResultStatus, Timestamp
 from tailrace.protocol.control.placement import Campaign, JobEntry, Member, Placement, Watermark
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState, Schedule
@@ -17,6 +16,7 @@ from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire import campaign_messages, tasks
 from tailrace.protocol.wire.blobs import BlobId
+from tailrace.protocol.wire.tiles import Term
 
 MAX_RANKS = 1 << 20
 MAX_STEP = 1 << 60
@@ -390,7 +390,7 @@ class Report(Message):
     watermarks: dict[int, Watermark]
     documents: list[str]
     suspects: list[str]
-    timestamps: list[tasks.Timestamp] = []
+    timestamps: list[Timestamp] = []
     """The timestamps that it holds, once the run's ranks have left."""
 
 

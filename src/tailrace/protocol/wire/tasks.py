@@ -7,7 +7,7 @@ The first one counts. Only a state's blobs have a fixed place: right before its 
 
 from typing import Literal, TypeAlias
 
-from tailrace.protocol.control.jobs import Part
+from tailrace.protocol.control.jobs import Part, Timestamp
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire.blobs import Blob, BlobId
@@ -41,15 +41,6 @@ class Arrived(Message):
     """Tells the tiles of one rank's step apart. Those that one analysis is given never overlap."""
     tiles: int = 1
     """How many of them this analysis needs."""
-
-
-class Timestamp(Message):
-    """The simulation time of a step."""
-
-    step: int
-    time: float
-    checkpoints: tuple[int, ...] = ()
-    """As in `TimestampCopy`."""
 
 
 class Carry(Message):

@@ -4,10 +4,17 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import PADDED, AnalysisSpec, Signature
+from tailrace.protocol.control.jobs import AnalysisSpec
 from tailrace.protocol.control.placement import RESUMED, Checkpoint, JobEntry, Pipeline, Watermark
 from tailrace.protocol.state import snapshots
-from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, History, RestoreSource, Snapshot
+from tailrace.protocol.state.snapshots import (
+    KEPT_CHECKPOINTS,
+    PADDED,
+    History,
+    RestoreSource,
+    Signature,
+    Snapshot,
+)
 
 AMBIGUOUS = (
     "in the latest run that counted from 0, although an earlier run has a checkpoint there too: "

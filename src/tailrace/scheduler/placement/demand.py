@@ -7,10 +7,9 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.protocol.arrays import pushdown, tiles
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Read, Steps
-from tailrace.protocol.wire import documents
+from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.documents import Run
 
 Bytes: TypeAlias = NDArray[np.float64]

@@ -10,7 +10,7 @@ from functools import cache, partial
 from itertools import cycle, islice, zip_longest
 from typing import NamedTuple
 
-from tailrace.protocol.control.jobs import ResultStatus
+from tailrace.protocol.control.jobs import ResultStatus, Timestamp
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import EXECUTOR, Link, Machine, Message, Payload
@@ -148,7 +148,7 @@ class TaskDriver:
         elif key.kind is m.Kind.STATE and key.pipeline == self.state_pipeline:
             self._carry()
 
-    def on_timestamp(self, timestamp: tasks.Timestamp) -> None:
+    def on_timestamp(self, timestamp: Timestamp) -> None:
         if self._timestamps.get(timestamp.step) is timestamp and self._uses(timestamp.step):
             # It may be another run's.
             self._machine.send(self.link, timestamp)

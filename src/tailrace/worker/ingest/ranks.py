@@ -6,12 +6,12 @@ control link and no worker has another, or once the run state says that silent r
 
 from collections.abc import Set
 
-from tailrace.protocol.arrays.tiles import Term
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.tiles import Term
 from tailrace.worker.ingest.control_links import ControlLinks
 from tailrace.worker.ingest.rank_session import RankSession, count_votes, is_news
 from tailrace.worker.storage.replicas import Replicas

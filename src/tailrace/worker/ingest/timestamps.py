@@ -1,9 +1,9 @@
 """The steps' timestamps. Rank 0 sends them to the root, and they travel down the relay tree."""
 
+from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.control.placement import Pipeline
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.wire.messages import TimestampCopy
-from tailrace.protocol.wire.tasks import Timestamp
 
 
 def timestamp_of(copy: TimestampCopy) -> Timestamp:

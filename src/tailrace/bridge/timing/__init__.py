@@ -1,1 +1,0 @@
-"""When `put` should wait, judging by the steps before."""
