@@ -188,10 +188,8 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
             emitted += runner.work()
         outcome, value = next((each, load) for each, load in emitted if isinstance(each, tasks.Outcome))
         if outcome.status != "failed":
-            states, since = (
-                saved_states(emitted, states),
-                step if watermark.since is None else watermark.since,
-            )
+            states = saved_states(emitted, states)
+            since = step if watermark.since is None else watermark.since
             watermark = replace(watermark, state_version=step, since=since)
         elif outcome.clock_is_behind:
             watermark = watermark.after_time_went_back()
@@ -201,8 +199,8 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
             watermark, reason = watermark.after_value(reason)
         published = pickle.loads(value) if value else None
         if held and outcome.status == "ok":
-            sharded = [(each, bytes(load)) for each, load in emitted if isinstance(each, tasks.ShardMade)]
-            published = held.add(step, bool(published), sharded)
+            shards = [(each, bytes(load)) for each, load in emitted if isinstance(each, tasks.ShardMade)]
+            published = held.add(step, bool(published), shards)
         covers = watermark.since if outcome.status == "ok" and spec.states.slots else None
         yield Result(step, time, outcome.status, published, reason, since=covers)
         earlier = [step, *earlier][: spec.depth]

@@ -57,7 +57,7 @@ def assemble(field, step, stale_rank=None):
     for rank in range(field.ranks):
         sent = step - VARIANTS if rank == stale_rank else step
         chunk = field.variant(rank, sent % VARIANTS)
-        chunk[0, 0] = field.timestamp(rank, sent)
+        chunk[0, 0] = field.stamp(rank, sent)
         whole[tuple(slice(*span) for span in field.block(rank).box)] = chunk
     return field.select(whole)
 

@@ -58,9 +58,9 @@ def bytes_by_file(traces: Path) -> Counter:
 
 def test_no_process_writes_simulation_data(tmp_path):
     need("strace", "prlimit")
-    traces, partition = tmp_path / "traces", tmp_path / "home"
+    traces, home = tmp_path / "traces", tmp_path / "home"
     traces.mkdir()
-    partition.mkdir()
+    home.mkdir()
     strace = [
         "strace",
         "--seccomp-bpf",
@@ -74,10 +74,10 @@ def test_no_process_writes_simulation_data(tmp_path):
         f"trace=mmap,{WRITES}",
     ]
     prefix = ["prlimit", f"--core={1 << 20}:", *strace, "env", "PYTHONDONTWRITEBYTECODE=1"]
-    with Python("-m", "tests.promises.test_no_files", prefix=prefix, cwd=partition) as everything:
+    with Python("-m", "tests.promises.test_no_files", prefix=prefix, cwd=home) as everything:
         assert everything.wait() == 0
     written = bytes_by_file(traces)
-    on_purpose = [written.pop(str(path)) for path in (partition / "written", partition / "mapped")]
+    on_purpose = [written.pop(str(path)) for path in (home / "written", home / "mapped")]
     assert min(on_purpose) >= FIELD.chunk_bytes
     assert written.total() < HOUSEKEEPING_BYTES, written
     assert not any("core dumped" in trace.read_text() for trace in traces.iterdir())

@@ -184,7 +184,7 @@ def test_two_workers_that_reach_no_peer_do_not_free_each_other_from_the_bench():
     assert story.finish() == []
 
 
-def test_a_network_that_is_slower_than_the_timeouts_ends_in_timeout_factor_and_later_in_prompt_failovers():
+def test_a_network_that_is_slower_than_the_timeouts_ends_in_longer_timeouts_and_later_in_prompt_failovers():
     story = Story(workers=4)
     world, workers, membership = story.world, story.cluster.workers, story.scheduler.membership
     post = World._post

@@ -220,13 +220,13 @@ def assert_like_numpy(draw, got, want):
 
 
 if __name__ == "__main__":
-    progress = Counter()
+    outcomes = Counter()
     for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
         for function in SUPPORTED:
             for place in PLACES:
                 try:
-                    progress[compare(seed, function, place).partition(":")[0]] += 1
+                    outcomes[compare(seed, function, place).partition(":")[0]] += 1
                 except Exception as error:
-                    progress["wrong"] += 1
+                    outcomes["wrong"] += 1
                     print("WRONG", function.__name__, place, repr(error), *getattr(error, "__notes__", ()))
-    print(dict(progress))
+    print(dict(outcomes))

@@ -139,7 +139,7 @@ def test_an_offer_is_admitted_and_leased_once_every_rank_has_voted_for_it():
     assert (schedule.offers, schedule.admitted, schedule.leased, schedule.decided) == ([1], [0], [0], 1)
 
 
-def test_a_progress_without_news_sends_no_run_state():
+def test_a_progress_report_without_news_sends_no_run_state():
     assert Driven(job(1)).hear() is None
 
 
@@ -312,7 +312,7 @@ def test_a_rank_that_leaves_ends_the_offers_but_no_admitted_step():
     assert driven.run_state.why_skipped(1, 1)[0] == "the run is ending: a rank has closed"
 
 
-def test_a_new_epoch_keeps_the_verdicts_and_waits_for_a_progress_before_it_offers_more():
+def test_a_new_epoch_keeps_the_verdicts_and_waits_for_a_progress_report_before_it_offers_more():
     driven = Driven(job(1))
     driven.hear(yes=[0], reached=1)
     offers = driven.schedule.offers

@@ -46,7 +46,7 @@ def test_random_calls_on_uneven_blocks_give_numpys_answers(seed, place):
     assert outcomes.count("right") > 0.4 * len(outcomes)
 
 
-def test_the_comparison_schedules_a_dropped_argument(monkeypatch):
+def test_the_comparison_notices_a_dropped_argument(monkeypatch):
     monkeypatch.setattr(calls, "WITHOUT_EFFECT", ("ddof",))
     with pytest.raises(AssertionError):
         [numpy_calls.compare(seed, np.var, "static", "ddof") for seed in range(20)]

@@ -18,7 +18,7 @@ def value_of(step, size):
 
 
 def carried(advance, size):
-    """Gives each step's state after a trip through a packed state, with the bytes and the blobs that took."""
+    """Gives each step's state after packing and unpacking, with the bytes and the blobs that took."""
     state, packed = None, packing.PackedState(b"", {})
     for step in range(3 * LENGTH):
         packed = packing.pack_state(

@@ -1,6 +1,4 @@
-"""One analysis inside a store: what its task driver gives the executor, and what its coordinator
-publishes.
-"""
+"""One analysis in a store: what its task driver gives the executor, and what its coordinator publishes."""
 
 import pytest
 

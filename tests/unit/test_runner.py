@@ -244,7 +244,7 @@ def test_a_missing_module_is_reported_by_the_workers_that_need_it(monkeypatch):
 
 
 @pytest.mark.parametrize("received", [bytes, bytearray])
-def test_a_packed_gives_back_writable_arrays_and_copies_only_a_read_only_payload(received):
+def test_a_packed_value_gives_back_writable_arrays_and_copies_only_a_read_only_payload(received):
     large = np.random.default_rng(0).random((301, 203))
     value = {"c": large, "f": large.astype("f4", "F"), "strided": large[::2], "small": DATA, "text": "é"}
     payload = received(packing.pack(value, "it"))
@@ -265,7 +265,7 @@ def test_a_packed_gives_back_writable_arrays_and_copies_only_a_read_only_payload
     ],
     ids=["in place", "a new array", "swapped", "a view", "another layout"],
 )
-def test_a_packed_is_used_again_only_if_its_arrays_are_still_in_their_places(update, is_reused):
+def test_a_packed_value_is_used_again_only_if_its_arrays_are_still_in_their_places(update, is_reused):
     first, second = np.random.default_rng(0).random((2, 10_000))
     old = packing.pack([first, second, 1], "it")
     new = packing.pack(update(*packing.unpack(old)[:2]), "it", old)
@@ -273,7 +273,7 @@ def test_a_packed_is_used_again_only_if_its_arrays_are_still_in_their_places(upd
     np.testing.assert_equal(packing.unpack(bytes(new)), update(first, second))
 
 
-def test_a_large_state_that_stays_with_its_executor_is_updated_in_its_packed():
+def test_a_large_state_that_stays_with_its_executor_is_updated_in_its_buffer():
     @without_copies
     def add(total, step):
         return np.add(total, step, out=total)

@@ -165,7 +165,7 @@ def test_a_rank_is_dead_only_on_a_close_from_its_machine_that_the_standby_confir
     assert store.progress().ranks.gone == ({1} if dead else NOBODY)
 
 
-def test_a_rank_that_has_said_end_marker_is_not_dead_when_its_control_links_close(store):
+def test_a_rank_that_has_sent_its_end_marker_is_not_dead_when_its_control_links_close(store):
     store.hear("bulk1", m.EndMarkerCopy(m.Key(m.Kind.END_MARKER, 3, 1)))
     store.lose("rank1", Ending.CLOSED)
     store.hear("b", m.LinkReport(NOBODY, frozenset([1])))

@@ -1,7 +1,7 @@
 """What `states.json` and `parts.json` hold, in each format that Tailrace has written.
 
-The fields' names here are the files' keys, so they must never change. The rest of Tailrace has types of its
-own for the same things, which may.
+A field's name here, or the `name` given to it, is its key in the files, and so must never change. The rest of
+Tailrace has types of its own for the same things, which may.
 """
 
 import re
@@ -137,15 +137,18 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
     ]
     states = [
         Snapshot(
-            *(
-                each.analysis,
-                Signature(*astuple(each.signature)),
-                each.line,
-                each.run,
-                each.job,
-                each.pipeline,
-            ),
-            *(each.state_version, each.step, each.is_checkpoint, each.since, each.remark, Times(*each.times)),
+            analysis=each.analysis,
+            signature=Signature(*astuple(each.signature)),
+            line=each.line,
+            run=each.run,
+            job=each.job,
+            pipeline=each.pipeline,
+            state_version=each.state_version,
+            step=each.step,
+            is_checkpoint=each.is_checkpoint,
+            since=each.since,
+            remark=each.remark,
+            times=Times(*each.times),
             held=False,
             folder=str(path.parent / Path(each.folder).name),
             size_bytes=each.size_bytes,

@@ -1,6 +1,6 @@
-"""What a helper process does.
+"""What a helper process does: it compiles a recipe, resumes a state, or writes states to files.
 
-It is a generator, which yields messages for its store and is sent the answers.
+Each of those is a generator, which yields messages for the store and is sent the answers.
 """
 
 from bisect import bisect_right
@@ -101,9 +101,8 @@ def _resume(order: e.Resume) -> _Work:
     origin, folder = order.origin, Path(order.origin.folder)
     parts = files.read_parts(folder) if origin.folder and not origin.held else None
     old = parts.map if parts else (yield from _state_map(origin.job, origin.pipeline))
-    rechunk = Rechunk(
-        old, (yield from _state_map(order.job, order.pipeline)), order.partitions, order.with_history
-    )
+    new = yield from _state_map(order.job, order.pipeline)
+    rechunk = Rechunk(old, new, order.partitions, order.with_history)
     for partition, numbers in rechunk.needs.items():
         if slots := origin.held and (yield from _borrow(origin, partition)):
             rechunk.take(partition, stored_values.from_carried(slots, old))
@@ -131,15 +130,11 @@ def _dump(order: e.Dump) -> _Work:
 
 
 def _borrow(snapshot: Snapshot, partition: int) -> Generator[Output, Payload, dict[int, Any] | None]:
-    """Fetches a partition's part of a state from the workers.
-
-    Returns its slots, or None if no copy is left.
-    """
+    """Fetches a partition's slots of a state from the workers. Returns None if no copy is left."""
     parts: list[Payload] = []
     while not parts or len(parts) <= packing.count_blobs(parts[0]):
-        parts.append(
-            (yield e.AskState(snapshot.pipeline, snapshot.state_version, partition, part=len(parts)), b"")
-        )
+        question = e.AskState(snapshot.pipeline, snapshot.state_version, partition, part=len(parts))
+        parts.append((yield question, b""))
         if not len(parts[-1]):
             return None
     slots: dict[int, Any] = packing.unpack(parts[0], parts[1:])

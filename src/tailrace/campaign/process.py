@@ -1,4 +1,4 @@
-"""A helper process's process. Its store ends it once it has the outcome."""
+"""The entry point of a helper process. The store ends the process once it has the outcome."""
 
 import socket
 import sys
@@ -10,7 +10,7 @@ RECURSION_LIMIT = 50_000
 """Digests recurse through all of an analyst's code that a function can reach, which can go this deep."""
 
 
-def main(store: socket.socket, arena_fd: int, progress_fd: int, limit_bytes: int) -> None:
+def main(store: socket.socket, arena_fd: int, activity_fd: int, limit_bytes: int) -> None:
     set_up_after_fork()
     sys.setrecursionlimit(RECURSION_LIMIT)
     inbox, helper = Inbox(store, memoryview(b"")), HelperTask()

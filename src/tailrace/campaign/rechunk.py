@@ -12,9 +12,7 @@ from tailrace.protocol.control.jobs import StateMap, StateSlot
 
 
 class Rechunk:
-    """Takes in the old state one partition at a time, so that little more than the new chunks is
-    in memory.
-    """
+    """Takes in the old state partition by partition, so that memory holds little but the new chunks."""
 
     def __init__(
         self, old: StateMap, new: StateMap, partitions: Iterable[int], with_history: bool = False

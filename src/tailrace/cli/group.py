@@ -12,9 +12,9 @@ _REQUESTS = {signal.SIGINT, signal.SIGTERM}
 
 def run_group(commands: Sequence[Callable[[], int]]) -> int:
     """Runs each command in a process of its own. One that fails leaves the others running."""
-    control_link, held = os.pipe()
+    read_end, write_end = os.pipe()
     fork = multiprocessing.get_context("fork")
-    members = [fork.Process(target=_member, args=(command, control_link, held)) for command in commands]
+    members = [fork.Process(target=_member, args=(command, read_end, write_end)) for command in commands]
 
     def pass_on(*_: object) -> None:
         for member in members:
@@ -31,12 +31,12 @@ def run_group(commands: Sequence[Callable[[], int]]) -> int:
     return int(any(member.exitcode not in (0, -signal.SIGTERM) for member in members))
 
 
-def _member(command: Callable[[], int], control_link: int, held: int) -> None:
+def _member(command: Callable[[], int], read_end: int, write_end: int) -> None:
     def leave_with_parent() -> None:
-        os.read(control_link, 1)  # Returns only once the parent is gone, even if it was killed outright.
+        os.read(read_end, 1)  # Returns only once the parent is gone, even if it was killed outright.
         os.kill(os.getpid(), signal.SIGTERM)
 
-    os.close(held)
+    os.close(write_end)
     os.setsid()  # Ctrl-C then arrives once, through the parent.
     threading.Thread(target=leave_with_parent, daemon=True).start()
     signal.pthread_sigmask(signal.SIG_UNBLOCK, _REQUESTS)

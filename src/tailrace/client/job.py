@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, Self
 
 from tailrace.client import tables
 from tailrace.client.captures.handle import Capture
-from tailrace.client.captures.remote import RemoteCaptureIndex
+from tailrace.client.captures.remote import RemoteShards
 from tailrace.client.directory import Directory
 from tailrace.client.poller import Poller
 from tailrace.errors import ClusterError, ResultsMissed
@@ -98,21 +98,20 @@ class Job:
 
     def captures(self) -> dict[str, list[Capture]]:
         """For each analysis that captures: those that the cluster holds now, oldest first."""
-        capture_indexes = {
-            pipeline.name: self.capture_index(pipeline) for pipeline in self._entry.pipelines if pipeline.room
+        sources = {
+            pipeline.name: self.shards_of(pipeline) for pipeline in self._entry.pipelines if pipeline.room
         }
         return {
-            name: [Capture(event, capture_index) for event in capture_index.events()]
-            for name, capture_index in capture_indexes.items()
+            name: [Capture(event, source) for event in source.events()] for name, source in sources.items()
         }
 
-    def capture_index(self, pipeline: Pipeline) -> RemoteCaptureIndex:
-        def find_shards() -> ShardPlan:
-            shards = self.spec.analyses[self._entry.pipelines.index(pipeline)].shards
-            assert shards
-            return shards
+    def shards_of(self, pipeline: Pipeline) -> RemoteShards:
+        def find_plan() -> ShardPlan:
+            plan = self.spec.analyses[self._entry.pipelines.index(pipeline)].shards
+            assert plan
+            return plan
 
-        return RemoteCaptureIndex(self._directory, pipeline, find_shards)
+        return RemoteShards(self._directory, pipeline, find_plan)
 
     def cancel(self) -> int | None:
         """Ends the job. What it has published stays readable.
@@ -230,7 +229,7 @@ class Results:
             raise
         if record.watermark.capture_index and record.status == "ok":
             event = record.watermark.capture_index.event_at(steps[0])
-            loaded = event and Capture(event, self._job.capture_index(self._pipeline))
+            loaded = event and Capture(event, self._job.shards_of(self._pipeline))
         since = record.watermark.since if status == "ok" else None
         result = Result(steps[0], record.time, status, loaded, reason, self._job.run, since)
         self._step = steps[0] + 1

@@ -1,4 +1,4 @@
-"""Fetches one analysis' records from its coordinator, or from the second if the first is out of reach."""
+"""Fetches one analysis' records from its coordinator, or from the standby if that is out of reach."""
 
 import asyncio
 import time
@@ -30,12 +30,8 @@ class Poller:
         at_end: Callable[[str, int], Coroutine[Any, Any, None]],
     ) -> None:
         """`at_end` gets the address of the worker that said that the results end, and the step where."""
-        self._directory, self._pipeline, self._timeout_s, self._at_end = (
-            directory,
-            pipeline,
-            timeout_s,
-            at_end,
-        )
+        self._directory, self._pipeline = directory, pipeline
+        self._timeout_s, self._at_end = timeout_s, at_end
         self._waiting = Waiting()
         self._avoided = ""
         """The address of the coordinator that last failed to answer."""
@@ -79,11 +75,8 @@ class Poller:
         """Polls the pipeline's coordinators, through any failover, until an answer satisfies `suffices`."""
         ask_elsewhere = False
         while True:
-            coordinators, patience_s, ask_elsewhere = (
-                self._coordinators(),
-                TICK_S if ask_elsewhere else OVERDUE_S,
-                True,
-            )
+            coordinators, patience_s = self._coordinators(), TICK_S if ask_elsewhere else OVERDUE_S
+            ask_elsewhere = True
             self._asked = coordinators[-1] if coordinators[0] == self._avoided else coordinators[0]
             asking = asyncio.create_task(self._directory.caller.ask(self._asked, poll, m.Records))
             try:

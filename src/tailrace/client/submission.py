@@ -1,6 +1,4 @@
-"""Submitting a compiled job: its document goes to the scheduler, and its large programs to their
-coordinators.
-"""
+"""Submits a compiled job: its document to the scheduler, and its large programs to their coordinators."""
 
 import asyncio
 from contextlib import suppress
@@ -34,9 +32,8 @@ async def _upload(directory: Directory, pipeline: int, fragments: list[bytes]) -
     placement = directory.placement
     if fragments and (placed := placement.pipelines().get(pipeline)):
         coordinator = placement.members[placed.coordinators[0]].address
-        for number in (await directory.caller.ask(coordinator, m.Upload(pipeline), m.Uploaded))[
-            0
-        ].missing or ():
+        answer, _ = await directory.caller.ask(coordinator, m.Upload(pipeline), m.Uploaded)
+        for number in answer.missing or ():
             await directory.caller.ask(
                 coordinator, m.Upload(pipeline, number), m.Uploaded, fragments[number], directory.timeout_s
             )

@@ -9,7 +9,7 @@ _LIBRARIES = {"cloudpickle", "dask", "numpy", "scipy", "tailrace", "toolz", *sys
 
 
 class ClockError(ValueError):
-    """The step's time lies before one that the carried state has taken in. See `Head.clock_is_behind`."""
+    """The step's time lies before one that the state has taken in. See `Watermark.clock_is_behind`."""
 
 
 def explain(error: BaseException) -> str:

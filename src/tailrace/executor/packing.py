@@ -1,7 +1,7 @@
 """Values on their way out of an executor and into one: state, and intermediate results.
 
-A packed state is a pickle with its large arrays behind it. Packing copies them once at most, and unpacking
-never. A state's large read-only arrays lie outside its packed state, as blobs: see `protocol.wire.blobs`.
+A packed value is a pickle with its large arrays behind it. Packing copies them once at most, and unpacking
+never. A state's large read-only arrays are kept apart from that, as blobs: see `protocol.wire.blobs`.
 """
 
 import pickle
@@ -17,7 +17,7 @@ from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire.blobs import Blobs
 
 APART_BYTES = 64 << 10
-"""Smaller arrays stay inside the pickle, where they do not keep a whole packed state alive."""
+"""Smaller arrays stay inside the pickle, where they do not keep a whole packed value alive."""
 ALIGNMENT = 64
 _NUMBER = struct.Struct("<q")
 
@@ -38,10 +38,9 @@ def pickled(value: Any, what: str, keep_inside: Callable[[pickle.PickleBuffer], 
 
 
 def pack(value: Any, what: str, old: Payload = b"") -> Payload:
-    """A packed state that holds all of the value.
+    """Packs all of the value into one buffer, with no blobs.
 
-    If its arrays came out of `old` and still lie there, that becomes the new packed state, and they are not
-    copied.
+    If its arrays came out of `old` and still lie there, that buffer is used again, and they are not copied.
     """
     return _pack(value, what, old, lambda array: None)
 
@@ -76,8 +75,8 @@ def unpack(payload: Payload, blobs: Iterable[Payload] = ()) -> Any:
 
 
 def count_blobs(payload: Payload) -> int:
-    """How many blobs `unpack` needs for this packed state."""
-    if _NUMBER.unpack_from(payload) == (0,):  # Such a packed state lists no sizes.
+    """How many blobs `unpack` needs for this packed value."""
+    if _NUMBER.unpack_from(payload) == (0,):  # Without large arrays, no sizes are listed.
         return 0
     return -min([0, *_sizes(memoryview(payload))[1:]])
 
@@ -114,7 +113,7 @@ def _pack(value: Any, what: str, old: Payload, make_blob: Callable[[memoryview],
 
 
 def _sizes(packed: memoryview) -> tuple[int, ...]:
-    """Returns the sizes in a packed state's header: that of the pickle, and that of each large array."""
+    """Returns the sizes in a packed value's header: that of the pickle, and that of each large array."""
     (count,) = _NUMBER.unpack_from(packed)
     return struct.unpack_from(f"<{count + 1}q", packed, _NUMBER.size)
 

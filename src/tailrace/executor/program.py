@@ -23,7 +23,7 @@ CALL     (function, *constants), called with the constants and then the inputs, 
 ALWAYS   the same, but called with ABSENT inputs too
 PIECE    (array, dtype, box, narrowed, summary, lag). The fourth and fifth are as in `Read`, but with a plain
          tuple for a summary. The lag of a static array is None.
-TIMESTAMP    (lag,)
+TIMESTAMP (lag,): the simulation's time at that step
 STEPS    (lag,): the step's number, and those of the accepted steps before it, back to that lag at least
 RECALL   (slot, formula of the initial value): one chunk of the state before the step. The inputs are those
          of the formula, and then the slot's gates.
@@ -31,7 +31,7 @@ SAVE     a (slot, positions of its gates among the inputs) for each of the first
          after the step. A slot stays as it was if its new value or one of its gates is ABSENT.
 PUBLISH  (whether the store needs the result as plain numbers,). The first input is the result, and the
          others are its gates, or follow from every SAVE.
-SHARD  (dtype, boxes): the partition's shard for a capture. The inputs are the time, and a chunk for each box.
+SHARD    (dtype, boxes): the partition's shard of a capture. The inputs are the time and each box's chunk.
 """
 
 Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int, ...], int]

@@ -1,7 +1,8 @@
 """Appends rows to a sharded Zarr array in place. Zarr's own writer would copy the whole shard for each row.
 
-A shard is one file. It begins with an index, with the offset and the size of each row's compressed bytes.
-An append changes neither the bytes nor the entries of earlier rows, so it cannot damage a committed row.
+A shard here is Zarr's, and no part of a capture. It is one file, which begins with an index of the offset and
+the size of each row's compressed bytes. An append changes neither the bytes nor the entries of earlier rows,
+so it cannot damage a committed row.
 """
 
 import os

@@ -31,7 +31,7 @@ _SAMPLE = -1
 """A label for `da.blockwise`, beside the numbers of the step's own axes."""
 
 State: TypeAlias = tuple[Stack, da.Array]
-"""The chunked arrays, and the tally's record."""
+"""The chunked arrays, and the record of the `Bookkeeping`."""
 _Chunks: TypeAlias = tuple[tuple[int, ...], ...]
 _Place: TypeAlias = tuple[tuple[int, ...], tuple[range, ...]]
 """A chunk's shape, and its published points along each axis."""

@@ -34,7 +34,7 @@ POINT_FIELDS = ("components", "mean", "n_mode_samples")
 CHUNK_POINTS = 1 << 15
 """The published points' chunks are at least this large, so that their frozen arrays travel only once."""
 CHUNK_PIECES = 128
-"""Unless more pieces than this would then send their points to one worker."""
+"""Chunks are smaller than CHUNK_POINTS if each would else take points from more pieces than this."""
 SAMPLE_STRIDE = 31
 """Every so many buckets show how a mode is spread over the tiles. An odd number meets all their columns."""
 LEAST_NOISE = 1e-7

@@ -64,7 +64,7 @@ class Bookkeeping(NamedTuple):
         return cls(*record[0])
 
     def to_record(self) -> NDArray[np.void]:
-        """The tally as one plain array, which can be saved without a pickle."""
+        """All of it as one plain array, which can be saved without a pickle."""
         fields = [(name, np.result_type(value), np.shape(value)) for name, value in self._asdict().items()]
         return np.array([tuple(self)], fields)
 

@@ -29,7 +29,7 @@ CHUNK_BYTES = 8 << 20
 
 
 @contextmanager
-def writing(path: Path, shards: ShardPlan, event_step: int, steps: Sequence[int]) -> Iterator[Sink]:
+def writing(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) -> Iterator[Sink]:
     """Yields a sink that writes a capture's shards to a new Zarr store.
 
     The store appears at `path` only once it is complete, and never replaces existing files.
@@ -42,11 +42,11 @@ def writing(path: Path, shards: ShardPlan, event_step: int, steps: Sequence[int]
     try:
         draft, marker = folder / "store", folder / "begun"
         marker.touch()
-        _lay_out(draft, shards, event_step, steps)
+        _lay_out(draft, plan, event_step, steps)
         values, times = (zarr.open_array(LocalStore(draft / name), mode="r+") for name in ("value", "time"))
         values = values.with_config({"write_empty_chunks": True})  # Looking for empty ones is slow.
         by_step: dict[int, float] = {}
-        lock = threading.Lock()  # Shards of uneven sizes share Zarr's chunks.
+        lock = threading.Lock()  # Two shards of the capture may write to one of Zarr's chunks.
 
         def sink(step: int, time: float, parts: list[Part], payload: Payload) -> None:
             by_step[step] = time
@@ -61,38 +61,38 @@ def writing(path: Path, shards: ShardPlan, event_step: int, steps: Sequence[int]
         shutil.rmtree(folder)
 
 
-def _chunk_shape(shards: ShardPlan) -> list[int]:
+def _chunk_shape(plan: ShardPlan) -> list[int]:
     """Returns the store's chunk shape: a rank's block, halved until it is small enough.
 
     Chunks follow the blocks because a chunk that several blocks share is rewritten for each of them.
     """
-    shape = list(shards.cell)
-    while prod(shape) * np.dtype(shards.dtype).itemsize > CHUNK_BYTES:
+    shape = list(plan.cell)
+    while prod(shape) * np.dtype(plan.dtype).itemsize > CHUNK_BYTES:
         longest = shape.index(max(shape))
         shape[longest] -= shape[longest] // 2
     return shape
 
 
-def _lay_out(path: Path, shards: ShardPlan, event_step: int, steps: Sequence[int]) -> None:
+def _lay_out(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) -> None:
     """Writes everything but the values and the times.
 
     Compression is off, because turbulent fields hardly compress.
     """
-    axes, shape = Axes(), (len(steps), *shards.shape)
-    dims = axes.name("value", shards.shape, shards.labels, reserved={"value", "step", "time"})
+    axes, shape = Axes(), (len(steps), *plan.shape)
+    dims = axes.name("value", plan.shape, plan.labels, reserved={"value", "step", "time"})
     coords: dict[str, Any] = {"step": list(steps), "time": ("step", np.zeros(len(steps)))}
     for dim, axis in axes.known.items():
         if axis.coords:  # The axis keeps its name, even if the array of its coordinates cannot have it.
             coords[storage.file_name(dim)] = (dim, list(axis.coords), axis.attrs)
-    units = {"units": shards.labels.units} if shards.labels.units else {}
+    units = {"units": plan.labels.units} if plan.labels.units else {}
     dataset = xr.Dataset(
-        {"value": (("step", *dims), da.zeros(shape, dtype=shards.dtype, chunks=-1), units)},
+        {"value": (("step", *dims), da.zeros(shape, dtype=plan.dtype, chunks=-1), units)},
         coords,
         {"tailrace_capture_format": FORMAT, "event_step": event_step},
     )
     flat = {"name": "default", "separator": "."}  # A slash costs a folder for each axis.
     encoding = {
-        "value": {"chunks": (1, *_chunk_shape(shards)), "compressors": None, "chunk_key_encoding": flat}
+        "value": {"chunks": (1, *_chunk_shape(plan)), "compressors": None, "chunk_key_encoding": flat}
     }
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "Consolidated metadata is currently not part")

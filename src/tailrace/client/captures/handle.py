@@ -1,4 +1,7 @@
-"""The handle of a capture: what an analyst can do with it, wherever its shards lie."""
+"""The handle of a capture: what an analyst can do with it, wherever its shards lie.
+
+A shard is what one partition holds of one captured step. It has nothing to do with the shards of Zarr.
+"""
 
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -25,7 +28,7 @@ class ShardSource(Protocol):
     """The shards of one analysis."""
 
     @property
-    def shards(self) -> ShardPlan: ...
+    def plan(self) -> ShardPlan: ...
 
     def expected_steps(self, event: Event) -> list[int]:
         """The event's steps so far, and the earliest that it can still get."""
@@ -53,13 +56,13 @@ class Capture:
 
     @property
     def nbytes(self) -> int:
-        return _size_bytes(self._source.shards, len(self.steps))
+        return _size_bytes(self._source.plan, len(self.steps))
 
     def read(self, timeout: float | None = None) -> NDArray[Any]:
         """The whole capture, with its steps on axis 0. Waits `timeout` seconds for steps still to come."""
-        shards, steps = self._source.shards, self._source.final_steps(self._event, timeout)
-        require_memory(_size_bytes(shards, len(steps)), "the capture", "write it to a file with save(path)")
-        values = np.empty((len(steps), *shards.shape), shards.dtype)
+        plan, steps = self._source.plan, self._source.final_steps(self._event, timeout)
+        require_memory(_size_bytes(plan, len(steps)), "the capture", "write it to a file with save(path)")
+        values = np.empty((len(steps), *plan.shape), plan.dtype)
         self._source.deliver(self._event, steps, partial(place, values, steps))
         return values
 
@@ -68,7 +71,7 @@ class Capture:
         from tailrace.client.captures.files import writing  # It needs the `tables` extra.
 
         steps = self._source.final_steps(self._event, timeout)
-        with writing(Path(path), self._source.shards, self.step, steps) as sink:
+        with writing(Path(path), self._source.plan, self.step, steps) as sink:
             self._source.deliver(self._event, steps, sink)
 
     def __repr__(self) -> str:
@@ -78,21 +81,21 @@ class Capture:
 class HeldShards:
     """The captures of an analysis that `evaluate` runs in this process. None of them is ever dropped."""
 
-    def __init__(self, shards: ShardPlan) -> None:
-        self.shards = shards
-        self._capture_index = CaptureIndex()
+    def __init__(self, plan: ShardPlan) -> None:
+        self.plan = plan
+        self._index = CaptureIndex()
         self._events: dict[int, Event] = {}
-        self._sharded: dict[int, list[tuple[ShardMade, bytes]]] = {}
+        self._shards: dict[int, list[tuple[ShardMade, bytes]]] = {}
 
-    def add(self, step: int, is_true: bool, sharded: list[tuple[ShardMade, bytes]]) -> Capture | None:
+    def add(self, step: int, is_true: bool, shards: list[tuple[ShardMade, bytes]]) -> Capture | None:
         """Takes a step's shards. Returns the capture that begins there, if one does."""
-        self._sharded[step], leaving = sharded, {*self._capture_index.recent, step}
-        self._capture_index = capture_index = self._capture_index.advanced(step, is_true, self.shards)
-        self._events |= {event.step: event for event in capture_index.events}
-        for gone in leaving.difference(capture_index.recent):
-            if not capture_index.has_captured(gone):
-                del self._sharded[gone]
-        return Capture(event, self) if (event := capture_index.event_at(step)) else None
+        self._shards[step], leaving = shards, {*self._index.recent, step}
+        self._index = index = self._index.advanced(step, is_true, self.plan)
+        self._events |= {event.step: event for event in index.events}
+        for gone in leaving.difference(index.recent):
+            if not index.has_captured(gone):
+                del self._shards[gone]
+        return Capture(event, self) if (event := index.event_at(step)) else None
 
     def expected_steps(self, event: Event) -> list[int]:
         return list(self._events[event.step].steps)
@@ -102,8 +105,8 @@ class HeldShards:
 
     def deliver(self, event: Event, steps: Sequence[int], sink: Sink) -> None:
         for step in steps:
-            for sharded, payload in self._sharded[step]:
-                sink(step, sharded.time, sharded.parts, payload)
+            for shard, payload in self._shards[step]:
+                sink(step, shard.time, shard.parts, payload)
 
 
 def place(
@@ -124,5 +127,5 @@ def require_memory(size_bytes: int, what: str, way_out: str) -> None:
         )
 
 
-def _size_bytes(shards: ShardPlan, steps: int) -> int:
-    return steps * prod(shards.shape) * np.dtype(shards.dtype).itemsize
+def _size_bytes(plan: ShardPlan, steps: int) -> int:
+    return steps * prod(plan.shape) * np.dtype(plan.dtype).itemsize

@@ -21,18 +21,18 @@ from tailrace.protocol.wire import messages as m
 PARALLEL_READS = 4
 
 
-class RemoteCaptureIndex:
-    def __init__(
-        self, directory: Directory, pipeline: Pipeline, find_shards: Callable[[], ShardPlan]
-    ) -> None:
-        self._directory, self._pipeline, self._find_shards = directory, pipeline, find_shards
+class RemoteShards:
+    """The `ShardSource` of a job on a cluster."""
+
+    def __init__(self, directory: Directory, pipeline: Pipeline, find_plan: Callable[[], ShardPlan]) -> None:
+        self._directory, self._pipeline, self._find_plan = directory, pipeline, find_plan
         self._reader = ItemReader(directory)
         self._watermark, self._ended = Watermark(), False
         """The latest watermark that it has seen, and whether that is the analysis' last."""
 
     @cached_property
-    def shards(self) -> ShardPlan:
-        return self._find_shards()
+    def plan(self) -> ShardPlan:
+        return self._find_plan()
 
     def events(self) -> list[Event]:
         """Returns the events whose captures the cluster holds now."""
@@ -58,7 +58,7 @@ class RemoteCaptureIndex:
         return list(self._latest(event).steps)
 
     def deliver(self, event: Event, steps: Sequence[int], sink: Sink) -> None:
-        places = product(steps, self.shards.size_bytes)
+        places = product(steps, self.plan.size_bytes)
         keys = (m.Key(m.Kind.SHARD, step, partition, self._pipeline.id) for step, partition in places)
         loops.call(self._deliver(event, keys, sink))
 
@@ -67,10 +67,8 @@ class RemoteCaptureIndex:
 
     def _is_held(self, event: Event) -> bool:
         """Whether the cluster still holds the event, judging by the latest watermark that has been seen."""
-        capture_index = self._watermark.capture_index
-        return self._watermark.step <= event.step or bool(
-            capture_index and capture_index.event_at(event.step)
-        )
+        index = self._watermark.capture_index
+        return self._watermark.step <= event.step or bool(index and index.event_at(event.step))
 
     def _is_open(self, event: Event) -> bool:
         return self._latest(event).owed > 0 and not self._ended and self._is_held(event)
@@ -107,10 +105,8 @@ class RemoteCaptureIndex:
     async def _follow(self, poller: Poller, step: int) -> int:
         """Waits for the records from a step on. Returns the step to ask for next."""
         answer, _ = await poller.records(step)
-        self._watermark = max(
-            [self._watermark, *(each.watermark for each in answer.records)],
-            key=lambda watermark: watermark.step,
-        )
+        seen = [self._watermark, *(each.watermark for each in answer.records)]
+        self._watermark = max(seen, key=lambda each: each.step)
         self._ended = self._ended or answer.ended
         return max(answer.step, answer.oldest, self._watermark.step)
 

@@ -59,9 +59,7 @@ def _digest(pickled: bytes) -> str:
 
 
 def borrow(peek: AnalysisSpec, pipeline: int, lender: AnalysisSpec) -> AnalysisSpec | None:
-    """The peek as it runs on the state of that pipeline, or None if the pipeline does not carry
-    all that it needs.
-    """
+    """The peek as it runs on that pipeline's state, or None if the state lacks something that it needs."""
     own, other = outlines = [_Outline(peek.program), _Outline(lender.program)]
     count = 0
     while count != (count := len({each for outline in outlines for each in outline.classes.values()})):

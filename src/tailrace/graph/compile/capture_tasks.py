@@ -16,6 +16,8 @@ from tailrace.protocol.state.captures import ShardPlan
 
 
 class Sharding:
+    """Divides each step of a captured array into shards: one for each partition that has chunks of it."""
+
     def __init__(self, graph: Graph, capturing: Capturing) -> None:
         """Adds the tasks for the array's chunks. Their partitions are known only once the state is placed."""
         self._graph, self._capturing = graph, capturing
@@ -28,15 +30,12 @@ class Sharding:
         x, time = array.expression, TIME.chunk(graph, (), 0)
         by_partition: dict[int, list[Region]] = defaultdict(list)
         for cell, task in self._chunks.items():
-            by_partition[
-                COORDINATOR if task.partition is None or task.partition == ANYWHERE else task.partition
-            ].append(cell)
+            owner = COORDINATOR if task.partition is None or task.partition == ANYWHERE else task.partition
+            by_partition[owner].append(cell)
         tasks, sizes = [], {}
         for partition, own in sorted(by_partition.items()):
             details = (x.dtype.name, [tuple(map(boxes.span, cell)) for cell in own])
             tasks.append(graph.add(SHARD, details, [time, *map(self._chunks.__getitem__, own)], 0, partition))
             sizes[partition] = sum(map(count, own)) * x.dtype.itemsize
-        shards = ShardPlan(
-            before, after, x.shape, x.dtype.name, array.labels, (*map(widest, x.edges),), sizes
-        )
-        return shards, graph.narrow(elementwise.nothing, tasks, 0)
+        plan = ShardPlan(before, after, x.shape, x.dtype.name, array.labels, (*map(widest, x.edges),), sizes)
+        return plan, graph.narrow(elementwise.nothing, tasks, 0)

@@ -92,9 +92,9 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool) -> AnalysisSp
         gates = [] if is_shared else history.gates(graph, warmup)
         saved = graph.narrow(elementwise.nothing, _save_state(graph), 0)
     graph.end_trees_at_coordinator()
-    shards, sharded = sharding.finish() if sharding else (None, [])
+    shard_plan, shards_made = sharding.finish() if sharding else (None, [])
     tasks = graph.needed_by(
-        graph.add(PUBLISH, (reaction.acts,), [result, *gates, *saved, *sharded], 0, COORDINATOR)
+        graph.add(PUBLISH, (reaction.acts,), [result, *gates, *saved, *shards_made], 0, COORDINATOR)
     )
     records = _records(tasks, is_shared)
     pickled = foreign.sent(program.dump, records, f"analysis {name!r}")
@@ -117,7 +117,7 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool) -> AnalysisSp
         _origin(array),
         [Sharer(label, x.published_labels(), _origin(x)) for label, x in arrays.items() if is_shared],
         steers=reaction.steers,
-        shards=shards,
+        shards=shard_plan,
         states=resumable.with_history(states, graph, tasks, expressions) if is_resumable else states,
         renewed_bytes=renewed_bytes,
     )

@@ -14,9 +14,7 @@ from tailrace.graph.ir.expressions import Elementwise, Expression, Selection, in
 
 
 def kernel(root: Expression) -> Kernel:
-    """Compiles an expression into a kernel, which takes one array for each of its views, laid out as the
-    view's field is.
-    """
+    """Compiles an expression into a kernel, which takes an array for each view, in its field's layout."""
     order = in_order(output := _fused(root))
     users = _users(order)
     numbers: dict[Expression, int] = {view: number for number, view in enumerate(root.views)}

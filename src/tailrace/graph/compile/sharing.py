@@ -35,7 +35,7 @@ class _Candidate:
     name: str
     reaction: Reaction
     expressions: list[Expression]
-    duplicates: CommonSubexpressions
+    common: CommonSubexpressions
 
     @cached_property
     def fields(self) -> list[Field]:
@@ -52,7 +52,7 @@ class _Candidate:
     def costly(self) -> set[Hashable]:
         least_bytes = COSTLY_SHARE * max((x.read_bytes for x in self.expressions), default=0)
         return {
-            field.trace if isinstance(field, Traced) else self.duplicates.first[field]
+            field.trace if isinstance(field, Traced) else self.common.first[field]
             for field in self.fields
             if isinstance(field, Traced | Applied)
             or (isinstance(field, Along) and field.arguments[0].nbytes >= least_bytes)
@@ -74,8 +74,8 @@ def pipelines(analyses: Mapping[str, Reaction], alone: Set[str] = frozenset()) -
     if len(analyses) == 1:
         return [list(analyses)]
     parts = {name: nested.split(each.array.step, Expression)[1] for name, each in analyses.items()}
-    duplicates = CommonSubexpressions(x for expressions in parts.values() for x in expressions)
-    candidates = [_Candidate(name, analyses[name], parts[name], duplicates) for name in analyses]
+    common = CommonSubexpressions(x for expressions in parts.values() for x in expressions)
+    candidates = [_Candidate(name, analyses[name], parts[name], common) for name in analyses]
     users: dict[Hashable, list[_Candidate]] = defaultdict(list)
     for each in filter(lambda each: each.may_share and each.name not in alone, candidates):
         for work in each.costly:
@@ -92,9 +92,7 @@ def pipelines(analyses: Mapping[str, Reaction], alone: Set[str] = frozenset()) -
 
 
 def _divide(sharers: Sequence[_Candidate]) -> Iterable[list[_Candidate]]:
-    """Separates the analyses with code of their own from the rest, and keeps each pipeline's
-    results small.
-    """
+    """Sets apart the analyses that have code of their own, and keeps each pipeline's results small."""
     common = set.intersection(*(each.analysts_code for each in sharers)) if sharers else set()
     for has_own_code in (False, True):
         group: list[_Candidate] = []
@@ -116,26 +114,23 @@ class _Kept(Stored):
 def substitutes(expressions: Sequence[Expression]) -> dict[Field, Field]:
     """The field to compute in the place of each one behind the expressions.
 
-    That is its first duplicate. A reduction normally does its elementwise maths itself, one tile at a time.
-    If several would repeat a slow operation, such as `abs` of a transform, they read its stored result
-    instead.
+    Of equal fields that is the first. A reduction normally does its own elementwise maths, tile by tile.
+    If several would repeat a slow operation, such as `abs` of a transform, they read its stored result.
     """
-    duplicates = CommonSubexpressions(expressions)
-    reductions = [field for field in dict.fromkeys(duplicates.first.values()) if isinstance(field, Reduction)]
+    common = CommonSubexpressions(expressions)
+    reductions = [field for field in dict.fromkeys(common.first.values()) if isinstance(field, Reduction)]
     slow = {each: [x for x in in_order(each.arguments[0]) if _is_slow(x)] for each in reductions}
-    uses = Counter(x for found in slow.values() for x in {*map(duplicates.operation, found)})
+    uses = Counter(x for found in slow.values() for x in {*map(common.operation, found)})
     kept = {x: _Kept(x).view() for x, count in uses.items() if count > 1}
     rebuilt: dict[Field, Field] = {}
     for reduction, found in slow.items():
-        done: dict[Expression, Expression] = {
-            x: kept[y] for x in found if (y := duplicates.operation(x)) in kept
-        }
+        done: dict[Expression, Expression] = {x: kept[y] for x in found if (y := common.operation(x)) in kept}
         if (
             done
             and (other := reduction.over(_replaced(reduction.arguments[0], done))).edges == reduction.edges
         ):
             rebuilt[reduction] = other
-    return {field: rebuilt.get(first, first) for field, first in duplicates.first.items()}
+    return {field: rebuilt.get(first, first) for field, first in common.first.items()}
 
 
 def _is_slow(x: Elementwise) -> bool:

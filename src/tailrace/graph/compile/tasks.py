@@ -65,10 +65,8 @@ class Task:
         if len(self.inputs) == 1:  # Most tasks have one, so this is worth a shortcut.
             (source,) = self.inputs
             if source.partition is not None and source.partition != ANYWHERE:
-                self.partition, self.pull = (
-                    source.partition,
-                    max(1e-9, min(source.pull, self.nbytes or source.pull)),
-                )
+                self.partition = source.partition
+                self.pull = max(1e-9, min(source.pull, self.nbytes or source.pull))
             return
         pulls: dict[int, float] = {}
         for task in self.inputs:
@@ -226,9 +224,7 @@ class Graph:
             recall.pin(partitions.get(recall, COORDINATOR))
 
     def end_trees_at_coordinator(self) -> None:
-        """Moves to the coordinator each small task that first brings every rank's share together, which saves
-        a hop.
-        """
+        """Saves a hop: each small task that first joins every rank's share moves to the coordinator."""
         everyone = sum(
             {1 << task.partition for task in self.tasks if task.kind == PIECE and task.partition is not None}
         )

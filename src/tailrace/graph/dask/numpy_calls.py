@@ -44,28 +44,28 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
 
 def _dispatch(array: da.Array, function: Any, types: Any, args: Any, options: dict[str, Any]) -> Any:
     args, options = without_masks((args, options))
-    duplicate: Any = da
+    in_dask: Any = da
     for name in public_name(_SYNONYMS.get(function, function)).split(".")[1:]:
-        duplicate = getattr(duplicate, name, None)
-    duplicate = _REPLACED.get(function, duplicate)
-    if duplicate is None or duplicate is function:
+        in_dask = getattr(in_dask, name, None)
+    in_dask = _REPLACED.get(function, in_dask)
+    if in_dask is None or in_dask is function:
         try:  # Dask answers a few of these, and for the others it warns that it is about to compute.
             with warnings.catch_warnings(action="error", category=FutureWarning):
                 return _DASKS_OWN(array, function, types, args, options)
         except FutureWarning:
             raise TypeError(f"Dask has no {public_name(function)} to run on pieces: {USE_APPLY}") from None
-    positional, named = _for_dask(function, duplicate, args, options)
-    return duplicate(*positional, **named)
+    positional, named = _for_dask(function, in_dask, args, options)
+    return in_dask(*positional, **named)
 
 
-def _for_dask(function: Any, duplicate: Any, args: Any, options: dict[str, Any]) -> tuple[Any, Any]:
+def _for_dask(function: Any, in_dask: Any, args: Any, options: dict[str, Any]) -> tuple[Any, Any]:
     """NumPy's arguments as Dask takes them. Required ones go by position, since their names differ."""
-    kinds = {parameter.kind for parameter in signature(duplicate).parameters.values()}
+    kinds = {parameter.kind for parameter in signature(in_dask).parameters.values()}
     if Parameter.VAR_POSITIONAL in kinds and function not in _REPLACED:
         return args, options
     positional, named = bind(function, args, options)
     named = {name: value for name, value in named.items() if name not in WITHOUT_EFFECT}
-    theirs = signature(duplicate).parameters
+    theirs = signature(in_dask).parameters
     for name, parameter in signature_of(function).parameters.items():
         if name in named and parameter.default is Parameter.empty:
             positional.append(named.pop(name))
