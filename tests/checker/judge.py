@@ -18,8 +18,6 @@ USED = ("ok", "warmup")
 STATUSES = (*USED, "skipped", "failed", "lost")
 QUIET_GROWTH = 1.5
 """Timers and wider integers move the scheduler's load a little. Growth with size moves it many times over."""
-SUMMARY_BYTES = 1000
-"""A rank sends less than this on a step that only an alert gets."""
 SLOW_PAGE_S = 0.0002
 """What a fresh page has cost on a busy virtual machine. An idle one would hide a put that needs many."""
 
@@ -113,11 +111,13 @@ def judge(record: Record, models: Mapping[str, Model], excuses: Excuses | None =
     passing = {visit.name for visit in record.visits}
     lasting = [reading for reading in record.readings if reading.analysis not in passing]
     used = {got.step for reading in lasting for got in reading.results if got.status in USED}
+    others = [reading for reading in lasting if reading.analysis != "alert"]
+    alert_alone = used - {got.step for reading in others for got in reading.results if got.status in USED}
     found = [*_one_verdict(steps), *_given(steps, record.readings)]
     for log in record.ranks:
         found += _receipts(log, record.put_timeout_s + excuses.lateness_s)
         found += _summary(log, excuses)
-        found += _sizes(log, used)
+        found += _sizes(log, used, alert_alone)
     for reading in record.readings:
         about = [
             *_sequence(reading, steps),
@@ -203,15 +203,16 @@ def _summary(log: RankLog, excuses: Excuses) -> Iterator[Violation]:
         yield Violation("bounded", None, f"rank {log.rank} overran in close: {closed}")
 
 
-def _sizes(log: RankLog, used: set[int]) -> Iterator[Violation]:
+def _sizes(log: RankLog, used: set[int], alert_alone: set[int]) -> Iterator[Violation]:
     if (due := log.contracted_bytes) is None:
         return
     for put in log.puts:
+        # An alert needs only a summary, to which passing jobs may add any part of the field.
+        least = 1 if log.may_send_summary_alone and put.step in alert_alone else due
         most = due + log.visited_bytes.get(put.step, 0)
-        is_short = put.nbytes < due and not (log.may_send_summary_alone and 0 < put.nbytes < SUMMARY_BYTES)
-        if put.nbytes > most or (is_short and put.final == "accepted" and put.step in used):
+        if put.nbytes > most or (put.nbytes < least and put.final == "accepted" and put.step in used):
             yield Violation(
-                "contracted", put.step, f"rank {log.rank} gave {put.nbytes} bytes, not {due}-{most}"
+                "contracted", put.step, f"rank {log.rank} gave {put.nbytes} bytes, not {least}-{most}"
             )
 
 

@@ -182,6 +182,10 @@ def test_the_default_method_stays_full_for_a_state_that_is_full(cluster, client,
     play(cluster, (2,), range(16, 18))
     assert_batch(last_value(job))
     job.cancel()
+    job = client.submit(recipe(1000), name="fresh")
+    play(cluster, (2,), range(2))
+    assert last_value(job).method == "sketch"
+    job.cancel()
 
 
 def test_a_full_pod_of_format_1_resumes_where_the_default_would_sketch(cluster, client, tmp_path):

@@ -150,6 +150,7 @@ class Campaign(ExitStack):
             list(chain.violations(segments)),
             [peek[1:] for peek in self.peeks if peek[0] is segment],
         )
+        found += [f"{name} used no step" for name in segment.results if not segment.used(name)]
         used = segment.used("mean")
         for whole, mean in peeks:
             if not any(

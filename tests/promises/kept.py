@@ -75,9 +75,8 @@ def batch_job(segment: Segment, kind: str, chance: random.Random) -> None:
         else:
             with FAULTS[kind](site, chance.randrange(len(site.workers))):
                 time.sleep(FAULT_S)
-        eventually(
-            lambda: any(step > segment.plan.first_step for step in saved_restarts(top, known)), "a save"
-        )
+        after_fault = max(segment.positions())
+        eventually(lambda: any(step > after_fault for step in saved_restarts(top, known)), "a later save")
         pass_steps(4 * CHECKPOINT_EVERY + chance.randrange(CHECKPOINT_EVERY))
         assert recorder.pids, "the recorder has ended"
         everybody = (*simulation, recorder, site.scheduler, *site.workers)

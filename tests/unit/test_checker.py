@@ -193,6 +193,17 @@ def test_a_doctored_record_breaks_its_promise(case):
     assert promise in broken(record)
 
 
+def test_a_summary_alone_is_enough_only_for_a_step_that_only_an_alert_used():
+    record = record_of()
+    record.ranks[2].may_send_summary_alone = True
+    put(6, nbytes=40)(record)
+    assert broken(record) == {"contracted"}
+    record.readings = [record.readings[3]]
+    assert not broken(record)
+    put(6, nbytes=0)(record)
+    assert broken(record) == {"contracted"}
+
+
 def with_neighbour(priority, reason="overload", skipping="neighbour"):
     """Beside the main job, a copy of its alert. One of the two skips a step that the ranks had accepted."""
     record = record_of()

@@ -14,6 +14,7 @@ SOURCE = ROOT / "src" / "tailrace"
 BASE = {"errors", "protocol", "net"}
 MAY_IMPORT = {
     "simd": set(),
+    "storage": set(),
     "protocol": set(),
     "net": {"errors", "protocol"},
     "bridge": BASE | {"simd"},
@@ -27,9 +28,11 @@ MAY_IMPORT = {
 }
 
 
-def imports_of(package):
-    """Each dotted name that a package imports, in whatever way that is written."""
-    for path in (SOURCE / package).rglob("*.py"):
+def imports_of(package, leaving_out=None):
+    """Each dotted name that a package or a module imports, in whatever way that is written."""
+    paths = [*(SOURCE / package).rglob("*.py"), *SOURCE.glob(f"{package}.py")]
+    assert paths, f"there is no {package}"
+    for path in (path for path in paths if path.parent.name != leaving_out):
         for node in ast.walk(ast.parse(path.read_text())):
             if isinstance(node, ast.Import):
                 yield from (alias.name for alias in node.names)
@@ -50,10 +53,13 @@ def test_the_layers_have_no_cycle():
 
 def test_the_built_in_analyses_use_only_the_public_names_of_the_graph():
     """Except for the PCA, which places its own merges, picks a method by the job, and has optional state."""
-    used = {name for name in imports_of("analyses") if name.startswith("tailrace.graph")}
-    assert used <= {
-        f"tailrace.graph.{name}" for name in [*tailrace.__all__, "ir.tiling", "ir.fallbacks", "ir.scans"]
-    }
+
+    def private_names(leaving_out=None):
+        used = (name for name in imports_of("analyses", leaving_out) if name.startswith("tailrace.graph"))
+        return {name.removeprefix("tailrace.graph.") for name in used} - set(tailrace.__all__)
+
+    assert private_names() <= {"ir.tiling", "ir.fallbacks", "ir.scans"}
+    assert not private_names(leaving_out="pca")
 
 
 def test_only_the_adapter_uses_private_names_of_dask():

@@ -3,7 +3,7 @@
 import errno
 import shutil
 from dataclasses import replace
-from itertools import count
+from itertools import count, product
 from pathlib import Path
 
 import numpy as np
@@ -165,18 +165,19 @@ class Killed(Exception):
     pass
 
 
-@pytest.mark.parametrize("writes", range(1, 34, 3))
+@pytest.mark.parametrize("writes", range(1, 44, 3))
 def test_a_recorder_that_dies_at_any_write_leaves_a_readable_store_and_no_gap(tmp_path, monkeypatch, writes):
     results = [Result(0, 0.0, "warmup"), Result(1, 0.5, "warmup"), *ok([[2.0, 2.0], [3.0, 3.0]], 2)]
-    job, put, written = Job("a", {"x": results}, {"": RADIUS}, batch=2), archive._FencedStore.set, count()
+    job = Job("a", {"x": results}, {"": RADIUS}, batch=2)
+    replace_file, written = storage.WriterLock.replace_file, count()
 
-    async def die(*arguments):
+    def die(*arguments):
         if next(written) >= writes:
             raise Killed
-        await put(*arguments)
+        replace_file(*arguments)
 
     with monkeypatch.context() as patch, pytest.raises(Killed):
-        patch.setattr(archive._FencedStore, "set", die)
+        patch.setattr(storage.WriterLock, "replace_file", die)
         record(tmp_path, job)
     assert [list(each.step) for each in tailrace.open_results(tmp_path).values()] in ([], [[]], [[0, 1]])
     record(tmp_path, job)
@@ -254,12 +255,21 @@ def test_large_rows_share_files_that_plain_xarray_reads(tmp_path, monkeypatch, d
     assert len(list((tmp_path / "x.zarr" / "value").rglob("*"))) == 1 + 3
 
 
-@pytest.mark.parametrize("failing", range(0, 56, 5))
-def test_a_disk_that_is_full_for_a_while_costs_no_row(tmp_path, monkeypatch, failing):
+@pytest.mark.parametrize(
+    ("file", "failing"),
+    [
+        ("recording.json", 0),
+        ("x.schemas.json", 0),
+        ("value/c.0.0", 0),
+        *product(["editing", "x.zarr/zarr.json", "value/zarr.json", "step/c.0"], [0, 1]),
+    ],
+)
+def test_a_disk_that_is_full_for_a_while_costs_no_row(tmp_path, monkeypatch, file, failing):
+    """Two writes of one file fail. `editing` is a shard's draft, and `x.zarr/zarr.json` commits the rows."""
     replace_file, written = storage.WriterLock.replace_file, count()
 
     def fail_twice(lock, path, contents):
-        if next(written) in (failing, failing + 1):
+        if path.match(file) and next(written) in (failing, failing + 1):
             raise OSError(errno.ENOSPC, "No space left on device")
         replace_file(lock, path, contents)
 
