@@ -34,6 +34,7 @@ import xarray
 
 import tailrace
 from tailrace.client.recipe_job import RecipeJob
+from tailrace.client.run_job import RunJob
 from tailrace.client.tables import to_pandas
 from tailrace.executor import nested
 from tailrace.graph.api.reactions import Reaction
@@ -124,7 +125,7 @@ def run_analyst(code, names):
     client, ending = names["client"], Event()
     with (
         simulation(names["address"], ending) as (start, _),
-        noticing_readers(tailrace.Job, ending),
+        noticing_readers(RunJob, ending),
         noticing_readers(RecipeJob, ending),
     ):
         arrays = client.arrays()

@@ -16,6 +16,7 @@ from tailrace.client.cluster_status import Survey
 from tailrace.client.directory import Directory
 from tailrace.client.job import Job
 from tailrace.client.recipe_job import RecipeJob, propose
+from tailrace.client.run_job import RunJob
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import contact, loops
 from tailrace.net.waiting import Waiting
@@ -143,7 +144,7 @@ class Client:
     def jobs(self) -> list[Job]:
         listed = self._placement().listed()
         return [
-            RecipeJob(self._directory, each) if isinstance(each, Campaign) else Job(self._directory, each)
+            RecipeJob(self._directory, each) if isinstance(each, Campaign) else RunJob(self._directory, each)
             for each in listed
             if isinstance(each, Campaign) or not each.is_peek
         ]
@@ -187,7 +188,7 @@ class Client:
         answer = loops.call(submission.submit(self._directory, request, documents.pack(spec), apart))
         if answer.refusal:
             raise JobRefused(f"job {spec.name!r} is refused: {answer.refusal}")
-        return Job(self._directory, next(job for job in self._placement().jobs if job.id == request.job))
+        return RunJob(self._directory, next(job for job in self._placement().jobs if job.id == request.job))
 
     def _placement(self) -> Placement:
         """Returns the placement, waiting if a new scheduler has yet to learn the jobs from its workers."""

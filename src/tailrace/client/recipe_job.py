@@ -15,6 +15,7 @@ from tailrace.client import saving
 from tailrace.client.captures.handle import Capture
 from tailrace.client.directory import Directory
 from tailrace.client.job import Job, Result, Results
+from tailrace.client.run_job import RunJob
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting, logger
@@ -63,19 +64,19 @@ class RecipeJob(Job):
     """
 
     def __init__(self, directory: Directory, campaign: Campaign) -> None:
-        self.name, self.id, self._directory = campaign.name, campaign.id, directory
+        super().__init__(directory, campaign.name, campaign.id)
         self._jobs: dict[int, Job] = {}
 
     @property
-    def run(self) -> str:  # type: ignore[override]
+    def run(self) -> str:
         return next((job.run for job in reversed(self.runs())), "")
 
     @property
-    def analyses(self) -> list[str]:  # type: ignore[override]
+    def analyses(self) -> list[str]:
         return next((job.analyses for job in reversed(self.runs())), [])
 
     @property
-    def aborted(self) -> str:  # type: ignore[override]
+    def aborted(self) -> str:
         return next((job.aborted for job in reversed(self._jobs.values())), "")
 
     @property
@@ -172,7 +173,7 @@ class RecipeJob(Job):
         """Returns the attempt's job, or None if the recipe was refused or the job is no longer retained."""
         entry = next((job for job in self._directory.placement.jobs if job.id == attempt.job), None)
         if entry and attempt.job not in self._jobs:
-            self._jobs[attempt.job] = Job(self._directory, entry)
+            self._jobs[attempt.job] = RunJob(self._directory, entry)
             _warn_of_gaps(entry)
         return self._jobs[attempt.job] if entry else None
 
@@ -227,11 +228,13 @@ class RecipeJob(Job):
 class RecipeResults(Results):
     """Reads one run's results after another. It can also go on after a JobRefused, with the next run."""
 
+    _job: RecipeJob
+
     def __init__(self, job: RecipeJob, analysis: str, start: int, timeout_s: float | None) -> None:
-        self._recipe, self._analysis, self._start, self._timeout_s = job, analysis, start, timeout_s
+        super().__init__(job, analysis)
+        self._start, self._timeout_s = start, timeout_s
         self._attempt: Attempt | None = None
         self._current: Results | None = None
-        self._tabulated = []
         if start < 0:
             self._attempt = next(iter(job.campaign().attempts[-2:-1]), None)
 
@@ -251,7 +254,7 @@ class RecipeResults(Results):
         With `wait`, it reads to the end of the latest run.
         """
         self._tabulated.extend(self._up_to_latest_run(wait))
-        segments = self._recipe.campaign().history.segments
+        segments = self._job.campaign().history.segments
         served = [
             place
             for place, segment in enumerate(segments)
@@ -260,9 +263,6 @@ class RecipeResults(Results):
         stops = snapshots.surviving(segments[: served[0] + 1] if served else segments)
         yield from (row for row in self._tabulated if row.step < stops.get(row.run, 0))
 
-    def _labels(self) -> dict[str, Labels]:
-        return self._recipe.labels(self._analysis)
-
     def _up_to_latest_run(self, wait: bool) -> Iterator[Result]:
         """Yields the unread results up to the latest run.
 
@@ -270,7 +270,7 @@ class RecipeResults(Results):
         """
         while True:
             if self._current:
-                is_latest = self._recipe.next_attempt(self._attempt, None, wait=False) is None
+                is_latest = self._job.next_attempt(self._attempt, None, wait=False) is None
                 if is_latest and not wait:
                     yield from self._current.so_far()
                     return
@@ -278,10 +278,10 @@ class RecipeResults(Results):
                     yield result
                 self._current = None
             try:
-                if not self._open_next(wait=wait and (self._attempt is None or self._recipe.is_compiling())):
+                if not self._open_next(wait=wait and (self._attempt is None or self._job.is_compiling())):
                     return
             except JobRefused:
-                if self._recipe.next_attempt(self._attempt, None, wait=False) is None:
+                if self._job.next_attempt(self._attempt, None, wait=False) is None:
                     raise
 
     def _read(self) -> Result | None:
@@ -289,22 +289,22 @@ class RecipeResults(Results):
         try:
             return next(self._current, None)
         except ClusterError:
-            if refusal := self._attempt and self._recipe.late_refusal(self._attempt):
+            if refusal := self._attempt and self._job.late_refusal(self._attempt):
                 self._current = None
                 raise refusal from None
             raise
 
     def _open_next(self, wait: bool) -> bool:
         """Goes on to the next run that the cluster retains. Returns whether there is one."""
-        while attempt := self._recipe.next_attempt(self._attempt, self._timeout_s, wait):
+        while attempt := self._job.next_attempt(self._attempt, self._timeout_s, wait):
             self._attempt, start = attempt, self._start
             self._start = max(0, start)
             if attempt.error:
-                raise self._recipe.refusal(attempt)
-            if job := self._recipe.job_of(attempt):
+                raise self._job.refusal(attempt)
+            if job := self._job.job_of(attempt):
                 self._current = job.results(self._analysis, start, self._timeout_s)
                 return True
-            logger.warning("%s", self._recipe.refusal(attempt))
+            logger.warning("%s", self._job.refusal(attempt))
         return False
 
 

@@ -1,0 +1,182 @@
+"""The job of one run, and the stream of an analysis' results in that run."""
+
+import os
+import pickle
+from collections import deque
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import cached_property
+from typing import TYPE_CHECKING
+
+from tailrace.client.captures.handle import Capture
+from tailrace.client.captures.remote import RemoteShards
+from tailrace.client.directory import Directory
+from tailrace.client.job import Job, Result, Results
+from tailrace.client.poller import Poller
+from tailrace.errors import ClusterError, ResultsMissed
+from tailrace.net import loops
+from tailrace.net.waiting import logger
+from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.control.jobs import FOREVER, JobSpec
+from tailrace.protocol.control.placement import JobEntry, Pipeline
+from tailrace.protocol.state.captures import ShardPlan
+from tailrace.protocol.state_machine import Payload
+from tailrace.protocol.wire import messages as m
+
+if TYPE_CHECKING:
+    from tailrace.graph import Contract
+
+
+class RunJob(Job):
+    """A submitted dict of analyses, or what a recipe was compiled to for one run. It ends with that run."""
+
+    def __init__(self, directory: Directory, entry: JobEntry) -> None:
+        super().__init__(directory, entry.name, entry.id)
+        self._entry, self._aborted = entry, ""
+
+    @property
+    def run(self) -> str:
+        return self._entry.run
+
+    @property
+    def analyses(self) -> list[str]:
+        return list(self._entry.by_name())
+
+    @property
+    def aborted(self) -> str:
+        return self._aborted
+
+    @cached_property
+    def contract(self) -> "Contract":
+        from tailrace.graph import Contract  # Reading results needs no Dask.
+
+        return Contract(self.spec, loops.call(self._directory.run(self.run)).layouts)
+
+    @cached_property
+    def spec(self) -> JobSpec:
+        return loops.call(self._directory.fetch(self._entry.document, JobSpec))
+
+    def labels(self, analysis: str) -> dict[str, Labels]:
+        return self.spec.by_name()[self._known(analysis)].labels
+
+    def results(self, analysis: str, start: int | None = None, timeout: float | None = None) -> Results:
+        pipeline = self._entry.by_name()[self._known(analysis)]
+        return RunResults(
+            self, pipeline, start or 0, Poller(self._directory, pipeline, timeout, self._explain_end)
+        )
+
+    def captures(self) -> dict[str, list[Capture]]:
+        sources = {
+            pipeline.name: self.shards_of(pipeline) for pipeline in self._entry.pipelines if pipeline.room
+        }
+        return {
+            name: [Capture(event, source) for event in source.events()] for name, source in sources.items()
+        }
+
+    def shards_of(self, pipeline: Pipeline) -> RemoteShards:
+        def find_plan() -> ShardPlan:
+            plan = self.spec.analyses[self._entry.pipelines.index(pipeline)].shards
+            assert plan
+            return plan
+
+        return RemoteShards(self._directory, pipeline, find_plan)
+
+    def save(self, path: str | os.PathLike[str], keep_bytes: int | None = None) -> None:
+        raise TypeError(
+            f"job {self.name!r} ends with its run, so it has no state to save: "
+            "submit a function that returns the dict of analyses"
+        )
+
+    def __repr__(self) -> str:
+        return f"Job({self.name!r}, analyses={self.analyses})"
+
+    async def _explain_end(self, coordinator: str, end: int) -> None:
+        """Sets `aborted` and logs a warning if the run was aborted.
+
+        Its results would otherwise look like those of a complete run.
+        """
+        with suppress(ClusterError):
+            run_state = (await self._directory.caller.ask(coordinator, m.Probe(), m.WorkerStats))[0].run_state
+            await self._directory.describe_once()
+            placement = self._directory.placement
+            aborted = next((job.aborted for job in placement.jobs if job.id == self.id), "")
+            if placement.run == self.run and end >= run_state.end:  # The job's entry may not say so yet.
+                aborted = run_state.schedule.aborted
+            if aborted and not self.aborted:
+                self._aborted = aborted
+                logger.warning("The run of job %r was aborted: %s", self.name, aborted)
+
+
+class RunResults(Results):
+    """`_step` alone says how far it has come, and moves last, so an interrupt anywhere loses no result."""
+
+    _job: RunJob
+
+    def __init__(self, job: RunJob, pipeline: Pipeline, step: int, poller: Poller) -> None:
+        super().__init__(job, pipeline.name)
+        self._pipeline, self._step, self._poller = pipeline, int(step), poller
+        self._ready: deque[tuple[m.Record, Payload]] = deque()
+        self._ended = False
+
+    def __next__(self) -> Result:
+        if (result := self._next_before(FOREVER)) is None:
+            raise StopIteration
+        return result
+
+    def so_far(self) -> Iterator[Result]:
+        latest = loops.call(self._poller.latest())
+        while (result := self._next_before(latest)) is not None:
+            yield result
+
+    def _rows(self, wait: bool) -> Iterator[Result]:
+        self._tabulated.extend(self if wait else self.so_far())
+        yield from self._tabulated
+
+    def _next_before(self, stop: int) -> Result | None:
+        """The next result, or None if the analysis has none left before the step `stop`."""
+        self._poller.restart_timeout()
+        while True:
+            while self._ready:
+                record, value = self._ready[0]
+                if steps := self._pipeline.steps.between(
+                    max(self._step, record.start), record.watermark.step
+                ):
+                    return self._give(steps, record, value)
+                self._step = max(self._step, record.watermark.step)
+                self._ready.popleft()
+            if self._ended or (stop != FOREVER and not self._pipeline.steps.between(self._step, stop)):
+                return None
+            self._take(*loops.call(self._poller.records(self._step)))
+
+    def _give(self, steps: range, record: m.Record, value: Payload) -> Result:
+        if record.status is None:
+            self._step = record.watermark.step
+            raise ResultsMissed(self._pipeline.name, steps)
+        status, reason = record.status, record.reason
+        try:
+            if status == "ok" and self._pipeline.sharers:
+                status, reason, value = pickle.loads(value)[self._pipeline.sharers.index(self._pipeline.name)]
+            loaded = pickle.loads(value) if status == "ok" else None
+        except Exception:  # A value that cannot be loaded here must not bar the way to later ones.
+            self._step = steps[0] + 1
+            raise
+        if record.watermark.capture_index and record.status == "ok":
+            event = record.watermark.capture_index.event_at(steps[0])
+            loaded = event and Capture(event, self._job.shards_of(self._pipeline))
+        since = record.watermark.since if status == "ok" else None
+        result = Result(steps[0], record.time, status, loaded, reason, self._job.run, since)
+        self._step = steps[0] + 1
+        return result
+
+    def _take(self, answer: m.Records, values: Payload) -> None:
+        if 0 <= answer.step < answer.oldest:
+            missed = self._pipeline.steps.between(answer.step, answer.oldest)
+            self._step = answer.oldest
+            if missed:
+                raise ResultsMissed(self._pipeline.name, missed)
+            return
+        self._step, used = answer.step, 0
+        for record, size in zip(answer.records, answer.sizes, strict=True):
+            self._ready.append((record, values[used : used + size]))
+            used += size
+        self._ended = answer.ended
