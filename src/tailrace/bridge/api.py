@@ -16,7 +16,7 @@ from typing import Any, Literal, Protocol, Self
 import numpy as np
 from numpy.typing import ArrayLike
 
-from tailrace.bridge.arrays.arguments import Handover
+from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.blocks import all_blocks, blocks_of, checked_declaration
 from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.shell import MAX_QUIET_S, MIN_QUIET_S, SUMMARY_QUIET_S, SUMMARY_QUIET_SHARE, RankShell
@@ -35,10 +35,10 @@ The rest allows for the thread getting a core again, which can take tens of mill
 """
 DEFAULT_WAIT_S = 0.009
 """The most that a default `put` waits. It leaves a millisecond of the promised ten for waking up."""
-TURN_S = 0.05
-"""The most that the background thread is given in a put, if the solver holds the GIL between puts."""
-FIRST_TURN_S = 0.005
-STEERING_TURN_S = 0.009
+CATCH_UP_S = 0.05
+"""The longest that `put` waits for the background thread to catch up, if the solver holds the GIL."""
+FIRST_CATCH_UP_S = 0.005
+STEERING_CATCH_UP_S = 0.009
 """These two replace it in the first put, and in `steering`."""
 FAILURE_CHARACTERS = 200
 
@@ -109,11 +109,11 @@ class Bridge:
         budget = None if buffer_bytes is None else int(buffer_bytes)
         declaration = (self.rank, self.size, blocks, budget, self.put_timeout, socket.gethostname())
         self._machine = Rank(Join(secrets.token_hex(8), "", *declaration, index(first_step)))
-        self._handover = Handover(blocks, index(first_step))
+        self._arguments = PutArguments(blocks, index(first_step))
         self._lock = threading.Lock()
         self._shell = RankShell(self._machine, contact.check(address), self._lock)
         self._prompt_by_default, self._prompt_on_request = AcceptancePredictor(4), AcceptancePredictor(2)
-        self._shell.after_flush = self._review
+        self._shell.after_flush = self._update_predictors
         self._summary: Summary | None = None
         self._worst_stall_s = self._last_put_at = 0.0
         self._loop = loops.background()
@@ -142,7 +142,7 @@ class Bridge:
     def wants(self, name: str) -> bool:
         """Whether the next step may read any of this rank's blocks of the array. If not, `put` needs none."""
         self._check_process()
-        self._handover.require(name)
+        self._arguments.require(name)
         with self._lock:
             return self._machine.wants(name)
 
@@ -153,12 +153,12 @@ class Bridge:
         For a name that was declared with a list of blocks, this is a list with an array for each.
         """
         self._check_process()
-        held = self._handover.require(name)
+        held = self._arguments.require(name)
         if order not in ("C", "F"):
             raise ValueError(f"order must be 'C' or 'F', not {order!r}")
         with self._lock:
             rooms = {key: self._machine.lend(key) for key in blocks_of({name: held}, name)}
-        lent = [self._handover.lend(key, order, room) for key, room in rooms.items()]
+        lent = [self._arguments.lend(key, order, room) for key, room in rooms.items()]
         return lent if isinstance(held, list) else lent[0]
 
     def put(
@@ -176,30 +176,30 @@ class Bridge:
         began = perf_counter()
         machine, shell = self._machine, self._shell
         self._check_process()
-        checked = self._handover.check(arrays, machine.position, machine.promise.unwanted)
-        label = float(machine.position if time is None else time)
+        checked = self._arguments.check(arrays, machine.position, machine.promise.unwanted)
+        timestamp = float(machine.position if time is None else time)
         if machine.position == machine.join.first_step:
             machine.statics.keep(checked)
         starved = shell.was_starved(began)
         if starved and not machine.has_voted:  # The step's offer may be lying unread.
-            shell.take_turn(0, self._turn_s(began) / 2)
+            shell.catch_up(0, self._catch_up_s(began) / 2)
         wait_until = None
         with self._lock:
             if machine.closing:
                 raise ValueError("the bridge is closed")
             receipt, reservation = machine.begin(checkpoint)
             try:
-                checked, lent = self._handover.take_back(checked, reservation)
+                checked, lent = self._arguments.take_back(checked, reservation)
                 if reservation:
                     orders = reservation.cut.fill(checked, reservation.piece, True)
                     if orders or lent:
-                        shell.postponed.append((receipt.step, label, reservation, orders, lent))
+                        shell.postponed.append((receipt.step, timestamp, reservation, orders, lent))
                     else:  # With nothing to send, the step may be accepted at once.
-                        machine.finish(receipt.step, label, [])
+                        machine.finish(receipt.step, timestamp, [])
                     wait_until = self._plan_wait(receipt, wait, began, starved)
             except BaseException:
                 machine.interrupt(receipt.step)
-                shell.hand_on(0)
+                shell.send_after(0)
                 raise
         copied = reservation is not None
         step_s, self._last_put_at, least_s = began - self._last_put_at, began, MIN_QUIET_S
@@ -209,15 +209,15 @@ class Bridge:
         now = perf_counter()
         quiet_s = 0 if machine.outbox.awaited == receipt.step else _clamp(now - began, least_s, MAX_QUIET_S)
         if starved:
-            shell.take_turn(quiet_s, self._turn_s(began))
+            shell.catch_up(quiet_s, self._catch_up_s(began))
             if receipt.step > machine.join.first_step:
                 shell.finish_failover(began + WAIT_SHARE * self.put_timeout - perf_counter())
         else:
-            shell.hand_on(quiet_s)
+            shell.send_after(quiet_s)
         if wait_until is not None:
             receipt.wait(wait_until - perf_counter())
-        if starved:  # How late this alarm rings shows whether the next put needs a turn too.
-            shell.hand_on(MIN_QUIET_S)
+        if starved:  # How late this timer fires shows whether the next put must wait for the thread too.
+            shell.send_after(MIN_QUIET_S)
         stall_s = perf_counter() - began
         self._worst_stall_s = max(self._worst_stall_s, stall_s)
         if copied:  # Under overload, the skipped steps would hide what the others cost.
@@ -232,7 +232,7 @@ class Bridge:
             return {}
         if shell.was_held_up() and not machine.closing:
             # The solver has held the GIL, so the latest values may be lying unread in the socket.
-            shell.take_turn(0, STEERING_TURN_S)
+            shell.catch_up(0, STEERING_CATCH_UP_S)
         session = machine.session
         values = session.schedule.steering if session else {}
         return {name: numbers.decode() for name, numbers in values.items()}
@@ -268,7 +268,7 @@ class Bridge:
         with self._lock:
             self._summary = Summary(outbox.totals["accepted"], outbox.totals["skipped"], outbox.undelivered())
             machine.leave_now()
-        shell.take_turn(0, TURN_S)
+        shell.catch_up(0, CATCH_UP_S)
         self._loop.call_soon_threadsafe(shell.stop)
         atexit.unregister(self._leave_at_exit)
         return self._summary
@@ -288,7 +288,10 @@ class Bridge:
         self.__exit__(None, None if hasattr(sys, "ps1") else getattr(sys, "last_value", None), None)
 
     def _plan_wait(self, receipt: Receipt, wait: bool | None, began: float, starved: bool) -> float | None:
-        """Has the step replicated if the caller may wait for it. Returns until when it should, if at all."""
+        """Asks for the step's replication if the caller may wait for it. Returns when to stop waiting.
+
+        It returns None if `put` should not wait at all.
+        """
         machine, receipt.hurry = self._machine, self._shell.hurry
         if not (wait or (wait is None and machine.session and machine.session.assignment.small)):
             return None
@@ -298,21 +301,21 @@ class Bridge:
             predictor, deadline = self._prompt_by_default, min(deadline, now + DEFAULT_WAIT_S)
         machine.outbox.awaited = receipt.step
         predictor.time(receipt, deadline)
-        # If the primary cannot take all of its ranks' pieces in time, the lucky ones only hold the step up.
+        # If the primary cannot receive all of its ranks' pieces in time, waiting only delays the step.
         feasible = machine.connected and now + machine.intake_s < deadline
         is_likely = predictor.is_prompt or (starved and predictor.is_worth_trying(receipt.step))
         return deadline if feasible and is_likely else None
 
-    def _turn_s(self, began: float) -> float:
+    def _catch_up_s(self, began: float) -> float:
         """Returns how long `put` may wait for the background thread to catch up.
 
         The first put cannot know whether the solver holds the GIL, so it waits only briefly.
         """
         is_first = self._machine.position <= self._machine.join.first_step + 1
         left_s = began + WAIT_SHARE * self.put_timeout - perf_counter()
-        return _clamp(left_s, 0, FIRST_TURN_S if is_first else TURN_S)
+        return _clamp(left_s, 0, FIRST_CATCH_UP_S if is_first else CATCH_UP_S)
 
-    def _review(self) -> None:
+    def _update_predictors(self) -> None:
         self._prompt_by_default.review()
         self._prompt_on_request.review()
 
@@ -326,7 +329,7 @@ def _clamp(value: float, low: float, high: float) -> float:
 
 
 def _describe(error: BaseException | None) -> str:
-    """Why the simulation failed, or nothing if it did not."""
+    """Why the simulation failed. Empty if it did not."""
     if isinstance(error, SystemExit):
         return f"it exited with status {error.code}" if error.code else ""
     return f"{type(error).__name__}: {error}".removesuffix(": ") if error else ""

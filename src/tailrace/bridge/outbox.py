@@ -1,4 +1,4 @@
-"""The steps that a rank has put and still answers for, and the rule for calling one accepted.
+"""The steps that a rank has put and must still be able to resend, and the rule for calling one accepted.
 
 A step is accepted once it no longer needs this rank. Either every pipeline has committed it, or two workers
 hold its copies together with the static and earlier ones, which a lag may need. The first way costs no
@@ -63,15 +63,14 @@ class Outbox:
         return [step for step, entry in self.entries.items() if entry.is_pending]
 
     def is_stranded(self, schedule: Schedule) -> bool:
-        """Whether the pending steps wait only for a suspended pipeline, or for room for their
-        second copies.
-        """
+        """Whether the pending steps wait only for a suspended pipeline, or for room to be replicated."""
         held = {step: self.entries[step] for step in self.held()}
         return (
             bool(held)
             and all(step in schedule.stalled for step in self.pending())
             and all(
-                step in schedule.unreplicated and p.sent and not p.unconfirmed for step, p in held.items()
+                step in schedule.unreplicated and entry.sent and not entry.unconfirmed
+                for step, entry in held.items()
             )
         )
 
@@ -103,8 +102,8 @@ class Outbox:
     def accept_replicated(self) -> None:
         """Accepts the steps that two workers hold, with everything that they may need from this rank.
 
-        A step that sends only its timestamp may still lag to earlier labels. One that sends nothing at all
-        is read by no pipeline, so it needs nothing earlier.
+        A step that sends only its timestamp may still be read with earlier timestamps. One that sends nothing
+        at all is read by no pipeline, so it needs nothing earlier.
         """
         static_held = earlier_held = False
         for step, entry in sorted(self.entries.items()):  # Static arrays have the lowest numbers.
@@ -155,8 +154,7 @@ class Outbox:
     def hand_over(self, schedule: Schedule) -> None:
         """Has the workers take over the steps of a rank that is leaving.
 
-        The newest go first, since the older ones are mostly expired before their turn and then need no second
-        copy.
+        The newest go first, since most of the older ones will have expired by then, and need no second copy.
         """
         moving_bytes = 0
         for step, entry in sorted(self.entries.items(), reverse=True):

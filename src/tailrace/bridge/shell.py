@@ -34,7 +34,7 @@ The pause lasts as long as the copy took, because sending would compete with the
 """
 SUMMARY_QUIET_S = 0.014
 SUMMARY_QUIET_SHARE = 1 / 16
-"""A step with summaries pauses for this long at least, so that workers see to those before the elements come.
+"""A step with summaries pauses for this long at least, so that workers get those before the elements.
 
 In a fast simulation it is only this share of a step, or the pause would lower the highest rate.
 """
@@ -62,7 +62,7 @@ class RankShell(Shell[Rank]):
         self._alarm_due = 0.0
         self._quiet_until = 0.0
         """No piece leaves before this time, since it would slow the ranks that are still copying."""
-        self._turns_asked = self._turns_done = 0
+        self._catch_ups_asked = self._catch_ups_done = 0
         self._waiting = Waiting("Tailrace's bridge")
 
     @property
@@ -81,10 +81,11 @@ class RankShell(Shell[Rank]):
         self._loop.add_reader(self._alarm, self._ring)
         self._loop.add_reader(self._rest_alarm, self._end_rest)
 
-    def hand_on(self, quiet_s: float) -> None:
-        """Has the background thread send a step, unless it is about to for an earlier one.
+    def send_after(self, quiet_s: float) -> None:
+        """Has the background thread send a step, unless it is about to wake for an earlier one.
 
-        Elements leave after `quiet_s`. The rest is too little to slow other ranks, and leaves sooner.
+        Elements leave after `quiet_s`. The other messages are too small to slow other ranks, and leave
+        sooner.
         """
         if not (self._alarm_set and quiet_s):
             now, delay_s = perf_counter(), min(quiet_s, MIN_QUIET_S)
@@ -96,20 +97,23 @@ class RankShell(Shell[Rank]):
         with self._lock:
             if step > self.machine.outbox.awaited and self._timer is not None:
                 self.machine.outbox.awaited = step
-                self.hand_on(0)
+                self.send_after(0)
 
-    def take_turn(self, delay_s: float, timeout_s: float) -> None:
+    def catch_up(self, delay_s: float, timeout_s: float) -> None:
         """Lets the background thread catch up now, for a solver that will not let it run later.
 
         It reads what has come, votes, and gives the step to the native sender, which needs no GIL.
         """
-        self._turns_asked += 1
+        self._catch_ups_asked += 1
         self._alarm_set, self._quiet_until = False, perf_counter() + delay_s
-        self._loop.call_soon_threadsafe(self._finish_turn, self._turns_asked)
-        self.wait(lambda: self._turns_done == self._turns_asked and not self.machine.is_connecting, timeout_s)
+        self._loop.call_soon_threadsafe(self._finish_catch_up, self._catch_ups_asked)
+        self.wait(
+            lambda: self._catch_ups_done == self._catch_ups_asked and not self.machine.is_connecting,
+            timeout_s,
+        )
 
     def finish_failover(self, timeout_s: float) -> None:
-        """Prolongs a turn while the rank is reaching new holders, which would else take it another step."""
+        """Prolongs `catch_up` while the rank is connecting to new holders, which would take another step."""
         if self.machine.is_reaching_holders:
             self.wait(lambda: not self.machine.is_reaching_holders, timeout_s)
 
@@ -223,17 +227,15 @@ class RankShell(Shell[Rank]):
             self._alarm_set = False
             self.flush()
 
-    def _finish_turn(self, turn: int, polled: bool = False) -> None:
-        """Ends once the loop has polled its sockets, and neither they nor a deferred task have
-        left work to do.
-        """
+    def _finish_catch_up(self, number: int, polled: bool = False) -> None:
+        """Completes a `catch_up`, once the loop has polled its sockets and no work is left."""
         if not polled:
             with self._lock:
                 self.machine.redial()
             self.flush()
         if self._flush_due or not polled:
-            self._loop.call_soon(self._finish_turn, turn, True)
+            self._loop.call_soon(self._finish_catch_up, number, True)
             return
         with self._changed:
-            self._turns_done = turn
+            self._catch_ups_done = number
             self._changed.notify_all()

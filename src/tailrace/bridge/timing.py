@@ -8,7 +8,7 @@ from tailrace.bridge.receipt import Receipt
 from tailrace.protocol.state_machine import TICK_S
 
 LONG_STEP_S = 4.0
-"""A starved rank resends a piece only in its next put. With steps this long, a wait is worth sparing that."""
+"""With steps this long, a starved rank should wait: otherwise it resends a piece only in its next put."""
 TRIES, RETRY_STEPS = 3, 16
 """Such a rank waits until this many steps in a row were late, and then once in this many steps."""
 
@@ -17,7 +17,7 @@ class AcceptancePredictor:
     """Whether recent steps were accepted soon enough that `put` should wait for the next."""
 
     def __init__(self, needed: int) -> None:
-        """After a late step it takes `needed` prompt ones in a row to wait again."""
+        """After a late step, `put` waits again only once `needed` steps in a row were accepted in time."""
         self._needed = self._streak = needed
         self._late_streak = 0
         self._step_s, self._last_deadline = 0.0, inf

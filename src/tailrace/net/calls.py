@@ -19,7 +19,7 @@ class _UnreachedError(ClusterError):
     """The connection never opened, so the peer has not seen the question."""
 
 
-class _Line:
+class _Channel:
     def __init__(self, token: str) -> None:
         self.connection = Connection(self, token, dialled=True)
         self.answer: asyncio.Future[tuple[Message, Payload] | str] = (
@@ -44,7 +44,7 @@ class Caller:
     def __init__(self, scheduler: str) -> None:
         self._locator = Locator(scheduler, longest_pause_s=0)  # Clients are few, and a user is waiting.
         self._token = ""
-        self._idle: dict[str, list[_Line]] = defaultdict(list)
+        self._idle: dict[str, list[_Channel]] = defaultdict(list)
         self._closed = False
 
     async def ask(
@@ -76,8 +76,8 @@ class Caller:
 
     def forget(self, keep: set[str]) -> None:
         for address in self._idle.keys() - keep:
-            for line in self._idle.pop(address):
-                line.connection.close()
+            for channel in self._idle.pop(address):
+                channel.connection.close()
 
     def close(self) -> None:
         self._closed = True
@@ -87,35 +87,35 @@ class Caller:
         self, address: str, question: Message, payload: Payload, patience_s: float, target: str
     ) -> tuple[Message, Payload]:
         """Uses an idle connection to `address`, or else dials `target`."""
-        line, opening = self._reuse(address), None
-        if line is None:
-            line = _Line(self._token)
-            opening = asyncio.create_task(line.connection.open(target))
+        channel, opening = self._reuse(address), None
+        if channel is None:
+            channel = _Channel(self._token)
+            opening = asyncio.create_task(channel.connection.open(target))
         try:
-            line.connection.send(question, payload)
-            line.connection.drain()
-            while not (await asyncio.wait([line.answer], timeout=patience_s))[0]:
-                if not line.connection.heard:
-                    line.lost(f"no answer came within {patience_s:g} s", Ending.UNKNOWN)
-                line.connection.heard = False
-            answer = line.answer.result()
+            channel.connection.send(question, payload)
+            channel.connection.drain()
+            while not (await asyncio.wait([channel.answer], timeout=patience_s))[0]:
+                if not channel.connection.heard:
+                    channel.lost(f"no answer came within {patience_s:g} s", Ending.UNKNOWN)
+                channel.connection.heard = False
+            answer = channel.answer.result()
             if isinstance(answer, str):
-                raise (ClusterError if line.connection.proven else _UnreachedError)(answer)
+                raise (ClusterError if channel.connection.proven else _UnreachedError)(answer)
         except BaseException:
-            line.connection.close()
+            channel.connection.close()
             if opening:
                 opening.cancel()
             raise
-        line.answer = asyncio.get_running_loop().create_future()
-        self._idle[address].append(line)
+        channel.answer = asyncio.get_running_loop().create_future()
+        self._idle[address].append(channel)
         if self._closed:
             self.close()
         return answer
 
-    def _reuse(self, address: str) -> _Line | None:
+    def _reuse(self, address: str) -> _Channel | None:
         while self._idle[address]:
-            line = self._idle[address].pop()
-            if not line.answer.done():  # It is done if the link broke while idle.
-                line.connection.heard = False
-                return line
+            channel = self._idle[address].pop()
+            if not channel.answer.done():  # It is done if the link broke while idle.
+                channel.connection.heard = False
+                return channel
         return None

@@ -1,7 +1,7 @@
 """One authenticated stream of frames.
 
-Its timeouts count the times that the event loop looked, and not seconds. A rank's loop does not run while
-the solver holds the GIL, and must not blame the peer for that.
+Its timeouts count checks by the event loop, and not seconds. A rank's loop does not run while the solver
+holds the GIL, and must not blame the peer for that.
 """
 
 import asyncio
@@ -19,7 +19,7 @@ from tailrace.net.filling import Filled, Fillers
 from tailrace.net.system import hosts, pages
 from tailrace.protocol.state_machine import TICK_S, Ending, Message, Payload, Use
 
-LOOK_S = 0.5
+CHECK_S = 0.5
 CONNECT_TIMEOUT_S = 3.0
 HANDSHAKE_TIMEOUT_S = 20.0
 JOIN_BYTES = 16 << 10
@@ -88,8 +88,8 @@ class Connection(asyncio.BufferedProtocol):
         """Dials the address. A failure is not raised, but reported to the listener like any later one."""
         connecting = asyncio.create_task(self._connect(address))
         try:
-            for _ in range(round(CONNECT_TIMEOUT_S / LOOK_S)):
-                if (await asyncio.wait([connecting], timeout=LOOK_S))[0]:
+            for _ in range(round(CONNECT_TIMEOUT_S / CHECK_S)):
+                if (await asyncio.wait([connecting], timeout=CHECK_S))[0]:
                     connecting.result()
                     return
             if not self._transport:
@@ -136,10 +136,7 @@ class Connection(asyncio.BufferedProtocol):
                 transport.writelines(batch)
 
     def make_control_link(self) -> None:
-        """Gives the socket a control link's options.
-
-        The accepting side calls it once it knows the link's use.
-        """
+        """Gives the socket a control link's options, once the accepting side knows the link's use."""
         sockets.make_control_link(self._socket)
 
     def hold(self, held: bool) -> None:
@@ -253,7 +250,7 @@ class Connection(asyncio.BufferedProtocol):
     def _parse(self, transport: asyncio.Transport) -> frames.Parser:
         if self.token is not None:
             sockets.tune(self._socket)
-            self._await_handshake(round(HANDSHAKE_TIMEOUT_S / LOOK_S))
+            self._await_handshake(round(HANDSHAKE_TIMEOUT_S / CHECK_S))
             yield from handshake.shake(self.token.encode(), transport.write, dialled=self._dialled)
             self._cancel_timer()
         if self._use is Use.CONTROL_LINK:
@@ -276,9 +273,11 @@ class Connection(asyncio.BufferedProtocol):
     def _take_back(self) -> None:
         raise ClusterError("the peer returned a payload that it had not borrowed")
 
-    def _await_handshake(self, looks_left: int) -> None:
-        if looks_left:
-            self._timer = asyncio.get_running_loop().call_later(LOOK_S, self._await_handshake, looks_left - 1)
+    def _await_handshake(self, checks_left: int) -> None:
+        if checks_left:
+            self._timer = asyncio.get_running_loop().call_later(
+                CHECK_S, self._await_handshake, checks_left - 1
+            )
         else:
             self.fail("the peer did not finish the handshake")
 

@@ -13,9 +13,9 @@ LEAST_BYTES = 2 << 20
 """Less than this is received sooner by the event loop itself."""
 THREADS = 3
 WAKE_BYTES = 1 << 20
-PATIENCE_MS = 10
+POLL_TIMEOUT_MS = 10
 """A thread gives the socket back to the event loop if `WAKE_BYTES` take longer than this to come."""
-TURN_S = 0.05
+LONGEST_HOLD_S = 0.05
 """The longest that a thread keeps a socket, so that the loop sees on each tick that the peer is sending."""
 
 
@@ -50,13 +50,15 @@ class Fillers:
 
 
 def _receive(own: socket.socket, buffer: memoryview) -> Filled:
-    filled, poll, deadline = 0, select.poll(), time.monotonic() + TURN_S
+    filled, poll, deadline = 0, select.poll(), time.monotonic() + LONGEST_HOLD_S
     with own:
         poll.register(own, select.POLLIN)
         own.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, WAKE_BYTES)
         try:
             while (
-                len(buffer) - filled >= WAKE_BYTES and time.monotonic() < deadline and poll.poll(PATIENCE_MS)
+                len(buffer) - filled >= WAKE_BYTES
+                and time.monotonic() < deadline
+                and poll.poll(POLL_TIMEOUT_MS)
             ):
                 if not (count := own.recv_into(buffer[filled:])):
                     break

@@ -40,10 +40,7 @@ def call(work: Coroutine[Any, Any, T]) -> T:
 
 @cache
 def _start(pid: int) -> asyncio.AbstractEventLoop:
-    """Starts the background loop.
-
-    It is cached by process, as a forked child has the loop but not its thread.
-    """
+    """Starts the background loop. It is cached by process, since a forked child lacks the loop's thread."""
     loop = uvloop.new_event_loop()
 
     def run() -> None:

@@ -137,9 +137,8 @@ class Shell(Generic[M]):
 
     def hangup(self, link: Link) -> None:
         self._reread_contact(link)
-        if (
-            link == self._watched_link
-        ):  # Its scheduler may have been replaced while it was cut off, and still answer.
+        # Its scheduler may have been replaced while it was cut off, and still answer.
+        if link == self._watched_link:
             self._locator.failed()
         if link in self.connections:
             self.connections.pop(link).close()

@@ -16,7 +16,7 @@ class WrongPythonError(RuntimeError):
 
 
 def load_code(version: str, marshalled: bytes, constants: tuple[object, ...] = ()) -> CodeType:
-    """Pickles name this function, so it must keep its name and its module.
+    """Pickles name this function, so it must keep its name.
 
     In states of format 1 the constants are inside the marshalled code.
     """

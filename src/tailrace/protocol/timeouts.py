@@ -1,4 +1,4 @@
-"""How long the roles wait for each other, in ticks. `docs/reference.md` lists those that users schedule.
+"""How long the roles wait for each other, in ticks. `docs/reference.md` lists those that users notice.
 
 A timeout may move work to another worker. It never gives up data, ends a run or changes a result.
 """
@@ -27,13 +27,13 @@ class Timeouts:
     """A failover has normally ended by now, so a rank that has heard of none asks the scheduler.
     It is also the first term on the bench, and the silence after which the status names a rank."""
     install: int = 50
-    """A worker vouches for itself for this long to a peer that has the next placement before it does."""
+    """A worker sends heartbeats for this long to a peer that has the next placement before it does."""
     storm: int = 60
     """Evictions that follow each other within this time, with no result between them, are a storm."""
     stall: int = 75
     """One link is silent, while others to the same peer are heard. This allows TCP five timeouts in a row."""
     end_marker: int = 90
-    """A closing rank with no step left waits until even its lone complaint would have had an answer."""
+    """A closing rank waits this long to deliver its end marker: enough for a complaint to be acted on."""
     rejoin: int = 100
     """A scheduler that has been out of touch leaves nobody out until no worker has returned for this long."""
     stuck: int = 200

@@ -251,7 +251,7 @@ class _StoreShell(Shell[Store]):
         for link, executor in list(self._executors.items()):
             executor.watch()
             if executor.is_dead:
-                self._bury(link)
+                self._reap(link)
         is_check_due = self.machine.ticks % executors.CHECK_TICKS == 0
         if is_check_due and any(executor.is_starting for executor in self._executors.values()):
             executors.wake_fork_server()
@@ -275,7 +275,7 @@ class _StoreShell(Shell[Store]):
             largest = max(sizes, key=sizes.__getitem__)
             largest.kill(f"ran out of memory at {sizes[largest] >> 20} MiB")
 
-    def _bury(self, link: Link) -> None:
+    def _reap(self, link: Link) -> None:
         death = self._executors.pop(link).death()
         logger.warning("an executor %s", death.cause)
         self.connections[link].close()
@@ -283,7 +283,10 @@ class _StoreShell(Shell[Store]):
         super().lost(link, death.cause, Ending.CLOSED)
 
     def _take_buffer(self, link: Link, size_bytes: int) -> memoryview:
-        """A gigabyte of fresh pages can take seconds to fault in, so the event loop never reads into many."""
+        """Returns a buffer for a payload, and pauses the link while a thread faults its pages in.
+
+        A gigabyte of fresh pages can take seconds, which would block the event loop.
+        """
         is_fresh, buffer = not self._arena.has_idle(size_bytes), self._arena.take(size_bytes)
         if is_fresh and size_bytes >= LARGE_BYTES:
             self._intake.hold_until(link, asyncio.ensure_future(fault_in(buffer)))
@@ -311,14 +314,14 @@ class _StoreShell(Shell[Store]):
                     self.received(driver.link, Stuck(stuck), b"")
 
     def _share_cpu(self) -> None:
-        claims = {
+        contenders = {
             executor: cpu_shares.Contender(
                 driver.analysis.priority, executor.cost_s(), executor.stuck_s(), executor.is_demoted
             )
             for driver in self.machine.drivers.values()
             if (executor := self._executors.get(driver.link))
         }
-        for executor, demotion in zip(claims, cpu_shares.demotions([*claims.values()]), strict=True):
+        for executor, demotion in zip(contenders, cpu_shares.demotions([*contenders.values()]), strict=True):
             executor.demote(demotion)
 
     def _memory_bytes(self) -> int:

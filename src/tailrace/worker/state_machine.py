@@ -25,7 +25,7 @@ from tailrace.worker.cluster.peers import Peers
 from tailrace.worker.cluster.relay import Relay
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
 from tailrace.worker.execution.helpers import HelperManager
-from tailrace.worker.execution.peek_driver import Borrower
+from tailrace.worker.execution.peek_driver import PeekDriver
 from tailrace.worker.execution.task_driver import Services, TaskDriver
 from tailrace.worker.ingest.control_links import ControlLinks
 from tailrace.worker.ingest.epoch_check import EpochCheck
@@ -44,6 +44,8 @@ _ROUTINE = (m.Copy, m.RankStatus, m.Beat, m.Take)
 
 
 class Store(Machine):
+    """A worker's main process, without its I/O. `worker/process.py` has its shell."""
+
     def __init__(self, member: Member) -> None:
         super().__init__()
         self.member = member
@@ -79,10 +81,8 @@ class Store(Machine):
         self._coordinators: dict[int, Coordinator] = {}
         self._executors: dict[Link, TaskDriver] = {}
         self._incoming: dict[Link, blobs.Incoming] = defaultdict(blobs.Incoming)
-        self._stirred = False
-        """Whether anything but pieces, rank statuses and heartbeats has come since the last,
-        costly progress report.
-        """
+        self._dirty = False
+        """Whether a message outside `_ROUTINE` has come since the last progress report, which is costly."""
 
     @property
     def running(self) -> bool:
@@ -102,15 +102,15 @@ class Store(Machine):
         """Whether everything has been handed over, or there is nobody to take it."""
         if self.running and not self.view.serving:
             return self.is_drained
-        forlorn = self._scheduler_link.stale_ticks > TIMEOUTS.failover
-        return self.view.placement.closing or not self.view.epoch or forlorn
+        is_cut_off = self._scheduler_link.stale_ticks > TIMEOUTS.failover
+        return self.view.placement.closing or not self.view.epoch or is_cut_off
 
     def leave(self) -> None:
         self.leaving = True
         self._scheduler_link.tell(m.Register(self.member, self._sealed, self.leaving))
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
-        self._stirred = self._stirred or not isinstance(message, _ROUTINE)
+        self._dirty = self._dirty or not isinstance(message, _ROUTINE)
         if isinstance(message, m.EpochChecked) and self._epoch_check:
             self._epoch_check.answered(link, message)
         elif self._ranks.owns(link):
@@ -127,7 +127,7 @@ class Store(Machine):
             self._from_stranger(link, message, payload)
 
     def closed(self, link: Link, ending: Ending) -> None:
-        self._stirred = True
+        self._dirty = True
         if link == self._scheduler_link.link:
             self._scheduler_link.closed()
             self._downloads.abandon()
@@ -151,7 +151,7 @@ class Store(Machine):
         self._downloads.closed(link)
 
     def watch(self, heard: Set[Link]) -> None:
-        self._stirred = True
+        self._dirty = True
         self._scheduler_link.watch(self.running)
         if self._scheduler_link.is_dead:
             self._drop_scheduler_link()
@@ -178,7 +178,7 @@ class Store(Machine):
     def advance(self, now: float) -> None:
         if not self.refusal:
             self._scheduler_link.dial_if_due(m.Register(self.member, self._sealed, self.leaving))
-        if not (self._stirred or (self._relay and self._ranks.has_news)):
+        if not (self._dirty or (self._relay and self._ranks.has_news)):
             return
         self._replicas.announce_more()
         if self._epoch_check and (checked := self._epoch_check.advance()):
@@ -187,7 +187,7 @@ class Store(Machine):
             self._helpers.advance(self._scheduler_link.link)
         for coordinator in self._coordinators.values():
             coordinator.advance()
-        self._stirred = False
+        self._dirty = False
         if self._relay:
             self._relay.pass_up(self._progress(), self._scheduler_link.link)
         # A stalled handover needs a new epoch too.
@@ -352,7 +352,7 @@ class Store(Machine):
             case m.Turn():
                 for driver in self.drivers.values():
                     if driver.state_pipeline == message.pipeline:
-                        driver.turn(message)
+                        driver.start_from(message.watermark)
             case m.Ended() | m.Saved() if message.pipeline in self._coordinators:
                 self._coordinators[message.pipeline].receive(message, payload)
             case m.Upload():
@@ -411,10 +411,7 @@ class Store(Machine):
         }
 
     def _start_analyses(self, *, afresh: bool) -> None:
-        """Gives each running pipeline its coordinator and its task driver.
-
-        A new epoch starts them `afresh`.
-        """
+        """Gives each running pipeline its coordinator and task driver. A new epoch starts them `afresh`."""
         view, before, self.drivers = self.view, self.drivers, {}
         self._programs.install(view)
         self._helpers.install(view, self._documents)
@@ -430,7 +427,7 @@ class Store(Machine):
             if analysis.pipeline.coordinators[0] == view.me and pipeline not in self._coordinators:
                 self._coordinators[pipeline] = Coordinator(self._services, self._results, view, analysis)
         for pipeline, analysis in view.analyses.items():
-            # Rank 0's primary vouches for the time.
+            # Rank 0's primary always has a driver, which reports a lost timestamp.
             partitions = {*analysis.spec.partitions, *analysis.spec.reads, 0}
             if pipeline not in self._coordinators and partitions.isdisjoint(view.ranks_of(analysis.pipeline)):
                 continue
@@ -438,7 +435,7 @@ class Store(Machine):
                 driver.install(view, analysis)
             elif driver:
                 driver.amend(analysis)
-            kind = Borrower if analysis.spec.loan else TaskDriver
+            kind = PeekDriver if analysis.spec.loan else TaskDriver
             self.drivers[pipeline] = driver or kind(self._services, view, analysis)
         for driver in before.values():
             self.hangup(driver.link)
@@ -457,12 +454,12 @@ class Store(Machine):
         self._replicas.collect()
         self._timestamps.drop_expired(run_state.schedule)
 
-    def _timestamp(self, on_timestamp: Timestamp) -> None:
+    def _timestamp(self, timestamp: Timestamp) -> None:
         assert self._relay
-        self._timestamps.add(on_timestamp)
-        self._relay.pass_down(on_timestamp)
+        self._timestamps.add(timestamp)
+        self._relay.pass_down(timestamp)
         for driver in self.drivers.values():
-            driver.on_timestamp(on_timestamp)
+            driver.on_timestamp(timestamp)
 
     def _held_timestamps(self) -> list[Timestamp]:
         copies = (item.copy for item in self._replicas.items.values())
@@ -470,7 +467,7 @@ class Store(Machine):
 
     def _added(self, item: Item) -> None:
         key = item.copy.key
-        self._stirred = self._stirred or key.kind is not m.Kind.PIECE
+        self._dirty = self._dirty or key.kind is not m.Kind.PIECE
         self._ranks.note(item.copy)
         if key.kind is m.Kind.RESULT:
             self._results.added(item)
@@ -482,7 +479,7 @@ class Store(Machine):
                 driver.added(item)
 
     def _replicated(self, key: m.Key) -> None:
-        self._stirred = True
+        self._dirty = True
         if key.kind in (m.Kind.STATE, m.Kind.SHARD):
             saved = m.Saved(key.pipeline, key.step, key.partition, shard=key.kind is m.Kind.SHARD)
             self._tell(self.view.pipelines[key.pipeline].coordinators[0], saved, b"")

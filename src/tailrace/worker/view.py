@@ -32,7 +32,7 @@ class View:
         runs: Mapping[str, Run],
         specs: Mapping[int, JobSpec],
     ) -> None:
-        """`runs` has the present one, and those of any jobs that are left over."""
+        """`runs` has the present run, and those of any draining jobs."""
         self.epoch = placement.epoch
         self.run_state = run_state
         self.runs, self.run = runs, runs.get(placement.run)

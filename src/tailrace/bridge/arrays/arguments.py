@@ -15,7 +15,9 @@ from tailrace.protocol.arrays import dlpack
 from tailrace.protocol.arrays.declaration import Block, Declaration
 
 
-class Handover:
+class PutArguments:
+    """Checks each step's arrays against the declaration, and tracks the arrays that `buffer` has lent."""
+
     def __init__(self, declared: Declaration, first_step: int) -> None:
         self._declared, self._blocks, self._first_step = declared, all_blocks(declared), first_step
         self._dtypes = {key: np.dtype(block.dtype) for key, block in self._blocks.items()}
@@ -124,7 +126,10 @@ def _address(array: NDArray[Any]) -> int:
 
 
 def _unmasked(name: BlockKey, given: Any) -> NDArray[Any]:
-    """A netCDF4 variable shows its mask only when it is read, so this reads it as it prefers to be."""
+    """Converts to a plain array, and refuses masked elements.
+
+    A netCDF4 variable shows its mask only when it is indexed, so it is read that way.
+    """
     array = np.asanyarray(given[...] if hasattr(given, "set_auto_mask") else dlpack.readable(given))
     if np.ma.is_masked(array):
         raise TypeError(

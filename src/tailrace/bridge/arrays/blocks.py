@@ -6,7 +6,7 @@ from typing import Any, NamedTuple, TypeAlias
 from tailrace.protocol.arrays.declaration import Block, Declaration, as_list, check_name
 
 MOST_BLOCKS = 64
-"""Of one array on one rank. Working out a contract compares each of them with every other."""
+"""The most blocks of one array on one rank. Working out a contract compares each with every other."""
 
 
 class Listed(NamedTuple):

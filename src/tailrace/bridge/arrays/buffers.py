@@ -19,7 +19,7 @@ from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots
 from tailrace.protocol.wire.tiles import Term
 
 SLACK_SHARE = 0.05
-"""Buffers may be this much too large, so that a small job which comes and goes costs no fresh set."""
+"""Buffers may be too large by this share, so that they are not all replaced when a small job ends."""
 
 
 class Reservation(NamedTuple):
@@ -28,7 +28,7 @@ class Reservation(NamedTuple):
     withheld: Collection[int]
     """The pipelines that the cut leaves out."""
     entry: OutboxEntry
-    """The step's entry in the outbox, made ahead because that would be a tenth of a small put."""
+    """The step's entry in the outbox. It is made ahead, since making it would take a tenth of a small put."""
 
 
 @dataclass(slots=True)
@@ -48,10 +48,7 @@ class Promise:
 class Buffers:
     def __init__(self, blocks: Declaration, budget_bytes: int | None) -> None:
         self.terms: list[Term] = []
-        """The latest terms that the rank has received.
-
-        A deferred task then works `contract` out from them.
-        """
+        """The latest terms that the rank has received. A deferred task works `contract` out from them."""
         self.contract = RankContract(self.terms, blocks)
         self.pool = Pool(0, touched)
         self.reserved: dict[int, Reservation] = {}
@@ -116,7 +113,7 @@ class Buffers:
     def renew(self, position: int, promise: Promise) -> int | None:
         """Brings the reservations up to the latest terms.
 
-        Returns the step from which those hold, or None while a deferred task is needed for that.
+        Returns the first step that follows the new terms, or None while a deferred task is still needed.
         """
         if not self.is_current:
             self.deferred_task = self._work_out
@@ -132,7 +129,7 @@ class Buffers:
         return position + 1 if self._outdated == [position] and not self.deferred_task else None
 
     def stock(self) -> None:
-        """Makes the buffers that every run needs before its first steps, which they would slow down."""
+        """Allocates the buffers that every run needs now, since that would slow its first steps down."""
         if self._is_understocked():
             self.deferred_task = self.deferred_task or self._grow
 

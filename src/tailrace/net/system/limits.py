@@ -8,8 +8,10 @@ from pathlib import Path
 import psutil
 
 SPAN_FACTOR = 4
-"""The arena's address space, as a multiple of the memory that the worker may use. The rest allows for gaps
-between buffers of different sizes."""
+"""The arena's address space, as a multiple of the memory that the worker may use.
+
+The excess allows for gaps between buffers of different sizes.
+"""
 ADDRESS_SHARE = 0.4
 """The arena's fraction of `ulimit -v`. The libraries and an executor's own arrays need the rest."""
 

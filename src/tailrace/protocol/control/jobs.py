@@ -86,9 +86,7 @@ class Program(Struct, frozen=True):
 
 
 class Manifest(Struct, frozen=True):
-    """Stands for a program that is too large for its job's document, and lies in fragments at the
-    coordinators.
-    """
+    """Stands for a program that is too large for its job's document. The coordinators hold its fragments."""
 
     count: int
     nbytes: int
@@ -186,10 +184,7 @@ class AnalysisSpec(Struct, frozen=True):
     snapshots: int = 0
     """How many more versions of its state are retained, for later runs."""
     renewed_bytes: dict[int, int] = {}
-    """By partition: how much of its state an average step replaces.
-
-    Empty if each step may replace all of it.
-    """
+    """By partition: how much of its state an average step replaces. Empty if it may be all of it."""
     definition: str = ""
     """For a recipe's analysis: a digest of what it computes, whatever the decomposition."""
 

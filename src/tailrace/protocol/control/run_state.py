@@ -29,7 +29,7 @@ class Skip(NamedTuple):
 
 
 class Cursor(Struct, frozen=True, array_like=True):
-    """A pipeline that has started."""
+    """A started pipeline's entry in the run state."""
 
     first: int
     watermark: Watermark
@@ -49,9 +49,7 @@ class Cursor(Struct, frozen=True, array_like=True):
     """The first step that it can be given, where that is later than `first`."""
 
     def uncommitted(self, watermark: Watermark | None = None) -> list[int]:
-        """The leased steps from its watermark on, or from a newer watermark that the run state
-        has yet to show.
-        """
+        """The leased steps from the cursor's watermark on, or from a newer `watermark`."""
         start = (watermark or self.watermark).step
         return [step for step in self.leased if step >= start]
 
@@ -75,7 +73,7 @@ class Schedule(Message):
     stalled: list[int] = []
     """Those of them that only suspended pipelines have yet to commit."""
     kept: list[int] = []
-    """The leased steps that will soon have expired. A rank keeps their second copy, to save the traffic."""
+    """The leased steps that will soon expire. A rank keeps their second copy, to save the traffic."""
     unreplicated: list[int] = []
     """The offered and leased steps whose second copy must stay on the ranks, for want of workers' memory."""
     aborted: str = ""
@@ -106,9 +104,7 @@ class Schedule(Message):
         return replace(self, steering={}) if rank and self.steering else self
 
     def is_past(self, step: int) -> bool:
-        """Whether the step has been reached and has its verdict, so that no pipeline can still be
-        given it.
-        """
+        """Whether the step has been reached and has its verdict, so that no new pipeline can get it."""
         return step < self.reached and step not in self.offers
 
     def is_expired(self, step: int) -> bool:
@@ -167,10 +163,7 @@ class RunState(Message):
         return cursor is not None and cursor.first <= step < cursor.end and step in pipeline.steps
 
     def gives(self, pipeline: Pipeline, step: int) -> bool:
-        """Whether the pipeline gets the step if that is admitted.
-
-        Credits, leases and verdicts follow from it.
-        """
+        """Whether the pipeline gets the step if it is admitted. Credits, leases and verdicts follow this."""
         return (
             self.asks(pipeline, step)
             and step >= self.cursors[pipeline.id].since
@@ -203,7 +196,7 @@ class RunState(Message):
     def seen_by(self, pipeline: Pipeline) -> "RunState":
         """Returns the run state as the pipeline should read it.
 
-        A pipeline that is left over from an earlier run sees that run, standing still at its end.
+        A draining pipeline sees its own run, stopped at its end.
         """
         if (draining := pipeline.draining) is None:
             return self

@@ -78,7 +78,7 @@ def check_size(shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
 
 
 def why_too_many(names: Collection[str]) -> str:
-    """Why one run cannot be steered by all of these distinct names. Nothing if it can."""
+    """Why one run cannot be steered by all of these distinct names. Empty if it can."""
     if len(names) <= MAX_NAMES:
         return ""
     return f"a run has {MAX_NAMES} steering names at most. Put related values in one array."

@@ -16,9 +16,7 @@ from tailrace.protocol.arrays.labels import Labels
 
 MAX_STEPS = 1024
 MAX_EVENTS = 16
-"""Every record and every run state carries the capture index, so it lists no more steps and events
-than these.
-"""
+"""The most steps and events in a capture index, which every record and every run state carries."""
 
 
 class ShardPlan(Struct, frozen=True):

@@ -125,10 +125,7 @@ class RestoreSource(Struct, frozen=True):
     """Whether its lags and windows go on too."""
     origin: Snapshot | None = None
     awaits: int = 0
-    """The pipeline that it replaces, while that has yet to finish.
-
-    The origin is then that pipeline's last state.
-    """
+    """The pipeline that it replaces, until that has finished and its last state has become the origin."""
 
     @property
     def remark(self) -> str:

@@ -1,9 +1,9 @@
 """The large read-only arrays of a carried state, which travel once however many steps keep them.
 
-A partition's state is a packed state, which is new on every step, and some blobs, which the packed state
-refers to by their order. Whoever sends a state first sends those of its blobs that the receiver lacks, on the
-same link. The receiver takes the others from the states that it holds. So a blob lives as long as some state
-names it.
+A partition's state has a packed part, which is new on every step, and some blobs, which that part refers to
+by their order. Whoever sends a state first sends those of its blobs that the receiver lacks, on the same
+link. The receiver takes the others from the states that it holds. So a blob lives as long as some state names
+it.
 """
 
 from collections import ChainMap

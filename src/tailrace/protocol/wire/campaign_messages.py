@@ -1,8 +1,7 @@
 """The messages of campaigns: about recipes, and about states that outlive their run.
 
-A helper process is a process, forked as an executor is, that does one thing which may run an analyst's code
-or touch a disk: it compiles a recipe, cuts an earlier state into a new run's chunks, or writes states to
-files.
+A helper process is forked as an executor is. It does one thing that may run an analyst's code or touch a
+disk: it compiles a recipe, cuts an earlier state into a new run's chunks, or writes states to files.
 """
 
 from typing import Annotated, TypeAlias
@@ -13,7 +12,7 @@ from tailrace.protocol.state.snapshots import History, Snapshot
 from tailrace.protocol.state_machine import Message
 
 HELPER = "helper"
-"""An address that a worker's shell resolves to a new helper process process."""
+"""An address that a worker's shell resolves to a new helper process."""
 
 # An analyst and the scheduler.
 
@@ -129,7 +128,7 @@ class AskState(Message):
     helper: int = 0
     """The helper process's link on that worker."""
     part: int = 0
-    """0 for the state's packed state, and from 1 on for its blobs."""
+    """0 for the state's packed part, and from 1 on for its blobs."""
 
 
 class GiveState(Message):

@@ -35,8 +35,10 @@ def join(fragments: Iterable[Payload]) -> Program:
 
 
 def _split(analysis: AnalysisSpec) -> tuple[AnalysisSpec, list[bytes]]:
-    """Neighbouring partitions mostly share a worker, so they share a fragment, with what they are
-    first to use.
+    """Splits a program into fragments.
+
+    Neighbouring partitions mostly share a worker, so they share a fragment. It also has the small shared
+    pickles that they are the first to use.
     """
     program, bundles = analysis.program, [Program({}, {}, {})]
     place_of_shared: dict[int, int] = {}

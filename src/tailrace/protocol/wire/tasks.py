@@ -44,10 +44,7 @@ class Arrived(Message):
 
 
 class Carry(Message):
-    """The state that a partition starts `step` from.
-
-    Payload: a `Carried` one, or none for the initial state.
-    """
+    """The state that a partition starts `step` from. Payload: a `Carried` one, or none at the start."""
 
     step: int
     partition: int
@@ -80,10 +77,7 @@ class Loaded(Message):
 
 
 class Carried(Message):
-    """Payload: a partition's state after `step`.
-
-    Each partition with state emits one on each step, warm-up too.
-    """
+    """Payload: a partition's state after `step`. Each that has state emits one a step, in warm-up too."""
 
     epoch: int
     step: int

@@ -34,7 +34,7 @@ RETAINED_CAMPAIGNS = 32
 RETAINED_ATTEMPTS = 32
 PIN_TICKS = 50
 """A save has this long to reach the workers, before the states that it has named may be dropped."""
-PATIENCE_TICKS = 300
+COMPILE_WAIT_TICKS = 300
 """The longest that a run's first step waits for a recipe to be compiled."""
 
 
@@ -108,9 +108,7 @@ class Campaigns:
             self._table.put_campaign(replace(campaign, attempts=attempts))
 
     def note_unreadable(self, pipeline_id: int, error: str) -> None:
-        """Has a pipeline start afresh, whose job cannot start because the pipeline's saved state
-        is damaged.
-        """
+        """Has a pipeline start afresh, because its saved state is damaged and its job cannot start."""
         registry = self._registry
         for job in (each for each in registry.unfinished() if not registry.has_started(each)):
             for place, pipeline in enumerate(job.pipelines):
@@ -136,9 +134,7 @@ class Campaigns:
         return Pinned(self._with_live_states(campaign, self._registry.admission.run_state.schedule.reached))
 
     def _pin_states(self, campaign: Campaign, ticks: int) -> None:
-        """Keeps the present states of the campaign's running pipelines for a short time, even if the
-        pipelines move on.
-        """
+        """Keeps the present states of the campaign's pipelines for a short time, even if those move on."""
         pipelines = [pipeline.id for _, pipeline in self._live_pipelines(campaign)]
         self._registry.admission.hold_states(pipelines)
         self._held_until |= dict.fromkeys(pipelines, ticks + PIN_TICKS)
@@ -151,7 +147,7 @@ class Campaigns:
             return
         run = registry.run.id
         self._wanted_since = {run: self._wanted_since.get(run, ticks)}
-        is_patient = ticks - self._wanted_since[run] < PATIENCE_TICKS
+        may_wait = ticks - self._wanted_since[run] < COMPILE_WAIT_TICKS
         for offer in list(self._offers.values()):
             campaign = self._table.campaigns.get(offer.compiled.campaign)
             if campaign and campaign.awaits(run) and registry.open_run and offer.is_for(run, placement.epoch):
@@ -163,7 +159,7 @@ class Campaigns:
         self._drop_orphans(placement)
         self._held_until = {pipeline: until for pipeline, until in self._held_until.items() if ticks < until}
         admission.release_states(keep=self._held_until.keys())
-        admission.await_recipes(self._unready_priorities() if is_patient else ())
+        admission.await_recipes(self._unready_priorities() if may_wait else ())
 
     def _review(self) -> None:
         """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
@@ -194,7 +190,7 @@ class Campaigns:
             self._table.remove_campaign(campaign_id)
 
     def _drop_orphans(self, placement: Placement) -> None:
-        """A job is compiled again if the only worker that has its large programs is gone."""
+        """Discards a job, to be compiled again, if the only worker that has its large programs is gone."""
         for campaign in list(self._table.campaigns.values()):
             for attempt in campaign.attempts[-1:]:
                 if self._registry.awaits_upload(attempt.job) and all(

@@ -92,7 +92,7 @@ class RequestHandler:
         if (job := registry.jobs.get(request.job)) is None:
             refusal = registry.submit(request, packed, placement)
             return m.Answer(refusal) if refusal else None
-        if (progress := self._tally_since(job)) is None:
+        if (progress := self._progress_since(job)) is None:
             return None
         ids = {pipeline.id for pipeline in job.pipelines}
         if job.state != "running" or ids <= progress.watermarks.keys():
@@ -114,7 +114,7 @@ class RequestHandler:
             return None
         if (job := registry.jobs.get(job_id)) is None:
             return m.Answer()
-        if not job.is_over or (progress := self._tally_since(job)) is None:
+        if not job.is_over or (progress := self._progress_since(job)) is None:
             return None
         if registry.run is None or job.run != registry.run.id:
             return m.Answer()
@@ -143,9 +143,7 @@ class RequestHandler:
         progress = admission.progress
         return m.Answer() if progress and (progress.epoch, progress.serial) >= self._steered[link] else None
 
-    def _tally_since(self, job: JobEntry) -> ProgressReport | None:
-        """The latest progress report, if every worker and every rank that answers knows the job's
-        present state.
-        """
+    def _progress_since(self, job: JobEntry) -> ProgressReport | None:
+        """The latest progress report, if all workers and all ranks that answer know the job's state."""
         progress = self._registry.admission.progress
         return progress if progress and progress.answered >= job.revision else None

@@ -58,7 +58,10 @@ def with_saved(history: History, saved: History) -> History:
 def restore_source_of(
     pipeline: int, analysis: AnalysisSpec, history: History, replaced: Pipeline | None, first_step: int
 ) -> RestoreSource | None:
-    """`replaced` is the running pipeline that it takes over from, and `first_step` is where it will begin."""
+    """Chooses the state that an analysis goes on from. Returns None if it carries none.
+
+    `replaced` is the running pipeline that it takes over from, and `first_step` is where it will begin.
+    """
     if (signature := analysis.states.signature) is None:
         return None
     fresh = _fresh(pipeline, analysis)
@@ -95,9 +98,7 @@ def restore_source_of(
 def taking_over(
     past: RestoreSource, job: JobEntry, old: Pipeline, watermark: Watermark, hangs: bool
 ) -> RestoreSource:
-    """The restore source of a replacement, once the pipeline that it replaces has ended or hangs
-    at `watermark`.
-    """
+    """A replacement's restore source, once the old pipeline has ended or hangs at `watermark`."""
     origin = next((each for each in states_of(job, old, watermark) if not each.is_checkpoint), None)
     if hangs:
         note = f"leaves out the steps from {watermark.step} on, at which the job that it replaces hangs"
@@ -118,7 +119,7 @@ def _fresh(pipeline: int, analysis: AnalysisSpec) -> RestoreSource:
 
 
 def _afresh(fresh: RestoreSource, cause: str) -> RestoreSource:
-    """An analysis that has only lags and windows lacks nothing, as its results say that it warms up."""
+    """Starts afresh. An analysis with only lags and windows still counts as whole, as it just warms up."""
     return replace(fresh, note=f"starts afresh, since {cause}", is_whole=not fresh.signature.shapes)
 
 

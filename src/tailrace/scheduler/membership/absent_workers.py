@@ -1,7 +1,8 @@
 """Which workers may still hold the last copy of something, and whether those are alive.
 
 Everything that is safe lies on a primary and its standby. While both of such a pair are away, nothing may be
-declared lost. Silence never ends that wait. A refusal from the worker's machine does, or an operator's word.
+declared lost. Silence never ends that wait. It ends when the worker's machine refuses a connection, or an
+operator gives the worker up.
 """
 
 from collections.abc import Callable, Iterable, Set

@@ -1,7 +1,7 @@
 """The workers that are avoided for a term, which is longer each time that it is imposed again soon.
 
-A benched worker gets no work at all. On a detour, only the ranks of one machine keep away from it, because
-nobody is evicted on a rank's word.
+A benched worker gets no work at all. On a detour, only the ranks of one machine keep away from it, because a
+rank's complaint alone never evicts a worker.
 """
 
 from collections.abc import Sequence
@@ -48,10 +48,10 @@ class Blocklist:
 
         If they do reach a `witness` on another machine, they avoid the primary's whole machine.
         """
-        members, partition = placement.members, placement.members[primary].machine
-        whole = witness is not None and members[witness].machine != partition
+        members, its_machine = placement.members, placement.members[primary].machine
+        whole = witness is not None and members[witness].machine != its_machine
         workers = (
-            {each.id for each in members if each.machine == partition} if whole else {members[primary].id}
+            {each.id for each in members if each.machine == its_machine} if whole else {members[primary].id}
         )
         barred = self.avoided(ticks, by=machine)
         # Ranks that reach hardly any worker are themselves cut off, and moving them again would not help.

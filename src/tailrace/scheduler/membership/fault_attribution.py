@@ -30,9 +30,11 @@ class Blame:
         accused = {suspect for _, suspect in disputes}
 
         def guilt(name: str) -> tuple[int, ...]:
-            """The worker at odds with the most others is guiltiest. Ties go to the one whose machine is at
-            odds with the most, then to one with a benched neighbour, and then to a newcomer, which holds
-            the least data."""
+            """Returns a sort key by which the worker in dispute with the most others comes last.
+
+            Ties go to the one whose machine is in dispute with the most, then to one with a benched
+            neighbour, and then to a newcomer, which holds the least data.
+            """
             beside = self._beside(name)
             shared = set().union(*(self._opponents[other] for other in beside))
             tainted = not beside - {name} <= serving

@@ -1,4 +1,4 @@
-"""Ranks that wait for their fellows. They stay connected, so a dead one drops out by itself."""
+"""Ranks that wait for the rest of their run. They stay connected, so a dead one drops out by itself."""
 
 from collections import defaultdict
 

@@ -50,7 +50,7 @@ class Membership:
         self.blocklist = Blocklist()
         self.news: list[str] = []
         """Evictions in words, for the shell to log and clear."""
-        self._charges: set[Dispute] = set()
+        self._accusations: set[Dispute] = set()
         self._history: dict[Dispute, int] = {}
         self._serving: list[str] = []
         self._newcomers: set[str] = set()
@@ -64,15 +64,15 @@ class Membership:
     def accuse(self, accuser: str, suspects: Iterable[str]) -> None:
         """Records accusations, ignoring those of benched workers. An empty `accuser` is the scheduler."""
         if not accuser or accuser in self._serving:
-            self._charges.update((accuser, suspect) for suspect in suspects)
+            self._accusations.update((accuser, suspect) for suspect in suspects)
 
     def is_any_accused(self, names: Set[str]) -> bool:
         """Whether a worker that has reported has lost touch with one of these."""
         reported = self.reports()
-        return any(accuser in reported and suspect in names for accuser, suspect in self._charges)
+        return any(accuser in reported and suspect in names for accuser, suspect in self._accusations)
 
     def drop_charges(self) -> None:
-        self._charges.clear()
+        self._accusations.clear()
 
     def disqualify(self, worker: Worker, pipeline: int, error: str) -> None:
         if pipeline not in worker.errors:
@@ -87,12 +87,18 @@ class Membership:
         return {pipeline: error for worker in serving for pipeline, error in worker.errors.items()}
 
     def expects_reports(self, members: Iterable[Member], *, even_suspects: bool) -> bool:
-        """Whether a report may still come. A deaf worker suspects all, so an accuser has to answer too."""
+        """Whether a report may still come.
+
+        An accusation counts only once its accuser has reported, because a worker that is cut off accuses
+        everybody.
+        """
         reported = self.reports().keys()
         expected = {member.id for member in members} - self.departed
         expected |= {worker.member.id for worker in self.workers.values()}
         if not even_suspects:
-            expected -= {suspect for accuser, suspect in self._charges if not accuser or accuser in reported}
+            expected -= {
+                suspect for accuser, suspect in self._accusations if not accuser or accuser in reported
+            }
         return not expected <= reported
 
     def would_change(self, placement: Placement, ticks: int, some_absent: bool) -> bool:
@@ -112,7 +118,7 @@ class Membership:
         """Splits the workers that reported into those that serve these pipelines and those on the bench."""
         here = {worker.member.id: worker for worker in self.workers.values() if worker.report}
         self._history = {pair: at for pair, at in self._history.items() if ticks - at < DISPUTE_TICKS}
-        disputes = sorted(pair for pair in self._charges if pair[0] in here and pair[1] in here)
+        disputes = sorted(pair for pair in self._accusations if pair[0] in here and pair[1] in here)
         self._history |= dict.fromkeys(disputes, ticks)
         if disputes and len(here) > 1:
             self.timeout_factor.evicted(ticks)
@@ -128,7 +134,7 @@ class Membership:
         names = [worker.member.id for worker in serving]
         chosen = set(names)
         self._newcomers, self._serving = chosen - set(self._serving), names
-        self._charges.clear()
+        self._accusations.clear()
         self.departed.clear()
         return serving, [worker for name, worker in here.items() if name not in chosen]
 

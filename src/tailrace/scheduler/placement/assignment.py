@@ -14,9 +14,7 @@ MACHINE_SHARE = 0.8
 LEAST_SHARE = 0.5
 """Whatever the others claim, a worker without a limit gets this much of an equal share."""
 STANDBY_WEIGHT = 0.25
-"""A worker with a lower weight than this is not made a standby, because its small memory would limit the
-worker that it stands by for.
-"""
+"""A worker with a lower weight is not made a standby, since its small memory would limit its primary."""
 TOLERANCE = 0.05
 """Loads that differ by less than this share of the mean are even enough."""
 
@@ -100,14 +98,14 @@ def primaries(
     def allowed(rank: int) -> list[int]:
         return [w for w in workers if w not in avoided[rank]] or workers if rank in avoided else workers
 
-    homeless = []
+    unplaced = []
     for rank, old in enumerate(before):
         if old in held and (rank not in avoided or old in allowed(rank)):
             give(rank, old)
         else:
-            homeless.append(rank)
+            unplaced.append(rank)
     worker = min(workers, key=loads.__getitem__)
-    for rank in sorted(homeless, key=lambda rank: -sizes[rank]):
+    for rank in sorted(unplaced, key=lambda rank: -sizes[rank]):
         if loads[worker] + sizes[rank] / weights[worker] > mean or worker in avoided.get(rank, ()):
             worker = min(allowed(rank), key=lambda w: loads[w] + sizes[rank] / weights[w])
         give(rank, worker)
@@ -141,32 +139,33 @@ def standbys(
     able = set(range(count)) if able is None else able
     places: Sequence[object] = machines if len({machines[worker] for worker in able}) > 1 else range(count)
     chosen: dict[int, int] = {}
-    wards = [0] * count
+    standby_counts = [0] * count
     for worker, old in enumerate(before):
-        if old is not None and old in able and places[old] != places[worker] and not wards[old]:
+        if old is not None and old in able and places[old] != places[worker] and not standby_counts[old]:
             chosen[worker] = old
-            wards[old] += 1
+            standby_counts[old] += 1
     for worker in range(count):
         if worker not in chosen:
             ring = (*range(worker + 1, count), *range(worker))
             apart = (other for other in ring if other in able and places[other] != places[worker])
-            chosen[worker] = min(apart, key=wards.__getitem__, default=worker)
-            wards[chosen[worker]] += 1
+            chosen[worker] = min(apart, key=standby_counts.__getitem__, default=worker)
+            standby_counts[chosen[worker]] += 1
     # A worker that joins would otherwise stand by for nobody, while one ends up in every pair.
-    for idle in (worker for worker in sorted(able) if not wards[worker]):
-        movable = (w for w in range(count) if wards[chosen[w]] > 1 and places[w] != places[idle])
+    for idle in (worker for worker in sorted(able) if not standby_counts[worker]):
+        movable = (w for w in range(count) if standby_counts[chosen[w]] > 1 and places[w] != places[idle])
         if (worker := next(movable, idle)) != idle:
-            wards[chosen[worker]] -= 1
-            chosen[worker], wards[idle] = idle, 1
+            standby_counts[chosen[worker]] -= 1
+            chosen[worker], standby_counts[idle] = idle, 1
     return [chosen[worker] for worker in range(count)]
 
 
 def coordinators(
     before: Sequence[Sequence[int | None]], running: Sequence[bool], placement: Placement
 ) -> list[int]:
-    """A pipeline stays with a worker that has its results.
+    """Chooses each pipeline's coordinator.
 
-    A new one goes to the pair with the fewest running.
+    A pipeline stays with a worker that has its results. A new one goes to the pair that has the fewest
+    running pipelines.
     """
     kept = [next((worker for worker in pair if worker is not None), None) for pair in before]
     counts = Counter(kept)

@@ -23,9 +23,7 @@ class Claim(NamedTuple):
 
 class Demand:
     def __init__(self, run: Run, claims: Sequence[Claim], earlier: "Demand | None" = None) -> None:
-        """An `earlier` demand in the same run saves finding out again which ranks are alike to
-        each pipeline.
-        """
+        """An `earlier` demand in the same run saves working out again which ranks are alike."""
         self.run, self.claims = run, claims
         known = earlier._kinds if earlier and earlier.run is run else {}
         self._kinds: dict[int, list[int]] = {
@@ -70,10 +68,7 @@ class Demand:
         return sizes
 
     def lagged(self) -> Bytes:
-        """The earlier steps that lags keep.
-
-        Pipelines of one priority and the same steps lag to the same ones.
-        """
+        """The earlier steps that lags keep. Pipelines with the same priority and steps share theirs."""
         groups: dict[tuple[int, Steps], list[Claim]] = {}
         for claim in self.claims:
             groups.setdefault((claim.priority, claim.spec.steps), []).append(claim)

@@ -37,10 +37,7 @@ class DemandWithCaptures(Demand):
 class Quotas:
     def __init__(self) -> None:
         self._shards: dict[int, tuple[str, ShardPlan | None]] = {}
-        """By pipeline, the name of its job's document and what it captures.
-
-        It is cached, as documents are slow to open.
-        """
+        """By pipeline, its job's document name and what it captures. Documents are slow to open."""
 
     def reserved(self, run: Run, jobs: Iterable[JobEntry], packed: Mapping[str, Payload]) -> Bytes:
         """By rank: the room of the running jobs' quotas, and of what the other jobs have captured."""

@@ -39,8 +39,10 @@ OPTIONAL_WAITS = (0, 0, 600, 1800, 6000, LONGEST_REST_TICKS)
 """The ticks after each optional move in a row. Among hundreds of workers, one always seems a little slow."""
 WATCHED_STEPS = 5
 FIRST_PAUSE_TICKS = 1200
-"""Ranks whose tasks cost more than others' fill any worker's cores. After a move that only passes them on,
-no ranks move because of cores for this long, and for longer each time."""
+"""After a move that only passed full cores on to another worker, no such move is made for this long.
+
+Ranks whose tasks cost more than the others' fill any worker's cores. The pause is longer each time.
+"""
 LEAST_CREDITS = 3
 """A move may leave the others memory for only this many steps, if the cluster is skipping steps anyway."""
 
@@ -70,10 +72,7 @@ class Balance:
         """The tick until which no worker is relieved because of its cores, and the length of that pause."""
 
     def hear(self, timings: TimingSummary, placement: Placement) -> str:
-        """Takes in a progress report's timings.
-
-        Returns the bottleneck in words, or nothing while all have headroom.
-        """
+        """Takes in a progress report's timings. Returns the bottleneck in words, if there is one."""
         if timings.latest:
             self._timings = timings
         return self._bottleneck(placement)

@@ -23,10 +23,12 @@ class Peers:
         self._links: dict[tuple[int, bool], Link] = {}
         self._silent: dict[Link, int] = {}
         self._unheard: dict[str, int] = {}
-        """By member: the ticks since any link to it was heard. Frequent epochs must not hide a cut."""
+        """By member: the ticks since it was last heard. A new epoch keeps the count, so that a cut shows."""
         self._dialling: set[str] = set()
-        """Members that were heard until this epoch began, and not since. A lost SYN may be all that is wrong,
-        so their silence is borne for `TIMEOUTS.uneasy` longer."""
+        """Members that were heard in the last epoch, and not yet in this one.
+
+        A lost SYN may be all that is wrong, so they may stay silent for `TIMEOUTS.uneasy` longer.
+        """
         self._broken: set[int] = set()
         self._early: dict[Link, tuple[int, list[tuple[Message, Payload]]]] = {}
 

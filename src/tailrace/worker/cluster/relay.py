@@ -11,6 +11,7 @@ from tailrace.worker.cluster.peers import Peers
 from tailrace.worker.view import View
 
 FAN_IN = 16
+"""The most children that a worker has in the tree."""
 
 
 class Relay:
@@ -54,7 +55,7 @@ class Relay:
             self._machine.send(link, Beat())
 
     def _is_news(self, progress: ProgressReport, sent: ProgressReport) -> bool:
-        """The root holds back commits that change nothing for the scheduler, until the next heartbeat."""
+        """Whether to send the report now. The root delays commits that nobody awaits until a heartbeat."""
         if progress.adds_to(sent):
             return True
         if progress.watermarks == sent.watermarks:
@@ -62,7 +63,11 @@ class Relay:
         return self._parent is not None or self._awaited(progress) != self._awaited(sent)
 
     def _awaited(self, progress: ProgressReport) -> set[tuple[str, int, int]]:
-        """The commits that somebody waits for: a step's last in a priority level, and some pipelines' own."""
+        """The commits that the scheduler waits for.
+
+        These are a step's last commit in each priority level, and every commit of a pipeline that is
+        suspended or has room for few steps.
+        """
         run_state, awaited = self._view.run_state, set()
         for pipeline, _, _, _, priority in self._view.analyses.values():
             if (cursor := run_state.cursors.get(pipeline.id)) and (

@@ -32,26 +32,29 @@ class Contender(NamedTuple):
     is_demoted: bool = False
 
 
-def demotions(claims: Sequence[Contender]) -> list[int]:
+def demotions(contenders: Sequence[Contender]) -> list[int]:
     """Returns each executor's demotion.
 
     One that seems to hang goes last whatever its priority, or it would starve all below it.
     """
-    moving = [claim for claim in claims if claim.stuck_s < HUNG_S]
+    moving = [contender for contender in contenders if contender.stuck_s < HUNG_S]
     cheapest_s: dict[int, float] = {}
-    for claim in moving:
-        cheapest_s[claim.priority] = min(claim.cost_s or inf, cheapest_s.get(claim.priority, inf))
+    for contender in moving:
+        cheapest_s[contender.priority] = min(contender.cost_s or inf, cheapest_s.get(contender.priority, inf))
 
-    def class_of(claim: Contender) -> tuple[int, bool]:
-        factor = STILL_COSTLY_FACTOR if claim.is_demoted else COSTLY_FACTOR
-        return -claim.priority, max(claim.cost_s, claim.stuck_s) > factor * cheapest_s[claim.priority]
+    def class_of(contender: Contender) -> tuple[int, bool]:
+        factor = STILL_COSTLY_FACTOR if contender.is_demoted else COSTLY_FACTOR
+        return -contender.priority, max(contender.cost_s, contender.stuck_s) > factor * cheapest_s[
+            contender.priority
+        ]
 
-    classes = {claim: class_of(claim) for claim in moving}
+    classes = {contender: class_of(contender) for contender in moving}
     order = sorted(set(classes.values()))
     gaps_above = dict.fromkeys(order[:1], 0)
     for upper, lower in pairwise(order):
         gaps_above[lower] = gaps_above[upper] + (1 if upper[0] == lower[0] else LEVEL_GAPS)
     gap = min(COSTLY_DEMOTION, MOST_DEMOTION / max([1, *gaps_above.values()]))
     return [
-        round(gap * gaps_above[classes[claim]]) if claim in classes else MOST_DEMOTION for claim in claims
+        round(gap * gaps_above[classes[contender]]) if contender in classes else MOST_DEMOTION
+        for contender in contenders
     ]

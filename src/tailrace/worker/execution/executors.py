@@ -63,9 +63,9 @@ def prepare() -> None:
 
 def wake_fork_server() -> None:
     """Resumes the fork server in case a signal has stopped it, since no executor can start without it."""
-    for helper in psutil.Process().children():
+    for child in psutil.Process().children():
         with suppress(psutil.Error):
-            helper.resume()
+            child.resume()
 
 
 def _main(

@@ -15,22 +15,22 @@ from tailrace.protocol.control.placement import RESUMED, JobEntry
 from tailrace.protocol.state.snapshots import Snapshot
 from tailrace.protocol.state_machine import Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire import campaign_messages as e
+from tailrace.protocol.wire import campaign_messages as cm
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.storage.replicas import Replicas
 from tailrace.worker.view import Analysis, View
 
 CHECKPOINT_SHARE = 1 / 3
-"""Of the room for data: the most that one job may take for keeping all of its checkpoints."""
+"""The largest share of the room for data that one job may take to keep all of its checkpoints."""
 TRIES = 2
 
 
 @dataclass
 class _HelperProcess:
-    order: e.Order
+    order: cm.Order
     link: Link
     tries: int = 1
-    outcome: tuple[e.Done | e.Compiled, Payload] | None = None
+    outcome: tuple[cm.Done | cm.Compiled, Payload] | None = None
     states: dict[m.Key, list[Payload]] = field(default_factory=dict)
     """The states that it is to save. This reference keeps them in memory until they are written."""
     fragments: dict[int, list[Payload]] = field(default_factory=dict)
@@ -62,9 +62,7 @@ class HelperManager:
         return link < 0 and self._find(link) is not None
 
     def is_resuming(self, pipeline: int) -> bool:
-        """Whether some partition here has yet to get the state that the pipeline starts from, and
-        still may.
-        """
+        """Whether some partition here still waits for the state that the pipeline starts from."""
         helper, analysis = self._helpers.get((pipeline, self._view.epoch)), self._view.analyses.get(pipeline)
         return bool(analysis and self._unseeded(analysis)) and not (helper and self._has_lost_state(helper))
 
@@ -84,7 +82,7 @@ class HelperManager:
         """
         orders = dict([*self._compilations(), *self._resumptions()])
         for key, helper in list(self._helpers.items()):
-            if isinstance(helper.order, e.Dump):
+            if isinstance(helper.order, cm.Dump):
                 if self._machine.ticks - helper.asked_at > TIMEOUTS.abandon:
                     self._end(key)
             elif helper.fragments and (job := self._unstarted_job(helper)):
@@ -93,11 +91,11 @@ class HelperManager:
                 self._end(key)
             elif helper.outcome and scheduler is not None and helper.told_on != (self._view.epoch, scheduler):
                 helper.told_on = (self._view.epoch, scheduler)
-                if isinstance(helper.order, e.Compile):
+                if isinstance(helper.order, cm.Compile):
                     self._machine.send(scheduler, *helper.outcome)
-                elif isinstance(helper.order, e.Resume) and not self._has_lost_state(helper):
+                elif isinstance(helper.order, cm.Resume) and not self._has_lost_state(helper):
                     self._machine.send(
-                        scheduler, e.Unreadable(helper.order.pipeline, helper.outcome[0].error)
+                        scheduler, cm.Unreadable(helper.order.pipeline, helper.outcome[0].error)
                     )
         for key, order in orders.items():
             if key not in self._helpers:
@@ -108,9 +106,9 @@ class HelperManager:
             helper = self._helpers.get(attempt)
             if helper and self._machine.ticks - helper.asked_at >= TIMEOUTS.beat:
                 del self._askers[link]
-                self._machine.send(link, e.Written(is_done=False))
+                self._machine.send(link, cm.Written(is_done=False))
 
-    def write(self, link: Link, write: e.Write, running: bool) -> None:
+    def write(self, link: Link, write: cm.Write, running: bool) -> None:
         view = self._view
         if write.attempt not in self._helpers:
             wanted = {each.id for each in write.snapshots}
@@ -127,9 +125,9 @@ class HelperManager:
             ]
             complete_in = view.epoch if running and view.run_state.complete else 0
             if not states:
-                self._machine.send(link, e.Written(True, partitions, complete_in=complete_in))
+                self._machine.send(link, cm.Written(True, partitions, complete_in=complete_in))
                 return
-            order = e.Dump(write.snapshots, partitions, f"{view.workers[view.me].id}.npz")
+            order = cm.Dump(write.snapshots, partitions, f"{view.workers[view.me].id}.npz")
             self._helpers[write.attempt] = _HelperProcess(
                 order, self._launch(order), states=states, complete_in=complete_in
             )
@@ -138,39 +136,37 @@ class HelperManager:
         self._answer_askers()
 
     def receive(self, link: Link, message: Message, payload: Payload, running: bool) -> None:
-        """Handles a message from a helper process process."""
+        """Handles a message from a helper process."""
         helper = self._find(link)
         assert helper
         match message, helper.order:
             case m.Fetch(name), _:
                 self._machine.send(link, m.Fetched(name), self._documents.get(name, b""))
-            case e.AskState(), e.Dump():
-                self._machine.send(link, e.GiveState(link), helper.states[_key(message)][message.part])
-            case e.AskState() as borrow, e.Resume() if running:
-                held_here = (
-                    self._replicas.get(key := _key(borrow)) or key.pipeline not in self._view.pipelines
-                )
+            case cm.AskState(), cm.Dump():
+                self._machine.send(link, cm.GiveState(link), helper.states[_key(message)][message.part])
+            case cm.AskState() as ask, cm.Resume() if running:
+                held_here = self._replicas.get(key := _key(ask)) or key.pipeline not in self._view.pipelines
                 holder = self._view.me if held_here else self._view.holders(key)[0]
-                self._tell(holder, replace(borrow, asker=self._view.me, helper=link), b"")
-            case e.Fragment(analysis), _:
+                self._tell(holder, replace(ask, asker=self._view.me, helper=link), b"")
+            case cm.Fragment(analysis), _:
                 helper.fragments.setdefault(analysis, []).append(payload)
-            case e.Seed(partition), e.Resume(pipeline=pipeline):
+            case cm.Seed(partition), cm.Resume(pipeline=pipeline):
                 self._seed(pipeline, partition, payload)
-            case e.Done() | e.Compiled() as outcome, _:
+            case cm.Done() | cm.Compiled() as outcome, _:
                 self._finish(helper, outcome, payload)
             case m.Died(cause=cause), order if helper.tries < TRIES:
                 self._machine.hangup(link)
                 helper.link, helper.tries, helper.fragments = self._launch(order), helper.tries + 1, {}
-            case m.Died(cause=cause), e.Compile(campaign=campaign, run=run):
-                self._finish(helper, e.Compiled(campaign, run, error=f"compiling the recipe {cause}"), b"")
+            case m.Died(cause=cause), cm.Compile(campaign=campaign, run=run):
+                self._finish(helper, cm.Compiled(campaign, run, error=f"compiling the recipe {cause}"), b"")
             case m.Died(cause=cause), _:
-                self._finish(helper, e.Done(f"the process that had the state {cause}"), b"")
+                self._finish(helper, cm.Done(f"the process that had the state {cause}"), b"")
 
-    def lend(self, message: e.AskState | e.GiveState, payload: Payload) -> None:
+    def lend(self, message: cm.AskState | cm.GiveState, payload: Payload) -> None:
         """Handles a request for a saved state, or its answer, from this worker or another."""
-        if isinstance(message, e.AskState):
+        if isinstance(message, cm.AskState):
             item = self._replicas.get(_key(message))
-            self._tell(message.asker, e.GiveState(message.helper), item.parts[message.part] if item else b"")
+            self._tell(message.asker, cm.GiveState(message.helper), item.parts[message.part] if item else b"")
         elif self.owns(message.helper):
             self._machine.send(message.helper, message, payload)
 
@@ -180,8 +176,8 @@ class HelperManager:
     def _find(self, link: Link) -> _HelperProcess | None:
         return next((each for each in self._helpers.values() if each.link == link and not each.outcome), None)
 
-    def _launch(self, order: e.Order) -> Link:
-        link = self._machine.dial(e.HELPER)
+    def _launch(self, order: cm.Order) -> Link:
+        link = self._machine.dial(cm.HELPER)
         self._machine.send(link, order)
         return link
 
@@ -189,7 +185,7 @@ class HelperManager:
         if not (helper := self._helpers.pop(key)).outcome:
             self._machine.hangup(helper.link)
 
-    def _finish(self, helper: _HelperProcess, outcome: e.Done | e.Compiled, payload: Payload) -> None:
+    def _finish(self, helper: _HelperProcess, outcome: cm.Done | cm.Compiled, payload: Payload) -> None:
         self._machine.hangup(helper.link)
         helper.outcome, helper.states = (outcome, payload), {}
         self._answer_askers()
@@ -197,11 +193,11 @@ class HelperManager:
     def _answer_askers(self) -> None:
         for link, attempt in list(self._askers.items()):
             helper = self._helpers.get(attempt)
-            if helper and helper.outcome and isinstance(order := helper.order, e.Dump):
+            if helper and helper.outcome and isinstance(order := helper.order, cm.Dump):
                 del self._askers[link]
                 self._machine.send(
                     link,
-                    e.Written(
+                    cm.Written(
                         True, order.partitions, order.file, helper.outcome[0].error, helper.complete_in
                     ),
                 )
@@ -209,7 +205,7 @@ class HelperManager:
     def _unstarted_job(self, helper: _HelperProcess) -> JobEntry | None:
         """The job that was made of what the helper process compiled, if that has yet to start."""
         view, order = self._view, helper.order
-        assert isinstance(order, e.Compile)
+        assert isinstance(order, cm.Compile)
         attempts = (
             a for each in view.placement.campaigns if each.id == order.campaign for a in each.attempts
         )
@@ -218,9 +214,7 @@ class HelperManager:
         return next((job for job in jobs if job.pipelines[0].id not in view.run_state.cursors), None)
 
     def _upload(self, helper: _HelperProcess, job: JobEntry) -> None:
-        """Sends the fragments to their coordinators, once per epoch and as soon as all workers
-        know the job.
-        """
+        """Sends the fragments to their coordinators, once in each epoch, when all workers know the job."""
         if helper.uploaded_in != self._view.epoch and self._view.run_state.revision >= job.revision:
             helper.uploaded_in = self._view.epoch
             for analysis, fragments in helper.fragments.items():
@@ -229,14 +223,18 @@ class HelperManager:
                     self._tell(pipeline.coordinators[0], m.Upload(pipeline.id, number), fragment)
 
     def _has_lost_state(self, helper: _HelperProcess) -> bool:
-        """The scheduler is told of a damaged file before the job starts. Any other failure is a loss."""
+        """Whether the state that the helper process was to resume is lost.
+
+        A damaged file that is found before the job starts does not count, because the scheduler is told of
+        it.
+        """
         order = helper.order
-        assert isinstance(order, e.Resume)
+        assert isinstance(order, cm.Resume)
         return helper.outcome is not None and (
             order.origin.held or order.pipeline in self._view.run_state.cursors
         )
 
-    def _compilations(self) -> Iterator[tuple[Hashable, e.Order]]:
+    def _compilations(self) -> Iterator[tuple[Hashable, cm.Order]]:
         placement, run_state = self._view.placement, self._view.run_state
         if not placement.run or run_state.end != FOREVER:
             return
@@ -248,10 +246,10 @@ class HelperManager:
                 details = (campaign.name, placement.run, campaign.deadline_s, campaign.saved, room_bytes)
                 jobs = [job for job in placement.jobs if job.name == campaign.name and job.holds_states]
                 earlier = [*campaign.history.snapshots, *(each for job in jobs for each in _live_states(job))]
-                order = e.Compile(campaign.id, *details, campaign.cluster, earlier)
+                order = cm.Compile(campaign.id, *details, campaign.cluster, earlier)
                 yield (campaign.document, placement.run), order
 
-    def _resumptions(self) -> Iterator[tuple[Hashable, e.Order]]:
+    def _resumptions(self) -> Iterator[tuple[Hashable, cm.Order]]:
         """Yields an order for each pipeline that has to resume from an earlier state.
 
         The orders wait until every copy is in its place, so that a state which its holder lacks is known to
@@ -266,7 +264,7 @@ class HelperManager:
                 for partition in partitions:
                     self._seed(pipeline, partition, b"")
             elif view.run_state.complete:
-                order = e.Resume(-analysis.static_step, pipeline, partitions, past.origin, past.with_history)
+                order = cm.Resume(-analysis.static_step, pipeline, partitions, past.origin, past.with_history)
                 yield (pipeline, view.epoch), order
 
     def _unseeded(self, analysis: Analysis) -> list[int]:
@@ -295,12 +293,12 @@ class HelperManager:
         )
 
 
-def _key(borrow: e.AskState) -> m.Key:
-    return m.Key(m.Kind.STATE, borrow.state_version, borrow.partition, borrow.pipeline)
+def _key(ask: cm.AskState) -> m.Key:
+    return m.Key(m.Kind.STATE, ask.state_version, ask.partition, ask.pipeline)
 
 
 def _live_states(job: JobEntry) -> Iterator[Snapshot]:
-    """A pipeline that may still take steps could end with a state for any step after the first."""
+    """A stand-in snapshot for each running pipeline, whose last state could be that of any step."""
     for pipeline in job.pipelines:
         if past := pipeline.past:
             yield Snapshot(

@@ -11,6 +11,7 @@ from itertools import cycle, islice, zip_longest
 from typing import NamedTuple
 
 from tailrace.protocol.control.jobs import ResultStatus, Timestamp
+from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import EXECUTOR, Link, Machine, Message, Payload
@@ -38,6 +39,8 @@ class Services(NamedTuple):
 
 
 class TaskDriver:
+    _starts_from: Watermark
+    """The latest known watermark, whose state version the next step starts from."""
     _first: int | None
     """The analysis' first step, once the run state has it."""
     _windows: dict[int, list[int]]
@@ -92,7 +95,7 @@ class TaskDriver:
         self._state_partitions = [
             partition for partition in partitions if view.primary(partition, pipeline) == view.me
         ]
-        self._turn = view.pipelines.get(self.state_pipeline, pipeline).resume
+        self._starts_from = view.pipelines.get(self.state_pipeline, pipeline).resume
         self._finished: set[int] = set()
         self._values: dict[int, list[Payload]] = {}
         self._load()
@@ -149,8 +152,8 @@ class TaskDriver:
             self._carry()
 
     def on_timestamp(self, timestamp: Timestamp) -> None:
+        """Passes the timestamp to the executor, unless it is another run's or its step is not used."""
         if self._timestamps.get(timestamp.step) is timestamp and self._uses(timestamp.step):
-            # It may be another run's.
             self._machine.send(self.link, timestamp)
 
     def value(self, step: int, payload: Payload) -> None:
@@ -162,8 +165,9 @@ class TaskDriver:
         """Tries to start the next step, now that some state has reached its second worker."""
         self._carry()
 
-    def turn(self, turn: m.Turn) -> None:
-        self._turn = max(self._turn, turn.watermark, key=lambda watermark: watermark.step)
+    def start_from(self, watermark: Watermark) -> None:
+        """Takes the coordinator's word on which state the next step starts from."""
+        self._starts_from = max(self._starts_from, watermark, key=lambda each: each.step)
         self._carry()
         self._report_lost_state()
 
@@ -210,7 +214,7 @@ class TaskDriver:
         if not self.loaded:
             self._break(f"loading the analysis {death.cause}")
             return
-        # One that keeps dying between tasks is choking on its inputs, and the earliest are to blame.
+        # An executor that keeps dying between tasks cannot take its inputs, so the earliest step fails.
         reached = self._run_state.schedule.reached
         open_steps = [step for step in self._windows if step < reached and step not in self._finished]
         for step in open_steps[:1] if death.step is None else [death.step]:
@@ -253,7 +257,7 @@ class TaskDriver:
             )
 
     def _why_missing(self, pieces: Callable[[], Set[tuple[int, int]]], key: m.Key) -> str:
-        """Why an input will never come. Nothing if it is here, or may yet come."""
+        """Why an input will never come. Empty if it is here, or may yet come."""
         reason = f"no copy is left of rank {key.partition}'s data for the step"
         if self._pipeline.draining:
             if key.kind is m.Kind.TIMESTAMP:
@@ -319,16 +323,19 @@ class TaskDriver:
         That news comes from the run state or from the coordinator's `Turn`, whichever arrives first.
         """
         cursor = self._run_state.cursors.get(self._pipeline.id)
-        if cursor and cursor.watermark.step > self._turn.step:
-            self._turn = cursor.watermark
-        return min((step for step in self._windows if step >= self._turn.step), default=None)
+        if cursor and cursor.watermark.step > self._starts_from.step:
+            self._starts_from = cursor.watermark
+        return min((step for step in self._windows if step >= self._starts_from.step), default=None)
 
     def _states(self) -> list[m.Key]:
-        state_version = self._turn.state_version
+        state_version = self._starts_from.state_version
         return (
             []
             if state_version is None
-            else [m.Key(m.Kind.STATE, state_version, h, self.state_pipeline) for h in self._state_partitions]
+            else [
+                m.Key(m.Kind.STATE, state_version, each, self.state_pipeline)
+                for each in self._state_partitions
+            ]
         )
 
     def _carry(self) -> None:
@@ -337,7 +344,7 @@ class TaskDriver:
         if step is None or step == self._carried or step in self._finished:
             return
         if all(map(self._can_build_on, keys := self._states())):
-            unchanged = self._unchanged if self._carried == self._turn.state_version else set()
+            unchanged = self._unchanged if self._carried == self._starts_from.state_version else set()
             self._carried, self._unchanged = step, set()
             self._in_use[step] = [*map(self._replicas.get, keys)]
             for partition, item in zip_longest(self._state_partitions, self._in_use[step]):

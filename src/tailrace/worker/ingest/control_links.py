@@ -24,7 +24,7 @@ class ControlLinks:
         self._complaints: dict[int, tuple[int, m.Complaint]] = {}
         """By rank: its latest complaint, and the tick at which that came."""
         self._told: dict[int, m.LinkReport] = {}
-        """By primary, the link reports that were last sent to it."""
+        """By primary, the link report that was last sent to it."""
         self._changed = False
 
     def of(self, rank: int) -> Link | None:
@@ -46,10 +46,7 @@ class ControlLinks:
         self._closed = {(run, rank) for run, rank in self._closed if run == view.placement.run}
 
     def attach(self, link: Link, attach: m.Attach) -> Link:
-        """Returns the rank's latest control link.
-
-        Two dials may overtake each other, so it need not be this.
-        """
+        """Returns the rank's latest control link, which may be another if two dials overtook each other."""
         self.attached[link], who = attach, (attach.run, attach.rank)
         if who in self._latest:
             older, link = sorted((self._latest[who], link))
@@ -140,9 +137,9 @@ class ControlLinks:
         for side, found in enumerate((self._latest, self._closed)):
             for rank in (rank for its_run, rank in found if its_run == run and rank < len(primaries)):
                 seen[primaries[rank]][side].add(rank)
-        wards = {primary for primary in primaries if view.placement.standbys[primary] == view.me}
-        for primary in sorted((wards | seen.keys() | self._told.keys()) - {view.me}):
-            link_reports = m.LinkReport(*map(frozenset, seen[primary]))
-            if link_reports != self._told.get(primary):
-                self._told[primary] = link_reports
-                self._machine.send(self._peers.link(primary), link_reports)
+        stands_by_for = {primary for primary in primaries if view.placement.standbys[primary] == view.me}
+        for primary in sorted((stands_by_for | seen.keys() | self._told.keys()) - {view.me}):
+            report = m.LinkReport(*map(frozenset, seen[primary]))
+            if report != self._told.get(primary):
+                self._told[primary] = report
+                self._machine.send(self._peers.link(primary), report)

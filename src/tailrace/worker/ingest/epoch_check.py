@@ -22,9 +22,9 @@ class EpochCheck:
             self._answers[self._asked[link]] = answer.stayed
 
     def advance(self) -> CheckedRanks | None:
-        """Asks on any new control link.
+        """Asks on any new control link, and returns the answers if they are news to the scheduler.
 
-        Returns the answers at the start, after the first and after the last.
+        They are news at the start, once the first rank has stayed, and once the last has answered.
         """
         control_links = self._control_links.open()
         for rank, link in control_links.items():

@@ -79,13 +79,13 @@ class Intake:
             self._busy_since, self._completed = now, True
         self._arrivals[link] = _Arrival(key, size_bytes, connection, now, connection.traffic.bytes_in)
         if size_bytes >= LARGE_BYTES:
-            self._take_turns()
+            self._throttle()
 
     def hold_until(self, link: Link, ready: Future[None]) -> None:
         """Reads nothing from the link, whatever it is bringing, until its buffer is ready."""
         self._unready[link] = ready
-        ready.add_done_callback(lambda _: self._take_turns())
-        self._take_turns()
+        ready.add_done_callback(lambda _: self._throttle())
+        self._throttle()
 
     def end(self, link: Link) -> None:
         if (arrival := self._arrivals.get(link)) is None:
@@ -96,7 +96,7 @@ class Intake:
         if arrival.size_bytes >= LARGE_BYTES:
             self._took_s.append(took_s)
             self._completed = True
-            self._take_turns()
+            self._throttle()
 
     def tick(self, link_bytes_per_s: float) -> None:
         """Adjusts how many large pieces are read at once, so that they fill the link.
@@ -115,10 +115,12 @@ class Intake:
             self._at_once = max(AT_ONCE, self._at_once - 1)
         elif self._held and not self._unready:
             self._at_once *= 2
-        for link in self._held & self._connections.keys():  # Their silence is this worker's doing.
+        for link in (
+            self._held & self._connections.keys()
+        ):  # They are silent only because this worker is not reading.
             self._connections[link].heard = True
         self._completed = False
-        self._take_turns()
+        self._throttle()
 
     def _forget(self, link: Link, read_bytes: int) -> None:
         del self._arrivals[link]
@@ -126,7 +128,7 @@ class Intake:
         if not self._arrivals:
             self._ended_s += self._clock() - self._busy_since
 
-    def _take_turns(self) -> None:
+    def _throttle(self) -> None:
         large = [link for link, arrival in self._arrivals.items() if arrival.size_bytes >= LARGE_BYTES]
         held = set(sorted(large, key=lambda link: self._arrivals[link].key.step)[self._at_once :])
         self._unready = {link: ready for link, ready in self._unready.items() if not ready.done()}

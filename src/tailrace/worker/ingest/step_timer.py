@@ -87,7 +87,10 @@ class StepTimer:
         return self._view.placement.speeds[self._view.me]
 
     def _needs_test(self, start: _Reading, end: _Reading) -> bool:
-        """A relieved worker tests in each window, since its few pieces would not show a recovery."""
+        """Whether to test the link now.
+
+        A worker with a reduced share tests in each window, since its few pieces would not show a recovery.
+        """
         busy_s, size_bytes = end.busy_s - start.busy_s, end.size_bytes - start.size_bytes
         if self._speed < 1:
             return busy_s > 0 or not self._step_bytes

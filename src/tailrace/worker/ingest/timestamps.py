@@ -16,10 +16,7 @@ class Timestamps:
         self._by_step: dict[int, Timestamp] = {}
 
     def of(self, pipeline: Pipeline) -> dict[int, Timestamp]:
-        """Returns the pipeline's timestamps by step.
-
-        For a pipeline of the present run, the dict stays current.
-        """
+        """Returns the pipeline's timestamps by step. For a pipeline of this run, the dict stays current."""
         return (
             {timestamp.step: timestamp for timestamp in pipeline.draining.timestamps}
             if pipeline.draining

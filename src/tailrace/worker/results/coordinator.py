@@ -117,9 +117,8 @@ class Coordinator:
         return True
 
     def _settle(self, step: int) -> bool:
-        """Writes an admitted step's record if it has failed, is lost or is replicated.
-
-        Returns whether it did.
+        """Writes an admitted step's record if it has failed, is lost or is replicated. Returns whether it
+        did.
         """
         state_version, time = (
             self._written.state_version,
@@ -167,7 +166,7 @@ class Coordinator:
     def _with_state_version(
         self, watermark: Watermark, state_version: int | None, time: float | None
     ) -> Watermark:
-        """Gives the watermark another state, and notes which steps that covers."""
+        """Gives the watermark another state version, and notes which steps that state covers."""
         if not self._has_scans or state_version == watermark.state_version:
             return replace(watermark, state_version=state_version)
         if state_version is None:

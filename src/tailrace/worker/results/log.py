@@ -95,16 +95,16 @@ class ResultLog:
         """
         width = PAGE_RECORDS * pipeline.steps.stride
         while (low := self._place(self._packed_until)) < len(self._items):
-            border = (_start(self._items[low]) // width + 1) * width
-            high = self._place(border)
+            boundary = (_start(self._items[low]) // width + 1) * width
+            high = self._place(boundary)
             if high == len(self._items) or _start(self._items[high]) >= committed:
                 return
             items = self._items[low:high]
             if not all(self._replicas.is_replicated(item.copy.key) for item in items):
                 return
-            self._packed_until = border
+            self._packed_until = boundary
             follows = _record(self._items[low - 1]).watermark.step if low else max(first, self.oldest)
-            if _start(items[0]) <= follows and _make_a_page(items, self._items[high]):
+            if _start(items[0]) <= follows and _can_be_a_page(items, self._items[high]):
                 self._add_page(pipeline, items)
                 return
 
@@ -133,7 +133,7 @@ class ResultLog:
         self._replicas.drop(item.copy.key)
 
 
-def _make_a_page(items: list[Item], following: Item) -> bool:
+def _can_be_a_page(items: list[Item], following: Item) -> bool:
     """Whether these are several small records with no gap between them or after them."""
     return (
         len(items) > 1

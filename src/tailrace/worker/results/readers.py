@@ -19,7 +19,7 @@ BATCH_RECORDS = 256
 SLICE_BYTES = 512 << 10
 """The largest payload of one answer."""
 SMALL_BYTES = 16 << 10
-"""An answer of up to this size never waits for its turn."""
+"""An answer of up to this size is always sent at once."""
 LARGE_ANSWERS = 2
 """The most large answers that are sent after one batch of events.
 
@@ -56,7 +56,7 @@ class Readers:
         self._polls: dict[Link, tuple[m.Poll, int]] = {}
         """By link, the open poll and the tick on which it came."""
         self._queued: set[Link] = set()
-        """The readers whose answer is known to be large, and waits for its turn."""
+        """The readers whose answer is known to be large, and waits for a later batch."""
         self._transfers: dict[tuple[int, int], _Transfer] = {}
         """The large values that are being read in slices, by pipeline and step, oldest first."""
 
@@ -77,18 +77,18 @@ class Readers:
         Readers who are furthest into a value go first, so that some finish if not all can.
         """
         self._end_transfers()
-        turns = LARGE_ANSWERS
+        large_left = LARGE_ANSWERS
         for link, (poll, asked_at) in sorted(self._polls.items(), key=lambda each: -each[1][0].offset):
             is_due = self._machine.ticks - asked_at >= TIMEOUTS.beat
             answer = m.Records(poll.step)
             payload: Payload = b""
-            if running and (turns or link not in self._queued):
+            if running and (large_left or link not in self._queued):
                 found, values = self._read(poll)
                 is_large = sum(map(len, values)) > SMALL_BYTES
-                if is_large and not turns:
+                if is_large and not large_left:
                     self._queued.add(link)
                 else:
-                    turns -= is_large
+                    large_left -= is_large
                     answer, payload = found, values[0] if len(values) == 1 else b"".join(values)
                     is_due = is_due or answer.is_news(poll.step) or answer.ask_elsewhere or not poll.wait
             if is_due:

@@ -1,7 +1,7 @@
-"""The retained results of the analyses that this worker keeps, and which of them a reader may see.
+"""The retained results of the analyses that this worker coordinates, and which of them a reader may see.
 
 A reader must never see a result that a later epoch could replace. The coordinator shows a record once the
-second coordinator has confirmed it. The standby coordinator shows it once the run state says that the
+standby coordinator has confirmed it. The standby coordinator shows it once the run state says that the
 coordinator has committed it.
 """
 
@@ -54,9 +54,7 @@ class ResultStore:
             self._grown.add(item.copy.key.pipeline)
 
     def oldest_to_keep(self, pipeline: Pipeline) -> int:
-        """The coordinator's records carry this step, so that the standby coordinator drops what
-        the coordinator has.
-        """
+        """The oldest retained step. Records carry it, so that the standby coordinator drops the same ones."""
         return self._logs[pipeline.id].oldest
 
     def visible(self, pipeline: Pipeline, step: int) -> tuple[m.Record, Payload] | None:

@@ -7,7 +7,10 @@ from tailrace.worker.view import View
 
 
 def rule(before: View, view: View) -> Callable[[m.Key], bool]:
-    """Void are the items of another run, and the work that a later epoch has done or will do again."""
+    """Returns a test of whether an item is void.
+
+    Void items are those of another run, and the work that a later epoch has done or will do again.
+    """
     limits = {}
     for pipeline in view.pipelines.values():
         if pipeline.fences[0][0] <= before.epoch or pipeline.id not in before.pipelines:

@@ -74,10 +74,7 @@ class Programs:
         return m.Uploaded([key.step for key in self._all(analysis) if not self._replicas.get(key)])
 
     def replicate(self, analysis: Analysis) -> bool:
-        """At the coordinator: passes the fragments on to the second.
-
-        Returns whether both hold all of them.
-        """
+        """Has the coordinator pass the fragments to its standby. Returns whether both hold all of them."""
         keys = self._all(analysis)
         for key in keys:
             self._replicas.share(key)
@@ -103,5 +100,6 @@ class Programs:
         view, pipeline = self._view, analysis.pipeline
         partitions = [*view.ranks_of(pipeline), *[COORDINATOR] * (pipeline.coordinators[0] == view.me)]
         return [
-            fragment_key(pipeline.id, n) for n in sorted({n for h in partitions for n in needs.get(h, ())})
+            fragment_key(pipeline.id, n)
+            for n in sorted({n for each in partitions for n in needs.get(each, ())})
         ]

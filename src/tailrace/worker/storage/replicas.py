@@ -72,9 +72,7 @@ class Replicas:
         return key in self._table(key) or key in self._sources
 
     def pieces_coming(self, pipeline: int) -> set[tuple[int, int]]:
-        """The steps and ranks of which every tile that the pipeline needs is here, or some are on
-        their way.
-        """
+        """The steps and ranks whose tiles for the pipeline are all here, or partly on their way."""
         copies = (item.copy for key, item in self.items.items() if pipeline in key.readers)
         here = [copy for copy in copies if isinstance(copy, TileCopy)]
         counts = Counter((copy.key.step, copy.key.partition) for copy in here)
@@ -208,7 +206,7 @@ class Replicas:
                     self._machine.send(links[0], Want([key]))
 
     def forget_results(self) -> None:
-        """Drops those of jobs that the placement no longer lists."""
+        """Drops the results of jobs that the placement no longer lists."""
         for key in [key for key in self.results if key.pipeline not in self._view.pipelines]:
             self.drop(key)
 
