@@ -22,7 +22,7 @@ from threadpoolctl import threadpool_limits
 import tailrace
 from tailrace.analyses.pca import folding, sketched
 from tailrace.demo import solver
-from tailrace.graph.ir.tiling import _Adder
+from tailrace.graph.api.tiling import _Adder
 from tests.unit.harness import Simulation
 
 SHAPE, MODES, COMPONENTS = (577,) * 3, 32, 8

@@ -15,7 +15,7 @@ import numpy as np
 
 from tailrace.executor import nested
 from tailrace.graph import VirtualArray
-from tailrace.graph.api.calls import FUNCTIONS, signature_of
+from tailrace.graph.rules.calls import FUNCTIONS, signature_of
 from tests.unit.harness import Simulation
 from tests.unit.numpy_arguments import ARGUMENTS, STEPS, UNDER_KWARGS, Array, Draw
 

@@ -9,8 +9,8 @@ import xarray as xr
 import tailrace
 from tailrace.executor import nested
 from tailrace.graph import VirtualArray
-from tailrace.graph.api import foreign
-from tailrace.graph.api.calls import FUNCTIONS
+from tailrace.graph.rules import foreign
+from tailrace.graph.rules.calls import FUNCTIONS
 from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation
 from tests.unit.numpy_arguments import Array, Draw

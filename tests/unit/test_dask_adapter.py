@@ -10,8 +10,8 @@ import pytest
 
 import tailrace
 from tailrace.analyses.pca.svd import advance
-from tailrace.graph.api import foreign
 from tailrace.graph.dask import adapter
+from tailrace.graph.rules import foreign
 from tests.system import ROOT
 from tests.unit.harness import Simulation
 

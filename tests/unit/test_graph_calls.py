@@ -9,7 +9,7 @@ import scipy.fft
 import scipy.ndimage
 
 import tailrace
-from tailrace.graph.api import calls
+from tailrace.graph.rules import calls
 from tests.unit import numpy_calls
 from tests.unit.harness import Simulation
 from tests.unit.numpy_calls import PLACES, SUPPORTED, compare, optional_parameters

@@ -6,8 +6,7 @@ from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
 from tailrace import scan
-from tailrace.graph.compile import halo_kernel
-from tailrace.graph.ir import expressions
+from tailrace.graph.ir import expressions, halo_kernel
 from tests.unit.harness import Simulation, tilings
 
 SHAPE = (7, 6, 5)

@@ -10,8 +10,7 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import basic_indices
 
 from tailrace.executor.kernels import chains, elementwise
-from tailrace.graph.compile import halo_kernel
-from tailrace.graph.ir import expressions, fields
+from tailrace.graph.ir import expressions, fields, halo_kernel
 from tests.unit.harness import Simulation, tilings
 
 SHAPE = (7, 9, 4)

@@ -26,6 +26,7 @@ MAY_IMPORT = {
     "graph": {"protocol", "executor"},
     "analyses": {"protocol", "executor", "graph", "simd"},
 }
+GRAPH_LAYERS = ["ir", "rules", "dask", "api", "functions", "compile"]
 
 
 def imports_of(package, leaving_out=None):
@@ -51,6 +52,12 @@ def test_the_layers_have_no_cycle():
     assert set(TopologicalSorter(MAY_IMPORT).static_order()) >= set(MAY_IMPORT)
 
 
+@pytest.mark.parametrize("layer", GRAPH_LAYERS)
+def test_a_layer_of_the_graph_imports_only_those_below_it(layer):
+    names = [name for name in imports_of(f"graph/{layer}") if name.startswith("tailrace.graph.")]
+    assert {name.split(".")[2] for name in names} <= set(GRAPH_LAYERS[: GRAPH_LAYERS.index(layer) + 1])
+
+
 def test_the_built_in_analyses_use_only_the_public_names_of_the_graph():
     """Except for the PCA, which places its own merges, picks a method by the job, and has optional state."""
 
@@ -58,7 +65,7 @@ def test_the_built_in_analyses_use_only_the_public_names_of_the_graph():
         used = (name for name in imports_of("analyses", leaving_out) if name.startswith("tailrace.graph"))
         return {name.removeprefix("tailrace.graph.") for name in used} - set(tailrace.__all__)
 
-    assert private_names() <= {"ir.tiling", "ir.fallbacks", "ir.scans"}
+    assert private_names() <= {"api.tiling", "api.fallbacks", "dask.scans"}
     assert not private_names(leaving_out="pca")
 
 

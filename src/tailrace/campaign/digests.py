@@ -29,7 +29,7 @@ import numpy as np
 from dask.delayed import Delayed
 
 from tailrace.campaign.sources import SourceFile, is_library, nested_code
-from tailrace.graph.api import foreign
+from tailrace.graph.rules import foreign
 from tailrace.protocol.arrays.labels import Labels
 
 COMPUTED_BYTES = 256 << 20

@@ -11,13 +11,14 @@ from tailrace.campaign.definitions import Definition, Definitions
 from tailrace.campaign.digests import Digests, digest, texts_behind
 from tailrace.executor import bytecode
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
-from tailrace.graph.api import foreign
+from tailrace.graph.api import fallbacks
 from tailrace.graph.api.reactions import Reaction
-from tailrace.graph.compile import subexpressions
-from tailrace.graph.compile.tasks import Graph
-from tailrace.graph.ir import fallbacks, scans
+from tailrace.graph.dask import scans
+from tailrace.graph.ir import subexpressions
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Source
+from tailrace.graph.ir.tasks import Graph
+from tailrace.graph.rules import foreign
 from tailrace.protocol.arrays.declaration import check_name
 from tailrace.protocol.control.jobs import FOREVER, AnalysisSpec, JobSpec
 from tailrace.protocol.state.public_calls import observed_by

@@ -1,14 +1,17 @@
-"""Virtual arrays, and the compiler from them to the workers' programs."""
+"""Virtual arrays, and the compiler from them to the workers' programs.
+
+Each subpackage imports only those before it: `ir`, `rules`, `dask`, `api`, `functions`, `compile`.
+"""
 
 from tailrace.graph import functions
 from tailrace.graph.api.array import VirtualArray, scan, source
-from tailrace.graph.api.foreign import without_copies
 from tailrace.graph.api.reactions import Analysis, capture, steer
 from tailrace.graph.compile.compiler import compile_job
 from tailrace.graph.compile.contract import Contract
+from tailrace.graph.compile.turnover import with_turnover
 from tailrace.graph.dask.chunks import chunk_starts, map_chunks, reduce_chunks, reduce_groups
 from tailrace.graph.ir.origins import Origin
-from tailrace.graph.ir.turnover import with_turnover
+from tailrace.graph.rules.foreign import without_copies
 
 __all__ = [
     "Analysis",

@@ -17,7 +17,7 @@ from tailrace.analyses.pca.pod import truncated_pca
 from tailrace.analyses.pca.request import Request
 from tailrace.analyses.pca.sketched import POINT_FIELDS, sketched_pod
 from tailrace.graph import VirtualArray
-from tailrace.graph.ir import fallbacks
+from tailrace.graph.api import fallbacks
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import MAX_RESULT_BYTES
 from tailrace.protocol.state.public_calls import check_version, public_call

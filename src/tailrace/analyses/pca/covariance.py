@@ -17,7 +17,7 @@ from tailrace.analyses.pca.spectrum import orientation, pivots
 from tailrace.analyses.pca.weighting import Inputs, checked
 from tailrace.analyses.values import PCA
 from tailrace.graph import VirtualArray, map_chunks, reduce_groups, without_copies
-from tailrace.graph.ir import scans
+from tailrace.graph.dask import scans
 
 State: TypeAlias = tuple[Any, Any, Any]
 """The fields of `Counts` as an array, the table of the moments, and the latest components."""

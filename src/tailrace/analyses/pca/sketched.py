@@ -27,7 +27,8 @@ from tailrace.analyses.pca.svd import PROBES, Bookkeeping
 from tailrace.analyses.pca.weighting import Inputs
 from tailrace.analyses.values import PCA
 from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
-from tailrace.graph.ir import scans, tiling
+from tailrace.graph.api import tiling
+from tailrace.graph.dask import scans
 
 POINT_FIELDS = ("components", "mean", "n_mode_samples")
 """The fields of a `PCA` that come from the published points."""

@@ -1,1 +1,1 @@
-"""The virtual array as analysts use it, with NumPy's and xarray's rules."""
+"""The virtual array as analysts use it, and what the built-in analyses add to it."""

@@ -17,20 +17,20 @@ from numpy.lib.array_utils import normalize_axis_tuple
 
 from tailrace.executor import nested
 from tailrace.executor.kernels import guards
-from tailrace.graph.api import calls, foreign, indexing, labelling, trials
 from tailrace.graph.api.labelled import WINDOW_DIM, Labelled
-from tailrace.graph.api.labelling import Axis
 from tailrace.graph.api.methods import ArrayMethods
-from tailrace.graph.api.timeline import USE_LAG, Timeline, combine
 from tailrace.graph.dask import adapter
 from tailrace.graph.dask.numpy_calls import with_numpy_meanings
+from tailrace.graph.dask.scans import trace_scan
 from tailrace.graph.dask.tracing import trace_map
 from tailrace.graph.ir import history, precision
 from tailrace.graph.ir.expressions import Expression, Places
 from tailrace.graph.ir.fields import TIME, Source
 from tailrace.graph.ir.gather import Applied
 from tailrace.graph.ir.origins import Origin
-from tailrace.graph.ir.scans import trace_scan
+from tailrace.graph.rules import calls, foreign, indexing, labelling, trials
+from tailrace.graph.rules.labelling import Axis
+from tailrace.graph.rules.timeline import USE_LAG, Timeline, combine
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.state.public_calls import check_version, public_call

@@ -8,11 +8,12 @@ import numpy as np
 from dask.delayed import delayed
 
 from tailrace.executor import nested
-from tailrace.graph.api import alignment, calls, labelling, operations
+from tailrace.graph.api import alignment
 from tailrace.graph.api.alignment import has_time
 from tailrace.graph.api.array import PASS_IT, VirtualArray, common_timeline
-from tailrace.graph.api.calls import FUNCTIONS, USE_APPLY, public_name
 from tailrace.graph.dask.tracing import LAZY
+from tailrace.graph.rules import calls, labelling, operations
+from tailrace.graph.rules.calls import FUNCTIONS, USE_APPLY, public_name
 
 _UFUNC_METHODS: dict[tuple[np.ufunc, str], Callable[..., Any]] = {
     (np.add, "reduce"): np.sum,

@@ -8,11 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.executor import nested
-from tailrace.graph.api import labelling, selecting
-from tailrace.graph.api.axis_arrays import AxisArray
-from tailrace.graph.api.calls import PUT_IT_FIRST, constant
-from tailrace.graph.api.labelling import Axis
 from tailrace.graph.ir.expressions import with_axis
+from tailrace.graph.rules import labelling, selecting
+from tailrace.graph.rules.axis_arrays import AxisArray
+from tailrace.graph.rules.calls import PUT_IT_FIRST, constant
+from tailrace.graph.rules.labelling import Axis
 from tailrace.protocol.arrays.labels import TIME_DIM, Labels
 from tailrace.protocol.state.public_calls import public_call
 

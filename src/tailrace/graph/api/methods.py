@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
 
-from tailrace.graph.api.calls import FUNCTIONS, PUT_IT_FIRST, USE_APPLY, refuse_writing
+from tailrace.graph.rules.calls import FUNCTIONS, PUT_IT_FIRST, USE_APPLY, refuse_writing
 
 if TYPE_CHECKING:
     from tailrace.graph.api.array import VirtualArray

@@ -1,1 +1,1 @@
-"""From expressions to each partition's tasks, and to the contract."""
+"""From named virtual arrays to a job: its pipelines, each partition's program, and the contract."""

@@ -6,10 +6,10 @@ from itertools import product
 from tailrace.executor.kernels import elementwise
 from tailrace.executor.program import SHARD
 from tailrace.graph.api.reactions import Capturing
-from tailrace.graph.compile.lowering import compute
-from tailrace.graph.compile.tasks import ANYWHERE, Graph, Task
 from tailrace.graph.ir.expressions import Region, cells, count, widest
 from tailrace.graph.ir.fields import TIME
+from tailrace.graph.ir.lowering import compute
+from tailrace.graph.ir.tasks import ANYWHERE, Graph, Task
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import COORDINATOR
 from tailrace.protocol.state.captures import ShardPlan

@@ -10,19 +10,21 @@ from threading import Lock
 from tailrace.executor import nested, outcomes, program
 from tailrace.executor.kernels import elementwise
 from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STEPS, TIMESTAMP, Record
-from tailrace.graph.api import foreign
+from tailrace.graph.api import fallbacks
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.reactions import Analysis, Reaction
-from tailrace.graph.api.timeline import one_run
-from tailrace.graph.compile import narrowing, sharing
+from tailrace.graph.compile import narrowing, resumable, sharing, turnover
 from tailrace.graph.compile.capture_tasks import Sharding
-from tailrace.graph.compile.lowering import gather
-from tailrace.graph.compile.subexpressions import fields_behind
-from tailrace.graph.compile.tasks import ANYWHERE, Graph, Task, without_collecting
-from tailrace.graph.ir import fallbacks, history, resumable, scans, turnover
+from tailrace.graph.dask import scans
+from tailrace.graph.ir import history
 from tailrace.graph.ir.expressions import Expression, Selection
 from tailrace.graph.ir.fields import JOIN_BYTES, MOST_STAGES, Source
+from tailrace.graph.ir.lowering import gather
+from tailrace.graph.ir.subexpressions import fields_behind
+from tailrace.graph.ir.tasks import ANYWHERE, Graph, Task, without_collecting
 from tailrace.graph.ir.warmup import together
+from tailrace.graph.rules import foreign
+from tailrace.graph.rules.timeline import one_run
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.summaries import SummarySpec

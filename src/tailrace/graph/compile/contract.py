@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from rich.filesize import decimal
 
-from tailrace.graph.api.timeline import describe
+from tailrace.graph.rules.timeline import describe
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import JobSpec, Read, Steps

@@ -6,10 +6,10 @@ The expressions stay as they are. Their `astype` then meets elements that alread
 from collections import defaultdict
 from collections.abc import Sequence
 
-from tailrace.graph.compile.subexpressions import fields_behind
 from tailrace.graph.ir.expressions import Expression, Selection, in_order
 from tailrace.graph.ir.fields import Derived, Source
 from tailrace.graph.ir.precision import is_cast
+from tailrace.graph.ir.subexpressions import fields_behind
 from tailrace.protocol.arrays.summaries import NARROWER
 
 

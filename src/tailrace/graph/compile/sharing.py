@@ -13,15 +13,15 @@ from functools import cached_property, partial
 import numpy as np
 
 from tailrace.executor import nested
-from tailrace.graph.api import foreign
 from tailrace.graph.api.reactions import Reaction
-from tailrace.graph.compile.subexpressions import CommonSubexpressions, fields_behind
 from tailrace.graph.dask.tracing import Traced
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
 from tailrace.graph.ir.fields import Along, Derived, Reduction, Stored
 from tailrace.graph.ir.gather import Applied
+from tailrace.graph.ir.subexpressions import CommonSubexpressions, fields_behind
 from tailrace.graph.ir.warmup import together
+from tailrace.graph.rules import foreign
 
 SHARED_RESULT_BYTES = 8 << 20
 """The most that one pipeline's analyses publish together, since a reader of one is sent them all."""

@@ -17,9 +17,16 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 
 from tailrace.executor import nested
-from tailrace.graph.api.calls import USE_APPLY, WITHOUT_EFFECT, bind, public_name, signature_of, without_masks
-from tailrace.graph.api.operations import require_inexact
-from tailrace.graph.api.spellings import pad_each_axis, tensordot_terms
+from tailrace.graph.rules.calls import (
+    USE_APPLY,
+    WITHOUT_EFFECT,
+    bind,
+    public_name,
+    signature_of,
+    without_masks,
+)
+from tailrace.graph.rules.operations import require_inexact
+from tailrace.graph.rules.spellings import pad_each_axis, tensordot_terms
 
 _DASKS_OWN: Any = da.Array.__array_function__
 

@@ -23,13 +23,13 @@ from tailrace.executor import nested
 from tailrace.executor.kernels import guards
 from tailrace.executor.kernels.summaries import TakesSummary
 from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula, evaluate
-from tailrace.graph.api import foreign
-from tailrace.graph.compile.lowering import compute
-from tailrace.graph.compile.tasks import Graph, Task, without_collecting
 from tailrace.graph.dask import adapter
 from tailrace.graph.dask.chunks import Hinted
 from tailrace.graph.ir.expressions import Expression, Field, Region, cells, widest
 from tailrace.graph.ir.fields import Derived, summary_task
+from tailrace.graph.ir.lowering import compute
+from tailrace.graph.ir.tasks import Graph, Task, without_collecting
+from tailrace.graph.rules import foreign
 
 LAZY = (da.Array, Delayed)
 MIN_AUTO_CHUNK_BYTES = 4 << 20

@@ -10,11 +10,11 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from tailrace.graph.api.array import VirtualArray
-from tailrace.graph.api.calls import constant, implements, lengths_of, refuse_argument
 from tailrace.graph.api.dispatch import apply_elementwise
-from tailrace.graph.api.labelling import Axis
 from tailrace.graph.ir.chunkwise import Picked, reshaped
 from tailrace.graph.ir.expressions import with_axis
+from tailrace.graph.rules.calls import constant, implements, lengths_of, refuse_argument
+from tailrace.graph.rules.labelling import Axis
 from tailrace.protocol.control.jobs import FOREVER
 
 

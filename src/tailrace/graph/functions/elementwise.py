@@ -10,8 +10,8 @@ import numpy as np
 
 from tailrace.executor import nested
 from tailrace.graph.api.array import VirtualArray
-from tailrace.graph.api.calls import USE_APPLY, constant, implements, refuse_argument, refuse_writing
 from tailrace.graph.api.dispatch import apply_elementwise, refuse_where, virtual_among
+from tailrace.graph.rules.calls import USE_APPLY, constant, implements, refuse_argument, refuse_writing
 
 _KEEP_THE_SHAPE = (np.zeros_like, np.ones_like, np.full_like, np.nan_to_num)
 

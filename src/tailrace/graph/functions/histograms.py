@@ -7,10 +7,10 @@ from typing import Any
 import numpy as np
 
 from tailrace.graph.api.array import VirtualArray, common_timeline
-from tailrace.graph.api.calls import implements, refuse_argument
-from tailrace.graph.api.labelling import Axis
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.gather import Histogram
+from tailrace.graph.rules.calls import implements, refuse_argument
+from tailrace.graph.rules.labelling import Axis
 
 
 @implements(np.histogram, virtual=("weights",))

@@ -8,10 +8,10 @@ from typing import Any
 import numpy as np
 
 from tailrace.graph.api.array import VirtualArray
-from tailrace.graph.api.calls import USE_APPLY, implements, signature_of
 from tailrace.graph.functions.axes import one_spatial_axis
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Along, joins_at_once
+from tailrace.graph.rules.calls import USE_APPLY, implements, signature_of
 
 
 @implements(np.fft.fft, np.fft.ifft, np.fft.rfft, np.fft.irfft, np.fft.hfft, np.fft.ihfft)

@@ -8,10 +8,11 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
-from tailrace.graph.api import alignment, labelling
+from tailrace.graph.api import alignment
 from tailrace.graph.api.array import VirtualArray
-from tailrace.graph.api.calls import USE_APPLY, constant, implements, public_name
-from tailrace.graph.api.spellings import tensordot_terms
+from tailrace.graph.rules import labelling
+from tailrace.graph.rules.calls import USE_APPLY, constant, implements, public_name
+from tailrace.graph.rules.spellings import tensordot_terms
 
 Term: TypeAlias = list[Hashable]
 """A symbol for each axis of an array, as in einsum. Axes with the same symbol are paired."""

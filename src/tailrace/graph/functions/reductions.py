@@ -5,14 +5,14 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.graph.api import operations
 from tailrace.graph.api.array import VirtualArray
-from tailrace.graph.api.calls import constant, implements, public_name
 from tailrace.graph.api.dispatch import apply_elementwise
 from tailrace.graph.functions.axes import one_spatial_axis
 from tailrace.graph.functions.lines import reduce_lines
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.chunkwise import Accumulated, PlaceOfExtreme
+from tailrace.graph.rules import operations
+from tailrace.graph.rules.calls import constant, implements, public_name
 
 _NAMES = {np.amin: "min", np.amax: "max", np.nansum: "sum", np.nanprod: "prod"}
 _NEUTRAL = {"sum": 0, "prod": 1, "any": False, "all": True}

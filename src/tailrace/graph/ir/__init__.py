@@ -1,1 +1,1 @@
-"""The intermediate representation: what a virtual array is at one step."""
+"""The intermediate representation: what a virtual array is at one step, and the tasks that compute it."""

@@ -9,10 +9,10 @@ import numpy as np
 
 from tailrace.executor.kernels import chunkwise
 from tailrace.executor.program import CALL
-from tailrace.graph.compile.lowering import compute, gather
-from tailrace.graph.compile.tasks import Graph, Task
 from tailrace.graph.ir.expressions import Expression, Region, as_slice, cells, count, widest, with_axis
 from tailrace.graph.ir.fields import JOIN_BYTES, Derived
+from tailrace.graph.ir.lowering import compute, gather
+from tailrace.graph.ir.tasks import Graph, Task
 
 LEAST_GAP_BYTES = 8192
 """A rank copies this much in about the time that one more read costs it."""

@@ -22,8 +22,8 @@ import numpy as np
 from tailrace.executor.kernels import elementwise, histories
 from tailrace.executor.nested import Leaf
 from tailrace.executor.program import ALWAYS, CALL, LITERAL
-from tailrace.graph.compile.tasks import SMALL_BYTES, Graph, Past, Task
 from tailrace.graph.ir.origins import Origin
+from tailrace.graph.ir.tasks import SMALL_BYTES, Graph, Past, Task
 from tailrace.graph.ir.warmup import Warmup, together
 
 T = TypeVar("T")

@@ -14,9 +14,6 @@ import numpy as np
 from tailrace.executor.kernels import elementwise, summaries
 from tailrace.executor.kernels.reducers import Array, Fold, Reducer
 from tailrace.executor.program import CALL, PIECE, TIMESTAMP
-from tailrace.graph.compile.fusing import kernel
-from tailrace.graph.compile.lowering import KernelCall, compute, gather
-from tailrace.graph.compile.tasks import ANYWHERE, Graph, Task
 from tailrace.graph.ir.expressions import (
     Elementwise,
     Expression,
@@ -30,8 +27,11 @@ from tailrace.graph.ir.expressions import (
     widest,
     with_axis,
 )
+from tailrace.graph.ir.fusing import kernel
+from tailrace.graph.ir.lowering import KernelCall, compute, gather
 from tailrace.graph.ir.origins import Origin
 from tailrace.graph.ir.precision import is_cast, widen_products
+from tailrace.graph.ir.tasks import ANYWHERE, Graph, Task
 from tailrace.graph.ir.warmup import together
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Layout, tiling

@@ -9,10 +9,10 @@ import numpy as np
 from tailrace.executor.kernels import elementwise
 from tailrace.executor.kernels.reducers import Fold
 from tailrace.executor.program import CALL
-from tailrace.graph.compile.lowering import gather
-from tailrace.graph.compile.tasks import Graph, Task
 from tailrace.graph.ir.expressions import Edges, Expression, Region, cells
 from tailrace.graph.ir.fields import Derived
+from tailrace.graph.ir.lowering import gather
+from tailrace.graph.ir.tasks import Graph, Task
 
 
 def whole(graph: Graph, x: Expression, lag: int) -> Task:

@@ -6,11 +6,11 @@ import numpy as np
 
 from tailrace.executor.kernels import elementwise
 from tailrace.executor.program import CALL
-from tailrace.graph.compile.lowering import gather
-from tailrace.graph.compile.tasks import Graph, Task
 from tailrace.graph.ir.expressions import Expression, Region, as_slice, with_axis
 from tailrace.graph.ir.fields import Shifting
 from tailrace.graph.ir.gather import whole
+from tailrace.graph.ir.lowering import gather
+from tailrace.graph.ir.tasks import Graph, Task
 
 
 class Gradient(Shifting):

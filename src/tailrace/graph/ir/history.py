@@ -13,10 +13,10 @@ import numpy as np
 
 from tailrace.executor.kernels import histories
 from tailrace.executor.program import ABSENT, CALL, LITERAL
-from tailrace.graph.compile.lowering import compute
-from tailrace.graph.compile.tasks import SMALL_BYTES, Graph, Past, Task
 from tailrace.graph.ir.expressions import Expression, Field, Region, Selection, count
 from tailrace.graph.ir.fields import TIME, Derived, Source
+from tailrace.graph.ir.lowering import compute
+from tailrace.graph.ir.tasks import SMALL_BYTES, Graph, Past, Task
 from tailrace.graph.ir.warmup import Gate, Warmup
 from tailrace.protocol.control.jobs import COORDINATOR
 

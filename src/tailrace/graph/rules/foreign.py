@@ -19,7 +19,7 @@ import cloudpickle
 import numpy as np
 from dask.utils import methodcaller
 
-from tailrace.graph.api.axis_arrays import AxisArray
+from tailrace.graph.rules.axis_arrays import AxisArray
 
 T = TypeVar("T")
 _LIBRARIES = {"builtins", "cytoolz", "dask", "functools", "numpy", "_operator", "operator", "toolz"}

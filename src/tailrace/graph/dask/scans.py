@@ -11,12 +11,12 @@ from dask.delayed import Delayed, delayed
 
 from tailrace.executor import nested
 from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula
-from tailrace.graph.compile.subexpressions import fields_behind
-from tailrace.graph.compile.tasks import Graph, Task
 from tailrace.graph.dask.chunks import map_chunks
 from tailrace.graph.dask.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
 from tailrace.graph.ir.expressions import Expression, Region, cells
 from tailrace.graph.ir.history import Ticks, earlier_output, gates
+from tailrace.graph.ir.subexpressions import fields_behind
+from tailrace.graph.ir.tasks import Graph, Task
 from tailrace.graph.ir.warmup import Gate, Warmup
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import StateMap, StateSlot

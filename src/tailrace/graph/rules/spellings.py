@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 
-from tailrace.graph.api.calls import refuse_argument
+from tailrace.graph.rules.calls import refuse_argument
 
 
 def pad_each_axis(

@@ -7,12 +7,12 @@ from threading import RLock
 
 from tailrace.executor import nested
 from tailrace.graph.api.array import VirtualArray
-from tailrace.graph.compile.lowering import compute
-from tailrace.graph.compile.subexpressions import fields_behind
-from tailrace.graph.compile.tasks import Graph, Task
+from tailrace.graph.dask.scans import scans_behind
 from tailrace.graph.ir.expressions import Expression, Region
 from tailrace.graph.ir.fields import Derived
-from tailrace.graph.ir.scans import scans_behind
+from tailrace.graph.ir.lowering import compute
+from tailrace.graph.ir.subexpressions import fields_behind
+from tailrace.graph.ir.tasks import Graph, Task
 
 _LOCK = RLock()
 

@@ -6,8 +6,8 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.graph.api.calls import USE_APPLY
 from tailrace.graph.ir.expressions import Expression
+from tailrace.graph.rules.calls import USE_APPLY
 
 
 def items_of(key: Any) -> list[Any]:

@@ -13,10 +13,10 @@ import numpy as np
 from tailrace.executor.kernels.reducers import Array
 from tailrace.executor.program import CALL
 from tailrace.graph.api.array import VirtualArray, common_timeline
-from tailrace.graph.compile.lowering import compute, gather
-from tailrace.graph.compile.tasks import Graph, Task
 from tailrace.graph.ir.expressions import Edges, Expression, Region, as_slice, cells, count, cut
 from tailrace.graph.ir.fields import Constant, Derived
+from tailrace.graph.ir.lowering import compute, gather
+from tailrace.graph.ir.tasks import Graph, Task
 
 GROUP_RATIO = 2
 """Small pieces share a task until they are this many times as large as its sums, which take time to clear."""

@@ -8,8 +8,8 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor.kernels import guards
-from tailrace.graph.api.operations import samples
 from tailrace.graph.ir.expressions import Elementwise, Expression
+from tailrace.graph.rules.operations import samples
 
 TRIAL_LENGTH = 4
 REPEATS = 20

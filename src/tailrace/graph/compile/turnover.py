@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from tailrace.executor.program import APPLY, CALL, RECALL, SAVE, evaluate
-from tailrace.graph.compile.tasks import Task
+from tailrace.graph.ir.tasks import Task
 
 
 @dataclass(frozen=True)

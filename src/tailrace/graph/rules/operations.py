@@ -7,10 +7,10 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor.kernels.reducers import Fold, Variance
-from tailrace.graph.api.calls import USE_APPLY
 from tailrace.graph.ir.expressions import Elementwise, Expression
 from tailrace.graph.ir.fields import Constant, Reduction
 from tailrace.graph.ir.precision import as_item, cast, double, is_item, widen_products
+from tailrace.graph.rules.calls import USE_APPLY
 
 FOLDS: dict[str, np.ufunc] = {
     "sum": np.add,

@@ -8,8 +8,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.graph.api.calls import constant
-from tailrace.graph.api.labelling import Axis, same_coordinates
+from tailrace.graph.rules.calls import constant
+from tailrace.graph.rules.labelling import Axis, same_coordinates
 from tailrace.protocol.arrays.coordinates import canonical
 
 CELL_ROUNDING = 1e-9

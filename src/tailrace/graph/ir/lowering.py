@@ -8,10 +8,10 @@ from typing import Any
 from tailrace.executor.kernels import elementwise
 from tailrace.executor.kernels.reducers import Reducer
 from tailrace.executor.program import CALL
-from tailrace.graph.compile.fusing import kernel
-from tailrace.graph.compile.halo_kernel import HaloKernel
-from tailrace.graph.compile.tasks import Graph, Task
 from tailrace.graph.ir.expressions import Expression, Region, Selection, count, cut
+from tailrace.graph.ir.fusing import kernel
+from tailrace.graph.ir.halo_kernel import HaloKernel
+from tailrace.graph.ir.tasks import Graph, Task
 
 
 class KernelCall:

@@ -9,12 +9,12 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from tailrace.executor.program import PIECE, TIMESTAMP
-from tailrace.graph.compile.subexpressions import inputs_of
-from tailrace.graph.compile.tasks import Graph, Task
+from tailrace.graph.dask.scans import describe, scans_behind
 from tailrace.graph.ir.expressions import Expression, Field
 from tailrace.graph.ir.fields import TIME
 from tailrace.graph.ir.history import longest_leased_lag
-from tailrace.graph.ir.scans import describe, scans_behind
+from tailrace.graph.ir.subexpressions import inputs_of
+from tailrace.graph.ir.tasks import Graph, Task
 from tailrace.graph.ir.warmup import together
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import StateMap, StateSlot
