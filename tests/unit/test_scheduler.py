@@ -62,6 +62,18 @@ def test_a_restarted_scheduler_with_only_new_workers_lets_a_reader_keep_its_plac
     assert [overview.placement for overview in cluster.take("reader", m.Overview)] == [cluster.placement]
 
 
+def test_a_client_of_a_restarted_scheduler_sees_a_change_of_its_new_workers_at_once():
+    cluster = DrivenScheduler()
+    cluster.machine.predecessor = Predecessor.ENDED
+    known = cluster.placement.version
+    cluster.lose("worker c", Ending.CLOSED)
+    cluster.report("a", "b")
+    cluster.tick(TIMEOUTS.failover)
+    assert cluster.placement.version != known
+    cluster.hear("client", m.Describe(known))
+    assert [overview.placement for overview in cluster.take("client", m.Overview)] == [cluster.placement]
+
+
 def test_a_worker_that_the_scheduler_cannot_call_back_is_refused(cluster):
     cluster.hear("worker d", m.Register(member("d"), 0, False))
     cluster.lose("d", Ending.REFUSED)

@@ -72,7 +72,8 @@ class Scheduler(Machine):
         """Set by the shell, to label runs with."""
         self.predecessor = Predecessor.NONE
         """Set by the shell, from the contact file that this scheduler replaces."""
-        self._epoch, self._rank_timeout_ticks = incarnation, rank_timeout_ticks
+        self._first_epoch = self._epoch = incarnation
+        self._rank_timeout_ticks = rank_timeout_ticks
         self._run_state = RunState()
         """The latest run state that was sent under the present placement."""
         self._campaigns = Campaigns(self.registry)
@@ -514,8 +515,9 @@ class Scheduler(Machine):
         dying = progress and (progress.ranks.disconnected or (restarted and not progress.present))
         is_open = registry.open_run and registry.open_run.id == self.placement.run and not dying
         rejected = self._rendezvous.state.reason if self._rendezvous.state.fatal else ""
-        # A reader would take an empty placement to mean that its job is gone.
-        is_premature = known is not None and self._may_yet_learn and not self.placement.documents()
+        # An earlier scheduler's reader would take an empty placement to mean that its job is gone.
+        knows_earlier = known is not None and known[0] < self._first_epoch
+        is_premature = knows_earlier and self._may_yet_learn and not self.placement.documents()
         placement = None if self.placement.version == known or is_premature else self.placement
         open_run = self.placement.run if is_open else ""
         return m.Overview(placement, open_run, self.waiting_for, rejected, self.absences.silences())
