@@ -106,6 +106,27 @@ A new worker and the next simulation formed a run after 3 s, and the job with it
 The same runs showed that the workers beside a scheduler that was merely cut off stayed with it for good, since it still answered at the address that they remembered. A worker that
 hangs up on its scheduler now reads the contact file again. With two and with three machines, results were back 20 to 26 s after the silent loss, and none of 640 accepted steps was missing.
 
+## A dead worker's last words
+
+With two machines, the scheduler's was cut off, went on alone, and had its processes killed. Then the cut healed, and the states were forfeited, although no rank had ever
+reached the lone worker. Its kernel had kept the new route and assignment, and delivered them. The ranks followed, let go of the surviving worker, and so seemed to have moved on.
+The wrong rule was that receiving an assignment means working under it. The simulator had missed it because its cut-off workers always lived to see the cut heal.
+
+| Option | Outcome |
+|---|---|
+| A rank counts as moved on only once it has heard of a new admission | Not built. It may have voted without hearing the verdict, so one rank that stayed would no longer prove anything. And a queued schedule can make it drop a piece that only the dead worker has used. |
+| A rank votes at once, but keeps its old links and copies until the primary answers | Not built. It needs a third answer to the new scheduler's question, and a condition in three places. |
+| The lone worker closes its ranks' links, so that they dial afresh | Not built. A rank that died just then would leave no evidence of its death. |
+| A ping before every epoch's route | Not built. Every rank that holds the GIL would wait for one more round trip in every epoch. With two serving machines, one survives to speak for the epoch anyway. |
+| **A ping first, only when one machine serves while workers are silent** | A dead worker's queue then holds nothing that changes a rank. |
+
+| Case | Before | After |
+|---|---|---|
+| Simulated, with 2 or 4 workers and 1 or 4 ranks | 48 of 64 runs lost accepted steps | 0 of 64 |
+| Real processes whose ranks hold the GIL | 4 of 4 runs forfeited states | 0 of 3 runs, with 13 such faults |
+
+On real processes it is a race, since a heartbeat that reaches the dead socket first resets it. Ranks that did not hold the GIL won it in all of 16 faults here, though not in the runs that first showed it.
+
 ## `accepted` and the time label
 
 A rank accepted a step without a piece at once, as nothing could lag to its earlier pieces. But rank 0 sends every step's time label, and a lag needs the earlier labels,

@@ -31,6 +31,7 @@ CHECKS = {
     # This is within 1% of the least memory with which the job is accepted.
     "tight-memory": f"{SOAK} --seconds 240 --only total rate alert --memory-limit 246000000",
     "two-machines": f"{LIGHT} --seconds 300 --machines ab --lasting 2 30 --faults {TAKEOVERS} kill",
+    "two-machines-gil": f"{LIGHT} --machines ab --hold-gil --faults scheduler-machine-cut-killed kill",
     "minutes-scheduler": f"{MINUTES} scheduler-cut scheduler-restarted cut-with-scheduler scheduler-paused",
     "minutes-takeover": f"{MINUTES} {TAKEOVERS} scheduler-machine-paused",
     "minutes-workers": f"{MINUTES} pause cut-full cut-with-ranks rank-paused --hold-gil",

@@ -113,6 +113,20 @@ def silence_schedulers_machine(site: Site, victim: int):
 
 
 @contextmanager
+def kill_schedulers_machine_behind_a_cut(site: Site, victim: int):
+    """It has had time to go on alone. Once the cut heals, its kernel sends what the dead processes wrote."""
+    site.on("standby")
+    with split_with_scheduler(site, victim):
+        time.sleep(max(ALONE_S))
+        send(signal.SIGKILL, _with_scheduler(site, victim))
+        site.scheduler.kill()
+        site.move_scheduler()
+    yield
+    for number in site.neighbours(victim):
+        site.replace_worker(number)
+
+
+@contextmanager
 def supplant_scheduler(site: Site, victim: int):
     """Its machine is only cut off, but an operator takes it for lost, and starts another scheduler."""
     site.on("standby")
@@ -143,6 +157,7 @@ SPLITS = {
     "cut-with-ranks": lambda site, victim: split(site, {site.machines[victim], "ranks"}),
     "scheduler-cut": lambda site, _: split(site, {site.scheduler_host}),
     "scheduler-machine-silent": silence_schedulers_machine,
+    "scheduler-machine-cut-killed": kill_schedulers_machine_behind_a_cut,
     "scheduler-supplanted": supplant_scheduler,
     "cut-anywhere": split_anywhere,
 }

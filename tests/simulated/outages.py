@@ -16,7 +16,8 @@ class Outages:
         self.ranks = simulation.nodes
 
     def draw(self):
-        return self.rng.choice([self.restart_scheduler, self.cut_scheduler_then_crash, self.lose_its_machine])
+        of_machine = [self.lose_its_machine, self.kill_its_machine_behind_a_cut]
+        return self.rng.choice([self.restart_scheduler, self.cut_scheduler_then_crash, *of_machine])
 
     def restart_scheduler(self):
         """The workers find the new one in any order, those that were already paused among them."""
@@ -65,11 +66,33 @@ class Outages:
         for _ in () if cuts else workers:
             cluster.add_worker()
 
+    def kill_its_machine_behind_a_cut(self):
+        world, cluster, rng = self.world, self.cluster, self.rng
+        workers, lost = machine_with_scheduler(cluster, rng)
+        kill_behind_a_cut(world, lost, rng.uniform(1, 20))
+        world.run(rng.choice([0, 0.5, 10]))
+        cluster.restart_scheduler()
+        for _ in workers:
+            cluster.add_worker()
+
     def _one_by_one(self, workers, bring_back):
         apart_s = self.rng.choice([0.5, APART_S])
         for node in self.rng.sample(workers, len(workers)):
             bring_back(node)
             self.world.run(self.rng.choice([0, 1]) * self.rng.uniform(0, apart_s))
+
+
+def kill_behind_a_cut(world, lost, cut_s):
+    """Their kernel lives on, so what they sent into the cut arrives after their death."""
+    cuts = both_ways(lost, set(world.nodes.values()).difference(lost))
+    world.cuts |= cuts
+    world.run(cut_s)
+    for node in lost:
+        world.kill(node, silently=True)
+    world.heal(cuts)
+    world.run(0.5)
+    for node in lost:
+        world.reboot(node)
 
 
 def machine_with_scheduler(cluster, rng):

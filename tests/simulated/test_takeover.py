@@ -9,6 +9,7 @@ from tailrace.protocol.wire import messages as m
 from tests.checker.judge import judge
 from tests.checker.records import Record
 from tests.simulated import users
+from tests.simulated.outages import kill_behind_a_cut
 from tests.simulated.scenario import LONG_S, Cluster
 from tests.simulated.story import SIZE, Story
 from tests.simulated.users import Operator, Simulation
@@ -80,6 +81,32 @@ def test_the_state_outlives_the_schedulers_machine(loss, machines, holds_gil):
     assert flows(story, 2 * LONG_S)
     assert story.finish() == []
     assert story.reader.reading.missed == []
+
+
+@pytest.mark.parametrize("holds_gil", [False, True])
+@pytest.mark.parametrize("machine", [0, 1])
+@pytest.mark.parametrize("workers", [2, 4])
+def test_ranks_do_not_follow_a_machine_that_went_on_alone_and_has_died_since(workers, machine, holds_gil):
+    story = Story(workers=workers, machines=2, holds_gil=holds_gil)
+    cluster, epochs = story.cluster, story.scheduler.epochs
+    kill_behind_a_cut(story.world, [cluster.scheduler, *on_machine(cluster, machine)], cut_s=5)
+    assert story.scheduler.epochs > epochs
+    cluster.restart_scheduler()
+    assert flows(story, LONG_S)
+    assert story.finish() == []
+    assert story.reader.reading.missed == []
+
+
+def test_ranks_that_die_before_they_answer_the_last_machines_ping_end_their_run():
+    story = Story()
+    world, cluster = story.world, story.cluster
+    story.simulation.pause()
+    world.lose_power(cluster.workers[0])
+    assert world.run(10, lambda: cluster.workers[1].machine.view.placement.may_be_cut_off)
+    world.run(1)
+    for node in story.simulation.nodes:
+        world.kill(node)
+    assert world.run(LONG_S, lambda: "vanished" in story.aborted)
 
 
 @pytest.fixture

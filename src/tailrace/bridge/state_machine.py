@@ -265,6 +265,8 @@ class Rank(Machine):
                 self._start_over(replaced)
             case m.Route(epoch, list(holders)):
                 links.follow(epoch, holders)
+            case m.Ping():
+                links.answer_ping(link)
             case m.CheckEpoch():
                 links.check_epoch(link, message, session.assignment.epoch)
             case m.Assignment() if links.assigned(link, message.epoch):

@@ -35,6 +35,8 @@ class Links:
         self._bulk_is_open = False
         self._awaits_answer = False
         """Whether the primary has yet to say which of the offered copies it wants."""
+        self._assignment_due_at = 0
+        """The tick until which it expects an assignment, because it has answered a ping."""
         self._asked_at = 0
         """The tick of the latest dial or offer."""
         self._disconnected = False
@@ -51,10 +53,12 @@ class Links:
 
     @property
     def is_connecting(self) -> bool:
-        """Whether it has only just dialled, so that a few round trips should restore all that it had.
+        """Whether it has just dialled or been pinged, so that a few round trips should restore what it had.
 
         That is a control link to each holder, and a primary that has asked for the copies which it lacks.
         """
+        if self._machine.ticks < self._assignment_due_at:
+            return True
         if self._machine.ticks - self._asked_at >= TIMEOUTS.retry:
             return False
         if self.holders[0] in (away := self._refusing | self._unanswering):
@@ -88,6 +92,11 @@ class Links:
         self._unanswering &= set(holders)
         self.dial_missing()
 
+    def answer_ping(self, link: Link) -> None:
+        if link in self._control_links:
+            self._machine.send(link, m.Ping())
+            self._assignment_due_at = self._machine.ticks + TIMEOUTS.retry
+
     def check_epoch(self, link: Link, check: m.CheckEpoch, assigned_epoch: int) -> None:
         """Answers a new scheduler. A rank that has stayed turns away from the earlier scheduler's workers."""
         if link in self._control_links:
@@ -100,6 +109,7 @@ class Links:
         """Returns whether the assignment is that of the present primary."""
         if epoch != self.epoch or not self.is_primary(link):
             return False
+        self._assignment_due_at = 0
         if link != self.primary:  # Whatever stalled the old control link will have stalled the bulk link too.
             self._drop_bulk()
             self.primary, self._disconnected = link, False

@@ -291,6 +291,11 @@ class Placement(Struct, frozen=True):
         """The root of the relay tree. It is rank 0's primary, so that timestamps travel only downwards."""
         return self.primaries[0] if self.primaries else 0
 
+    @property
+    def may_be_cut_off(self) -> bool:
+        """Whether a single machine serves while workers are silent, so that it may be the one at fault."""
+        return bool(self.absent) and len({member.machine for member in self.members}) == 1
+
     def running(self) -> list[JobEntry]:
         return [job for job in self.jobs if job.state == "running"]
 

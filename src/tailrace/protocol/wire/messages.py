@@ -211,6 +211,10 @@ class Detach(Message):
     """The rank no longer needs this control link. It may not close it itself, so it asks the worker to."""
 
 
+class Ping(Message):
+    """From a worker that tells the rank of a new epoch only once the rank has sent this back."""
+
+
 class Route(Message):
     """The addresses of a rank's holders in an epoch, the primary first. None means that its run is over."""
 
@@ -682,7 +686,7 @@ class Died(Message):
 Wire: TypeAlias = (
     AnyCopy | Have | Want | Lack | Got | Beat
     | Join | Directions | Wait
-    | Attach | Detach | Route | Assignment | Complaint | RankStatus | Schedule | Replicate | Replicated
+    | Attach | Detach | Ping | Route | Assignment | Complaint | RankStatus | Schedule | Replicate | Replicated
     | Hello | LinkReport | Alive | Padding | Routed | Saved | Ended | Turn | RunState | ProgressReport
     | Register | Seal | Report | Install | Redirect | Pull | Amend | Fetch | Fetched
     | Accuse | Unreachable | Unfit | Drained | CheckEpoch | EpochChecked | CheckedRanks

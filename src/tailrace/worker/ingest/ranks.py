@@ -64,7 +64,12 @@ class Ranks:
             if key.kind in (m.Kind.PIECE, m.Kind.TIMESTAMP) and not view.is_draining(key)
         )
         for link in list(self._control_links.attached):
-            self._route(link)
+            # What is sent into a cut may arrive after this machine's processes have died. A rank that then
+            # followed this epoch would leave the surviving workers, and drop pieces that they still need.
+            if view.placement.may_be_cut_off:
+                self._machine.send(link, m.Ping())
+            else:
+                self._route(link)
         self._find_disconnected()
 
     def amend(self) -> None:
@@ -94,6 +99,8 @@ class Ranks:
             case m.Detach() if not attach.bulk:
                 self._control_links.detach(link)
                 self._detach_session(link, attach.rank)
+            case m.Ping() if not (attach.bulk or self._view.is_sealed):
+                self._route(link)
             case m.Complaint() if not attach.bulk:
                 self._control_links.complain(link, message)
                 self._machine.send(link, m.Beat(stale))
@@ -230,11 +237,11 @@ class Ranks:
             closed = self._control_links.was_closed(rank) or any(
                 rank in s.closed for s in self._link_reports.values()
             )
-            session.disconnected = closed and session.link is None
+            session.disconnected = closed and self._control_links.of(rank) is None
 
     def _detach_session(self, link: Link, rank: int) -> bool:
         session = self._sessions.get(rank)
-        if session is None or session.link != link:
+        if session is None or session.link not in (link, None):  # It has none until it answers a ping.
             return False
         session.link = None
         self._find_disconnected()
