@@ -15,7 +15,7 @@ from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.outbox import Outbox
 from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.run.run_lookup import RunLookup
-from tailrace.bridge.run.run_session import RunSession, Situation
+from tailrace.bridge.run.run_session import RunSession, SolverState
 from tailrace.protocol.arrays.declaration import as_list
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
@@ -133,10 +133,10 @@ class Rank(Machine):
             return None
         self.session.buffers.lent |= {array_name(key)}
         reservation = self.session.buffers.reserved.get(self.position)
-        if reservation is None or key not in reservation.cut.wholes:
+        if reservation is None or key not in reservation.cut.whole_blocks:
             return None
         self.promise.lent.add(array_name(key))
-        return reservation.piece[reservation.cut.wholes[key] :]
+        return reservation.piece[reservation.cut.whole_blocks[key] :]
 
     def begin(self, checkpoint: bool = False) -> tuple[Receipt, Reservation | None]:
         """Starts a put. Given a reservation, the caller cuts the step into it and calls `finish`."""
@@ -192,7 +192,7 @@ class Rank(Machine):
     def leave_now(self) -> None:
         """`close` has waited long enough. What is still pending stays so."""
         if self.session:
-            self.session.leave_now(self._situation)
+            self.session.leave_now(self._solver_state)
         self.outbox.abandon()
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
@@ -222,7 +222,7 @@ class Rank(Machine):
 
     def advance(self, now: float) -> None:
         if self.session:
-            self.session.advance(self._situation, now)
+            self.session.advance(self._solver_state, now)
             if self.session.has_left and not self.closing:
                 self._start_over()
         links = self.session.links if self.session else None
@@ -234,9 +234,9 @@ class Rank(Machine):
         self._lookup.update(hears_holder)
 
     @property
-    def _situation(self) -> Situation:
+    def _solver_state(self) -> SolverState:
         failure = self.closing.failure if self.closing else ""
-        return Situation(self.position, self.promise, self._phase, failure, self.stall_s)
+        return SolverState(self.position, self.promise, self._phase, failure, self.stall_s)
 
     @property
     def _phase(self) -> m.RankPhase:
@@ -288,7 +288,7 @@ class Rank(Machine):
             self.waiting = m.Wait(f"the worker at {directions.holders[0]}")
 
     def _start_over(self, replaced: bool = False) -> None:
-        """The run went on without this rank, or ended. With all of its fellows it can form another."""
+        """Leaves a run that has ended or gone on without this rank. The ranks may then form a new one."""
         assert self.session
         # A new name keeps it out of the old run. A run that has replaced that one may know its old name.
         if not replaced:

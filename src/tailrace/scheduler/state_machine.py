@@ -325,9 +325,7 @@ class Scheduler(Machine):
         return planned and (at_boundary or bool(self._awaited()) or (moving and self._balance.is_behind))
 
     def _run(self, phase: Running, now: float) -> None:
-        """Applies the root's progress reports and the analysts' requests, and sends the next run
-        state if it is due.
-        """
+        """Applies the progress reports and the analysts' requests, and sends a run state if one is due."""
         registry, admission = self.registry, self.registry.admission
         cursors, awaited = admission.run_state.cursors, self._awaited()
         admission.awaited = name_workers(awaited) if awaited else ""
@@ -464,9 +462,7 @@ class Scheduler(Machine):
         return []
 
     def _install(self, reports: dict[str, m.Report]) -> None:
-        """Ends a seal: chooses the workers that serve, places the ranks and pipelines, and tells
-        every worker.
-        """
+        """Ends a seal: chooses the serving workers, places ranks and pipelines, and tells every worker."""
         before, registry = self._balance.apply(self.placement, self.ticks), self.registry
         self._takeover.conclude(before, reports.keys())
         self.absences.regroup(before, reports.keys())

@@ -349,7 +349,7 @@ class Store(Machine):
         match message:
             case m.Routed() if message.pipeline in self.drivers:
                 self.drivers[message.pipeline].value(message.step, payload)
-            case m.Turn():
+            case m.NextState():
                 for driver in self.drivers.values():
                     if driver.state_pipeline == message.pipeline:
                         driver.start_from(message.watermark)

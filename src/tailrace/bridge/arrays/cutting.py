@@ -64,7 +64,7 @@ class Cut:
         self.has_summaries = any(read.summary for read in reads)
         self.size_bytes = 0
         """The room that the piece takes, with padding."""
-        self.wholes: dict[BlockKey, int] = {}
+        self.whole_blocks: dict[BlockKey, int] = {}
         """For each block that lies in the piece as one part: its offset."""
         self.deferrable = {
             key
@@ -92,7 +92,7 @@ class Cut:
         return self.tiles(self.fill(arrays, piece, hold_gil), piece, step, rank)
 
     def fill(self, arrays: Arrays, piece: memoryview, hold_gil: bool) -> Orders:
-        """Makes the parts of these arrays in one pass, but for one that was computed in its place."""
+        """Copies these arrays' parts into the piece in one pass, except any that was computed in place."""
         parts: list[Any] = []
         offsets = []
         for key, selection, gap, offset, reduction in self._copies:
@@ -125,7 +125,7 @@ class Cut:
             selection = None if read.box == block.box else (*boxes.locate(read.box, block.box), ...)
             reduction = native_reduction(block.dtype, read.narrowed, read.summary)
             if selection is None and reduction is None:
-                self.wholes[key] = offset
+                self.whole_blocks[key] = offset
             in_c, in_f = (
                 Part(read.array, read.box, offset - start, order, read.narrowed, read.summary)
                 for order in ("C", "F")

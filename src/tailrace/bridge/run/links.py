@@ -44,7 +44,7 @@ class Links:
         self._refusing: set[str] = set()
         self._unanswering: set[str] = set()
         """The holders whose latest dial timed out. Waiting for the next would only hold `put` up."""
-        self._unheard_ticks = self._unvouched_ticks = 0
+        self._unheard_ticks = self._stale_ticks = 0
         """The ticks since any holder's heartbeat, and since one from a holder in touch with the cluster."""
 
     @property
@@ -78,7 +78,7 @@ class Links:
     @property
     def lost(self) -> bool:
         """Whether only the scheduler can say where the rank should go."""
-        return not self.hears_holder or self._unvouched_ticks >= TIMEOUTS.stall
+        return not self.hears_holder or self._stale_ticks >= TIMEOUTS.stall
 
     def follow(self, epoch: int, holders: list[str]) -> None:
         if epoch < self.epoch:
@@ -86,7 +86,7 @@ class Links:
         if holders[:1] != self.holders[:1]:
             self._drop_bulk()
             self.primary, self._disconnected = None, False
-            self.silent_ticks = self._unheard_ticks = self._unvouched_ticks = 0
+            self.silent_ticks = self._unheard_ticks = self._stale_ticks = 0
         self.epoch, self.holders = epoch, holders
         self._refusing &= set(holders)
         self._unanswering &= set(holders)
@@ -98,7 +98,7 @@ class Links:
             self._assignment_due_at = self._machine.ticks + TIMEOUTS.retry
 
     def check_epoch(self, link: Link, check: m.CheckEpoch, assigned_epoch: int) -> None:
-        """Answers a new scheduler. A rank that has stayed turns away from the earlier scheduler's workers."""
+        """Answers a new scheduler. A rank that has stayed then stops following the earlier one's workers."""
         if link in self._control_links:
             stayed = assigned_epoch <= check.latest_known
             if stayed and check.epoch > self.epoch:  # The new placement may have overtaken the question.
@@ -113,7 +113,7 @@ class Links:
         if link != self.primary:  # Whatever stalled the old control link will have stalled the bulk link too.
             self._drop_bulk()
             self.primary, self._disconnected = link, False
-        self.silent_ticks = self._unheard_ticks = self._unvouched_ticks = 0
+        self.silent_ticks = self._unheard_ticks = self._stale_ticks = 0
         self.dial_missing()
         for other, control_link in list(self._control_links.items()):
             if control_link.address not in self.holders:
@@ -126,7 +126,7 @@ class Links:
     def heard(self, link: Link, beat: m.Beat) -> None:
         self._unheard_ticks = 0
         if not beat.stale:
-            self._unvouched_ticks = 0
+            self._stale_ticks = 0
         if link == self.primary:
             self.silent_ticks = 0
 
@@ -162,7 +162,7 @@ class Links:
         """
         self.silent_ticks += 1
         self._unheard_ticks += 1
-        self._unvouched_ticks += 1
+        self._stale_ticks += 1
         ticks = self._machine.ticks
         if self.silent_ticks % TIMEOUTS.stall == 0 and all(
             each.is_open for each in self._control_links.values()

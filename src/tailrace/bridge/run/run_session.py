@@ -26,7 +26,7 @@ that the scheduler's offers stay ahead of the simulation.
 """
 
 
-class Situation(NamedTuple):
+class SolverState(NamedTuple):
     """What the simulation has done with the bridge so far."""
 
     position: int
@@ -89,7 +89,7 @@ class RunSession:
             self._admitted_before = self._admitted_before.union(self.schedule.admitted)
             self._adopted = (NO_REVISION, 0)
             for step in self._static_pieces.keys() - self._outbox.entries.keys():
-                self._add(*self._static_pieces[step]).sent = True  # So it is only offered.
+                self._add(*self._static_pieces[step]).sent = True  # It is resent only if asked for.
         self.assignment = assignment
         self.report_again()
 
@@ -101,24 +101,23 @@ class RunSession:
         if self._told and self._told.stall_s != stall_s and self._machine.ticks % 10 == 0:
             self.report_again()
 
-    def advance(self, now: Situation, clock_s: float) -> None:
+    def advance(self, solver: SolverState, clock_s: float) -> None:
         outbox, buffers = self._outbox, self.buffers
-        leaving = now.phase is not m.RankPhase.PUTTING or bool(self.schedule.aborted)
+        leaving = solver.phase is not m.RankPhase.PUTTING or bool(self.schedule.aborted)
         if self._add_static():  # No step may be accepted without them.
             outbox.accept_replicated()
-        # A suspended analysis must not delay `close`, so steps that the workers cannot replicate stay
-        # pending.
+        # A suspended analysis must not delay `close`, so steps that cannot be replicated stay pending.
         if (
             leaving
             and not self.sent_end_marker
             and (not outbox.pending() or outbox.is_stranded(self.schedule))
         ):
-            self._send_end_marker(now)
+            self._send_end_marker(solver)
         if self.links.primary is None:
             return
         if not leaving:
-            self._vote(now)
-        since = buffers.renew(now.position, now.promise)
+            self._vote(solver)
+        since = buffers.renew(solver.position, solver.promise)
         if since is not None and self._adopted[0] != self.assignment.revision:
             self._adopted = (self.assignment.revision, since)
         if not leaving:
@@ -126,7 +125,7 @@ class RunSession:
         if deferred_task := buffers.deferred_task:
             buffers.deferred_task = None
             self._machine.delegate(deferred_task)
-        self._report(now, clock_s)
+        self._report(solver, clock_s)
         if self.links.bulk is None:
             return
         if self._offered_on != (offered_on := (self.assignment.epoch, self.links.bulk)):
@@ -137,18 +136,16 @@ class RunSession:
         if leaving:
             outbox.hand_over(self.schedule)
         else:
-            self._make_room(outbox.held(), self._free_steps() - len(unvoted := self._unvoted(now)))
+            self._make_room(outbox.held(), self._free_steps() - len(unvoted := self._unvoted(solver)))
             needed = sum(
                 buffers.may_take_slot(step, self.schedule.withheld.get(step, ())) for step in unvoted
             )
             self._make_room(outbox.in_slots(), self._free_slots() - needed)
 
-    def leave_now(self, now: Situation) -> None:
-        """Gives up the pending steps, and sends its end marker on the control links, where
-        nothing is queued.
-        """
+    def leave_now(self, solver: SolverState) -> None:
+        """Gives up the pending steps, and sends the end marker on the control links, which have no queue."""
         if not self.sent_end_marker:
-            self._send_end_marker(now)
+            self._send_end_marker(solver)
         for copy in self._end_marker():
             self.links.tell_holders(copy)
 
@@ -166,7 +163,10 @@ class RunSession:
         return step in schedule.leased and step not in schedule.kept and step not in schedule.unreplicated
 
     def _make_room(self, held: list[int], spare: int) -> None:
-        """Has the workers take over some long leases, unless the open offers leave room to `spare`."""
+        """Has the workers replicate some steps with long leases, to free their buffers.
+
+        `spare` is the room that would be left after the open offers. Nothing is done if it is positive.
+        """
         if spare <= 0:
             # The next offer will need room too, but the latest steps are likely to have expired by then.
             candidates = held if spare else held[:-2]
@@ -181,22 +181,22 @@ class RunSession:
         reserved = sum(each.entry.takes_slot for each in self.buffers.reserved.values())
         return self.buffers.slots - len(self._outbox.in_slots()) - reserved
 
-    def _unvoted(self, now: Situation) -> list[int]:
-        return [step for step in self.schedule.offers if step >= now.position and step not in self._votes]
+    def _unvoted(self, solver: SolverState) -> list[int]:
+        return [step for step in self.schedule.offers if step >= solver.position and step not in self._votes]
 
-    def _vote(self, now: Situation) -> None:
+    def _vote(self, solver: SolverState) -> None:
         """Votes yes on the nearest offers. A step of summaries alone does not wait for a slot."""
-        if not (unvoted := self._unvoted(now)):
+        if not (unvoted := self._unvoted(solver)):
             return
         free = self._free_slots()
         for step in unvoted[: max(0, self._free_steps())]:
             withheld = self.schedule.withheld.get(step, ())
-            promise = now.promise if step == now.position else None
+            promise = solver.promise if step == solver.position else None
             if self.buffers.reserve(step, withheld, promise, has_slot=free > 0):
                 self._votes[step] = withheld
             free -= self.buffers.may_take_slot(step, withheld)
 
-    def _report(self, now: Situation, clock_s: float) -> None:
+    def _report(self, solver: SolverState, clock_s: float) -> None:
         schedule, entries, told = self.schedule, self._outbox.entries, self._told
         # After a change of scheduler, a step may be offered again to pipelines that its cut has left out.
         void = {
@@ -205,26 +205,26 @@ class RunSession:
             if left_out and not {*left_out} <= {*schedule.withheld.get(s, ())}
         }
         yes = frozenset(self._votes.keys() - void)
-        no = frozenset(s for s in schedule.offers if s in void or (s < now.position and s not in yes))
-        low = min([now.position, *(step for step, entry in entries.items() if not entry.admitted)])
-        rank_status = m.RankStatus(
+        no = frozenset(s for s in schedule.offers if s in void or (s < solver.position and s not in yes))
+        low = min([solver.position, *(step for step, entry in entries.items() if not entry.admitted)])
+        status = m.RankStatus(
             self.assignment.epoch,
-            now.position,
+            solver.position,
             low,
             yes,
             no,
             frozenset(step for step, entry in entries.items() if entry.copies != {}),
             *self._adopted,
-            now.phase,
-            now.failure,
-            now.stall_s,
+            solver.phase,
+            solver.failure,
+            solver.stall_s,
             self._admitted_before,
         )
         is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
-        self.owes_report = is_early and told is not None and rank_status.only_skips_after(told)
-        if told is None or (rank_status.is_news_after(told) and not self.owes_report):
-            self._told, self._told_at = rank_status, clock_s
-            self.links.tell(rank_status)
+        self.owes_report = is_early and told is not None and status.only_skips_after(told)
+        if told is None or (status.is_news_after(told) and not self.owes_report):
+            self._told, self._told_at = status, clock_s
+            self.links.tell(status)
 
     def _add_static(self) -> bool:
         """Returns whether each job's static arrays have entered the outbox, as far as they can."""
@@ -241,7 +241,7 @@ class RunSession:
                 self._machine.delegate(partial(self._statics.cut, step, self._rank, cut))
         return self.buffers.contract.static.keys() <= self._static_pieces.keys()
 
-    def _send_end_marker(self, now: Situation) -> None:
+    def _send_end_marker(self, solver: SolverState) -> None:
         """Empties the outbox and puts the end marker in it.
 
         Once no step is pending, no worker needs the rest.
@@ -250,7 +250,8 @@ class RunSession:
         self._outbox.abandon()
         self._static_pieces.clear()
         self._add(
-            m.EndMarkerCopy(m.Key(m.Kind.END_MARKER, now.position, self._rank), failure=now.failure), b""
+            m.EndMarkerCopy(m.Key(m.Kind.END_MARKER, solver.position, self._rank), failure=solver.failure),
+            b"",
         )
 
     def _add(self, copy: m.Copy, payload: Payload) -> OutboxEntry:

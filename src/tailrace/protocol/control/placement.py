@@ -44,9 +44,7 @@ PEEK_PRIORITY = -(1 << 31)
 FORFEIT = -1
 """The state version of an analysis whose state must not be built on. No worker holds it."""
 RESUMED = -2
-"""The state version of an analysis that goes on from `RestoreSource.origin`, until its first step
-has changed that state.
-"""
+"""The state version of an analysis that goes on from `RestoreSource.origin`, until a step changes it."""
 
 AFTER_NEW_CLOCK = "starts afresh, since the simulation's time went back and stayed there"
 
@@ -63,12 +61,11 @@ class Checkpoint(NamedTuple):
 
 
 class Watermark(Struct, frozen=True, array_like=True):
-    """Where an analysis stands: the steps before `step` are settled, and it carries
-    `state_version`'s state.
-    """
+    """How far a pipeline has come: the steps before `step` are settled."""
 
     step: int = 0
     state_version: int | None = None
+    """The step whose carried state the next step starts from, or None for the initial state."""
     capture_index: CaptureIndex | None = None
     """Its captures, if it makes any."""
     checkpoints: tuple[Checkpoint, ...] = ()
@@ -136,10 +133,7 @@ class Pipeline(Struct, frozen=True):
     at_once: int = 1
     """How many steps may be under way, given the room for their intermediate values and states."""
     forfeited: int = 0
-    """Both coordinators were lost, and may have published steps up to this one.
-
-    State restarts only past it.
-    """
+    """Both coordinators were lost, and may have published up to this step. State restarts only past it."""
     span: tuple[int, int] | None = None
     """Its first step and its end, once its job is over."""
     stretch: int = 1
@@ -151,14 +145,11 @@ class Pipeline(Struct, frozen=True):
     past: RestoreSource | None = None
     draining: Draining | None = None
     lender: int | None = None
-    """The pipeline whose state it borrows.
-
-    It has the same coordinators, since some of that state lies there.
-    """
+    """The pipeline whose state it borrows. The two have the same coordinators, which hold some of that."""
 
     @property
     def waits_for_commits(self) -> bool:
-        """Whether it has room for so few steps that a late word of its commit would leave it idle."""
+        """Whether it has room for so few steps that late news of its commit would leave it idle."""
         return self.at_once < 3
 
 
@@ -300,7 +291,7 @@ class Placement(Struct, frozen=True):
         return [job for job in self.jobs if job.state == "running"]
 
     def fed(self) -> list[JobEntry]:
-        """The running jobs that get this run's steps. The others are left over from earlier runs."""
+        """The running jobs that get this run's steps. The others are draining jobs of earlier runs."""
         return [job for job in self.running() if job.run == self.run]
 
     def listed(self) -> list[JobEntry | Campaign]:
@@ -332,7 +323,7 @@ class Placement(Struct, frozen=True):
     def holders(self, partition: int, pipeline: Pipeline | None = None) -> list[int]:
         """The one or two workers that hold a partition's data, the primary first.
 
-        What an earlier run has left of a rank lies with this run's rank of that number, counting round.
+        A draining job's partition lies with this run's rank of the same number, modulo the number of ranks.
         """
         if partition == COORDINATOR:
             assert pipeline is not None

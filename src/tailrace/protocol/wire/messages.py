@@ -159,7 +159,7 @@ class Beat(Message):
 class Join(Message):
     instance: str
     cohort: str
-    """The rank's latest run. Only ranks with the same past form a run together."""
+    """The rank's latest run. Only ranks that come from the same run form a new one together."""
     rank: RankNumber
     size: Annotated[int, Meta(gt=0, le=MAX_RANKS)]
     blocks: dict[str, Block | list[Block]]
@@ -358,7 +358,7 @@ class Ended(Message):
     """These two are as in `tasks.Outcome`."""
 
 
-class Turn(Message):
+class NextState(Message):
     """From the coordinator: which state the next step starts from."""
 
     pipeline: int
@@ -560,7 +560,7 @@ class Steer(Message):
 
 
 class GiveUp(Message):
-    """An operator's word that a silent worker, or the run's silent ranks if it is None, will not return."""
+    """From an operator: a silent worker, or the run's silent ranks if it is None, will not come back."""
 
     worker: str | None
 
@@ -612,10 +612,7 @@ class Records(Message):
 
 
 class Upload(Message):
-    """To a pipeline's coordinator.
-
-    Payload: a fragment of its program. With no number it asks what is missing.
-    """
+    """To a pipeline's coordinator. Payload: a fragment of its program. No number asks what is missing."""
 
     pipeline: int
     number: int | None = None
@@ -687,7 +684,7 @@ Wire: TypeAlias = (
     AnyCopy | Have | Want | Lack | Got | Beat
     | Join | Directions | Wait
     | Attach | Detach | Ping | Route | Assignment | Complaint | RankStatus | Schedule | Replicate | Replicated
-    | Hello | LinkReport | Alive | Padding | Routed | Saved | Ended | Turn | RunState | ProgressReport
+    | Hello | LinkReport | Alive | Padding | Routed | Saved | Ended | NextState | RunState | ProgressReport
     | Register | Seal | Report | Install | Redirect | Pull | Amend | Fetch | Fetched
     | Accuse | Unreachable | Unfit | Drained | CheckEpoch | EpochChecked | CheckedRanks
     | Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Answer

@@ -26,7 +26,7 @@ class Predecessor(Enum):
     """No contact file is replaced, so any workers are already dialling this scheduler's address."""
     ENDED = TIMEOUTS.failover
     SILENT = TIMEOUTS.dead_link
-    """Its machine has closed no link, so its idle workers schedule nothing until their links time out."""
+    """Its machine has closed no link, so its idle workers notice nothing until their links time out."""
 
 
 class Takeover:

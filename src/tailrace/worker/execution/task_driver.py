@@ -320,7 +320,7 @@ class TaskDriver:
     def _due(self) -> int | None:
         """Returns the next step whose starting state is known.
 
-        That news comes from the run state or from the coordinator's `Turn`, whichever arrives first.
+        That news comes from the run state or from the coordinator's `NextState`, whichever arrives first.
         """
         cursor = self._run_state.cursors.get(self._pipeline.id)
         if cursor and cursor.watermark.step > self._starts_from.step:

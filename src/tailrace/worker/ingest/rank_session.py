@@ -1,4 +1,4 @@
-"""What a primary knows of each of its ranks, and the progress report that adds up to."""
+"""What a primary knows of each of its ranks, and the progress report that it makes of that."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -18,10 +18,8 @@ class RankSession:
     disconnected: bool = False
     """Whether the rank has no control link here, and its machine has closed one."""
     dead_ticks: int = 0
-    """For how many ticks the rank has been disconnected while no other worker has reported a
-    control link to it.
-    """
-    rank_status: m.RankStatus | None = None
+    """For how many ticks the rank has been disconnected, with no control link to another worker either."""
+    status: m.RankStatus | None = None
     """The rank's latest status in this epoch."""
     end_marker: m.EndMarkerCopy | None = None
     gone: bool = False
@@ -33,59 +31,51 @@ class RankSession:
     """
     to_replicate: set[m.Key] = field(default_factory=set)
     received: list[m.Key] = field(default_factory=list)
-    """The copies that it has yet to be told of. That goes with the next message, to spare it a wake-up."""
+    """The copies that are yet to be confirmed. Their `Got` goes with the next message, to save a wake-up."""
 
     @property
     def has_left(self) -> bool:
         return self.end_marker is not None or self.gone
 
     def cannot_supply(self, step: int) -> bool:
-        rank_status = self.rank_status
-        return self.has_left or bool(
-            rank_status and 0 <= step < rank_status.position and step not in rank_status.holding
-        )
+        status = self.status
+        return self.has_left or bool(status and 0 <= step < status.position and step not in status.holding)
 
 
-def is_news(
-    sessions: Mapping[int, RankSession], before: m.RankStatus | None, rank_status: m.RankStatus
-) -> bool:
-    """Whether a rank's new status could change the progress report in a way that cannot wait for the next
-    tick.
+def is_news(sessions: Mapping[int, RankSession], before: m.RankStatus | None, status: m.RankStatus) -> bool:
+    """Whether a rank's new status calls for a progress report now, and not on the next tick.
 
     Of a worker's ranks, only the first to put a step and the last to vote for one bring such news.
     """
-    if before is None or (before.adopted, before.phase) != (rank_status.adopted, rank_status.phase):
+    if before is None or (before.adopted, before.phase) != (status.adopted, status.phase):
         return True
-    if rank_status.no - before.no or rank_status.phase is not m.RankPhase.PUTTING:
+    if status.no - before.no or status.phase is not m.RankPhase.PUTTING:
         return True
     others = [
-        session.rank_status
-        for session in sessions.values()
-        if session.rank_status and session.rank_status is not rank_status
+        session.status for session in sessions.values() if session.status and session.status is not status
     ]
-    if rank_status.position > before.position and all(
-        each.position < rank_status.position for each in others
-    ):
+    if status.position > before.position and all(each.position < status.position for each in others):
         return True
-    return any(all(step in each.yes for each in others) for step in rank_status.yes - before.yes)
+    return any(all(step in each.yes for each in others) for step in status.yes - before.yes)
 
 
 def count_votes(
     sessions: Mapping[int, RankSession], offers: frozenset[int], admitted: frozenset[int]
 ) -> ProgressReport:
-    """A worker without ranks votes too, so that every worker knows of each step that may be admitted.
+    """Merges the ranks' statuses into this worker's progress report.
 
-    `admitted` has the steps that the worker itself knows an earlier scheduler to have admitted.
+    A worker without ranks votes too, so that every worker knows of each step that may be admitted. `admitted`
+    has the steps that the worker itself knows an earlier scheduler to have admitted.
     """
     yes, no = offers, frozenset[int]()
     reached, low, since, stall_s, answered, adopted = 0, FOREVER, 0, 0.0, FOREVER, FOREVER
     putting = active = left = False
     failure = ""
     for session in sessions.values():
-        rank_status, reached = session.rank_status, max(reached, session.reached)
-        if rank_status:
-            reached, stall_s = max(reached, rank_status.position), max(stall_s, rank_status.stall_s)
-            failure, admitted = failure or rank_status.failure, admitted | rank_status.admitted
+        status, reached = session.status, max(reached, session.reached)
+        if status:
+            reached, stall_s = max(reached, status.position), max(stall_s, status.stall_s)
+            failure, admitted = failure or status.failure, admitted | status.admitted
         if session.end_marker:
             reached, failure = (
                 max(reached, session.end_marker.key.step),
@@ -95,15 +85,15 @@ def count_votes(
             yes, left = frozenset(), True
             continue
         active = True
-        own = rank_status.adopted if rank_status and session.link is not None else NO_REVISION
+        own = status.adopted if status and session.link is not None else NO_REVISION
         adopted = min(adopted, own)
         if session.silent_ticks < TIMEOUTS.failover:
             answered = min(answered, own)
-        if rank_status:
-            yes, no, low = yes & rank_status.yes, no | rank_status.no, min(low, rank_status.low)
-            since = max(since, rank_status.since)
-            putting = putting or rank_status.phase is m.RankPhase.PUTTING
-            left = left or rank_status.phase is m.RankPhase.OVERDUE
+        if status:
+            yes, no, low = yes & status.yes, no | status.no, min(low, status.low)
+            since = max(since, status.since)
+            putting = putting or status.phase is m.RankPhase.PUTTING
+            left = left or status.phase is m.RankPhase.OVERDUE
         else:
             yes, low, putting = frozenset(), 0, True
     missing = {rank: session for rank, session in sessions.items() if session.end_marker is None}

@@ -29,7 +29,7 @@ class Ranks:
     def __init__(self, machine: Machine, control_links: ControlLinks, replicas: Replicas, view: View) -> None:
         self.received_bytes = 0
         self.has_news = False
-        """Whether a rank status has come since the last progress report that calls for another."""
+        """Whether a rank's status has changed in a way that calls for a new progress report."""
         self._machine, self._control_links, self._replicas, self._view = (
             machine,
             control_links,
@@ -114,7 +114,7 @@ class Ranks:
             case _ if session.gone or self._outlives_run(message):
                 self._dismiss(session)
             case m.RankStatus() if link == session.link and message.epoch == self._view.epoch:
-                before, session.rank_status = session.rank_status, message
+                before, session.status = session.status, message
                 self.has_news = self.has_news or is_news(self._sessions, before, message)
             case m.Copy() if _is_well_formed(attach.rank, message):
                 self._take(session, message, payload)
@@ -136,14 +136,14 @@ class Ranks:
             for key in [key for key in self._replicas.items if key.partition == rank]:
                 self._replicas.share(key)
 
-    def take_link_report(self, worker: int, link_reports: m.LinkReport) -> None:
-        self._link_reports[worker] = link_reports
+    def take_link_report(self, worker: int, report: m.LinkReport) -> None:
+        self._link_reports[worker] = report
         self._find_disconnected()
 
     def lost_witness(self, worker: int) -> None:
-        """A benched worker that has gone silent no longer vouches for any rank."""
-        if worker >= len(self._view.placement.members) and (link_reports := self._link_reports.get(worker)):
-            self._link_reports[worker] = m.LinkReport(frozenset(), link_reports.closed)
+        """Forgets the open control links of a benched worker that has gone silent."""
+        if worker >= len(self._view.placement.members) and (report := self._link_reports.get(worker)):
+            self._link_reports[worker] = m.LinkReport(frozenset(), report.closed)
 
     def note(self, copy: m.Copy) -> None:
         """Takes in what an item says about its rank."""
@@ -181,8 +181,8 @@ class Ranks:
             self._beat(stale)
         if not self._view.is_sealed:
             self._control_links.report_links()
-            for worker, link_reports in self._link_reports.items():
-                if alive := link_reports.closed & heard_now:
+            for worker, report in self._link_reports.items():
+                if alive := report.closed & heard_now:
                     self._control_links.refute(worker, alive)
         if not (self._view.is_sealed or stale):
             for rank, session in self._sessions.items():
@@ -213,7 +213,7 @@ class Ranks:
     def _beat(self, stale: bool) -> None:
         """Sends a heartbeat to each rank that was heard, or whose machine was.
 
-        A silent rank on such a machine may only be waiting for its turn on a full link.
+        A silent rank on such a machine may only be queued behind others on a full link.
         """
         machines = self._view.run.machines if self._view.run else []
         reachable = {machines[rank] for rank in self._heard & self._sessions.keys()}
@@ -276,7 +276,10 @@ class Ranks:
         return m.Assignment(view.epoch, view.placement.revision, terms, self._is_run_small())
 
     def _is_run_small(self) -> bool:
-        """Summarised elements count too, or a job that sends less would make `put` begin to wait."""
+        """Whether a default `put` should wait for its verdict.
+
+        Summarised elements count too, or a job that sends less would make `put` begin to wait.
+        """
         view = self._view
         if view.run is None or view.run.size > SMALL_RANKS:
             return False

@@ -117,9 +117,7 @@ class Coordinator:
         return True
 
     def _settle(self, step: int) -> bool:
-        """Writes an admitted step's record if it has failed, is lost or is replicated. Returns whether it
-        did.
-        """
+        """Writes an admitted step's record once it has failed, is lost or is replicated, and says if so."""
         state_version, time = (
             self._written.state_version,
             self._timestamps[step].time if step in self._timestamps else None,
@@ -160,7 +158,7 @@ class Coordinator:
         status = None if unsure else ended.status
         self._write(watermark, status, reason, time, payload, ended.numbers if self._steers else None)
         for worker in self._state_workers:
-            self._services.tell(worker, m.Turn(self._pipeline.id, self._written), b"")
+            self._services.tell(worker, m.NextState(self._pipeline.id, self._written), b"")
         return True
 
     def _with_state_version(
