@@ -10,7 +10,6 @@ import tailrace
 from tailrace.net.calls import Caller
 from tailrace.protocol.wire.messages import Poll
 from tests.cluster.commands import one_rank, run
-from tests.cluster.test_benchmarks import benchmark
 
 CRASHES = """import os, sys, tailrace
 bridge = tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"x": tailrace.Block((2,), (0,), (2,), "f8")})
@@ -110,7 +109,3 @@ def test_the_analyst_hears_once_that_the_simulation_crashed(caplog):
     assert (code, len(out.splitlines())) == (1, 2)
     assert "rank 0 vanished" in err
     assert caplog.messages.count("The run of job 'doomed' was aborted: rank 0 vanished") == 1
-
-
-def test_the_benchmark_of_the_interfaces_checks_its_answers():
-    assert "to_xarray" in benchmark("interfaces pictures --small --repeats 1")

@@ -1,4 +1,4 @@
-"""Values on their way out of an executor and into one: state, and intermediate results.
+"""Values on their way out of an executor and into one: state, intermediate results, and a capture's shards.
 
 A packed value is a pickle with its large arrays behind it. Packing copies them once at most, and unpacking
 never. A state's large read-only arrays are kept apart from that, as blobs: see `protocol.wire.blobs`.
@@ -6,13 +6,16 @@ never. A state's large read-only arrays are kept apart from that, as blobs: see 
 
 import pickle
 import struct
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from itertools import accumulate
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 
 from tailrace.executor import bytecode
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays.boxes import Box
+from tailrace.protocol.control.jobs import Part
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire.blobs import Blobs
 
@@ -61,6 +64,23 @@ def pack_state(value: Any, old: PackedState, step: int) -> PackedState:
         return list(blobs).index(name)
 
     return PackedState(_pack(value, "the state of a scan", old.packed, make_blob), blobs)
+
+
+def pack_shard(dtype: str, places: Sequence[Box], chunks: Sequence[Any]) -> tuple[list[Part], Payload]:
+    """Lays the chunks of a capture's shard end to end, and returns their parts and the plain bytes.
+
+    A single contiguous chunk, in either order, is not copied.
+    """
+    parts, flats, offset = [], [], 0
+    for box, chunk in zip(places, chunks, strict=True):
+        array = np.asarray(chunk, dtype)
+        if array.shape != boxes.shape(box):
+            raise ValueError(f"a chunk has the shape {array.shape}, but was declared as {boxes.shape(box)}")
+        order: Literal["C", "F"] = "F" if array.flags.fnc else "C"
+        parts.append(Part("", box, offset, order))
+        flats.append(array.ravel(order).view(np.uint8))
+        offset += array.nbytes
+    return parts, (flats[0] if len(flats) == 1 else np.concatenate(flats)).data
 
 
 def unpack(payload: Payload, blobs: Iterable[Payload] = ()) -> Any:

@@ -14,7 +14,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from tailrace.executor import capture_shards, failures, nested, outcomes, packing, pieces, program
+from tailrace.executor import failures, nested, outcomes, packing, pieces, program
 from tailrace.executor.program import (
     ABSENT,
     ALWAYS,
@@ -388,7 +388,7 @@ class Runner:
 
     def _shard(self, step: _Step, task: _Task, time: float, *chunks: Any) -> None:
         dtype, places = task.details
-        parts, payload = capture_shards.pack(dtype, places, chunks)
+        parts, payload = packing.pack_shard(dtype, places, chunks)
         self._emit(ShardMade(self._load.epoch, step.number, task.partition, float(time), parts), payload)
 
     def _publish(self, step: _Step, value: Any, as_numbers: bool) -> None:

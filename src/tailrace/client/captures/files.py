@@ -18,7 +18,7 @@ import zarr
 from zarr.storage import LocalStore
 
 from tailrace import storage
-from tailrace.client.captures.handle import Sink, place
+from tailrace.client.captures.shards import Sink, place
 from tailrace.client.columns import Axes
 from tailrace.protocol.control.jobs import Part
 from tailrace.protocol.state.captures import ShardPlan

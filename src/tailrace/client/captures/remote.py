@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import cached_property
 from itertools import product
 
-from tailrace.client.captures.handle import Sink
+from tailrace.client.captures.shards import Sink
 from tailrace.client.directory import Directory
 from tailrace.client.items import ItemLostError, ItemReader
 from tailrace.client.poller import Poller

@@ -9,9 +9,9 @@ from tailrace.graph.api.array import VirtualArray, common_timeline
 from tailrace.graph.api.dispatch import virtual_among
 from tailrace.graph.functions.axes import along
 from tailrace.graph.functions.joins import extended
+from tailrace.graph.ir.chunkwise import Gradient
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Constant
-from tailrace.graph.ir.gradients import Gradient
 from tailrace.graph.rules.calls import constant, implements
 
 

@@ -1,4 +1,4 @@
-"""The fields behind reshape, repeat, long lists, cumsum and argmax. Each works on chunks where they lie."""
+"""The fields behind reshape, repeat, long lists, cumsum, argmax and gradient, which work chunk by chunk."""
 
 from collections.abc import Callable, Sequence
 from itertools import pairwise
@@ -7,10 +7,11 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels import chunkwise
+from tailrace.executor.kernels import chunkwise, elementwise
 from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import Expression, Region, as_slice, cells, count, widest, with_axis
-from tailrace.graph.ir.fields import JOIN_BYTES, Derived
+from tailrace.graph.ir.fields import JOIN_BYTES, Derived, Shifting
+from tailrace.graph.ir.gather import whole
 from tailrace.graph.ir.lowering import compute, gather
 from tailrace.graph.ir.tasks import Graph, Task
 
@@ -169,3 +170,30 @@ def reshaped(x: Expression, shape: Sequence[int]) -> Expression:
         first = end
     numbers = iter(range(len(wanted)))
     return x.arrange([next(numbers) if length > 1 else None for length in shape])
+
+
+class Gradient(Shifting):
+    """The slope along one axis, from each region and the planes beside it.
+
+    `spacing` is the distance between neighbours, or the coordinates of the whole axis.
+    """
+
+    def __init__(self, argument: Expression, spacing: Expression, axis: int, edge_order: Any) -> None:
+        super().__init__([argument, spacing])
+        self._argument, self._spacing, self._axis, self._order = argument, spacing, axis, edge_order
+        line = np.ones(argument.shape[axis], argument.dtype)
+        trial = np.arange(spacing.shape[0]) if spacing.shape else 1.0
+        self.edges, self.dtype = argument.edges, np.gradient(line, trial, edge_order=edge_order).dtype
+        self.origin, self.places = argument.origin, argument.places
+
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return self._argument, self._spacing, self._axis, self._order
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        along, length = region[self._axis], self.edges[self._axis][-1]
+        start = max(0, min(along[0] - 1, length - self._order - 1))
+        stop = min(length, max(along[-1] + 2, self._order + 1))
+        wider = gather(graph, self._argument, with_axis(region, self._axis, range(start, stop)), lag)
+        details = (elementwise.gradient, self._axis, self._order, start, as_slice(along, start))
+        return graph.add(CALL, details, [wider, whole(graph, self._spacing, lag)], self.nbytes(region))

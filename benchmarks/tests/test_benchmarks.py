@@ -52,6 +52,10 @@ def test_pod_checks_its_modes():
     assert figures["steps"]["ok"] + figures["steps"].get("skipped", 0) == 30
 
 
+def test_the_benchmark_of_the_interfaces_checks_its_answers():
+    assert "to_xarray" in benchmark("interfaces pictures --small --repeats 1")
+
+
 def assemble(field, step, stale_rank=None):
     whole = np.empty(field.block(0).global_shape)
     for rank in range(field.ranks):

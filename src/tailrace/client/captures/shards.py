@@ -1,0 +1,42 @@
+"""Where a capture's shards come from, and where they go.
+
+A shard is what one partition holds of one captured step. It has nothing to do with the shards of Zarr.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Any, Protocol, TypeAlias
+
+import numpy as np
+
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.control.jobs import Part
+from tailrace.protocol.state.captures import Event, ShardPlan
+from tailrace.protocol.state_machine import Payload
+
+Sink: TypeAlias = Callable[[int, float, list[Part], Payload], None]
+"""Takes one shard: its step, the step's time, its parts and its bytes. Several threads may call it."""
+
+
+class ShardSource(Protocol):
+    """The shards of one analysis."""
+
+    @property
+    def plan(self) -> ShardPlan: ...
+
+    def expected_steps(self, event: Event) -> list[int]:
+        """The event's steps so far, and the earliest that it can still get."""
+
+    def final_steps(self, event: Event, timeout_s: float | None) -> list[int]:
+        """Waits until the event has all the steps that it will get."""
+
+    def deliver(self, event: Event, steps: Sequence[int], sink: Sink) -> None: ...
+
+
+def place(
+    target: Any, steps: Sequence[int], step: int, _: float, parts: list[Part], payload: Payload
+) -> None:
+    """Writes a shard into a NumPy or Zarr array that has `steps` on its first axis."""
+    for part in parts:
+        chunk = np.frombuffer(payload, target.dtype, boxes.size(part.box), part.offset)
+        index = (steps.index(step), *(slice(*span) for span in part.box))
+        target[index] = chunk.reshape(boxes.shape(part.box), order=part.order)
