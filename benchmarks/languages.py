@@ -24,7 +24,7 @@ from tempfile import TemporaryDirectory
 import numpy as np
 
 import tailrace
-from tailrace import native
+from tailrace.native import build
 
 RANKS = Path(__file__).parent / "language_ranks"
 SIZES = {"4 KiB": ((16, 8, 8), 0.02), "1 MiB": ((64, 64, 64), 0.02), "48 MB": ((200, 240, 250), 0.15)}
@@ -33,14 +33,14 @@ WARM_UP = 5
 
 
 def commands(folder: str) -> dict[str, list]:
-    flags = shlex.split(f"-O2 {native.cflags()} {native.libs()}")
+    flags = shlex.split(f"-O2 {build.cflags()} {build.libs()}")
     builds = {
         "C": ["cc", RANKS / "rank.c"],
         "C blocks": ["cc", "-DBLOCKS=8", RANKS / "rank.c"],
-        "Fortran": ["gfortran", native.fortran_module(), RANKS / "rank.f90"],
+        "Fortran": ["gfortran", build.fortran_module(), RANKS / "rank.f90"],
     }
-    for name, build in builds.items():
-        subprocess.run([*build, *flags, "-o", name], cwd=folder, check=True)
+    for name, command in builds.items():
+        subprocess.run([*command, *flags, "-o", name], cwd=folder, check=True)
     return {"Python": [sys.executable, RANKS / "rank.py"]} | {name: [f"{folder}/{name}"] for name in builds}
 
 

@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace import native
 from tailrace.cli.json_lines import to_json
+from tailrace.native import build
 from tailrace.protocol.control.memory import parse_limit
 from tests.cluster.commands import Command, one_rank, run
 from tests.cluster.test_docs import blocks
@@ -86,9 +86,7 @@ os._exit(0)"""
 
 def test_version_and_build_flags():
     assert run("--version") == (0, f"tailrace {tailrace.__version__}\n", "")
-    assert (
-        run("config", "--cflags", "--fortran-module")[1] == f"{native.fortran_module()} {native.cflags()}\n"
-    )
+    assert run("config", "--cflags", "--fortran-module")[1] == f"{build.fortran_module()} {build.cflags()}\n"
 
 
 def test_ranks_and_the_serving_roles_import_neither_dask_nor_pandas():

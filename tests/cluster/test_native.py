@@ -9,7 +9,6 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace import native
 from tailrace.native import build as builder
 from tailrace.protocol.arrays.labels import Labels
 from tests.cluster.native import (
@@ -181,7 +180,7 @@ def test_a_host_outlives_a_changed_environment(change, causes, tmp_path, monkeyp
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     monkeypatch.setattr(*change)
     program = tmp_path / "mistakes"
-    run("sh", "-c", f"cc {HERE / 'mistakes.c'} {native.cflags()} {native.libs()} -o {program}")
+    run("sh", "-c", f"cc {HERE / 'mistakes.c'} {builder.cflags()} {builder.libs()} -o {program}")
     seen = facts(run(program, tmp_path / "late.json", env=BARE))
     assert all(cause in seen["closed"] for cause in causes), seen["closed"]
 

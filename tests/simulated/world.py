@@ -125,9 +125,7 @@ class World:
         self.cuts = set()
         """Pairs of nodes: nothing gets from the first to the second."""
         self.pipeline_task_s, self.hung, self.unfit = {}, set(), set()
-        """Pipelines with a pace of their own, pipelines that hang, and each worker with a
-        pipeline it cannot load.
-        """
+        """Pipelines with their own pace, those that hang, and each worker with one that it cannot load."""
         self.pipeline_load_s = {}
         """For the pipelines that are slow to load, how long each new executor takes over that."""
         self.bulk_s = 0.0

@@ -344,13 +344,13 @@ def dashboard(address: str, host: str | None, interface: str | None, port: int, 
 @flag("--cmake-dir", help="Where CMake finds the package.")
 def config(cflags: bool, libs: bool, fortran_module: bool, cmake_dir: bool) -> None:
     """Print what a C, C++ or Fortran build needs."""
-    from tailrace import native
+    from tailrace.native import build
 
     wanted = {
-        native.fortran_module: fortran_module,
-        native.cflags: cflags,
-        native.libs: libs,
-        native.cmake_dir: cmake_dir,
+        build.fortran_module: fortran_module,
+        build.cflags: cflags,
+        build.libs: libs,
+        build.cmake_dir: cmake_dir,
     }
     if not any(wanted.values()):
         raise click.UsageError("choose from --cflags, --libs, --fortran-module and --cmake-dir")

@@ -1,4 +1,4 @@
-"""Builds libtailrace.a for the Python environment that is running, and caches it.
+"""What `tailrace config` prints. It builds libtailrace.a for the running Python environment, and caches it.
 
 A wheel cannot know where it will be installed, and the library has to: it starts that environment's
 interpreter with no help from variables. Being static, it needs the cache only while a program links.
@@ -15,9 +15,29 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from tailrace import __version__
-from tailrace.native import PACKAGE
 
+PACKAGE = Path(__file__).resolve().parent
 SOURCES = ("tailrace", "interpreter", "descriptor")
+
+
+def cflags() -> str:
+    return shlex.quote(f"-I{PACKAGE / 'include'}")
+
+
+def libs() -> str:
+    """Builds the library on first use. `-u` lets the flags stand before the sources as well as after."""
+    archive = Path(cmake_dir(), "libtailrace.a")
+    return shlex.join(["-Wl,-u,tailrace_open,-u,tailrace_describe", str(archive), "-ldl", "-lm", "-lpthread"])
+
+
+def fortran_module() -> str:
+    """The module's source, since a compiled module suits one compiler only."""
+    return str(PACKAGE / "source" / "tailrace.f90")
+
+
+def cmake_dir() -> str:
+    """The value for `Tailrace_DIR`. Builds the library on first use."""
+    return str(built())
 
 
 def built() -> Path:
