@@ -49,7 +49,7 @@ class _Crowd:
             holds_gil=rng.random() < 0.2,
             waits=rng.random() < 0.4,
         )
-        self.invariants = Invariants(self.cluster, self.simulation, storm=False)
+        self.invariants = Invariants(self.cluster, self.simulation, storm=False, is_memory_least=True)
         self.faults = Faults(self.cluster, self.simulation)
         self.numbers = count(100, 10)
         self.readers, self.kinds, self.hung = [], {}, set()

@@ -11,8 +11,10 @@ from tests.checker.judge import Violation
 
 
 class Invariants:
-    def __init__(self, cluster, simulation, storm):
+    def __init__(self, cluster, simulation, storm, is_memory_least=False):
+        """`is_memory_least` says that the workers may have no more than `submit` demands."""
         self.violations = []
+        self._is_memory_least, self._workers_at_offer = is_memory_least, {}
         self._cluster, self._simulation, self._storm = cluster, simulation, storm
         self._holders = defaultdict(set)
         """By step and rank: the workers that have ever held a tile of it, twice if one had no standby."""
@@ -76,11 +78,12 @@ class Invariants:
         )
 
     def _check_store(self, store):
-        view, size_bytes = store.view, 0
+        view, size_bytes, steps = store.view, 0, set()
         for key, item in store._replicas.items.items():
             if key.kind is Kind.PIECE and key.step >= 0:
                 # The plan of memory leaves summaries out, as it does the items' own bookkeeping.
                 size_bytes += len(item.payload) * any(not part.summary for part in item.copy.parts)
+                steps.add(key.step)
                 self._holders[key.step, key.partition].add(store.member.id)
                 if view.serving and view.placement.standbys[view.me] == view.me:
                     self._holders[key.step, key.partition].add("alone")
@@ -88,17 +91,27 @@ class Invariants:
             if coordinator.committed and pipeline in view.analyses:
                 watermark = max(coordinator.committed.step, self._committed.get(pipeline, (0,))[0])
                 self._committed[pipeline] = (watermark, view.analyses[pipeline].spec.reads)
-        # The plan of memory covers the loss of one worker, and a partition may cut off several.
-        is_planned = not self._storm and len(view.placement.benched) < 2
-        if store.running and view.serving and view.run_state.complete and is_planned:
+        if store.running and view.serving and view.run_state.complete and not self._storm:
             room_bytes = memory.divide(view.workers[view.me].memory_limit_bytes).data_bytes
+            if self._is_memory_least:
+                room_bytes *= max(1, self._lost_since_offers(steps, len(view.placement.members)))
             self._require(
                 size_bytes <= room_bytes, "bounded", None, f"a store holds {size_bytes} bytes of pieces"
             )
 
+    def _lost_since_offers(self, steps, serving):
+        """How many workers have been lost since the latest of these steps was offered.
+
+        A step that is offered cannot be taken back, and `submit` demands room for the loss of only one
+        worker. So each further loss may overfill a store, until it holds a step that was offered afterwards.
+        """
+        return min((self._workers_at_offer.get(step, serving) for step in steps), default=serving) - serving
+
     def _check_scheduler(self, scheduler):
         run_state = scheduler.registry.admission.run_state
         schedule = run_state.schedule
+        for step in schedule.offers:
+            self._workers_at_offer.setdefault(step, len(scheduler.placement.members))
         self._require(
             set(schedule.offers).isdisjoint(schedule.admitted),
             "bounded",

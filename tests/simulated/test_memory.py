@@ -1,9 +1,13 @@
 """Stories on workers that have no room for a second copy of each step."""
 
+import dataclasses
 from contextlib import contextmanager
 
 import pytest
+from msgspec.structs import replace
 
+from tailrace.scheduler.jobs import drain
+from tailrace.scheduler.placement import memory_plan
 from tests.simulated import users
 from tests.simulated.invariants import Invariants
 from tests.simulated.story import SIZE, Story
@@ -17,10 +21,10 @@ STEP_BYTES = SIZE * PIECE_BYTES // 4 + PIECE_BYTES
 
 
 @contextmanager
-def tight_story(steps, workers=5, **options):
-    """The workers have room for one copy of this many steps, and the ranks have four buffers."""
+def tight_story(steps, workers=5, buffers=4, **options):
+    """The workers have room for one copy of this many steps."""
     with users.rows_by_rank(PIECE_BYTES // 8), data_room(steps * STEP_BYTES):
-        story = Story(workers, period_s=1.0, buffer_bytes=4 * PIECE_BYTES + 100, **options)
+        story = Story(workers, period_s=1.0, buffer_bytes=buffers * PIECE_BYTES + 100, **options)
         invariants = Invariants(story.cluster, story.simulation, storm=False)
         assert story.scheduler.registry.admission.budget.is_lean
         yield story
@@ -180,3 +184,105 @@ def test_the_others_give_up_cover_to_go_on_beside_a_suspended_analysis_after_a_l
         assert not admission.run_state.is_covered
         story.world.hung.clear()
         assert story.world.run(10, lambda: admission.run_state.is_covered)
+
+
+@pytest.fixture
+def as_if_large(monkeypatch):
+    """Giving up cover doubles the room of these few workers, but frees next to nothing on many."""
+    plan = memory_plan.plan
+    monkeypatch.setattr(
+        memory_plan, "plan", lambda *args: dataclasses.replace(plan(*args), without_cover=None)
+    )
+
+
+def refusal_of(story, job, analysis, **options):
+    submitter = story.cluster.submit(job, SIZE, (analysis,), **options)
+    assert story.world.run(20, lambda: submitter.done)
+    return submitter.refusal
+
+
+def goes_on(story, reader):
+    """Whether the reader's analysis gets every step, once a hung one has had the time to be suspended."""
+    story.world.run(2 * STUCK_S)
+    since = story.simulation.position
+    story.world.run(10)
+    return statuses(reader, since) == {"ok"}
+
+
+@pytest.mark.parametrize(("analysis", "steps"), [("climb", 6.2), ("change", 9.2), ("change", 10.2)])
+@pytest.mark.usefixtures("as_if_large")
+def test_an_analysis_with_a_lag_goes_on_beside_a_suspended_one_with_a_lag(analysis, steps):
+    with tight_story(steps, analysis=analysis) as story:
+        story.submit(200, analysis)
+        story.world.run(10)
+        story.world.hung.add(200)
+        assert goes_on(story, story.reader)
+
+
+@pytest.mark.parametrize("priority", [0, 1])
+def test_a_second_analysis_is_refused_if_a_hang_of_the_first_would_leave_it_no_room(priority):
+    with tight_story(1.5) as story:
+        assert "in case one analysis hangs" in refusal_of(story, 200, "total", priority=priority)
+        assert not refusal_of(story, 300, "corner")
+
+
+@pytest.mark.usefixtures("as_if_large")
+def test_a_job_is_refused_if_its_lag_would_stop_the_others_beside_a_suspended_analysis():
+    with tight_story(6.2, analysis="climb") as story:
+        other = story.submit(200, "total")
+        story.world.hung.add(100)
+        assert goes_on(story, other)
+        assert refusal_of(story, 300, "climb").endswith("Cancel '100'.")
+        assert goes_on(story, other)
+        story.cancel(100)
+        assert not refusal_of(story, 400, "climb")
+
+
+@pytest.mark.usefixtures("as_if_large")
+def test_the_others_go_on_beside_a_suspended_analysis_on_ranks_with_two_buffers():
+    with tight_story(3.9, buffers=2) as story:
+        story.submit(200, "total")
+        story.world.run(10)
+        story.world.hung.add(200)
+        assert goes_on(story, story.reader)
+
+
+@pytest.mark.parametrize("steps", [3.2, 5, 6.6])
+@pytest.mark.parametrize("first", ["hang", "loss"])
+def test_the_last_two_workers_go_on_beside_a_suspended_analysis(steps, first):
+    with tight_story(steps, workers=3, waits=True) as story:
+        story.submit(200, "total")
+        if first == "hang":
+            story.world.hung.add(200)
+        story.world.run(5)
+        story.world.kill(story.primary(1))
+        story.world.run(5)
+        story.world.hung.add(200)
+        assert goes_on(story, story.reader)
+
+
+def test_a_higher_job_gives_up_cover_to_go_on_beside_a_hung_lower_one_after_a_loss():
+    with tight_story(7.2) as story:
+        story.world.hung.add(100)
+        story.world.run(8)
+        higher = story.submit(200, "total", priority=1)
+        story.world.run(5)
+        story.world.kill(story.primary(1))
+        assert goes_on(story, higher)
+
+
+def test_the_next_run_is_not_charged_twice_for_the_state_of_a_finished_analysis():
+    with tight_story(7) as story:
+        registry, world = story.scheduler.registry, story.world
+        submitter = story.cluster.submit(200, SIZE, ("total", "rare"))
+        assert world.run(20, lambda: submitter.done)
+        world.hung.add(201)
+        world.run(STUCK_S + 5)
+        story.simulation.last_step = story.simulation.position + 1
+        world.run(10)
+        job, demand = registry.jobs[200], registry._demand()
+        alone, of_recipe = (
+            drain.leave_over(each, registry.admission.run_state, demand)[0].pipelines[0].draining.size_bytes
+            for each in (job, replace(job, campaign=1))
+        )
+        assert alone == sum(demand.claims[0].spec.state_bytes.values()) > of_recipe == 0

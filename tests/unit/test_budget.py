@@ -147,3 +147,13 @@ def test_a_large_state_runs_one_step_at_a_time_and_is_reserved_twice():
 def test_a_backlog_takes_none_of_the_executors_share_beyond_four_steps(limit):
     found = plan([reading(20 * MB)], [limit] * 4)
     assert (found.credits, found.is_lean) == (max(4, backlog_bytes(limit) // (18 * 20 * MB)), False)
+
+
+@pytest.mark.parametrize("workers", [2, 4])
+@pytest.mark.parametrize("depth", [0, 1, 2, 30])
+def test_the_limit_that_a_refusal_names_has_room_for_a_hang_as_well(workers, depth):
+    analyses = [reading(10 * MB, depth=depth)] * 2
+    words = plan(analyses, [150 * MB] * workers).shortfall
+    limit = int((float(words.split()[8].replace(",", "")) + 1) * MB)
+    assert "in case one analysis hangs" in words
+    assert not plan(analyses, [limit] * workers).shortfall

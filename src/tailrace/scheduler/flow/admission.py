@@ -67,7 +67,7 @@ class Admission:
         self.budget = self._planned = Budget()
         """The budget in force.
 
-        It is the planned one, unless that is without room beside a suspended pipeline.
+        It is the planned one, unless that is without room beside a hung pipeline.
         """
         self._pace = Pace()
         self._refusal: Refusal | None = None
@@ -154,6 +154,17 @@ class Admission:
         schedule, room = self.run_state.schedule, min(budget.slots, budget.credits)
         future = sorted(step for step in (*schedule.offers, *schedule.admitted) if step >= schedule.reached)
         return future[-room - 1] + 1 if len(future) > room else schedule.reached
+
+    def blocking(self, job: JobEntry, budget: Budget) -> list[JobEntry]:
+        """The jobs whose hung pipelines would leave no room for a step, with this new job and its budget."""
+        stuck = self.progress.stuck if self.progress else frozenset()
+        hung = [each for each in self._running if any(n.id in stuck for n in each.pipelines)]
+        if not hung:
+            return []
+        running, budget = [*self._running, job], budget.without_cover or budget
+        run_state = leases.suspend(self.run_state, stuck, running, budget)
+        earlier = {step: self._budgets.get(step, self.budget) for step in run_state.schedule.leased}
+        return [] if Credit(run_state, running, budget, MAX_CREDITS, earlier).catch_up() else hung
 
     def absorb(self, progress: ProgressReport, now: float) -> None:
         """Applies a progress report: admits the offers that all ranks voted for, and moves the leases on."""
@@ -312,7 +323,7 @@ class Admission:
         for step in candidates:
             if room > 0:
                 room -= self._record(step, credit.grant(step, progress.low if progress.present else None))
-        if not any(cursor.suspended for cursor in self.run_state.cursors.values()):
+        if not progress.stuck:
             self._use(self._planned)
         elif credit.is_top_starved():  # Their steps were admitted when there was more room, as before a loss.
             self._use(self._planned.without_cover or self._planned)
@@ -380,9 +391,7 @@ class Admission:
         ]
 
     def _suspend(self, hung: Collection[int]) -> None:
-        if cursors := {n: replace(t, suspended=True) for n, t in self.run_state.cursors.items() if n in hung}:
-            run_state = replace(self.run_state, cursors=self.run_state.cursors | cursors)
-            self._run_state = leases.summarise(run_state, self._running, self.budget, heard=0)
+        self._run_state = leases.suspend(self.run_state, hung, self._running, self.budget)
 
     def _note_skip(self, skip: Skip) -> None:
         skips = leases.with_skip(self.run_state.skips, skip, MAX_REASONS)

@@ -200,15 +200,23 @@ class Credit:
             n.priority in self.full and not n.window for n in self._levels if n.pipelines[0].id in self._top
         )
 
+    def catch_up(self) -> bool:
+        """Supposes that all but the suspended pipelines catch up. Returns whether a step would then fit."""
+        for pipeline in self._active:
+            self._held[pipeline].clear()
+        self.admit_copies(is_ending=False)
+        needed = self._in_use(self._held) + self._budget.cost(self._top)
+        return self._free_slots() > 0 and needed <= self._budget.room
+
     def admit_copies(self, *, is_ending: bool) -> list[int]:
         """Takes the room for the second copies that are needed and fit. Returns the steps still without.
 
         A copy is needed once the ranks should no longer keep the step. The oldest go first, because a later
-        step is not safe without them.
+        step is not safe without them. Copies always leave room for one more step.
         """
         schedule, budget = self._run_state.schedule, self._budget
         if not budget.is_lean:  # Each step is charged for both copies, but a loss may have shrunk the room.
-            fits = self._in_use(self._held) <= budget.room + ROUNDING
+            fits = self._in_use(self._held) + 1 <= budget.room + ROUNDING
             return sorted(self._unreplicated.difference(schedule.leased if fits else ()))
         for step in sorted(self._unreplicated.intersection(schedule.leased)):
             if is_ending or step not in schedule.kept:
@@ -251,16 +259,20 @@ class Credit:
             pipeline.id for pipeline in pipelines
         }
         others = {pipeline: steps for pipeline, steps in self._held.items() if pipeline not in own}
-        if not self._budget.is_lean:
-            return _spare_steps(room - self._cost_of(others), pipelines)
-        if pipelines[0].id not in self._top:
-            both = 1 + self._budget.copy_cost
-            return both * _spare_steps((room - self._cost_of(others)) / both, pipelines)
+        budget = self._budget
+        is_on_ranks = budget.is_lean and pipelines[0].id in self._top
+        copies = 1 if is_on_ranks else 1 + budget.copy_cost
         # Lower levels live on the top level's reserve, since a lean budget has no other room for them.
-        lower = self._cost_of({n: steps for n, steps in others.items() if self._jobs[n].priority < priority})
+        below = {n: steps for n, steps in others.items() if is_on_ranks and self._jobs[n].priority < priority}
+        lower = self._cost_of(below)
         left = room - (self._cost_of(others) - lower)
-        forwarding = self._budget.forwarding_room(left)
-        return max(0.0, forwarding + _spare_steps(left - forwarding, pipelines) - lower)
+        # The room for a lag is of use only beside a step of the hung pipeline and one of the others.
+        lag = budget.suspended_lag_room({pipeline.id: pipeline.depth for pipeline in pipelines})
+        reserve = min(lag, max(0.0, left - 2 * copies))
+        if is_on_ranks:
+            reserve += budget.forwarding_room(left - reserve)
+        reserve += copies * _spare_steps((left - reserve) / copies, pipelines)
+        return max(0.0, reserve - lower)
 
     def _asks(self, pipeline: Pipeline, step: int) -> bool:
         """A pipeline that is still loading needs its credits too, because it may start before the

@@ -1,6 +1,6 @@
 """Each pipeline's cursor: when it starts, how far it has come, and which steps' pieces it still needs."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -110,6 +110,16 @@ def summarise(run_state: RunState, running: Sequence[JobEntry], budget: Budget, 
     )
     skips = [skip for skip in run_state.skips if skip.stop > low]
     return replace(run_state, schedule=schedule, refused=refused, skips=skips)
+
+
+def suspend(
+    run_state: RunState, hung: Collection[int], running: Sequence[JobEntry], budget: Budget
+) -> RunState:
+    """Takes these pipelines out of their windows. They keep their leases."""
+    cursors = {n: replace(cursor, suspended=True) for n, cursor in run_state.cursors.items() if n in hung}
+    if not cursors:
+        return run_state
+    return summarise(replace(run_state, cursors=run_state.cursors | cursors), running, budget, heard=0)
 
 
 def with_skip(skips: Sequence[Skip], new: Skip, most: int) -> list[Skip]:

@@ -38,7 +38,10 @@ def leave_over(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[JobE
     for pipeline in job.pipelines:
         cursor = run_state.cursors[pipeline.id]
         copies = sum(1 if step in run_state.schedule.unreplicated else 2 for step in cursor.leased)
-        size_bytes = int(copies / 2 * demand.pinned[pipeline.id].sum() + 2 * states[pipeline.id])
+        # A finished pipeline has only its final state, and a recipe's next job reserves the room for that.
+        is_finished = cursor.watermark.step >= run_state.end_of(pipeline)
+        versions = 2 if not is_finished else 0 if job.campaign else 1
+        size_bytes = int(copies / 2 * demand.pinned[pipeline.id].sum() + versions * states[pipeline.id])
         draining = Draining(run_state.end_of(pipeline), run_state.schedule.unknown_before, size_bytes)
         pipelines.append(replace(pipeline, draining=draining))
         cursors[pipeline.id] = replace(cursor, skips=[*cursor.skips, *run_state.skips], is_draining=True)

@@ -45,6 +45,7 @@ class _Plan(NamedTuple):
     """By pipeline: the room for its captures."""
     emptied: list[JobEntry]
     """Jobs that are over, as they will be once their captures have made way."""
+    budget: memory_plan.Budget
 
 
 class JobRegistry:
@@ -129,7 +130,11 @@ class JobRegistry:
             return spec
         if isinstance(plan := self._plan(request, spec, placement, campaign), str):
             return plan
-        self._apply(request, spec, plan, placement.epoch, campaign)
+        job = self._entry(request, spec, plan, placement.epoch, campaign)
+        if not job.is_peek and (hung := self.admission.blocking(job, plan.budget)):
+            names = ", ".join(repr(each.name) for each in hung)
+            return f"the steps that a hung analysis holds would leave no room for another. Cancel {names}."
+        self._apply(job, spec, plan)
         self.documents[str(request.job)] = packed
         return ""
 
@@ -155,7 +160,9 @@ class JobRegistry:
         rooms, plan, emptied = self._make_room(claims, placement)
         # A recipe that has had a job was admitted then, so it too goes on after the loss of a worker.
         has_run = campaign and any(not attempt.error for attempt in self.table.campaigns[campaign].attempts)
-        if plan.shortfall and not (has_run and plan.fits):
+        # Nor is cover worth keeping the next run waiting for the steps of a hung analysis.
+        may_lack_cover = has_run or drain.held_bytes(self.unfinished())
+        if plan.shortfall and not (may_lack_cover and plan.fits):
             return ("together with the running jobs, " if self._specs else "") + plan.shortfall
         if refusal := self._why_unfair(claims, plan, placement, emptied):
             return refusal
@@ -165,9 +172,9 @@ class JobRegistry:
             return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
         if campaign and first == self.admission.run_state.schedule.reached:
             first = self.run.first_step  # No promised step is in the way, so none is cut off.
-        return _Plan(first, rooms, emptied)
+        return _Plan(first, rooms, emptied, plan)
 
-    def _apply(self, request: Submit, spec: JobSpec, plan: _Plan, epoch: int, campaign: int) -> None:
+    def _entry(self, request: Submit, spec: JobSpec, plan: _Plan, epoch: int, campaign: int) -> JobEntry:
         assert self.run
         pipelines = [
             Pipeline(
@@ -183,33 +190,33 @@ class JobRegistry:
             )
             for pipeline, each in enumerate(spec.analyses, request.job)
         ]
+        whole = sum(each.nbytes for each in self.run.layouts.values())
+        return JobEntry(
+            request.job,
+            spec.name,
+            self.run.id,
+            "running",
+            spec.read_bytes,
+            spec.read_bytes / max(1, whole),
+            pipelines,
+            request.priority,
+            order=spec.order,
+            campaign=campaign,
+        )
+
+    def _apply(self, job: JobEntry, spec: JobSpec, plan: _Plan) -> None:
         replaces = None
         for old in self.running(spec.name)[-1:]:
             replaces = old.id
             if not self.has_started(old):  # The new job takes its place in line.
                 replaces = old.replaces
                 self.cancel(old.id)
-        if not campaign:
+        if not job.campaign:
             self.table.retire_campaign(spec.name, "replaced")
-        for job in plan.emptied:
-            self.table.put(job)
-        whole = sum(each.nbytes for each in self.run.layouts.values())
-        self._specs[request.job] = spec
-        self.table.put(
-            JobEntry(
-                request.job,
-                spec.name,
-                self.run.id,
-                "running",
-                spec.read_bytes,
-                spec.read_bytes / max(1, whole),
-                pipelines,
-                request.priority,
-                replaces=replaces,
-                order=spec.order,
-                campaign=campaign,
-            )
-        )
+        for emptied in plan.emptied:
+            self.table.put(emptied)
+        self._specs[job.id] = spec
+        self.table.put(replace(job, replaces=replaces))
 
     def running(self, name: str) -> list[JobEntry]:
         """The present run's running jobs of that name. While one replaces another, the newer comes last."""

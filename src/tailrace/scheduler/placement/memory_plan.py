@@ -32,6 +32,11 @@ Each such step makes a new version of the state, so only analyses with a small s
 once.
 """
 MAX_LAG = 512
+MAX_SUSPENDED_LAG = 2
+"""Room is kept back for this many lagged steps of a pipeline that hangs while an equal one lags too.
+
+Doing so for a lag of any length would double the memory that two long lags need.
+"""
 WAY_OUT = "Add workers, raise their --memory-limit, or read less."
 
 
@@ -76,7 +81,16 @@ class Budget:
 
         It is needed only where there is room for enough steps to fill the ranks' buffers.
         """
-        return min(self.copy_cost, max(0.0, room - (LEAST_SLOTS - 1)))
+        return min(self.copy_cost, max(0.0, room - min(self.slots, LEAST_SLOTS - 1)))
+
+    def suspended_lag_room(self, depths: Mapping[int, int]) -> float:
+        """How much is kept back for the lag of a pipeline that hangs. `depths` has the lags of one priority.
+
+        Equals share the room for their lags while they keep together, but a hung one stays at older steps.
+        """
+        shared = min([MAX_SUSPENDED_LAG, *sorted([0, 0, *depths.values()])[-2:]])
+        lags = (min(shared, depth) * self.cost([pipeline]) for pipeline, depth in depths.items())
+        return (1 + self.copy_cost) * max(lags, default=0.0)
 
     def cost(self, pipelines: Collection[int]) -> float:
         return min(1.0, sum(self.costs.get(pipeline, 0.0) for pipeline in pipelines))
@@ -213,12 +227,29 @@ def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
     cramped = int(np.where(loads.working, loads.tasks - tasks, np.inf).argmin())
     depth = max((spec.depth for spec in specs), default=0)
 
+    def cost_of(pinned: Bytes) -> float:
+        first, both = loads.of_ranks(pinned, copies=1), loads.of_ranks(pinned, copies=2)
+        taken = np.maximum(first, both / (1 + copy_cost))
+        return float((taken / np.maximum(1, step)).max())
+
+    budget = Budget(
+        slots=slots,
+        room=room,
+        costs={pipeline: cost_of(pinned) for pipeline, pinned in demand.pinned.items()},
+        step_bytes=max(1.0, sum(pieces)),
+        copy_cost=copy_cost,
+        is_covered=loads.with_cover,
+        lagging=frozenset(claim.pipeline for claim in lagging),
+        summarised=frozenset(pipeline for pipeline, pinned in demand.pinned.items() if not pinned.any()),
+    )
     shortfall = ""
-    if room < 1:
-        needed_bytes = memory.limit_for((step + lagged + state)[tight], tasks[tight])
+    # A job that has lost its cover would rather go on than be ready for a hang as well.
+    if room < (least := _least_room(budget, demand) if loads.with_cover else 1):
+        needed_bytes = memory.limit_for((least * step + lagged + state)[tight], tasks[tight])
+        for_hang = f"{_mb((least - 1) * step[tight])} in case one analysis hangs, " if least > 1 else ""
         shortfall = (
             f"a worker would need a memory limit of {_mb(needed_bytes)} and has {_mb(loads.limits[tight])}: "
-            f"a step of {_mb(step[tight])} (with cover for a lost worker), "
+            f"a step of {_mb(step[tight])} (with cover for a lost worker), {for_hang}"
             f"{_mb(lagged[tight])} of earlier steps and {_mb(state[tight])} of state "
             f"must fit in {_mb(data[tight])} of it. {WAY_OUT}"
         )
@@ -240,22 +271,6 @@ def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
             f"{run.put_timeout_s:g} s. Make that {passed_bytes / COPY_BYTES_PER_S:.3g} s, or read less."
         )
 
-    def cost_of(pinned: Bytes) -> float:
-        first, both = loads.of_ranks(pinned, copies=1), loads.of_ranks(pinned, copies=2)
-        taken = np.maximum(first, both / (1 + copy_cost))
-        return float((taken / np.maximum(1, step)).max())
-
-    budget = Budget(
-        slots=slots,
-        room=room,
-        costs={pipeline: cost_of(pinned) for pipeline, pinned in demand.pinned.items()},
-        shortfall=shortfall,
-        step_bytes=max(1.0, sum(pieces)),
-        copy_cost=copy_cost,
-        is_covered=loads.with_cover,
-        lagging=frozenset(claim.pipeline for claim in lagging),
-        summarised=frozenset(pipeline for pipeline, pinned in demand.pinned.items() if not pinned.any()),
-    )
     credits = int(min(LEAST_SLOTS if budget.is_lean else MAX_CREDITS, room - budget.forwarding_room(room)))
     # Lower priorities get only what the top one leaves, so its offers must not take up all of the room.
     parts = 2 if len({claim.priority for claim in demand.claims}) < 2 else 3
@@ -263,7 +278,20 @@ def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
     plain_slots = min(map(buffer_slots, map(int, demand.passed), run.buffer_bytes))
     # A rank whose thread runs only inside `put` needs to see two offers: its vote goes out a step early.
     ahead = max(1, min(2, slots, credits), min(slots // 2, plain_slots // 2, (credits + 1) // parts))
-    return replace(budget, credits=credits, ahead=ahead)
+    return replace(budget, credits=credits, ahead=ahead, shortfall=shortfall)
+
+
+def _least_room(budget: Budget, demand: Demand) -> float:
+    """The room that the top priority needs for a step, while any one other pipeline hangs on another."""
+    top = {claim.pipeline: claim.spec.depth for claim in demand.top()}
+    copies = 1 + budget.copy_cost * (budget.slots == 1)  # A rank must then be rid of the hung one's step.
+    total = sum(budget.costs[pipeline] for pipeline in top)
+    needs = (
+        copies * min(1.0, cost) + min(1.0, total - cost * (pipeline in top))
+        for pipeline, cost in budget.costs.items()
+        if len(top) > (pipeline in top)
+    )
+    return max(1.0, max(needs, default=0.0) + budget.suspended_lag_room(top))
 
 
 def _lagging_on_ranks(demand: Demand, slots: int) -> list[Claim]:
