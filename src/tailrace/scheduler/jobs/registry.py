@@ -163,7 +163,7 @@ class JobRegistry:
         # Nor is cover worth keeping the next run waiting for the steps of a hung analysis.
         may_lack_cover = has_run or drain.held_bytes(self.unfinished())
         if plan.shortfall and not (may_lack_cover and plan.fits):
-            return ("together with the running jobs, " if self._specs else "") + plan.shortfall
+            return self._with_others(plan.shortfall, request.priority)
         if refusal := self._why_unfair(claims, plan, placement, emptied):
             return refusal
         first = self.admission.first_step_within(plan)
@@ -438,9 +438,21 @@ class JobRegistry:
             higher.captured = demand.captured
             arranged = assignment.arrange(placement, placement.members, higher, self._barred)
             if refusal := memory_plan.why_too_tight(plan, memory_plan.plan(arranged, higher)):
-                lower = ", ".join(repr(job.name) for job in self._own() if job.priority < level)
-                return f"{refusal} Or cancel {lower}." if lower else refusal
+                return refusal + self._or_cancel(level)
         return ""
+
+    def _with_others(self, shortfall: str, priority: int) -> str:
+        """Adds to a shortfall what the running jobs have to do with it."""
+        if not self._specs:
+            return shortfall
+        is_lower = any(job.priority > priority for job in self._own())
+        among = "which include a job of a higher priority, " if is_lower else ""
+        return f"together with the running jobs, {among}{shortfall}{self._or_cancel(priority)}"
+
+    def _or_cancel(self, priority: int) -> str:
+        """Names the running jobs below this priority, as a further way out of a refusal."""
+        lower = ", ".join(repr(job.name) for job in self._own() if job.priority < priority)
+        return f" Or cancel {lower}." if lower else ""
 
     def _demand(self, more: Sequence[Claim] = ()) -> quotas.DemandWithCaptures:
         """Returns the memory demand of the running pipelines and of `more`.
