@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from tailrace.protocol.control.step_timings import NAMED_WORKERS, StepTiming, TimingSummary
-from tailrace.scheduler.placement import rebalance
+from tailrace.scheduler import rebalance
 from tests.checker.judge import USED
 from tests.simulated import scenario, story, users
 

@@ -6,8 +6,8 @@ import pytest
 
 from tailrace.bridge.outbox import Outbox
 from tailrace.protocol.control.placement import Placement
+from tailrace.scheduler.jobs import resumption
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
-from tailrace.scheduler.recovery import resumption
 from tests.simulated import scenario
 
 BATCH = 25

@@ -52,6 +52,16 @@ def test_the_layers_have_no_cycle():
     assert set(TopologicalSorter(MAY_IMPORT).static_order()) >= set(MAY_IMPORT)
 
 
+@pytest.mark.parametrize("package", ["bridge", "worker", "scheduler", "protocol", "net"])
+def test_the_parts_of_a_package_have_no_cycle(package):
+    parts = {path.stem for path in (SOURCE / package).glob("[!_]*") if path.is_dir() or path.suffix == ".py"}
+    uses = {}
+    for part in parts:
+        names = [name for name in imports_of(f"{package}/{part}") if name.startswith(f"tailrace.{package}.")]
+        uses[part] = {name.split(".")[2] for name in names} - {part}
+    assert set(TopologicalSorter(uses).static_order()) >= parts
+
+
 @pytest.mark.parametrize("layer", GRAPH_LAYERS)
 def test_a_layer_of_the_graph_imports_only_those_below_it(layer):
     names = [name for name in imports_of(f"graph/{layer}") if name.startswith("tailrace.graph.")]

@@ -30,9 +30,8 @@ from tailrace.scheduler.jobs.requests import RequestHandler
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.rendezvous import Rendezvous
 from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
-from tailrace.scheduler.placement.rebalance import Balance
-from tailrace.scheduler.placement.step_boundaries import StepBoundaries
-from tailrace.scheduler.recovery import resumption
+from tailrace.scheduler.rebalance import Balance, StepBoundaries
+from tailrace.scheduler.recovery.reports import is_majority, may_miss_results
 from tailrace.scheduler.recovery.takeover import Predecessor, Takeover
 
 
@@ -402,9 +401,7 @@ class Scheduler(Machine):
     def _is_in_touch(self, reported: Set[str]) -> bool:
         """Whether those that have not reported are to blame for that, and not the scheduler's own links."""
         silent = {member.id for member in self.placement.members} - reported
-        is_borne_out = resumption.is_majority(self.placement, reported) or self.membership.is_any_accused(
-            silent
-        )
+        is_borne_out = is_majority(self.placement, reported) or self.membership.is_any_accused(silent)
         return not silent or (is_borne_out and not self._awaited())
 
     @property
@@ -454,8 +451,8 @@ class Scheduler(Machine):
         missing = {member.id for member in placement.members} - reported
         silent = [member for member in self.absences.absent if member.id in missing]
         if silent and (
-            (placement.documents() and resumption.is_majority(placement, {member.id for member in silent}))
-            or resumption.may_miss_results(placement, reported)
+            (placement.documents() and is_majority(placement, {member.id for member in silent}))
+            or may_miss_results(placement, reported)
             or self._takeover.may_be_outdated(placement)
         ):
             return silent

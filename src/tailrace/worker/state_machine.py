@@ -25,8 +25,7 @@ from tailrace.worker.cluster.peers import Peers
 from tailrace.worker.cluster.relay import Relay
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
 from tailrace.worker.execution.helpers import HelperManager
-from tailrace.worker.execution.peek_driver import PeekDriver
-from tailrace.worker.execution.task_driver import Services, TaskDriver
+from tailrace.worker.execution.task_driver import PeekDriver, Services, TaskDriver
 from tailrace.worker.ingest.control_links import ControlLinks
 from tailrace.worker.ingest.epoch_check import EpochCheck
 from tailrace.worker.ingest.ranks import Ranks

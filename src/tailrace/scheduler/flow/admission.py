@@ -30,9 +30,7 @@ BACKLOG_S = 30.0
 MIN_BACKLOG = 8
 """A slow analysis falls no further behind than this, though memory may allow it: results should be live."""
 BATCH_S = 0.05
-"""While the verdicts are far enough ahead of the ranks, changes of the run state are gathered for
-this long.
-"""
+"""Changes of the run state are batched for this long, while the verdicts are well ahead of the ranks."""
 FLOODED_BATCH_S = 0.025
 """The least time between two run states under overload.
 
@@ -67,7 +65,7 @@ class Admission:
         self.budget = self._planned = Budget()
         """The budget in force.
 
-        It is the planned one, unless that is without room beside a hung pipeline.
+        It is the planned one, unless that has no room for a step beside a hung pipeline.
         """
         self._pace = Pace()
         self._refusal: Refusal | None = None
@@ -98,7 +96,7 @@ class Admission:
 
         The earlier scheduler may have admitted them, and told only workers that are now gone. A rank that has
         died or left cannot vote again. So such a step is also admitted if some rank has heard that verdict,
-        or if a worker holds one of its copies, as one does of every chunk that was accepted.
+        or if a worker holds one of its copies, as is true of every step that a rank has called accepted.
         """
         self._inherited_offers = set(self.run_state.schedule.offers)
 

@@ -60,10 +60,7 @@ class Grant(NamedTuple):
     """Who gets one step."""
 
     pipelines: list[int]
-    """The pipelines that get it.
-
-    One that is still loading is not listed, since it may never start in time.
-    """
+    """The pipelines that get it. One that is still loading is not listed, as it may not start in time."""
     withheld: dict[int, Refusal]
     """The other pipelines that ask for the step, or will once they have loaded."""
     replaced: list[int]
@@ -117,7 +114,10 @@ def top_pipelines(active: Mapping[int, list[Pipeline]], budget: Budget) -> list[
 
 
 def _spare_steps(room: float, pipelines: list[Pipeline]) -> int:
-    """A lone pipeline with room for just two steps needs both, to receive one while it analyses the other."""
+    """How many steps' worth of `room` to leave unused.
+
+    A lone pipeline with room for just two steps needs both, to receive one while it analyses the other.
+    """
     return max(1, int(room) // 4) if room >= (2 if len(pipelines) > 1 else 3) else 0
 
 
@@ -275,8 +275,9 @@ class Credit:
         return max(0.0, reserve - lower)
 
     def _asks(self, pipeline: Pipeline, step: int) -> bool:
-        """A pipeline that is still loading needs its credits too, because it may start before the
-        step comes.
+        """Whether the pipeline needs a credit for the step.
+
+        One that is still loading does too, because it may start before the step comes.
         """
         return (
             self._run_state.asks(pipeline, step)
@@ -299,8 +300,9 @@ class Credit:
         ]
 
     def _unreserved_lags(self, pipeline: Pipeline, active: Mapping[int, list[Pipeline]]) -> list[int]:
-        """Pipelines of one priority share the room for their lags, but a suspended one lags to
-        other steps.
+        """The lagged steps of a suspended pipeline that have no room reserved for them.
+
+        Pipelines of one priority share the room for their lags, but a suspended one lags to other steps.
         """
         if (cursor := self._run_state.cursors.get(pipeline.id)) is None or not cursor.suspended:
             return []
@@ -346,10 +348,7 @@ class Credit:
         return step in self._run_state.schedule.admitted and self._run_state.gives(pipeline, step)
 
     def _memory(self, priority: int | None, but: int | None = None) -> float:
-        """What the pipelines of this priority and below hold, with the suspended ones.
-
-        None stands for all.
-        """
+        """The memory of the suspended pipelines and those up to this priority. None stands for all."""
         return self._cost_of(
             {
                 pipeline: steps - {but}

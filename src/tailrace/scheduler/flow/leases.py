@@ -55,8 +55,7 @@ def renew(
     cursors = {}
     for job in jobs:
         for pipeline in job.pipelines:
-            # A worker that has yet to hear of a job's end must not take the pipeline for one that never
-            # began.
+            # The cursor stays until every worker knows that the job is over, or it would look unstarted.
             if (cursor := run_state.cursors.get(pipeline.id)) is None or (
                 job.is_over and progress.revision >= job.revision
             ):
@@ -80,10 +79,7 @@ def renew(
 
 
 def summarise(run_state: RunState, running: Sequence[JobEntry], budget: Budget, heard: int) -> RunState:
-    """Brings the schedule in line with the cursors.
-
-    Every rank has the verdicts of the steps before `heard`.
-    """
+    """Brings the schedule in line with the cursors. All ranks know the verdicts before step `heard`."""
     schedule, cursors = (
         run_state.schedule,
         [cursor for cursor in run_state.cursors.values() if not cursor.is_draining],
@@ -123,10 +119,7 @@ def suspend(
 
 
 def with_skip(skips: Sequence[Skip], new: Skip, most: int) -> list[Skip]:
-    """Appends a skip.
-
-    If that would make more than `most` entries, the two oldest merge under the later one's reason.
-    """
+    """Appends a skip. Beyond `most` entries, the two oldest merge under the later one's reason."""
     if skips and skips[-1].reason == new.reason:
         return [*skips[:-1], Skip(min(skips[-1].start, new.start), max(skips[-1].stop, new.stop), new.reason)]
     if len(skips) >= most:

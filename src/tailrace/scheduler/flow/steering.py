@@ -28,10 +28,10 @@ def with_values(run_state: RunState, values: Mapping[str, Numbers]) -> RunState:
 
 
 def take_settings(run_state: RunState, progress: ProgressReport) -> RunState:
-    """Takes in the settings that lie beyond their pipelines' watermarks. The same progress report then moves
-    those watermarks on.
+    """Takes in the settings that lie beyond their pipelines' watermarks.
 
-    So each setting counts once, and an old one never replaces a later value that was given by hand.
+    The same progress report then moves those watermarks on. So each setting counts once, and an old one never
+    replaces a later value that was given by hand.
     """
     fresh = sorted(
         (setting.step, pipeline, setting)

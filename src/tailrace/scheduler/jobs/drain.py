@@ -31,7 +31,7 @@ def are_all_stuck(jobs: Iterable[JobEntry], run_state: RunState, progress: Progr
     return bool(behind) and behind <= progress.stuck
 
 
-def leave_over(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[JobEntry, dict[int, Cursor]]:
+def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[JobEntry, dict[int, Cursor]]:
     """The job and its cursors, with all that they need to know of a run that is about to be forgotten."""
     states = {pipeline: sum(spec.state_bytes.values()) for pipeline, _, spec in demand.claims}
     pipelines, cursors = [], {}
@@ -51,7 +51,7 @@ def leave_over(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[JobE
 def with_timestamps(job: JobEntry, reports: Mapping[str, Report]) -> JobEntry:
     """Copies the timestamps from the workers' reports into a draining job.
 
-    Only the workers know them, and the next run's labels will overwrite them there.
+    Only the workers know them, and the next run's timestamps will overwrite them there.
     """
     theirs = (report for report in reports.values() if report.placement.run == job.run)
     timestamps = list(
@@ -67,7 +67,7 @@ def with_timestamps(job: JobEntry, reports: Mapping[str, Report]) -> JobEntry:
 
 
 def held_bytes(jobs: Iterable[JobEntry]) -> int:
-    """Returns the size that each of two holders has of the steps and states that draining jobs hold."""
+    """The size of one copy of the steps and states that the draining jobs hold."""
     return sum(
         pipeline.draining.size_bytes for job in jobs for pipeline in job.pipelines if pipeline.draining
     )

@@ -23,18 +23,19 @@ from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Report, Submit
 from tailrace.scheduler.flow.admission import Admission
-from tailrace.scheduler.jobs import drain, validation
+from tailrace.scheduler.jobs import drain, resumption, validation
 from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
 from tailrace.scheduler.placement import assignment, memory_plan, quotas
 from tailrace.scheduler.placement.demand import Bytes, Claim
-from tailrace.scheduler.recovery import resumption
 
 RETAINED_JOBS = 32
 RETAINED_FENCES = 16
 WORTHWHILE_BYTES = 4 << 20
 WORTHWHILE_SHARE = 0.2
-"""Moving ranks costs the running jobs their work in progress. A new job may cause that only if it takes both
-this many bytes, and this share, off the busiest worker's step."""
+"""A new job moves ranks only if that takes both this many bytes and this share off the busiest worker.
+
+Moving ranks costs the running jobs their work in progress.
+"""
 
 
 class _Plan(NamedTuple):
@@ -105,10 +106,7 @@ class JobRegistry:
         )
 
     def open(self, run: Run) -> None:
-        """Starts a new run.
-
-        Unfinished jobs of the old run become draining jobs, or end if they are peeks or cancelled.
-        """
+        """Starts a new run. The old one's unfinished jobs drain, or end if they are peeks or cancelled."""
         run_state = self.admission.run_state
         cursors = {pipeline: cursor for pipeline, cursor in run_state.cursors.items() if cursor.is_draining}
         for job in self._own():
@@ -117,7 +115,7 @@ class JobRegistry:
                     job, "cancelled", [run_state.cursors[pipeline.id].watermark for pipeline in job.pipelines]
                 )
             else:
-                draining, its_cursors = drain.leave_over(job, run_state, self._demand())
+                draining, its_cursors = drain.start_draining(job, run_state, self._demand())
                 self.table.put(draining)
                 cursors |= its_cursors
         self._specs = {}
@@ -223,7 +221,7 @@ class JobRegistry:
         return [job for job in self._own() if job.state == "running" and job.name == name]
 
     def why_not_steer(self, names: Sequence[str]) -> str:
-        """Why the run cannot take these steering names too. Nothing if it can."""
+        """Why the run cannot take these steering names too. Empty if it can."""
         taken = [each.steers for spec in self._specs.values() for each in spec.analyses]
         return steering.why_too_many({*names, *taken, *self.admission.run_state.schedule.steering} - {""})
 
@@ -253,7 +251,8 @@ class JobRegistry:
                 if stopped or not self.has_started(job):
                     self._end(job, "cancelled", watermarks)
             elif all(cursors) and all(
-                h.step >= run_state.end_of(n) for h, n in zip(watermarks, job.pipelines, strict=True)
+                watermark.step >= run_state.end_of(pipeline)
+                for watermark, pipeline in zip(watermarks, job.pipelines, strict=True)
             ):
                 self._end(job, "finished", watermarks)
 
@@ -348,10 +347,7 @@ class JobRegistry:
         self.table.put(replace(job, state=state, pipelines=pipelines, aborted=aborted))
 
     def _with_jobs(self, placement: Placement, moved: Sequence[int | None]) -> Placement:
-        """Gives each pipeline its coordinators.
-
-        `moved` has the new place of each worker that the pipelines name.
-        """
+        """Gives each pipeline its coordinators. `moved` has each earlier worker's new place."""
         placement = replace(placement, jobs=self.unfinished(), campaigns=[*self.table.campaigns.values()])
         over = [job.id for job in self.jobs.values() if job.is_over and not job.is_peek][:-RETAINED_JOBS]
         for job_id in set(over) - {snapshot.job for snapshot in placement.snapshots()}:
@@ -380,9 +376,8 @@ class JobRegistry:
                 for pipeline in job.pipelines
             ]
             self.table.put_pipelines(job.id, placed)
-        jobs = sorted(
-            self.jobs.values(), key=lambda job: not job.is_over
-        )  # The last of a name is the latest.
+        # Jobs that are over come first, so that the last of a name is the latest.
+        jobs = sorted(self.jobs.values(), key=lambda job: not job.is_over)
         placement = replace(placement, revision=self.table.revision, jobs=jobs)
         self.documents = {name: self.documents[name] for name in placement.documents()}
         return placement
@@ -390,9 +385,7 @@ class JobRegistry:
     def _make_room(
         self, claims: Sequence[Claim], placement: Placement
     ) -> tuple[dict[int, Room], memory_plan.Budget, list[JobEntry]]:
-        """The new pipelines' room for captures, the budget with them, and the jobs whose captures
-        have to go.
-        """
+        """The new pipelines' room for captures, the budget, and the jobs whose captures have to go."""
         assert self.run
         run, demand, is_peek = self.run, self._demand(claims), claims[0].priority == PEEK_PRIORITY
         # A peek moves no rank while other jobs run.
@@ -472,6 +465,6 @@ class JobRegistry:
         return latest
 
     def _reserved(self, run: Run, jobs: Iterable[JobEntry]) -> Bytes:
-        """By rank: the room of these jobs' captures, and of what earlier runs have left over."""
+        """By rank: the room of these jobs' captures, and of what draining jobs hold."""
         left_bytes = drain.held_bytes(self.unfinished())
         return self._quotas.reserved(run, jobs, self.documents) + left_bytes / run.size

@@ -133,7 +133,7 @@ class _Loads:
     def renewed(self, spec: AnalysisSpec, copies: int) -> Bytes:
         """The state that one step replaces.
 
-        Partitions that take turns may exceed their average by one of them.
+        Partitions that renew their state in rotation may exceed their average by one whole partition.
         """
         whole = self.of_partitions(spec.state_bytes, copies)
         if not spec.renewed_bytes:

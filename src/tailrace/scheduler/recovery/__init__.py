@@ -1,1 +1,1 @@
-"""Working out from the workers' reports where the next epoch resumes."""
+"""Working out from the workers' reports which placement a new epoch may build on."""

@@ -16,7 +16,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import CheckedRanks, CheckEpoch, Fetch, Report
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.membership.workers import Membership
-from tailrace.scheduler.recovery import resumption
+from tailrace.scheduler.recovery.reports import age, is_majority, newest_of
 
 
 class Predecessor(Enum):
@@ -49,11 +49,11 @@ class Takeover:
         self, reports: Mapping[str, Report], placement: Placement, run_state: RunState
     ) -> tuple[Placement, RunState] | None:
         """Returns the workers' placement and run state if those are newer, once it has their documents."""
-        source, newest, its_run_state = resumption.newest(reports)
+        source, newest, its_run_state = newest_of(reports)
         if newest.epoch == placement.epoch:  # What an earlier report has taught may be the newer half.
             newest = max(placement, newest, key=lambda each: each.revision)
             its_run_state = max(run_state, its_run_state, key=lambda each: each.schedule.version)
-        if resumption.age(newest, its_run_state) <= resumption.age(placement, run_state):
+        if age(newest, its_run_state) <= age(placement, run_state):
             self._asked.clear()
             return None
         missing = newest.documents() - self._registry.documents.keys()
@@ -86,7 +86,7 @@ class Takeover:
             return False
         # A worker that answered an earlier scheduler's seal may have helped it to a later placement.
         unsealed = {worker.member.id for worker in reporters if worker.registered_epoch <= placement.epoch}
-        if resumption.is_majority(placement, unsealed):
+        if is_majority(placement, unsealed):
             return False
         ranks = self._ranks()
         return not ranks.stayed or len(ranks.stayed | ranks.closed) < len(placement.primaries)

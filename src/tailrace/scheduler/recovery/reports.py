@@ -3,15 +3,10 @@
 from collections import Counter
 from collections.abc import Mapping, Set
 from fractions import Fraction
-from operator import attrgetter
 
-from msgspec.structs import replace
-
-from tailrace.protocol.control.placement import FORFEIT, Pipeline, Placement, Watermark
+from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.wire.messages import Report
-
-_step = attrgetter("step")
 
 
 def age(placement: Placement, run_state: RunState) -> tuple[bool, int, int, int]:
@@ -19,7 +14,7 @@ def age(placement: Placement, run_state: RunState) -> tuple[bool, int, int, int]
     return bool(placement.run), placement.epoch, placement.revision, run_state.schedule.serial
 
 
-def newest(reports: Mapping[str, Report]) -> tuple[str, Placement, RunState]:
+def newest_of(reports: Mapping[str, Report]) -> tuple[str, Placement, RunState]:
     """The latest placement, a worker that has its documents, and the latest run state of its epoch.
 
     Changes of the jobs and run states travel by different paths, so the two may come from different workers.
@@ -51,36 +46,3 @@ def may_miss_results(placement: Placement, reported: Set[str]) -> bool:
         all(placement.members[each].id not in reported for each in pipeline.coordinators)
         for pipeline in pipelines
     )
-
-
-def resumed(
-    pipeline: Pipeline,
-    before: Placement,
-    reports: Mapping[str, Report],
-    run_state: RunState,
-    verdicts_unknown: bool,
-) -> Pipeline:
-    """Resumes after the last record that every surviving coordinator holds, as an analyst may have seen it.
-
-    A record that one of them lacks was never visible. Building on it would rest on a single copy.
-    """
-    run_state, cursor = run_state.seen_by(pipeline), run_state.cursors.get(pipeline.id)
-    if pipeline.span:
-        return pipeline
-    committed = max(pipeline.resume, cursor.watermark if cursor else Watermark(), key=_step)
-    held = [
-        report.watermarks.get(pipeline.id, Watermark())
-        if report.placement.epoch == before.epoch
-        else Watermark()
-        for coordinator in pipeline.coordinators
-        if (report := reports.get(before.members[coordinator].id))
-    ]
-    resume = max(committed, min(held, key=_step, default=committed), key=_step)
-    if held and not verdicts_unknown:
-        return replace(pipeline, resume=resume)
-    if cursor is None:
-        return pipeline
-    forfeited = 1 + max(
-        [run_state.schedule.reached, *run_state.schedule.offers, *run_state.schedule.admitted]
-    )
-    return replace(pipeline, resume=replace(resume, state_version=FORFEIT), forfeited=forfeited)

@@ -8,6 +8,7 @@ send slowly lower nobody's capacity, and so are not moved.
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.control.step_timings import (
     FULL_SHARE,
     NAMED_WORKERS,
@@ -45,6 +46,9 @@ Ranks whose tasks cost more than the others' fill any worker's cores. The pause 
 """
 LEAST_CREDITS = 3
 """A move may leave the others memory for only this many steps, if the cluster is skipping steps anyway."""
+PERIODS = 3
+LONGEST_WAIT_TICKS = 150
+"""After `PERIODS` steps without a boundary, or this long, none is to be expected, and no change waits."""
 
 
 class Balance:
@@ -193,6 +197,27 @@ class Balance:
             ):
                 return milder if moved.primaries != placement.primaries else {}
         return {}
+
+
+class StepBoundaries:
+    """Times a planned change of the placement for a gap between two steps, when it voids the least work."""
+
+    def __init__(self) -> None:
+        self._reached = self._reached_at = self._period_ticks = self._boundary_at = 0
+        self._open: set[int] = set()
+        """The steps that were in progress at the last tick."""
+
+    def watch(self, schedule: Schedule, ticks: int) -> None:
+        """Call it on each tick. Where steps overlap, the boundary is just after one has been committed."""
+        if schedule.reached != self._reached:
+            self._period_ticks = (ticks - self._reached_at) // abs(schedule.reached - self._reached)
+            self._reached, self._reached_at = schedule.reached, ticks
+        before, self._open = self._open, {step for step in schedule.uncommitted if step < schedule.reached}
+        if not self._open or not before <= self._open:
+            self._boundary_at = ticks
+
+    def is_good_time(self, ticks: int) -> bool:
+        return not 0 < ticks - self._boundary_at <= min(LONGEST_WAIT_TICKS, PERIODS * self._period_ticks)
 
 
 def _with_speeds(placement: Placement, speeds: dict[int, float]) -> Placement:
