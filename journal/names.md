@@ -26,6 +26,7 @@ Entries of this journal from before then use the old words:
 | leg, lineage, leftover | segment, restore source, draining job |
 | custody, custodians, patience | absent workers, former holders, timeout factor |
 | effort, gauge, border | step timing, step timer, step boundary |
+| a turn of the background thread, the message `Turn` | catching up, `NextState` |
 
 ## Options that lost
 
