@@ -381,3 +381,18 @@ def test_a_turn_waits_for_a_handshake_that_was_given_up_but_not_again_for_a_sile
     rank.lose(dial.link, ending)
     rank.redial()
     assert rank.is_reaching_holders == waits
+
+
+@pytest.mark.parametrize("is_alive", [False, True])
+def test_a_turn_waits_after_a_ping_until_the_route_comes_or_the_worker_turns_out_dead(driven, is_alive):
+    rank = driven.rank
+    driven.hear("spare", m.Ping())
+    assert driven.sent(m.Ping) == [m.Ping()]
+    assert rank.is_reaching_holders
+    if is_alive:
+        driven.hear("spare", m.Route(2, ["old", "spare"]))
+    else:
+        rank.lose(driven.links["spare"], Ending.CLOSED)
+        (dial,) = (action for action in rank.flush(0.0) if isinstance(action, Dial))
+        rank.lose(dial.link, Ending.REFUSED)
+    assert not rank.is_reaching_holders

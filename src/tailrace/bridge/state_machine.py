@@ -264,7 +264,7 @@ class Rank(Machine):
             case m.Route(epoch, None, replaced) if epoch >= links.epoch:
                 self._start_over(replaced)
             case m.Route(epoch, list(holders)):
-                links.follow(epoch, holders)
+                links.routed(link, epoch, holders)
             case m.Ping():
                 links.answer_ping(link)
             case m.CheckEpoch():

@@ -16,6 +16,8 @@ from tailrace.protocol.wire import messages as m
 class ControlLink:
     address: str
     is_open: bool = False
+    route_due_at: int = 0
+    """The tick until which a route is expected on it, because the rank has answered a ping."""
 
 
 class Links:
@@ -35,8 +37,6 @@ class Links:
         self._bulk_is_open = False
         self._awaits_answer = False
         """Whether the primary has yet to say which of the offered copies it wants."""
-        self._assignment_due_at = 0
-        """The tick until which it expects an assignment, because it has answered a ping."""
         self._asked_at = 0
         """The tick of the latest dial or offer."""
         self._disconnected = False
@@ -57,7 +57,7 @@ class Links:
 
         That is a control link to each holder, and a primary that has asked for the copies which it lacks.
         """
-        if self._machine.ticks < self._assignment_due_at:
+        if any(self._machine.ticks < each.route_due_at for each in self._control_links.values()):
             return True
         if self._machine.ticks - self._asked_at >= TIMEOUTS.retry:
             return False
@@ -95,7 +95,12 @@ class Links:
     def answer_ping(self, link: Link) -> None:
         if link in self._control_links:
             self._machine.send(link, m.Ping())
-            self._assignment_due_at = self._machine.ticks + TIMEOUTS.retry
+            self._control_links[link].route_due_at = self._machine.ticks + TIMEOUTS.retry
+
+    def routed(self, link: Link, epoch: int, holders: list[str]) -> None:
+        if link in self._control_links:
+            self._control_links[link].route_due_at = 0
+        self.follow(epoch, holders)
 
     def check_epoch(self, link: Link, check: m.CheckEpoch, assigned_epoch: int) -> None:
         """Answers a new scheduler. A rank that has stayed then stops following the earlier one's workers."""
@@ -109,7 +114,6 @@ class Links:
         """Returns whether the assignment is that of the present primary."""
         if epoch != self.epoch or not self.is_primary(link):
             return False
-        self._assignment_due_at = 0
         if link != self.primary:  # Whatever stalled the old control link will have stalled the bulk link too.
             self._drop_bulk()
             self.primary, self._disconnected = link, False
