@@ -127,6 +127,8 @@ The wrong rule was that receiving an assignment means working under it. The simu
 
 On real processes it is a race, since a heartbeat that reaches the dead socket first resets it. Ranks that did not hold the GIL won it in all of 16 faults here, though not in the runs that first showed it.
 
+At first a rank waited for its route for a fixed time after a ping. The dead worker's ping then held up one `put` for 150 ms. The wait now ends with the link, and the worst was 41 ms.
+
 ## `accepted` and the time label
 
 A rank accepted a step without a piece at once, as nothing could lag to its earlier pieces. But rank 0 sends every step's time label, and a lag needs the earlier labels,
