@@ -58,7 +58,31 @@ So at this limit the gain shows only once a failover takes longer than a step. A
 | Data may always take 80% | A long backlog then left 15% to an analysis that had had 30%. | Data takes more than 65% only for its first four doubled steps. |
 
 Most of the last six came from random stories with four buffers, in which analyses hang for good, and every other one must still get steps.
-In 8 of 120 such stories some analysis of the top priority still starves, mostly where it and the hung one both lag, or after several losses. Room for those would cost the fourth credit.
+
+## Room for a suspension
+
+In 11 of 360 such stories an analysis of the top priority still starved beside a hung one. They had six causes.
+
+| Cause | Rule now |
+|---|---|
+| Equals share the room for their lags, but a hung one stays at older steps. | The window keeps back two copies of the second longest lag, up to two steps of it. |
+| There was room for one step, and the hung analysis held it. | `submit` refuses several analyses without room for two steps and that lag. A job that is running gives up its cover instead. |
+| The room for forwarding assumed four buffers on a rank. | It follows the real number. |
+| The last two workers copied a backlog until no step fitted. | Those copies leave room for a step, like the others. |
+| Cover was given up only beside a suspended analysis, and a hung one of a lower priority is never in the way, so never suspended. | It is given up beside any hung one. |
+| A job that came later was admitted into room that a hung analysis held. | `submit` tries the job against those steps, and names the job to cancel. |
+
+On real workers a recipe's next job was refused after a hang and a kill. The states of its finished analyses were charged four times, beside the room that the next job reserves for them anyway.
+
+Two of the 360 still starve: in one two analyses hang, and in the other a job came before the hang was known. The refusals change the stories, so these are not quite the same 360.
+A third stalled with no hang at all. The spare step was kept back although only the next step could free the lag's second copy, so an empty window now takes a step from the reserve.
+
+Covering a lag of any length was not built. It would double the memory for two long lags, and refuse jobs that run well today.
+Halden's main job has one lag, and keeps its four credits in 6.3 GB. A second lagging analysis of its priority cuts the window there from three steps to two.
+If the lagging one is hung when the run ends, it may hold five steps' room, and the plan then takes the next run's job only from 6.9 GB.
+
+The simulator's check of the stores' memory cannot hold when a partition cuts off three of six workers that have the least memory (seed 2100205), since an offered step cannot be taken back.
+Only the seeds with the least memory allow for that, and only until a store holds a step that was offered after the losses.
 
 ## What it costs
 

@@ -6,6 +6,9 @@ from contextlib import contextmanager
 import pytest
 from msgspec.structs import replace
 
+from tailrace.protocol.control.placement import Watermark
+from tailrace.protocol.control.run_state import Schedule
+from tailrace.scheduler.flow.credit import Credit
 from tailrace.scheduler.jobs import drain
 from tailrace.scheduler.placement import memory_plan
 from tests.simulated import users
@@ -286,3 +289,19 @@ def test_the_next_run_is_not_charged_twice_for_the_state_of_a_finished_analysis(
             for each in (job, replace(job, campaign=1))
         )
         assert alone == sum(demand.claims[0].spec.state_bytes.values()) > of_recipe == 0
+
+
+def test_the_spare_step_is_used_when_only_the_next_step_can_free_the_second_copy_of_a_lag():
+    with tight_story(3.3, analysis="climb") as story:
+        story.submit(200, "total")
+        story.world.run(5)
+        admission = story.scheduler.registry.admission
+        run_state, lag = admission.run_state, story.simulation.position
+        cursors = {
+            pipeline: replace(cursor, watermark=Watermark(lag + 1), leased=[lag] * (pipeline == 100))
+            for pipeline, cursor in run_state.cursors.items()
+        }
+        schedule = Schedule(reached=lag + 1, admitted=[lag], leased=[lag], kept=[lag], unreplicated=[])
+        run_state = replace(run_state, schedule=schedule, cursors=cursors)
+        credit = Credit(run_state, story.scheduler.placement.fed(), admission.budget, most_steps=8)
+        assert credit.grant(lag + 1, None).pipelines == [100, 200]

@@ -319,7 +319,8 @@ class Credit:
         cost = self._step_cost(asking)
         if asking[0].id in self._top and not level.window and self._budget.is_lean:
             # A level that has just been displaced from the top is owed more copies than may ever fit.
-            return self._in_use(self._held) + needed * cost <= level.room and needed <= level.limit
+            # The reserve gives way too, since it may be only this step that frees a lag's second copy.
+            return self._in_use(self._held) + needed * cost <= self._budget.room and needed <= level.limit
         is_lower = any(self._jobs[pipeline].priority > level.priority for pipeline in self._top)
         return (
             len(level.window) + needed <= level.limit
