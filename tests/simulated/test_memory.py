@@ -285,7 +285,9 @@ def test_the_next_run_is_not_charged_twice_for_the_state_of_a_finished_analysis(
         world.run(10)
         job, demand = registry.jobs[200], registry._demand()
         alone, of_recipe = (
-            drain.leave_over(each, registry.admission.run_state, demand)[0].pipelines[0].draining.size_bytes
+            drain.start_draining(each, registry.admission.run_state, demand)[0]
+            .pipelines[0]
+            .draining.size_bytes
             for each in (job, replace(job, campaign=1))
         )
         assert alone == sum(demand.claims[0].spec.state_bytes.values()) > of_recipe == 0
@@ -305,3 +307,16 @@ def test_the_spare_step_is_used_when_only_the_next_step_can_free_the_second_copy
         run_state = replace(run_state, schedule=schedule, cursors=cursors)
         credit = Credit(run_state, story.scheduler.placement.fed(), admission.budget, most_steps=8)
         assert credit.grant(lag + 1, None).pipelines == [100, 200]
+
+
+def test_a_cancelled_job_leases_no_new_step_while_a_worker_has_yet_to_hear_of_it(monkeypatch):
+    with tight_story(5.2) as story:
+        story.submit(200, "total")
+        story.world.run(5)
+        monkeypatch.setattr(story.scheduler.registry, "end_jobs", lambda: None)
+        story.cluster.cancel(200)
+        story.world.run(5)
+        leased, since = story.cursors[200].leased, story.simulation.position
+        story.world.run(10)
+        assert set(story.cursors[200].leased) <= set(leased)
+        assert statuses(story.reader, since) == {"ok"}

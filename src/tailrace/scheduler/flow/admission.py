@@ -360,7 +360,9 @@ class Admission:
         schedule = replace(schedule, offers=sorted([*schedule.offers, step]))
         if self.budget.is_lean:
             schedule = replace(schedule, unreplicated=[*schedule.unreplicated, step])
-        if left_out := sorted([*grant.withheld, *grant.replaced]):
+        # A cancelled job has no credits, and may take long to stop if a worker has yet to hear of it.
+        stopping = [n.id for job in self._jobs if job.state == "cancelling" for n in job.pipelines]
+        if left_out := sorted([*grant.withheld, *grant.replaced, *stopping]):
             schedule = replace(schedule, withheld=schedule.withheld | {step: left_out})
         cursors, latest = dict(run_state.cursors), run_state.latest_skip
         for pipeline in sorted(grant.withheld.keys() & cursors.keys()):
