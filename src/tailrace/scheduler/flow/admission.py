@@ -151,6 +151,8 @@ class Admission:
         """Returns the first step from which the steps already offered or admitted fit in the new budget."""
         schedule, room = self.run_state.schedule, min(budget.slots, budget.credits)
         future = sorted(step for step in (*schedule.offers, *schedule.admitted) if step >= schedule.reached)
+        if not set(future).issubset(schedule.unreplicated):  # Nothing holds back their second copies.
+            room = min(room, int(budget.room / (1 + budget.copy_cost)))
         return future[-room - 1] + 1 if len(future) > room else schedule.reached
 
     def blocking(self, job: JobEntry, budget: Budget) -> list[JobEntry]:
