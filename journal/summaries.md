@@ -113,3 +113,24 @@ are those of a transfer, and not a limit of SST.
 | 0.1 and 0.1, with `--alert-priority 1` | 597 and 1,142 | 160,000 | All 24, while the PCA got 5 |
 
 An alert alone sends a frame of 142 bytes for each rank and step. With heartbeats and TCP's headers that is 1.8 kB in a step of 5 s.
+
+## Beside 0.4.0
+
+The two versions (cf99cc8 and 61f26e7) and SST ran in turn on one idle 32-core Zen 3, with the commands of `docs/performance.md`. Each cell is the
+median of the runs' medians and their range, in ms. There were nine default runs on S, and three of the rest. No answer was wrong, and no step was skipped.
+
+| Measure | S, 0.4.0 | S, 0.5.0 | L, 0.4.0 | L, 0.5.0 |
+|---|---|---|---|---|
+| Stall | 0.52 (0.47-1.3) | 0.58 (0.48-1.0) | 32 (31-35) | 32 (31-35) |
+| Stall with `buffer` | 0.29 (0.27-0.96) | 0.29 (0.25-0.34) | 0.23 (0.21-0.23) | 0.23 (0.21-0.25) |
+| Background threads' CPU | 1.9 (1.8-2.1) | 2.1 (2.0-2.2) | 14 (13-14) | 13 (13-13) |
+| Alert | 20 (18-23) | 9.5 (8.7-10.5) | 218 (212-263) | 18 (13-18) |
+| Last of the three results | 31 (29-37) | 36 (34-38) | 442 (403-484) | 379 (341-446) |
+| GB/s a core | 0.42 (0.37-0.45) | 0.40 (0.38-0.43) | 1.07 (1.06-1.14) | 1.28 (1.16-1.40) |
+| First step's stall with `buffer` | 13 (13-13) | 17 (6-17) | 2.9 (2.5-5.2) | 15 (11-18) |
+
+The stall was to stay within 1.1 times that of 0.4.0. It is 1.02 times on L, and 1.12 times on S, where the ranges overlap. With the reductions off
+S stalled for 0.59 to 0.78 ms, so these runs do not point to the survey. SST stalled for 1.7 and 106 ms, which is three times as long.
+
+The alert takes a fiftieth of SST's 929 ms on L, for a target of a fortieth. On S it takes 0.52 of SST's 18 ms, which just misses a half.
+The target of 1.8 GB/s a core on L is missed.
