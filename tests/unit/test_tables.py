@@ -1,3 +1,5 @@
+import pickle
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -77,3 +79,13 @@ def test_changing_shapes_name_the_steps():
 def test_no_results_make_empty_tables():
     assert list(to_pandas([]).columns) == ["time", "status", "reason", "run", "since"]
     assert to_xarray([]).sizes == {"step": 0}
+
+
+def test_a_result_that_was_pickled_before_it_had_since_opens_whole():
+    pickled_by_0_4 = (
+        b"ccopy_reg\n_reconstructor\np0\n(ctailrace.client.job\nResult\np1\nc__builtin__\nobject\np2\nNtp3\n"
+        b"Rp4\n(lp5\nI3\naF1.5\naVok\np6\naF2.0\naV\np7\naVr\np8\nab."
+    )
+    assert pickle.loads(pickled_by_0_4) == Result(3, 1.5, "ok", 2.0, "", "r", since=None)
+    current = Result(3, 1.5, "ok", 2.0, "", "r", since=1)
+    assert pickle.loads(pickle.dumps(current)) == current

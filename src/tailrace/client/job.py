@@ -42,6 +42,15 @@ class Result:
     """For the value of an analysis with state: the first step that it covers."""
 
 
+def _unpickle_result(result: Result, values: list[Any]) -> None:
+    """A result that was pickled by an earlier release lacks the last fields, which get their defaults."""
+    Result.__init__(result, *values)
+
+
+# The `dataclass` of an early Python 3.11 would overwrite a method of this name.
+Result.__setstate__ = _unpickle_result  # type: ignore[attr-defined]
+
+
 class Job(ABC):
     def __init__(self, directory: Directory, name: str, job_id: int) -> None:
         self._directory, self.name, self.id = directory, name, job_id
