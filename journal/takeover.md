@@ -89,6 +89,9 @@ The new scheduler had it as an open offer, and a dead rank cannot vote again.
 | Admit it in any case | Not built. The dead rank may have been told `skipped`, while the others are told `accepted`. |
 | **Admit it on evidence, and else skip it** | Ranks send only admitted steps, so a copy on any worker is proof, and every accepted chunk has one on a survivor. A rank that heard the verdict says so too. |
 
+At first only serving workers gave that evidence, in their progress reports. If the one survivor with a copy was being retired, an accepted step
+was skipped, in 8 of 8 scripted runs. So every worker now also names its copies' steps when it answers the seal.
+
 What is left is a dead rank that had nothing to send. It was told `accepted` for no data, and nobody else knows. To be exact there, such a `put` would have to wait for a second worker.
 
 ## Between two runs

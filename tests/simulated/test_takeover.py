@@ -205,9 +205,12 @@ def test_ranks_that_close_while_the_schedulers_machine_is_away_get_every_verdict
     assert story.reader.reading.missed == []
 
 
+@pytest.mark.parametrize("is_leaving", [False, True])
 @pytest.mark.parametrize("is_analysed", [False, True])
 @pytest.mark.parametrize(("size", "dying"), [(1, [0]), (4, [0]), (4, [3]), (4, [0, 1, 2, 3])])
-def test_a_verdict_that_no_surviving_worker_has_heard_outlives_a_rank_that_voted(size, dying, is_analysed):
+def test_a_verdict_that_no_surviving_worker_has_heard_outlives_a_rank_that_voted(
+    size, dying, is_analysed, is_leaving
+):
     world = World(random.Random(0))
     cluster, simulation = Cluster(world, 2), Simulation(world, size, 0.1, waits=True)
     submitter = cluster.submit(100, size, ("change", "total"))
@@ -236,6 +239,9 @@ def test_a_verdict_that_no_surviving_worker_has_heard_outlives_a_rank_that_voted
             world.kill(node)
         world.run(0.1)
     world.hung = set()
+    if is_leaving:  # The only worker that holds the step is benched, and hands it over to a new one.
+        survivor.leave()
+        cluster.add_worker()
     cluster.restart_scheduler()
     assert world.run(LONG_S, lambda: all(reader.done for reader in readers))
     record = Record(simulation.logs(), [reader.reading for reader in readers])

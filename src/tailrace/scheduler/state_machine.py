@@ -461,7 +461,7 @@ class Scheduler(Machine):
     def _install(self, reports: dict[str, m.Report]) -> None:
         """Ends a seal: chooses the serving workers, places ranks and pipelines, and tells every worker."""
         before, registry = self._balance.apply(self.placement, self.ticks), self.registry
-        self._takeover.conclude(before, reports.keys())
+        self._takeover.conclude(before, reports)
         self.absences.regroup(before, reports.keys())
         pipelines = {
             pipeline.id

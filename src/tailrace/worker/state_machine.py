@@ -237,9 +237,8 @@ class Store(Machine):
             self._results.watermarks(),
             self._held_timestamps() if run_state.vacated else [],
         )
-        return m.Report(
-            seal.epoch, placement, run_state, watermarks, list(self._documents), suspects, timestamps
-        )
+        names, delivered = list(self._documents), self._ranks.delivered_steps()
+        return m.Report(seal.epoch, placement, run_state, watermarks, names, suspects, timestamps, delivered)
 
     def _find_download(self, name: str) -> tuple[Message, Payload] | None:
         if self._installed and self._installed.name == name:

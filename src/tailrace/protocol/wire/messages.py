@@ -396,6 +396,8 @@ class Report(Message):
     suspects: list[str]
     timestamps: list[Timestamp] = []
     """The timestamps that it holds, once the run's ranks have left."""
+    delivered: frozenset[int] = frozenset()
+    """The steps of which it holds a rank's copy. A worker that is then benched can say so only here."""
 
 
 class CheckEpoch(Message):

@@ -74,6 +74,7 @@ class Admission:
         self._first_disconnected = frozenset[int]()
         """The ranks whose control links closed first, which are blamed if the run is aborted."""
         self._inherited_offers: set[int] = set()
+        self._delivered_offers: set[int] = set()
 
     @property
     def run_state(self) -> RunState:
@@ -91,14 +92,16 @@ class Admission:
             self.run_state, schedule=replace(self.run_state.schedule, unknown_before=FOREVER)
         )
 
-    def inherit_offers(self) -> None:
+    def inherit_offers(self, delivered: Set[int]) -> None:
         """Notes the offers that were open at a takeover.
 
         The earlier scheduler may have admitted them, and told only workers that are now gone. A rank that has
         died or left cannot vote again. So such a step is also admitted if some rank has heard that verdict,
         or if a worker holds one of its copies, as is true of every step that a rank has called accepted.
+        `delivered` has the steps of which the workers reported copies, even workers that no longer serve.
         """
         self._inherited_offers = set(self.run_state.schedule.offers)
+        self._delivered_offers = self._inherited_offers & delivered
 
     @property
     def serial(self) -> int:
@@ -171,6 +174,7 @@ class Admission:
         before, old, ranks = self.run_state, self.run_state.schedule, progress.ranks
         reached = max(old.reached, progress.reached) if before.end == FOREVER else old.reached
         agreed = (progress.yes or frozenset()) | (progress.admitted & self._inherited_offers)
+        agreed |= self._delivered_offers
         won = [step for step in old.offers if step in agreed]
         late = [step for step in old.offers if step in progress.no and step not in won]
         undecided = [step for step in old.offers if step not in won and step not in late]

@@ -114,15 +114,16 @@ class Takeover:
         answers = (answer for link, answer in self._checked.items() if link in self._membership.workers)
         return any(answer is None or answer.silent for answer in answers)
 
-    def conclude(self, placement: Placement, reported: Set[str]) -> None:
+    def conclude(self, placement: Placement, reports: Mapping[str, Report]) -> None:
         """Tells admission what the earlier scheduler may have decided with the workers that are missing."""
         admission, ranks = self._registry.admission, self._ranks()
         # A rank lets go of its holders only once it has others.
         have_moved_on = not ranks.stayed and len(ranks.closed | ranks.silent) < len(placement.primaries)
         if self.may_be_outdated(placement) and have_moved_on and not admission.run_state.vacated:
             admission.forget_verdicts()
-        elif self.inherited and placement.run and placement.members[placement.root].id not in reported:
-            admission.inherit_offers()
+        elif self.inherited and placement.run and placement.members[placement.root].id not in reports:
+            theirs = (report for report in reports.values() if report.placement.run == placement.run)
+            admission.inherit_offers({step for report in theirs for step in report.delivered})
         self.inherited, self._checked = False, {}
 
     def _ranks(self) -> CheckedRanks:

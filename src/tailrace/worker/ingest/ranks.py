@@ -58,11 +58,7 @@ class Ranks:
         }
         for item in self._replicas.items.values():
             self.note(item.copy)
-        self._delivered = frozenset(
-            key.step
-            for key in self._replicas.items
-            if key.kind in (m.Kind.PIECE, m.Kind.TIMESTAMP) and not view.is_draining(key)
-        )
+        self._delivered = self.delivered_steps()
         for link in list(self._control_links.attached):
             # What is sent into a cut may arrive after this machine's processes have died. A rank that then
             # followed this epoch would leave the surviving workers, and drop pieces that they still need.
@@ -71,6 +67,14 @@ class Ranks:
             else:
                 self._route(link)
         self._find_disconnected()
+
+    def delivered_steps(self) -> frozenset[int]:
+        """The steps of this run of which the worker holds a rank's copy."""
+        return frozenset(
+            key.step
+            for key in self._replicas.items
+            if key.kind in (m.Kind.PIECE, m.Kind.TIMESTAMP) and not self._view.is_draining(key)
+        )
 
     def amend(self) -> None:
         for rank, session in self._sessions.items():
