@@ -320,3 +320,19 @@ def test_a_cancelled_job_leases_no_new_step_while_a_worker_has_yet_to_hear_of_it
         story.world.run(10)
         assert set(story.cursors[200].leased) <= set(leased)
         assert statuses(story.reader, since) == {"ok"}
+
+
+def test_a_cancelled_job_ends_before_the_steps_that_are_withheld_from_it(monkeypatch):
+    """Its coordinator may not have heard of the cancel, and would otherwise call accepted steps skipped."""
+    with tight_story(5.2) as story:
+        story.submit(200, "total")
+        story.world.run(5)
+        monkeypatch.setattr(story.scheduler.registry, "end_jobs", lambda: None)
+        story.cluster.cancel(200)
+        story.world.run(10)
+        run_state, pipeline = (
+            story.scheduler.registry.admission.run_state,
+            story.scheduler.placement.pipelines()[200],
+        )
+        withheld = [step for step, left_out in run_state.schedule.withheld.items() if 200 in left_out]
+        assert withheld and run_state.end_of(pipeline) <= min(withheld)

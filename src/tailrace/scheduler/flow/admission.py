@@ -371,6 +371,8 @@ class Admission:
         if left_out := sorted([*grant.withheld, *grant.replaced, *stopping]):
             schedule = replace(schedule, withheld=schedule.withheld | {step: left_out})
         cursors, latest = dict(run_state.cursors), run_state.latest_skip
+        for pipeline in cursors.keys() & stopping:  # Its results end here, or it would call the step skipped.
+            cursors[pipeline] = replace(cursors[pipeline], end=min(step, cursors[pipeline].end))
         for pipeline in sorted(grant.withheld.keys() & cursors.keys()):
             latest = Skip(step, step + 1, grant.withheld[pipeline].reason)
             cursors[pipeline] = replace(
