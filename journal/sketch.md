@@ -148,3 +148,18 @@ After 300 steps, with each cell repeated 6 x 6 times so that cells share buckets
 | Density | 16°, 1.1%, 2.0% | 13°, 1.3%, 2.0% |
 
 Both methods have large angles here, so those come from the truncation. At its own size of 128 x 128 the field fits one patch, and the sketch gave the full method's errors.
+
+## Beside 0.4.0
+
+One run of each, in turn on an idle 32-core Zen 3, with `python -m benchmarks.pod --side 13856 --ranks 16 --period 5 --steps 26 --workers 3 --processes 8`.
+Both passed the check against the batch PCA. The run is short, which flatters the full method: its memory was still growing, and it was over 20 s behind at worst.
+
+| | 0.4.0 (cf99cc8), full | 0.5.0 (f2b3740), sketch |
+|---|---|---|
+| `--memory-limit` | 200 GB, to keep it out of the way | 8 GB |
+| CPU s a step | 11.5 | 0.97 |
+| Traffic between workers, in fields | 2.45 | 0.05 |
+| Steps skipped | 1 of 26 | 0 of 26 |
+| Largest worker | 30 GB | 1.1 GB |
+| Delay: median, worst | 12 s, 22 s | 0.25 s, 0.38 s |
+| Worst variance, and angle | 3e-8, 0.003° | 0.19%, 0.45° |

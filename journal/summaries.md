@@ -132,5 +132,9 @@ median of the runs' medians and their range, in ms. There were nine default runs
 The stall was to stay within 1.1 times that of 0.4.0. It is 1.02 times on L, and 1.12 times on S, where the ranges overlap. With the reductions off
 S stalled for 0.59 to 0.78 ms, so these runs do not point to the survey. SST stalled for 1.7 and 106 ms, which is three times as long.
 
+Three longer runs of S on a second such machine (48 steps, f2b3740) gave 0.63, 0.83 and 0.79 ms, in turn with 0.58, 0.57 and 0.71 for 0.4.0. Their bare
+copies were as noisy: 0.73 to 0.87 against 0.58 to 0.97. Over all twelve runs the medians are 0.65 and 0.54, or 1.2 times. **So S misses the target**, by a
+tenth of a millisecond whose cause we have not found. In one search each, the top rate on S was 50 steps a second, against 55 for 0.4.0 and 50 for SST.
+
 The alert takes a fiftieth of SST's 929 ms on L, for a target of a fortieth. On S it takes 0.52 of SST's 18 ms, which just misses a half.
 The target of 1.8 GB/s a core on L is missed.
