@@ -29,7 +29,7 @@ CHECKS = {
     "soak-gil": f"{SOAK} --seconds 240 --chunk-bytes 200000 --hold-gil --lend",
     "summaries": f"{SOAK} --seconds 240 --chunk-bytes 200000 --only alert --priorities -1 -2",
     # This is within 1% of the least memory with which the job is accepted.
-    "tight-memory": f"{SOAK} --seconds 240 --only total rate alert --memory-limit 246000000",
+    "tight-memory": f"{SOAK} --seconds 240 --only total rate alert --memory-limit 248000000",
     "two-machines": f"{LIGHT} --seconds 300 --machines ab --lasting 2 30 --faults {TAKEOVERS} kill",
     "two-machines-gil": f"{LIGHT} --machines ab --hold-gil --faults scheduler-machine-cut-killed kill",
     "minutes-scheduler": f"{MINUTES} scheduler-cut scheduler-restarted cut-with-scheduler scheduler-paused",

@@ -80,6 +80,8 @@ def main() -> None:
         run = stack.enter_context(Run(site.address, directory, site.on))
         only = ["--only", *options.only] if options.only else []
         run.start_analyst("--visitors", options.visitors, "--priorities", *options.priorities, *only)
+        # The job is submitted when the ranks join, and needs more memory if some workers are late.
+        run.shows(lambda status: len(status.workers) == len(site.workers), "all workers")
         habits = ["--wait", options.wait, *["--hold-gil"] * options.hold_gil, *["--lend"] * options.lend]
         run.start_ranks("--small-pages", *habits, field=field, period_s=options.period, processes=field.size)
         run.repaired(len(site.workers))
