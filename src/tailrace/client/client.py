@@ -124,15 +124,22 @@ class Client:
             raise TypeError(f"peek takes a virtual array, such as phi[..., 0], not a {type(x).__name__}")
         if not x.opaque:
             require_memory(x.expression.nbytes, "one step of this", "peek at a slice, such as x[:, ::4, ::4]")
-        request = m.Submit(job_id := _new_id(), PEEK_PRIORITY)
-        compiled = partial(compile_job, f"peek-{job_id % 16**8:08x}", {"peek": reactions.one_look(x)}, None)
+        compiled = partial(compile_job, f"peek-{secrets.token_hex(4)}", {"peek": reactions.one_look(x)}, None)
         if reactions.has_scan(x):
             lender = job.name if isinstance(job, Job) else job
             spec = peeks.with_state_of_job(self._directory, self._placement(), compiled, lender)
         else:
             spec = compiled()
-        with peeks.holding(self._directory, job_id):
-            return peeks.first_value(self._start(request, spec), timeout)
+        for _ in range(peeks.TRIES):
+            with peeks.holding(self._directory, job_id := _new_id()):
+                peek, began = self._start(m.Submit(job_id, PEEK_PRIORITY), spec), time.monotonic()
+                try:
+                    return peeks.first_value(peek, timeout)
+                except ClusterError as error:
+                    if not peeks.was_dropped(self._placement(), job_id):
+                        raise
+                    cause, timeout = error, timeout and max(0.0, timeout - (time.monotonic() - began))
+        raise ClusterError("the scheduler keeps losing touch with this client, and drops its peek") from cause
 
     def job(self, name: str) -> Job:
         """The latest job of that name, running or not."""
@@ -185,10 +192,17 @@ class Client:
 
     def _start(self, request: m.Submit, spec: JobSpec) -> Job:
         spec, apart = fragments.split(spec)
-        answer = loops.call(submission.submit(self._directory, request, documents.pack(spec), apart))
-        if answer.refusal:
-            raise JobRefused(f"job {spec.name!r} is refused: {answer.refusal}")
-        return RunJob(self._directory, next(job for job in self._placement().jobs if job.id == request.job))
+        packed, deadline = documents.pack(spec), time.monotonic() + self._directory.timeout_s
+        while True:
+            answer = loops.call(submission.submit(self._directory, request, packed, apart))
+            if answer.refusal:
+                raise JobRefused(f"job {spec.name!r} is refused: {answer.refusal}")
+            if entry := next((job for job in self._placement().jobs if job.id == request.job), None):
+                return RunJob(self._directory, entry)
+            # Another scheduler has taken over from the one that answered. Submitting again does no harm.
+            if time.monotonic() >= deadline:
+                raise ClusterError(f"job {spec.name!r} was taken, but the scheduler does not list it")
+            time.sleep(TICK_S)
 
     def _placement(self) -> Placement:
         """Returns the placement, waiting if a new scheduler has yet to learn the jobs from its workers."""

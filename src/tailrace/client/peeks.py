@@ -23,6 +23,8 @@ from tailrace.protocol.wire import fragments
 from tailrace.protocol.wire import messages as m
 
 RENEW_S = 1.0
+TRIES = 3
+"""A peek that the scheduler has dropped is submitted again, up to this many times in all."""
 
 
 def with_state_of_job(
@@ -102,6 +104,11 @@ def holding(directory: Directory, job_id: int) -> Iterator[None]:
         renewing.cancel()
         with suppress(ClusterError):
             loops.call(directory.caller.ask(SCHEDULER, m.Hold(job_id, keep=False), m.Answer))
+
+
+def was_dropped(placement: Placement, job_id: int) -> bool:
+    """Whether the scheduler has cancelled the peek's job, as it does if the client is cut off for a while."""
+    return not any(job.id == job_id and job.state in ("running", "finished") for job in placement.jobs)
 
 
 def first_value(job: Job, timeout_s: float | None) -> Any:
