@@ -96,6 +96,69 @@ had skipped 2 of 34 steps when we ended it. The other two are in the benchmarks.
 The runs in the benchmarks are of these commits: e66f275 (the first two of 1/16), acc82a0 (the third, and the one with troubles), 228bc51 and dce2874 (the quarters),
 4b18d27 (Halden's count), and 3359e4b (recovery).
 
+## The runs of 0.4.0
+
+In these runs the ranks did not reduce, so every alert waited for the whole transfer.
+
+These are single runs on default settings. The checker judged each, and every promise was kept. The job is a derivative, an
+alert, a PCA and two running sums; the quarter of Halden had no PCA. The virtual machines have AMD EPYC cores: four for each
+worker, and four for each eight ranks. Their links are tunnels through a shared network, whose speed varies by a factor of
+three between machines and runs. "Plain" is a step's transfer over bare sockets, on the same machines just before. The alert's
+delay counts from the last put, which comes about 0.7 s after the first. The drivers are in `benchmarks/machines`.
+
+| With pieces of 48 MB | 1/16 of Halden, three runs | A quarter | A quarter, with longer steps |
+|---|---|---|---|
+| Ranks, workers | 256, 16 | 1,024, 64 | 1,024, 64 |
+| Time between steps (s) | 5 | 5 | 7.5 |
+| Plain (s) | 4.5, 5.1, 5.1 | 5.6, so the links cannot keep up | 5.6 |
+| Fault | None | One machine is killed | One machine is killed |
+| Steps, and those skipped | 100, 0 in each | 36, **3** | 20, 0 |
+| Alert: median (s) | 3.9, 3.8, 3.3 | 10.1 | 4.8 |
+| Alert: worst (s) | 4.4, 4.4, 3.7 | 14.5 | 5.4 |
+| `put`: median, worst (ms) | 3.4, 32 | 3.3, 29 | 3.4, 19 |
+| Scheduler's messages a step, and bytes | 15, 3,600 | 14, 3,500 | |
+
+No healthy worker was evicted. Runs of 1/16 on links with no headroom at all skipped up to 7 steps of 100.
+
+One more run of 1/16 had these troubles in turn. Its calm alert took 4.1 s at first, and 3.4 s later on.
+
+| Trouble | Skipped | The alert |
+|---|---|---|
+| A worker is paused, cut off, or killed, 1.5 s into a transfer | 0 | 4.0, 3.9 and 3.2 s for that step. Up to 7.7 s when a worker returned. |
+| One worker's link carries half of its need | 0 | 13.5 s at worst, and calm again after three steps |
+| One worker has half a core in place of four | 0 | 4.2 s at worst |
+| Every worker's link carries 73% of its need, for 130 s | 6 of 26 | 20 s at worst. It analysed 90% of what plain sockets carry. |
+
+A compute-bound rank that shares its core with its bridge lost 39 ms of a 5 s step (0.8%), and at worst 118 ms. That was with
+16 ranks on two workers, and includes what the machine itself takes away.
+
+### Halden's count
+
+Halden's full 197 GB a step was not run, since the network could not carry even a quarter of it. This run had its 4,096 ranks
+on 128 machines of two cores, and its 256 workers on 64 of eight. The pieces were **8 MB**, so a step was 33 GB, every 5 s.
+
+| | |
+|---|---|
+| Plain | Sent flat out, three steps took the median machine 7 s. A few connections starved for over 30 s. |
+| Fault | One machine with four workers is killed. |
+| Steps, and those skipped | 60, 0 |
+| Alert: median, worst (s) | 3.4, 5.6 |
+| `put`: median, worst (ms) | 0.53, 32 |
+| Ranks joined, and `submit` returned (s) | 2.5, 6.5 |
+| Scheduler | 4% of a core, 200 MB, and 15 messages a step between epochs |
+| Moves of ranks | 13, each with about 30 MB through the scheduler. The first ones took the alert from 4.3 to 3.4 s. This run lacked the limit on optional moves. |
+
+## The runs of 0.5.0: the close is the worst moment
+
+Halden's full size ran for the first time, at f2b3740, as did the last of the three runs of 1/16. The other two were at f017fa7. Their figures are in the benchmarks.
+
+We expected the killed machine to be the worst moment, and it was not: in all four runs the POD's last result was. When the ranks close, they have their last steps
+copied to the standbys. The POD's state and partial results travel between the same workers, and we think that they wait behind those tiles, since the PCA and
+the derivative were far less late. At full size the copies also silenced links, and all 11 evictions came in the half minute after the last `put`.
+
+The copies are needed only if the analyses do not finish soon, and here they were about to. We would next have a closing rank wait for the commit while the
+analyses keep up, or give tiles a link of their own.
+
 ## Choice
 
 Repeat the smaller runs, and keep a copy on one machine of whatever a large run found. The price is that the largest figures are of old commits.
