@@ -134,11 +134,13 @@ class Client:
             with peeks.holding(self._directory, job_id := _new_id()):
                 peek, began = self._start(m.Submit(job_id, PEEK_PRIORITY), spec), time.monotonic()
                 try:
-                    return peeks.first_value(peek, timeout)
+                    value = peeks.first_value(peek, timeout)
                 except ClusterError as error:
-                    if not peeks.was_dropped(self._placement(), job_id):
+                    if not peeks.was_dropped(self._placement(), peek):
                         raise
                     cause, timeout = error, timeout and max(0.0, timeout - (time.monotonic() - began))
+                else:
+                    return peeks.read_out(peek, value)
         raise ClusterError("the scheduler keeps losing touch with this client, and drops its peek") from cause
 
     def job(self, name: str) -> Job:

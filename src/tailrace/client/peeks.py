@@ -106,9 +106,18 @@ def holding(directory: Directory, job_id: int) -> Iterator[None]:
             loops.call(directory.caller.ask(SCHEDULER, m.Hold(job_id, keep=False), m.Answer))
 
 
-def was_dropped(placement: Placement, job_id: int) -> bool:
+def was_dropped(placement: Placement, peek: Job) -> bool:
     """Whether the scheduler has cancelled the peek's job, as it does if the client is cut off for a while."""
-    return not any(job.id == job_id and job.state in ("running", "finished") for job in placement.jobs)
+    is_listed = any(job.id == peek.id and job.state in ("running", "finished") for job in placement.jobs)
+    return placement.run == peek.run and not is_listed
+
+
+def read_out(peek: Job, value: Any) -> Any:
+    """Returns a peek's value. A large one comes as a capture, and is fetched from the workers."""
+    if not isinstance(value, Capture):
+        return value
+    peek.cancel()  # Its shards stay, and no more steps are sent for it while they are read.
+    return value.read()[0]
 
 
 def first_value(job: Job, timeout_s: float | None) -> Any:
@@ -118,9 +127,6 @@ def first_value(job: Job, timeout_s: float | None) -> Any:
         for result in job.results(job.analyses[0], timeout=timeout_s):
             if result.status == "failed":
                 raise ClusterError(f"the peek failed on step {result.step}: {result.reason}")
-            if result.status == "ok" and isinstance(result.value, Capture):
-                job.cancel()  # Its shards stay, and no more steps are sent for it while they are read.
-                return result.value.read()[0]
             if result.status == "ok":
                 return result.value
             reason = f"step {result.step} was {result.status}{': ' * bool(result.reason)}{result.reason}"
