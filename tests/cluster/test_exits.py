@@ -37,8 +37,8 @@ with bridge:
 @pytest.fixture
 def client():
     with tailrace.LocalCluster(1, rank_timeout=60) as cluster, tailrace.Client(cluster.address) as client:
-        client.start = lambda rest, size: subprocess.Popen(
-            [sys.executable, "-c", START + rest, cluster.address, str(size)],
+        client.start = lambda rest, size, start=START: subprocess.Popen(
+            [sys.executable, "-c", start + rest, cluster.address, str(size)],
             stdout=subprocess.PIPE,
             text=True,
         )
@@ -78,8 +78,11 @@ def test_a_forked_child_exits_cleanly_if_the_scheduler_was_reached_by_its_name(t
 
 
 def test_an_analyst_is_not_given_the_arrays_of_a_simulation_that_has_just_been_killed(client):
-    with client.start("", 5) as rank:
+    # Only a rank that has reached its worker leaves evidence of its death.
+    connects = 'while "a job" not in bridge.statistics().waiting_for: time.sleep(0.01)\nprint(flush=True)\n'
+    with client.start("", 5, START.replace("assert bridge", connects + "assert bridge")) as rank:
         client.array("x")
+        assert rank.stdout.readline()
         rank.kill()
     with pytest.raises(TimeoutError):
         for _ in range(200):  # Until the scheduler has heard of it, long before the run times out.
