@@ -3,11 +3,8 @@
 `Running`: an epoch is under way. The scheduler talks to the root of the relay tree alone, except to tell
 every worker of a change of the jobs.
 
-`Sealing`: the workers change, or ranks have to move. Every worker stops and reports, and the next placement
-is installed. A restarted scheduler begins here, and learns everything from the reports.
-
-A seal normally leaves out a silent worker within a second. If too few workers answer, the fault may be the
-scheduler's own. It is then out of touch, as a new scheduler is, and gives every worker time to return.
+`Sealing` (`recovery/sealing.py`): the workers change, or ranks have to move. Every worker stops and reports,
+and the next placement is installed. A restarted scheduler begins here, and learns all from the reports.
 """
 
 from collections.abc import Set
@@ -31,17 +28,8 @@ from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.rendezvous import Rendezvous
 from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
 from tailrace.scheduler.rebalance import Balance, StepBoundaries
-from tailrace.scheduler.recovery.reports import is_majority, may_miss_results
+from tailrace.scheduler.recovery.sealing import Sealing
 from tailrace.scheduler.recovery.takeover import Predecessor, Takeover
-
-
-@dataclass
-class Sealing:
-    reported_at: int
-    """The tick of the latest report, or of the seal itself."""
-    placements: dict[tuple[int, int], Placement] = field(default_factory=dict)
-    """By version, the placements that have been seen, which no further report needs to repeat."""
-    is_out_of_touch: bool = False
 
 
 @dataclass
@@ -61,7 +49,6 @@ class Scheduler(Machine):
     def __init__(self, incarnation: int, lost_timeout_ticks: int | None, rank_timeout_ticks: int) -> None:
         """`incarnation` is the first epoch, and should exceed those of earlier schedulers."""
         super().__init__()
-        self.phase: Sealing | Running = Sealing(0)
         self.placement = Placement()
         self.membership = Membership()
         self.registry = JobRegistry()
@@ -81,6 +68,7 @@ class Scheduler(Machine):
             RequestHandler(self, self.registry, self._campaigns),
         )
         self._takeover = Takeover(self, self.membership, self.registry)
+        self.phase: Sealing | Running = Sealing(self, self.membership, self.absences, self._takeover)
         self._balance, self._boundaries = Balance(self.registry), StepBoundaries()
         self._applicants: dict[Link, tuple[Link, m.Register]] = {}
         """New workers, by the link on which the scheduler is checking that it can reach them."""
@@ -168,12 +156,9 @@ class Scheduler(Machine):
 
     def _begin_seal(self) -> None:
         self._epoch += 1
-        before = self.phase if isinstance(self.phase, Sealing) else Sealing(self.ticks)
-        seen = before.placements | {self.placement.version: self.placement}
-        self.phase = Sealing(self.ticks, seen, before.is_out_of_touch)
-        for worker in self.membership.workers.values():
-            worker.report = None
-            self.send(worker.link, m.Seal(self._epoch, list(self.phase.placements)))
+        if isinstance(self.phase, Running):
+            self.phase = Sealing(self, self.membership, self.absences, self._takeover)
+        self.phase.ask_all(self._epoch, self.placement)
 
     def _from_worker(self, worker: Worker, message: Message, payload: Payload) -> None:
         name = worker.member.id
@@ -184,9 +169,7 @@ class Scheduler(Machine):
                 worker.leaving = leaving
                 self.seal()
             case m.Report(epoch=self._epoch) as report, Sealing() as sealing:
-                placement = sealing.placements.setdefault(report.placement.version, report.placement)
-                worker.report, sealing.reported_at = replace(report, placement=placement), self.ticks
-                self.membership.accuse(name, report.suspects)
+                sealing.hear(worker, report)
             case m.CheckedRanks() as checked, Sealing():
                 self._takeover.note_checked(worker.link, checked)
             case ProgressReport(epoch=self._epoch) as progress, Running() as running:
@@ -256,8 +239,7 @@ class Scheduler(Machine):
             self._epoch = register.epoch
             self._begin_seal()
         elif isinstance(self.phase, Sealing):
-            self.phase.reported_at = self.ticks
-            self.send(link, m.Seal(self._epoch, list(self.phase.placements)))
+            self.phase.ask(self.membership.workers[link], self._epoch)
         elif stale:
             self.seal()
         elif self.phase.regroup_at is None:
@@ -375,34 +357,12 @@ class Scheduler(Machine):
         takeover, reports = self._takeover, self.membership.reports()
         if reports and (inherited := takeover.catch_up(reports, self.placement, self._run_state)):
             self.placement, self._run_state = inherited
-            self.absences.inherit(self.placement)
-            phase.is_out_of_touch = True
-        if takeover.is_fetching or not self._has_heard_enough(phase):
+            phase.inherit(self.placement)
+        if takeover.is_fetching or self._awaits_old_workers or not phase.has_expected_reports(self.placement):
             return
-        placement = self.placement
-        missing = [member for member in placement.members + placement.benched if member.id not in reports]
-        if reports:  # While nobody answers, the silence counts against no worker.
-            self.absences.miss(missing)
-        if not self._is_in_touch(reports.keys()):
-            phase.is_out_of_touch = True
-        if may_be_outdated := takeover.may_be_outdated(placement):
-            takeover.check_ranks(placement, self._epoch)
-        if phase.is_out_of_touch:
-            # The accusations date from the same trouble. Any that still holds will be made again.
-            self.membership.drop_charges()
-            # A later placement may have workers of which this scheduler has never heard.
-            more_may_come = may_be_outdated or any(member.id not in self.absences.dead for member in missing)
-            if more_may_come and self.ticks - phase.reported_at < TIMEOUTS.rejoin:
-                return
-        awaits_ranks = takeover.awaits_ranks(placement) and not self._are_ranks_given_up
-        if reports and not (self._awaited() or awaits_ranks):
+        phase.look_for_the_missing(self.placement, self._epoch)
+        if phase.may_end(self.placement, self._are_ranks_given_up):
             self._install(reports)
-
-    def _is_in_touch(self, reported: Set[str]) -> bool:
-        """Whether those that have not reported are to blame for that, and not the scheduler's own links."""
-        silent = {member.id for member in self.placement.members} - reported
-        is_borne_out = is_majority(self.placement, reported) or self.membership.is_any_accused(silent)
-        return not silent or (is_borne_out and not self._awaited())
 
     @property
     def _has_heard_of_a_run(self) -> bool:
@@ -426,18 +386,6 @@ class Scheduler(Machine):
         """Whether silent ranks are no longer waited for."""
         return self._rendezvous.has_rival(self.registry.run) or self.ticks < self._giving_up_until
 
-    def _has_heard_enough(self, phase: Sealing) -> bool:
-        """Whether every report has come that a scheduler in touch with its workers would wait for."""
-        quiet_ticks, timeout_factor = self.ticks - phase.reported_at, self.placement.timeout_factor
-        # A closing rank does not wait long for its next primary.
-        grace_ticks = min(TIMEOUTS.report, TIMEOUTS.suspect_report * timeout_factor)
-        expected = self.membership.expects_reports(
-            self.placement.members, even_suspects=quiet_ticks < grace_ticks
-        )
-        if expected and quiet_ticks < TIMEOUTS.report * timeout_factor:
-            return False
-        return not self._awaits_old_workers
-
     @property
     def _awaits_old_workers(self) -> bool:
         """Whether an earlier scheduler's workers may yet come. Nobody else knows of their jobs."""
@@ -447,16 +395,7 @@ class Scheduler(Machine):
         """The silent workers without which the cluster cannot safely go on."""
         if isinstance(self.phase, Running):
             return self.absences.awaited(self.placement)
-        placement, reported = self.placement, self.membership.reports().keys()
-        missing = {member.id for member in placement.members} - reported
-        silent = [member for member in self.absences.absent if member.id in missing]
-        if silent and (
-            (placement.documents() and is_majority(placement, {member.id for member in silent}))
-            or may_miss_results(placement, reported)
-            or self._takeover.may_be_outdated(placement)
-        ):
-            return silent
-        return []
+        return self.phase.awaited(self.placement)
 
     def _install(self, reports: dict[str, m.Report]) -> None:
         """Ends a seal: chooses the serving workers, places ranks and pipelines, and tells every worker."""
