@@ -87,7 +87,7 @@ class Invariants:
                 self._holders[key.step, key.partition].add(store.member.id)
                 if view.serving and view.placement.standbys[view.me] == view.me:
                     self._holders[key.step, key.partition].add("alone")
-        for pipeline, coordinator in store._coordinators.items():
+        for pipeline, coordinator in store.pipelines.coordinators.items():
             if coordinator.committed and pipeline in view.analyses:
                 watermark = max(coordinator.committed.step, self._committed.get(pipeline, (0,))[0])
                 self._committed[pipeline] = (watermark, view.analyses[pipeline].spec.reads)

@@ -73,7 +73,9 @@ def test_a_reset_control_link_and_a_planned_move_do_not_end_a_rank_that_holds_th
 def test_a_lower_job_that_most_workers_cannot_load_does_not_bench_them():
     story = Story(workers=8)
     story.submit(200, "corner", priority=-1)
-    story.world.unfit |= {(n.name, 200) for n in story.cluster.workers if 200 not in n.machine.drivers}
+    story.world.unfit |= {
+        (n.name, 200) for n in story.cluster.workers if 200 not in n.machine.pipelines.drivers
+    }
     story.world.kill(story.primary(0))
     story.world.run(20)
     assert len(story.scheduler.placement.members) >= 6, story.scheduler.epochs
@@ -140,5 +142,5 @@ def test_looking_for_losses_goes_through_a_backlog_once():
     with mock.patch.object(
         Replicas, "pieces_coming", autospec=True, side_effect=Replicas.pieces_coming
     ) as scan:
-        store.drivers[200].report_losses()
+        store.pipelines.drivers[200].report_losses()
     assert scan.call_count == 1

@@ -173,7 +173,7 @@ def test_a_peek_that_nobody_holds_leaves_nothing_behind_whatever_fails_meanwhile
     assert [job.id for job in run.cluster.scheduler.machine.placement.jobs] == [JOB]
     for store in (node.machine for node in run.cluster.live_workers()):
         assert {key.pipeline for key in (*store._replicas.items, *store._replicas.results)} <= {0, JOB}
-        assert store.drivers.keys() <= {JOB}
+        assert store.pipelines.drivers.keys() <= {JOB}
     run.flow(3)
     assert all(got.value == users.total(SIZE, got.step) for got in run.results)
 

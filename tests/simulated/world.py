@@ -73,7 +73,7 @@ class Executor(Machine):
     def receive(self, link, message, payload):
         if isinstance(message, tasks.Load):
             (end,) = self.node.ends.values()
-            drivers = self.node.host.machine.drivers.items()
+            drivers = self.node.host.machine.pipelines.drivers.items()
             self.pipeline = next(
                 (pipeline for pipeline, driver in drivers if driver.link == end.other.link), None
             )

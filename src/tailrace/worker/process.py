@@ -198,7 +198,9 @@ class _StoreShell(Shell[Store]):
             self._fork(link, Executor(self._arena.fd, self._shares.task_bytes, None, executors.HELPER_MODULE))
         elif address != EXECUTOR:
             super().dial(link, address, use)
-        elif driver := next((each for each in self.machine.drivers.values() if each.link == link), None):
+        elif driver := next(
+            (each for each in self.machine.pipelines.drivers.values() if each.link == link), None
+        ):
             self._fork(link, Executor(self._arena.fd, self._shares.task_bytes, driver.analysis.deadline_s))
 
     def _fork(self, link: Link, executor: Executor) -> None:
@@ -293,7 +295,7 @@ class _StoreShell(Shell[Store]):
         return buffer
 
     def _measure(self) -> None:
-        drivers = self.machine.drivers.values()
+        drivers = self.machine.pipelines.drivers.values()
         top = max((analysis.priority for analysis in self.machine.view.fed), default=0)
         links = {
             driver.link for driver in drivers if driver.analysis.priority == top
@@ -307,7 +309,7 @@ class _StoreShell(Shell[Store]):
         return test
 
     def _report_stuck(self) -> None:
-        for driver in self.machine.drivers.values():
+        for driver in self.machine.pipelines.drivers.values():
             if executor := self._executors.get(driver.link):
                 stuck = executor.stuck_s() >= TIMEOUTS.stuck * TICK_S
                 if stuck != driver.stuck:
@@ -318,7 +320,7 @@ class _StoreShell(Shell[Store]):
             executor: cpu_shares.Contender(
                 driver.analysis.priority, executor.cost_s(), executor.stuck_s(), executor.is_demoted
             )
-            for driver in self.machine.drivers.values()
+            for driver in self.machine.pipelines.drivers.values()
             if (executor := self._executors.get(driver.link))
         }
         for executor, demotion in zip(contenders, cpu_shares.demotions([*contenders.values()]), strict=True):

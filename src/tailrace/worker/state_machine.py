@@ -17,7 +17,7 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.step_timings import StepTiming, TimingSummary
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire import blobs, campaign_messages, documents, tasks
+from tailrace.protocol.wire import blobs, campaign_messages, documents
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
 from tailrace.worker.cluster.downloads import Downloads
@@ -25,16 +25,16 @@ from tailrace.worker.cluster.peers import Peers
 from tailrace.worker.cluster.relay import Relay
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
 from tailrace.worker.execution.helpers import HelperManager
-from tailrace.worker.execution.task_driver import PeekDriver, Services, TaskDriver
+from tailrace.worker.execution.task_driver import Services
 from tailrace.worker.ingest.control_links import ControlLinks
 from tailrace.worker.ingest.epoch_check import EpochCheck
 from tailrace.worker.ingest.ranks import Ranks
 from tailrace.worker.ingest.timestamps import Timestamps, timestamp_of
-from tailrace.worker.results.coordinator import Coordinator
+from tailrace.worker.pipelines import Pipelines
 from tailrace.worker.results.readers import slice_of
 from tailrace.worker.results.store import ResultStore
 from tailrace.worker.storage import fencing
-from tailrace.worker.storage.programs import LOST, Programs
+from tailrace.worker.storage.programs import Programs
 from tailrace.worker.storage.replicas import Item, Replicas
 from tailrace.worker.view import View
 
@@ -49,7 +49,6 @@ class Store(Machine):
         super().__init__()
         self.member = member
         self.view = View(Placement(), RunState(), member.id, {}, {})
-        self.drivers: dict[int, TaskDriver] = {}
         self.leaving = False
         self.timing: StepTiming | None = None
         """How long this worker takes over a step. The shell measures and sets it."""
@@ -72,13 +71,12 @@ class Store(Machine):
         self._results = ResultStore(self, self._replicas, self.view)
         self._programs = Programs(self._replicas, self.view, self._tell)
         self._helpers = HelperManager(self, self._replicas, self.view, self._tell)
-        self._services = Services(
+        services = Services(
             self, self._replicas, self._ranks, self._programs, self._helpers, self._timestamps, self._tell
         )
+        self.pipelines = Pipelines(services, self._results, self.view)
         self._relay: Relay | None = None
         self._epoch_check: EpochCheck | None = None
-        self._coordinators: dict[int, Coordinator] = {}
-        self._executors: dict[Link, TaskDriver] = {}
         self._incoming: dict[Link, blobs.Incoming] = defaultdict(blobs.Incoming)
         self._dirty = False
         """Whether a message outside `_ROUTINE` has come since the last progress report, which is costly."""
@@ -114,8 +112,8 @@ class Store(Machine):
             self._epoch_check.answered(link, message)
         elif self._ranks.owns(link):
             self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._stale)
-        elif link in self._executors:
-            self._from_executor(self._executors[link], message, payload)
+        elif self.pipelines.owns(link):
+            self.pipelines.from_executor(link, message, payload)
         elif self._helpers.owns(link):
             self._helpers.receive(link, message, payload, self.running)
         elif link in self._peers.workers:
@@ -132,14 +130,8 @@ class Store(Machine):
             self._downloads.abandon()
         elif self._ranks.owns(link):
             self._ranks.closed(link, ending)
-        elif link in self._executors and not self._executors[link].error:
-            if self.running:
-                self._executors[link].restart()
-            else:
-                self.drivers = {
-                    pipeline: each for pipeline, each in self.drivers.items() if each.link != link
-                }
-            self._executors = {driver.link: driver for driver in self.drivers.values()}
+        elif self.pipelines.owns(link):
+            self.pipelines.closed(link)
         elif link in self._peers.workers:
             self._ranks.lost_witness(self._peers.workers[link])
         self._peers.closed(link)
@@ -161,16 +153,9 @@ class Store(Machine):
         self._ranks.watch(heard, self._stale)
         self._helpers.watch()
         if self.running:
-            for driver in self.drivers.values():
-                driver.load_if_fetched()
+            self.pipelines.load_fetched()
         if self.running and self.ticks % TIMEOUTS.beat == 0:
-            for pipeline in (
-                self._coordinators.keys() & self.view.analyses.keys() & self.view.run_state.cursors.keys()
-            ):
-                if self._programs.is_lost(self.view.analyses[pipeline]):
-                    self._coordinators[pipeline].error = LOST
-            for driver in self.drivers.values():
-                driver.report_losses()
+            self.pipelines.report_losses()
             for unreachable in self._control_links.upheld_complaints():
                 self._scheduler_link.tell(unreachable)
 
@@ -184,17 +169,15 @@ class Store(Machine):
             self._scheduler_link.tell(checked)
         if self.running:
             self._helpers.advance(self._scheduler_link.link)
-        for coordinator in self._coordinators.values():
-            coordinator.advance()
+        self.pipelines.commit()
         self._dirty = False
         if self._relay:
             self._relay.pass_up(self._progress(), self._scheduler_link.link)
         # A stalled handover needs a new epoch too.
         if (self._relay or self.leaving) and (suspects := self.suspects):
             self._scheduler_link.tell_once(m.Accuse(self.view.epoch, suspects))
-        for pipeline, driver in self.drivers.items():
-            if driver.is_unfit:
-                self._scheduler_link.tell_once(m.Unfit(pipeline, driver.error))
+        for unfit in self.pipelines.unfit():
+            self._scheduler_link.tell_once(unfit)
         if self.is_drained:
             self._scheduler_link.tell_once(m.Drained(self.view.epoch))
         self._results.answer(self.running, self._stale)
@@ -287,14 +270,6 @@ class Store(Machine):
             self.send(link, m.Got([key]))
         replicas.add(copy, payload, shared=True, blobs=parts)
 
-    def _from_executor(self, driver: TaskDriver, message: Message, payload: Payload) -> None:
-        if isinstance(message, tasks.Output) and self.running:
-            driver.receive(message, payload)
-        elif isinstance(message, m.Died) and self.running:
-            driver.died(message)
-        elif isinstance(message, m.Stuck):
-            driver.stuck = message.stuck
-
     def _from_stranger(self, link: Link, message: Message, payload: Payload) -> None:
         match message:
             case m.Hello():
@@ -345,23 +320,17 @@ class Store(Machine):
             self.send(self._peers.link(worker, payload), message, payload)
             return
         match message:
-            case m.Routed() if message.pipeline in self.drivers:
-                self.drivers[message.pipeline].value(message.step, payload)
-            case m.NextState():
-                for driver in self.drivers.values():
-                    if driver.state_pipeline == message.pipeline:
-                        driver.start_from(message.watermark)
-            case m.Ended() | m.Saved() if message.pipeline in self._coordinators:
-                self._coordinators[message.pipeline].receive(message, payload)
+            case m.Routed() | m.NextState() | m.Ended() | m.Saved():
+                self.pipelines.from_worker(message, payload)
             case m.Upload():
                 self._programs.upload(message, payload, self.running)
             case campaign_messages.AskState() | campaign_messages.GiveState():
                 self._helpers.lend(message, payload)
 
     def _seal(self, epoch: int) -> None:
-        self._sealed, self._relay, self._coordinators = epoch, None, {}
-        self._epoch_check = None
+        self._sealed, self._relay, self._epoch_check = epoch, None, None
         self.view.seal()
+        self.pipelines.seal()
         self._scheduler_link.forget_told()
         self._peers.seal()
         self._incoming.clear()
@@ -409,35 +378,9 @@ class Store(Machine):
         }
 
     def _start_analyses(self, *, afresh: bool) -> None:
-        """Gives each running pipeline its coordinator and task driver. A new epoch starts them `afresh`."""
-        view, before, self.drivers = self.view, self.drivers, {}
-        self._programs.install(view)
-        self._helpers.install(view, self._documents)
-        open_pipelines = {
-            pipeline.id for job in view.placement.jobs if not job.is_over for pipeline in job.pipelines
-        }
-        self._coordinators = {
-            pipeline: coordinator
-            for pipeline, coordinator in self._coordinators.items()
-            if pipeline in open_pipelines
-        }
-        for pipeline, analysis in view.analyses.items():
-            if analysis.pipeline.coordinators[0] == view.me and pipeline not in self._coordinators:
-                self._coordinators[pipeline] = Coordinator(self._services, self._results, view, analysis)
-        for pipeline, analysis in view.analyses.items():
-            # Rank 0's primary always has a driver, which reports a lost timestamp.
-            partitions = {*analysis.spec.partitions, *analysis.spec.reads, 0}
-            if pipeline not in self._coordinators and partitions.isdisjoint(view.ranks_of(analysis.pipeline)):
-                continue
-            if (driver := before.pop(pipeline, None)) and afresh:
-                driver.install(view, analysis)
-            elif driver:
-                driver.amend(analysis)
-            kind = PeekDriver if analysis.spec.loan else TaskDriver
-            self.drivers[pipeline] = driver or kind(self._services, view, analysis)
-        for driver in before.values():
-            self.hangup(driver.link)
-        self._executors = {driver.link: driver for driver in self.drivers.values()}
+        self._programs.install(self.view)
+        self._helpers.install(self.view, self._documents)
+        self.pipelines.start(self.view, afresh=afresh)
 
     def _follow(self, run_state: RunState) -> None:
         """Adopts a new run state, passes it on to workers and ranks, and drops what it has made obsolete."""
@@ -447,8 +390,7 @@ class Store(Machine):
         self.view.follow(run_state)
         self._relay.pass_down(run_state)
         self._ranks.announce()
-        for driver in self.drivers.values():
-            driver.follow_run_state()
+        self.pipelines.follow_run_state()
         self._replicas.collect()
         self._timestamps.drop_expired(run_state.schedule)
 
@@ -456,8 +398,7 @@ class Store(Machine):
         assert self._relay
         self._timestamps.add(timestamp)
         self._relay.pass_down(timestamp)
-        for driver in self.drivers.values():
-            driver.on_timestamp(timestamp)
+        self.pipelines.on_timestamp(timestamp)
 
     def _held_timestamps(self) -> list[Timestamp]:
         copies = (item.copy for item in self._replicas.items.values())
@@ -473,48 +414,27 @@ class Store(Machine):
             if self._relay and self.view.me == self.view.placement.root:
                 self._timestamp(timestamp_of(item.copy))
         elif self.running:
-            for driver in self.drivers.values():
-                driver.added(item)
+            self.pipelines.added(item)
 
     def _replicated(self, key: m.Key) -> None:
         self._dirty = True
         if key.kind in (m.Kind.STATE, m.Kind.SHARD):
             saved = m.Saved(key.pipeline, key.step, key.partition, shard=key.kind is m.Kind.SHARD)
             self._tell(self.view.pipelines[key.pipeline].coordinators[0], saved, b"")
-            for driver in self.drivers.values() if self.running else ():
-                driver.replicated()
+            if self.running:
+                self.pipelines.state_replicated()
         elif key.kind is not m.Kind.RESULT:
             self._ranks.replicated(key)
 
     def _progress(self) -> ProgressReport:
-        view, coordinators, drivers = self.view, self._coordinators.items(), self.drivers.items()
-        starting = self._coordinators.keys() & view.analyses.keys() - view.run_state.cursors.keys()
-        uploading = {
-            pipeline for pipeline in sorted(starting) if not self._programs.replicate(view.analyses[pipeline])
-        }
+        view, uploading = self.view, self.pipelines.replicate_programs()
         own = ProgressReport(
             epoch=view.epoch,
             serial=view.run_state.schedule.serial,
             revision=view.placement.revision,
             answered=view.placement.revision,
             adopted=view.placement.revision,
-            watermarks={
-                pipeline: coordinator.committed
-                for pipeline, coordinator in coordinators
-                if coordinator.committed
-            },
-            loading=frozenset(
-                pipeline
-                for pipeline, driver in drivers
-                if not driver.loaded or self._helpers.delays_start(pipeline)
-            )
-            | uploading,
-            stuck=frozenset(pipeline for pipeline, driver in drivers if driver.stuck or driver.is_unfit),
-            stopped=frozenset(pipeline for pipeline, coordinator in coordinators if coordinator.has_stopped),
             settled=self._replicas.settled,
             timings=TimingSummary.of(self.timing),
-            settings={
-                pipeline: coordinator.setting for pipeline, coordinator in coordinators if coordinator.setting
-            },
         )
-        return own.merge(self._ranks.progress())
+        return own.merge(self.pipelines.progress(uploading)).merge(self._ranks.progress())

@@ -1,0 +1,142 @@
+"""The pipelines that a worker takes part in: a task driver for each, and a coordinator for some."""
+
+from tailrace.protocol.control.jobs import Timestamp
+from tailrace.protocol.control.progress_report import ProgressReport
+from tailrace.protocol.state_machine import Link, Message, Payload
+from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire import tasks
+from tailrace.worker.execution.task_driver import PeekDriver, Services, TaskDriver
+from tailrace.worker.results.coordinator import Coordinator
+from tailrace.worker.results.store import ResultStore
+from tailrace.worker.storage.programs import LOST
+from tailrace.worker.storage.replicas import Item
+from tailrace.worker.view import View
+
+
+class Pipelines:
+    """Both dictionaries are by pipeline. Drivers outlive an epoch, so that their executors stay loaded."""
+
+    def __init__(self, services: Services, results: ResultStore, view: View) -> None:
+        self.drivers: dict[int, TaskDriver] = {}
+        self.coordinators: dict[int, Coordinator] = {}
+        self._services, self._results, self._view = services, results, view
+        self._executors: dict[Link, TaskDriver] = {}
+
+    def seal(self) -> None:
+        self.coordinators = {}
+
+    def start(self, view: View, *, afresh: bool) -> None:
+        """Gives each running pipeline its coordinator and task driver. A new epoch starts them `afresh`."""
+        self._view, before, self.drivers = view, self.drivers, {}
+        open_pipelines = {
+            pipeline.id for job in view.placement.jobs if not job.is_over for pipeline in job.pipelines
+        }
+        self.coordinators = {
+            pipeline: coordinator
+            for pipeline, coordinator in self.coordinators.items()
+            if pipeline in open_pipelines
+        }
+        for pipeline, analysis in view.analyses.items():
+            if analysis.pipeline.coordinators[0] == view.me and pipeline not in self.coordinators:
+                self.coordinators[pipeline] = Coordinator(self._services, self._results, view, analysis)
+        for pipeline, analysis in view.analyses.items():
+            # Rank 0's primary always has a driver, which reports a lost timestamp.
+            partitions = {*analysis.spec.partitions, *analysis.spec.reads, 0}
+            if pipeline not in self.coordinators and partitions.isdisjoint(view.ranks_of(analysis.pipeline)):
+                continue
+            if (driver := before.pop(pipeline, None)) and afresh:
+                driver.install(view, analysis)
+            elif driver:
+                driver.amend(analysis)
+            kind = PeekDriver if analysis.spec.loan else TaskDriver
+            self.drivers[pipeline] = driver or kind(self._services, view, analysis)
+        for driver in before.values():
+            self._services.machine.hangup(driver.link)
+        self._executors = {driver.link: driver for driver in self.drivers.values()}
+
+    def owns(self, link: Link) -> bool:
+        """Whether the link is to an executor."""
+        return link in self._executors
+
+    def from_executor(self, link: Link, message: Message, payload: Payload) -> None:
+        driver = self._executors[link]
+        if isinstance(message, tasks.Output) and not self._view.is_sealed:
+            driver.receive(message, payload)
+        elif isinstance(message, m.Died) and not self._view.is_sealed:
+            driver.died(message)
+        elif isinstance(message, m.Stuck):
+            driver.stuck = message.stuck
+
+    def from_worker(self, message: m.Routed | m.NextState | m.Ended | m.Saved, payload: Payload) -> None:
+        match message:
+            case m.Routed() if message.pipeline in self.drivers:
+                self.drivers[message.pipeline].value(message.step, payload)
+            case m.NextState():
+                for driver in self.drivers.values():
+                    if driver.state_pipeline == message.pipeline:
+                        driver.start_from(message.watermark)
+            case m.Ended() | m.Saved() if message.pipeline in self.coordinators:
+                self.coordinators[message.pipeline].receive(message, payload)
+
+    def closed(self, link: Link) -> None:
+        """Replaces an executor that has ended. During a seal, that is left to the next epoch."""
+        if self._executors[link].error:
+            return
+        if self._view.is_sealed:
+            self.drivers = {pipeline: each for pipeline, each in self.drivers.items() if each.link != link}
+        else:
+            self._executors[link].restart()
+        self._executors = {driver.link: driver for driver in self.drivers.values()}
+
+    def load_fetched(self) -> None:
+        for driver in self.drivers.values():
+            driver.load_if_fetched()
+
+    def report_losses(self) -> None:
+        view = self._view
+        for pipeline in self.coordinators.keys() & view.analyses.keys() & view.run_state.cursors.keys():
+            if self._services.programs.is_lost(view.analyses[pipeline]):
+                self.coordinators[pipeline].error = LOST
+        for driver in self.drivers.values():
+            driver.report_losses()
+
+    def commit(self) -> None:
+        for coordinator in self.coordinators.values():
+            coordinator.advance()
+
+    def follow_run_state(self) -> None:
+        for driver in self.drivers.values():
+            driver.follow_run_state()
+
+    def on_timestamp(self, timestamp: Timestamp) -> None:
+        for driver in self.drivers.values():
+            driver.on_timestamp(timestamp)
+
+    def added(self, item: Item) -> None:
+        for driver in self.drivers.values():
+            driver.added(item)
+
+    def state_replicated(self) -> None:
+        for driver in self.drivers.values():
+            driver.replicated()
+
+    def unfit(self) -> list[m.Unfit]:
+        return [m.Unfit(pipeline, each.error) for pipeline, each in self.drivers.items() if each.is_unfit]
+
+    def replicate_programs(self) -> set[int]:
+        """Copies the programs of the pipelines that have yet to start. Returns those still on one worker."""
+        view, programs = self._view, self._services.programs
+        starting = self.coordinators.keys() & view.analyses.keys() - view.run_state.cursors.keys()
+        return {pipeline for pipeline in sorted(starting) if not programs.replicate(view.analyses[pipeline])}
+
+    def progress(self, uploading: set[int]) -> ProgressReport:
+        coordinators, drivers = self.coordinators.items(), self.drivers.items()
+        delays_start = self._services.helpers.delays_start
+        loading = {pipeline for pipeline, driver in drivers if not driver.loaded or delays_start(pipeline)}
+        return ProgressReport(
+            watermarks={pipeline: each.committed for pipeline, each in coordinators if each.committed},
+            loading=frozenset(loading | uploading),
+            stuck=frozenset(pipeline for pipeline, driver in drivers if driver.stuck or driver.is_unfit),
+            stopped=frozenset(pipeline for pipeline, each in coordinators if each.has_stopped),
+            settings={pipeline: each.setting for pipeline, each in coordinators if each.setting},
+        )
