@@ -6,6 +6,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import tailrace
+from tailrace.protocol.control.status import Status
 from tests.checker import logs
 from tests.checker.analyst import plain, total
 from tests.checker.field import Field
@@ -48,7 +49,11 @@ class Company(ExitStack):
         self.ranks = Ranks(ranks_address or address, field, range(field.size), out)
         for bridge in self.ranks.bridges.values():
             self.callback(bridge.close, 0)
+        self._readers: list[threading.Thread] = []
+        self._is_over = False
+        self.callback(lambda: [reader.join(PATIENCE_S) for reader in self._readers])
         self.client = self.enter_context(tailrace.Client(address))
+        self.callback(setattr, self, "_is_over", True)
         self.phi = self.client.array("phi", timeout=PATIENCE_S)
         self.jobs: dict[str, tailrace.Job] = {}
         self.readings: dict[str, Reading] = {}
@@ -60,10 +65,15 @@ class Company(ExitStack):
         reading = self.readings[label] = Reading(label, ended=False, priority=options.get("priority", 0))
 
         def read() -> None:
-            reading.results.extend(plain("", result) for result in job.results(label))
-            reading.ended = True
+            try:
+                reading.results.extend(plain("", result) for result in job.results(label))
+                reading.ended = True
+            except Exception:
+                if not self._is_over:  # Closing the client interrupts those that are still reading.
+                    raise
 
-        threading.Thread(target=read, daemon=True).start()
+        self._readers.append(reader := threading.Thread(target=read, daemon=True))
+        reader.start()
 
     def submit_total(self, label: str, values=None, **options) -> None:
         """Submits the running sum, whose every value is checked. `values` must equal those of `phi`."""
@@ -103,6 +113,15 @@ class Company(ExitStack):
                 assert time.monotonic() < deadline, f"no result for {receipts[0]}: {self.client.status()}"
                 time.sleep(0.002)
         return receipts
+
+    def status(self) -> Status:
+        """Waits for a status that covers the latest put, since a rank tells of a skip only afterwards."""
+
+        def current() -> Status | None:
+            status = self.client.status()
+            return status if status.run.step >= self.position else None
+
+        return eventually(current, f"the status to reach step {self.position}")
 
     def statuses(self, label: str) -> list[str]:
         return [got.status for got in self.readings[label].results]

@@ -6,12 +6,21 @@ import time
 import pytest
 
 import tailrace
+from tailrace.protocol.control.run_state import RECENT_STEPS
+from tailrace.scheduler.placement.memory_plan import MAX_CREDITS
 from tests.promises.company import Company, dawdling, gated
 from tests.promises.site import Site
 from tests.system import PATIENCE_S, eventually
 
 PAST_ANY_WINDOW = 80
 """More steps than an analysis may have waiting."""
+
+
+def fill_the_window(company):
+    """Puts until a job that hangs has every step that it may have waiting, however many offers came late."""
+    eventually(
+        lambda: company.play(16, 0.002) or company.status().run.accepted == MAX_CREDITS, "a full window"
+    )
 
 
 def test_a_lower_job_that_hangs_costs_a_higher_one_no_step(company, gate):
@@ -37,10 +46,11 @@ def test_a_job_that_is_behind_and_not_lower_is_named_for_the_skips(company, gate
     company.submit_total("quick")
     company.submit_total("slow", gated(company.phi, gate), priority=priority)
     company.step("quick")
-    company.play(PAST_ANY_WINDOW, 0.005)
-    assert {receipt.wait(PATIENCE_S) for receipt in company.put()} == {"skipped"}
-    status = company.client.status()
-    assert status.state == "overloaded" and "'slow'" in status.bottleneck
+    fill_the_window(company)
+    for _ in range(RECENT_STEPS + 2):
+        assert {receipt.wait(PATIENCE_S) for receipt in company.put()} == {"skipped"}
+        status = company.status()
+        assert status.state == "overloaded" and "'slow'" in status.bottleneck, status
     gate.unlink()
     eventually(lambda: company.step("quick", "slow") and company.client.status().state == "healthy", "health")
     company.finish()

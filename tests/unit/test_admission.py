@@ -155,6 +155,16 @@ def test_a_step_that_a_rank_reached_without_voting_is_skipped_for_good():
     assert driven.run_state.why_skipped(0, 1)[0] == LATE_OFFER
 
 
+def test_a_slow_ranks_verdict_on_an_old_step_does_not_hide_the_skips_since():
+    driven = Driven(job(1))
+    driven.hear(reached=50)
+    assert driven.schedule.offers[:2] == [0, 1] and driven.run_state.bottleneck
+    driven.hear(no=[0])
+    assert driven.run_state.skipped == 1 and driven.run_state.bottleneck
+    driven.hear(no=[1], reached=70)
+    assert driven.schedule.decided == 50 and driven.run_state.bottleneck
+
+
 def test_a_committed_step_stays_listed_until_every_rank_has_heard_its_verdict():
     driven = Driven(job(1))
     driven.hear(yes=[0], reached=1)

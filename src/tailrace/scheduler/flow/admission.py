@@ -207,8 +207,8 @@ class Admission:
         )
         if accepted < len(passed):
             self._note_skip(Skip(passed.start, passed.stop, self._why_skipped(passed, progress)))
-        elif (
-            reached > old.reached
+        if (
+            reached > max(old.reached, passed.stop)
             and reached - 1 not in schedule.offers + schedule.admitted
             and self.run_state.cursors
         ):
@@ -403,8 +403,11 @@ class Admission:
 
     def _note_skip(self, skip: Skip) -> None:
         skips = leases.with_skip(self.run_state.skips, skip, MAX_REASONS)
-        refused = self.run_state.cursors and self._running
-        self._run_state = replace(self.run_state, skips=skips, latest_skip=skip if refused else None)
+        refused, latest = self.run_state.cursors and self._running, self.run_state.latest_skip
+        # A slow rank may decide an old step long after the fastest one has skipped later steps.
+        if latest is None or not skip.stop < latest.stop <= self.run_state.schedule.reached:
+            latest = skip
+        self._run_state = replace(self.run_state, skips=skips, latest_skip=latest if refused else None)
 
     def _why_skipped(self, steps: range, progress: ProgressReport) -> str:
         if progress.ranks.left or self.run_state.schedule.aborted:
