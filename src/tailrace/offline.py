@@ -14,7 +14,7 @@ from tailrace.executor.packing import PackedState
 from tailrace.executor.runner import Emitted, Runner
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
 from tailrace.graph.rules import labelling
-from tailrace.protocol.arrays import dlpack
+from tailrace.protocol.arrays import dlpack, index_lists
 from tailrace.protocol.arrays.declaration import Block, assemble
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import AnalysisSpec, Part, Timestamp
@@ -117,12 +117,16 @@ class _Recording:
         """What an analysis reads of one step, with a tile for each box."""
         reads = [r for r in spec.reads.get(0, ()) if (r.array in self.static) == (step == _STATIC_STEP)]
         for tile, read in enumerate(reads):
-            key = [slice(*span) for span in read.box]
+            # A file is read by slices, and NumPy then picks from those.
+            extent = index_lists.extent(read.box, read.lists, spec.index_lists)
+            key = [slice(*span) for span in extent]
             values = self.arrays[read.array][(*key, ...) if step == _STATIC_STEP else (step, *key, ...)]
+            values = np.asanyarray(values)[index_lists.locate(read.box, read.lists, spec.index_lists, extent)]
             if np.ma.is_masked(values):
                 raise ValueError(f"{read.array!r} has masked elements: pass its filled(np.nan)")
             payload = np.asarray(values, self._dtype(read.array)).tobytes()
-            yield tasks.Arrived(step, 0, [Part(read.array, read.box, 0, "C")], tile, len(reads)), payload
+            part = Part(read.array, read.box, 0, "C", lists=read.lists)
+            yield tasks.Arrived(step, 0, [part], tile, len(reads)), payload
 
     def _dtype(self, name: str) -> np.dtype[Any]:
         dtype: np.dtype[Any] = np.dtype(self.arrays[name].dtype).newbyteorder("=")

@@ -18,7 +18,7 @@ from tailrace import offline
 from tailrace.executor.packing import PackedState
 from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job, source
-from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import AnalysisSpec, Part, Timestamp
 from tailrace.protocol.wire import pushdown, tasks
@@ -83,13 +83,14 @@ class Simulation:
     def mask(self, analysis, name):
         """How many times each element of an array is among the analysis' reads."""
         counts = np.zeros(self.layouts[name].shape, int)
-        for reads in self.compile(analysis).reads.values():
+        spec, whole = self.compile(analysis), boxes.dense([0] * counts.ndim, counts.shape)
+        for reads in spec.reads.values():
             for read in reads:
                 if read.array == name:
-                    counts[tuple(slice(*span) for span in read.box)] += 1
+                    counts[index_lists.locate(read.box, read.lists, spec.index_lists, whole)] += 1
         return counts
 
-    def piece(self, reads, step, fragment=False):
+    def piece(self, reads, step, fragment=False, lists=None):
         """With `fragment`, the parts are cut up as other jobs' reads would cut them."""
         parts, payload = [], bytearray()
         for read in reads:
@@ -97,10 +98,18 @@ class Simulation:
             if static != (step == STATIC_STEP):
                 continue
             whole = self.arrays[read.array] if static else self.arrays[read.array][step]
+            if read.lists:  # The elements are pushed together, to where the read's box lies.
+                picked = whole[
+                    index_lists.locate(
+                        read.box, read.lists, lists, boxes.dense([0] * whole.ndim, whole.shape)
+                    )
+                ]
+                whole = np.zeros_like(whole)
+                whole[*(slice(*span) for span in read.box)] = picked
             comb = tuple(boxes.span(range(*span)[::2]) for span in read.box)
             for box in [comb, *boxes.subtract(read.box, comb)] if fragment else [read.box]:
                 payload += bytes(-len(payload) % 64)
-                parts.append(Part(read.array, box, len(payload), self.order))
+                parts.append(Part(read.array, box, len(payload), self.order, lists=read.lists))
                 payload += whole[*(slice(*span) for span in box), ...].tobytes(self.order)
         return parts, bytes(payload)
 
@@ -123,7 +132,7 @@ class Simulation:
         self.last_run = _Run(spec, primaries, used, rng)
         for rank, reads in spec.reads.items():
             for step in [STATIC_STEP, *used]:
-                parts, payload = self.piece(reads, step, fragment)
+                parts, payload = self.piece(reads, step, fragment, spec.index_lists)
                 tiles = [[part] for part in parts] if fragment else [parts] * bool(parts)
                 for n, tile in enumerate(tiles):
                     own = payload[tile[0].offset :]

@@ -11,6 +11,7 @@ from hypothesis.extra.numpy import basic_indices
 
 from tailrace.executor.kernels import chains, elementwise
 from tailrace.graph.ir import expressions, fields, halo_kernel
+from tailrace.protocol.arrays.index_lists import locate
 from tests.unit.harness import Simulation, tilings
 
 SHAPE = (7, 9, 4)
@@ -251,15 +252,14 @@ def test_a_median_is_written_without_trying_it_on_a_whole_field():
 
 
 @pytest.mark.parametrize("arranged", [np.sort, np.unique, lambda nodes: nodes])
-def test_a_long_list_takes_a_few_reads_and_leaves_its_wide_gaps_out(arranged):
+def test_a_long_list_takes_one_read_of_each_piece_and_only_its_elements(arranged):
     rng = np.random.default_rng(0)
     nodes = arranged(np.r_[rng.integers(100, 9000, 3000), rng.integers(30_000, 35_000, 3000)])
     sim = Simulation({"x": rng.normal(size=(2, 40_000, 3))}, ([5000, 38_000], 2))
     for f in (lambda x: x[:, nodes], lambda x: (2 * x[:, list(nodes - 40_000)])[:, 7::3, 1].max(axis=1)):
         np.testing.assert_array_equal(sim.values(f(sim["x"])), f(sim.arrays["x"]))
-    read = sim.mask(sim["x"][:, nodes], "x").any(axis=1)
-    assert not (read[:100].any() or read[9000:30_000].any() or read[35_000:].any())
-    assert sum(map(len, sim.compile(sim["x"][:, nodes]).reads.values())) == 3 * 2
+    assert np.array_equal(sim.mask(sim["x"][:, nodes], "x").T, [np.isin(range(40_000), nodes)] * 3)
+    assert sum(map(len, sim.compile(sim["x"][:, nodes]).reads.values())) == 2 * 2
 
 
 @pytest.mark.parametrize("splits", [(1,), (500,)])
@@ -267,8 +267,9 @@ def test_a_long_sparse_list_reads_only_its_elements_however_the_mesh_is_divided(
     """The first 100th of the mesh has all of them, as a few ranks have all of a boundary."""
     nodes = np.cumsum(np.random.default_rng(0).integers(1025, 1100, 2000))
     sim = Simulation({"x": np.broadcast_to(0.0, (1, 100 * nodes[-1]))}, splits)
-    reads = sim.compile(sim["x"][:, nodes]).reads.values()
-    assert sorted(n for own in reads for read in own for n in range(*read.box[0])) == nodes.tolist()
+    spec, whole = sim.compile(sim["x"][:, nodes]), ((0, 100 * nodes[-1], 1),)
+    keys = [locate(x.box, x.lists, spec.index_lists, whole) for own in spec.reads.values() for x in own]
+    assert np.array_equal(np.r_[*(key for (key,) in keys)], nodes)
 
 
 @pytest.mark.parametrize("key", [slice(None, None, 2), slice(1, None, 3), slice(None, None, -2)])

@@ -76,7 +76,15 @@ class Ranks:
 
     def cut(self, specs, rank, lent=frozenset(), priorities=None):
         terms = [
-            Term(pipeline, -1, spec.steps, spec.reads[rank], (priorities or {}).get(pipeline, 0), spec.depth)
+            Term(
+                pipeline,
+                -1,
+                spec.steps,
+                spec.reads[rank],
+                (priorities or {}).get(pipeline, 0),
+                spec.depth,
+                spec.index_lists,
+            )
             for pipeline, spec in enumerate(specs)
             if rank in spec.reads
         ]

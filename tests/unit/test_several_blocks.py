@@ -29,7 +29,7 @@ def test_a_read_is_allowed_if_the_rank_holds_all_of_it_and_is_then_cut_exactly(s
     is_held = set(indices) <= {*range(6), *range(9, 12)}
     assert _is_inside(read, LAYOUTS["x"], 0) == is_held
     if is_held:
-        cut = Cut([Tile((1,), [read])], OWN)
+        cut = Cut([Tile((1,), [read])], OWN, {})
         arrays = {key: X[slice(*block.box[0])] for key, block in all_blocks(OWN).items()}
         ((copy, payload),) = cut.copy(arrays, memoryview(bytearray(cut.size_bytes)), 0, 0)
         assert len(payload) == 8 * len(indices)

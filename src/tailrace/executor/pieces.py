@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from tailrace.executor.kernels.summaries import summarise
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
+from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.summaries import BoxSummary, SummarySpec
 from tailrace.protocol.control.jobs import Part
 from tailrace.protocol.state_machine import Payload
@@ -20,7 +21,7 @@ from tailrace.protocol.state_machine import Payload
 class PartIndex:
     """For each tile of a piece, the parts that its payload holds.
 
-    A list of indices makes thousands of parts, and a reader for each, so none may look through them all.
+    Probes can make thousands of parts, and a reader for each, so none may look through them all.
     """
 
     def __init__(self, tiles: list[list[Part]]) -> None:
@@ -60,8 +61,9 @@ class _Overlap(NamedTuple):
 class BoxReader:
     """Reads one box, step after step. The parts change only with the contract, so their overlaps are kept."""
 
-    def __init__(self, array: str, dtype: str, box: Box, narrowed: str = "") -> None:
+    def __init__(self, array: str, dtype: str, box: Box, narrowed: str = "", lists: Digests = ()) -> None:
         self._array, self._dtype, self._box, self._narrowed = array, dtype, box, narrowed
+        self._lists = lists
         self._parts: PartIndex | None = None
         self._overlaps: list[_Overlap] = []
         """The parts of the box, all in one type, or none if the piece lacks some of its elements."""
@@ -90,7 +92,8 @@ class BoxReader:
         overlaps = [
             overlap
             for tile, part in parts.near(self._array, self._box)
-            if part.narrowed == narrowed and not part.summary and (overlap := self._overlap(tile, part))
+            if (part.narrowed, part.summary, part.lists) == (narrowed, None, self._lists)
+            and (overlap := self._overlap(tile, part))
         ]
         return overlaps if sum(boxes.size(each.box) for each in overlaps) == boxes.size(self._box) else []
 
@@ -127,9 +130,9 @@ class SummaryReader:
 
 
 def reader(
-    array: str, dtype: str, box: Box, narrowed: str, summary: tuple[Any, ...] | None
+    array: str, dtype: str, box: Box, narrowed: str, summary: tuple[Any, ...] | None, lists: Digests
 ) -> BoxReader | SummaryReader:
     """The reader for the details of a PIECE task."""
     if summary:
         return SummaryReader(array, dtype, box, narrowed, SummarySpec(*summary))
-    return BoxReader(array, dtype, box, narrowed)
+    return BoxReader(array, dtype, box, narrowed, lists)

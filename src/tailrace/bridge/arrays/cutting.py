@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace.bridge.arrays.blocks import BlockKey, all_blocks, array_name, blocks_of, first_blocks
-from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Block, Declaration, as_list
 from tailrace.protocol.arrays.summaries import native_reduction
 from tailrace.protocol.control.jobs import Part, Read
@@ -53,7 +53,7 @@ class _Extent(NamedTuple):
 class Cut:
     """Where each contracted box lies in its block, and where it goes in the piece."""
 
-    def __init__(self, divided: Sequence[Tile], declared: Declaration) -> None:
+    def __init__(self, divided: Sequence[Tile], declared: Declaration, lists: index_lists.Table) -> None:
         blocks = first_blocks(declared)
         reads = [read for tile in divided for read in tile.reads]
         self.arrays = {read.array for read in reads}
@@ -76,7 +76,7 @@ class Cut:
         self._extents: list[_Extent] = []
         for tile in divided:
             start = self.size_bytes = self.size_bytes + -self.size_bytes % ALIGN_BYTES
-            moves = self._lay_out(tile.reads, start, declared)
+            moves = self._lay_out(tile.reads, start, declared, lists)
             own_counts = [counts[pipeline] for pipeline in tile.readers]
             self._extents.append(_Extent(tile.readers, own_counts, start, self.size_bytes, moves))
         self._copies = [
@@ -113,7 +113,9 @@ class Cut:
             filled.append((TileCopy(key, parts, number, counts), piece[start:stop]))
         return filled
 
-    def _lay_out(self, reads: list[Read], start: int, declared: Declaration) -> list[_Move]:
+    def _lay_out(
+        self, reads: list[Read], start: int, declared: Declaration, lists: index_lists.Table
+    ) -> list[_Move]:
         moves: list[_Move] = []
         for key, block, read in _by_block(reads, declared):
             gap = self.size_bytes
@@ -122,12 +124,13 @@ class Cut:
                 moves and (moves[-1].in_c.array, moves[-1].in_c.narrowed, moves[-1].in_c.summary) == form
             )
             offset = gap if follows else gap + -gap % ALIGN_BYTES
-            selection = None if read.box == block.box else (*boxes.locate(read.box, block.box), ...)
+            index = index_lists.locate(read.box, read.lists, lists, block.box)
+            selection = None if read.box == block.box else (*index, ...)
             reduction = native_reduction(block.dtype, read.narrowed, read.summary)
             if selection is None and reduction is None:
                 self.whole_blocks[key] = offset
             in_c, in_f = (
-                Part(read.array, read.box, offset - start, order, read.narrowed, read.summary)
+                Part(read.array, read.box, offset - start, order, read.narrowed, read.summary, read.lists)
                 for order in ("C", "F")
             )
             moves.append(_Move(key, in_c, in_f, selection, gap, offset, reduction))
@@ -137,17 +140,17 @@ class Cut:
 
 def _by_block(reads: list[Read], declared: Declaration) -> Iterator[tuple[BlockKey, Block, Read]]:
     """The reads, grouped by array and by form. One that spans several blocks is divided among them."""
-    for (name, narrowed, summary), wanted in documents.by_form(reads).items():
-        for key, block in blocks_of(declared, name).items():
+    for form, wanted in documents.by_form(reads).items():
+        for key, block in blocks_of(declared, form.array).items():
             for box in boxes.within(sorted(wanted), block.box):
-                yield key, block, Read(name, box, narrowed, summary)
+                yield key, block, form.read(box)
 
 
 def _may_wait(block: Block, name: str, reads: list[Read]) -> bool:
     own = [read for read in reads if read.array == name]
     if all(read.summary for read in own):
         return True
-    wanted = boxes.disjoint(boxes.within((read.box for read in own), block.box))
+    wanted = boxes.disjoint(boxes.within((read.box for read in own if not read.lists), block.box))
     return sum(map(boxes.size, wanted)) == prod(block.shape)
 
 
@@ -157,6 +160,7 @@ class RankContract:
     def __init__(self, terms: list[Term], declared: Declaration) -> None:
         self.terms = terms
         self._declared = declared
+        self._lists = {digest: packed for term in terms for digest, packed in term.index_lists.items()}
         self._blocks = blocks = first_blocks(declared)
         self._held = {
             name: pushdown.Holding(block.dtype, [each.box for each in as_list(declared[name])])
@@ -169,7 +173,9 @@ class RankContract:
         for term in terms:
             static.setdefault(term.static_step, []).extend(r for r in term.reads if blocks[r.array].static)
         self.static = {
-            step: Cut([Tile((), documents.union(reads))], declared) for step, reads in static.items() if reads
+            step: Cut([Tile((), documents.union(reads))], declared, self._lists)
+            for step, reads in static.items()
+            if reads
         }
 
     def at(self, step: int, withheld: Collection[int], lent: frozenset[str] = frozenset()) -> Cut:
@@ -197,5 +203,5 @@ class RankContract:
             divided = tiles.divide(
                 [replace(term, reads=chosen[term.pipeline]) for term in terms], self._blocks
             )
-            self._cuts[asking, lent] = Cut(divided, self._declared)
+            self._cuts[asking, lent] = Cut(divided, self._declared, self._lists)
         return self._cuts[asking, lent]

@@ -13,7 +13,7 @@ import numpy as np
 from tailrace.executor.kernels.reducers import Array
 from tailrace.executor.program import CALL
 from tailrace.graph.api.array import VirtualArray, common_timeline
-from tailrace.graph.ir.expressions import Edges, Expression, Region, as_slice, cells, count, cut
+from tailrace.graph.ir.expressions import Edges, Expression, Region, cells, count, cut, index_of
 from tailrace.graph.ir.fields import Constant, Derived
 from tailrace.graph.ir.lowering import compute, gather
 from tailrace.graph.ir.tasks import Graph, Task
@@ -85,7 +85,7 @@ class _Adder:
         each = len(arrays) // len(regions)
         for number, cell in enumerate(regions):
             for tile, part in self.parts(cell):
-                index = [as_slice(axis, whole.start) for axis, whole in zip(part, cell, strict=True)]
+                index = index_of(part, cell)
                 own = [y[_broadcast(index, y.shape, slice(1))] for y in arrays[number * each :][:each]]
                 self.deposit(sums[tile], tuple(axis.start for axis in part), *own)
         return dict(sums)

@@ -38,7 +38,7 @@ class _Outline:
             elif kind == RECALL:
                 self.slots[number], details = (details[0], partition), (partition, details[1])
             elif kind == PIECE and not details[4]:  # Whether a rank narrows it changes no value.
-                details = (*details[:3], details[-1])
+                details = (*details[:3], *details[5:])
             self.tasks.append((number, (kind, repr(details)), inputs))
         self.classes = dict.fromkeys(self.slots, 0)
         """Keyed as `slots` is. Slots of one class are alike as far as is known."""

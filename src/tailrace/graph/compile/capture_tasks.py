@@ -6,7 +6,7 @@ from itertools import product
 from tailrace.executor.kernels import elementwise
 from tailrace.executor.program import SHARD
 from tailrace.graph.api.reactions import Capturing
-from tailrace.graph.ir.expressions import Region, cells, count, widest
+from tailrace.graph.ir.expressions import cells, count, widest
 from tailrace.graph.ir.fields import TIME
 from tailrace.graph.ir.lowering import compute
 from tailrace.graph.ir.tasks import ANYWHERE, Graph, Task
@@ -28,7 +28,7 @@ class Sharding:
         """Returns what is captured, and a few tasks by which the result can wait for every shard."""
         graph, (array, before, after) = self._graph, self._capturing
         x, time = array.expression, TIME.chunk(graph, (), 0)
-        by_partition: dict[int, list[Region]] = defaultdict(list)
+        by_partition: dict[int, list[tuple[range, ...]]] = defaultdict(list)
         for cell, task in self._chunks.items():
             owner = COORDINATOR if task.partition is None or task.partition == ANYWHERE else task.partition
             by_partition[owner].append(cell)

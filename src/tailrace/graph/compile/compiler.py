@@ -105,11 +105,13 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool) -> AnalysisSp
     )
     state_bytes, renewed_bytes = turnover.state_sizes(tasks)
     states = scans.map_state(graph, expressions)
+    reads = _reads(tasks)
+    listed = sorted(documents.lists_of(read for own in reads.values() for read in own))
     return AnalysisSpec(
         name,
         steps,
         depth,
-        _reads(tasks),
+        reads,
         sorted(records),
         state_bytes,
         _scratch(tasks),
@@ -122,6 +124,7 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool) -> AnalysisSp
         shards=shard_plan,
         states=resumable.with_history(states, graph, tasks, expressions) if is_resumable else states,
         renewed_bytes=renewed_bytes,
+        index_lists={digest: graph.index_lists[digest] for digest in listed},
     )
 
 
@@ -222,17 +225,15 @@ def _reads(tasks: list[Task]) -> dict[int, list[Read]]:
     asked: dict[int, list[Read]] = defaultdict(list)
     for task in tasks:
         if task.kind == PIECE:
-            array, _, box, narrowed, summary, _ = task.details
-            asked[_partition(task)].append(Read(array, box, narrowed, summary and SummarySpec(*summary)))
+            array, _, box, narrowed, summary, lists, _ = task.details
+            asked[_partition(task)].append(
+                Read(array, box, narrowed, summary and SummarySpec(*summary), lists)
+            )
     reads = {}
     for rank, own in sorted(asked.items()):
         summaries = dict.fromkeys(read for read in own if read.summary)
         forms = documents.by_form(read for read in own if not read.summary)
-        elements = [
-            Read(array, box, narrowed)
-            for (array, narrowed, _), found in sorted(forms.items())
-            for box in _union(found)
-        ]
+        elements = [form.read(box) for form, found in sorted(forms.items()) for box in _union(found)]
         reads[rank] = elements + [read for read in summaries if pushdown.in_place_of(read, elements) is read]
     return reads
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from rich.filesize import decimal
 
 from tailrace.graph.rules.timeline import describe
-from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import JobSpec, Read, Steps
 from tailrace.protocol.wire import documents, pushdown
@@ -39,8 +39,11 @@ class Contract:
                 for one in reads:
                     read[one.array][rank].append(one)
                     steps[one.array][analysis.steps] = None
+        lists = {digest: packed for each in spec.analyses for digest, packed in each.index_lists.items()}
         self.name = spec.name
-        self.arrays = {name: _reading(layouts[name], read[name], list(steps[name])) for name in sorted(read)}
+        self.arrays = {
+            name: _reading(layouts[name], read[name], list(steps[name]), lists) for name in sorted(read)
+        }
         self.nbytes = spec.read_bytes
         """The bytes that leave the ranks on a step that every analysis uses, static arrays included."""
         self.share = self.nbytes / (sum(layout.nbytes for layout in layouts.values()) or 1)
@@ -74,10 +77,12 @@ def _percent(share: float) -> str:
     return f"{100 * share:.3g}%"
 
 
-def _reading(layout: Layout, by_rank: dict[int, list[Read]], steps: list[Steps]) -> Reading:
-    union = [box for reads in by_rank.values() for box in boxes.disjoint(read.box for read in reads)]
-    count = sum(map(boxes.size, union))
-    hull = boxes.hull(union)
+def _reading(
+    layout: Layout, by_rank: dict[int, list[Read]], steps: list[Steps], lists: index_lists.Table
+) -> Reading:
+    unlisted = ([read.box for read in reads if not read.lists] for reads in by_rank.values())
+    count = sum(boxes.size(box) for own in unlisted for box in boxes.disjoint(own))
+    hull = boxes.hull(index_lists.extent(x.box, x.lists, lists) for reads in by_rank.values() for x in reads)
     axes = map(_as_index, hull, layout.shape)
     region = f"{'part of ' * (count < boxes.size(hull))}[{', '.join(axes)}]"
     when = (

@@ -5,6 +5,7 @@ count a step that it never took in. So none may rest on leased pieces, which do 
 """
 
 from collections.abc import Iterable, Sequence
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -13,6 +14,7 @@ from tailrace.graph.dask.scans import describe, scans_behind
 from tailrace.graph.ir.expressions import Expression, Field
 from tailrace.graph.ir.fields import TIME
 from tailrace.graph.ir.history import longest_leased_lag
+from tailrace.graph.ir.indices import IndexList
 from tailrace.graph.ir.subexpressions import inputs_of
 from tailrace.graph.ir.tasks import Graph, Task
 from tailrace.graph.ir.warmup import together
@@ -47,6 +49,7 @@ def with_history(
         any(task.details[-1] for task in tasks if task.kind in (PIECE, TIMESTAMP))
         or sum(slot.recall.nbytes or 0 for slot, _ in slots) > MOST_BYTES
         or any(past.field.opaque and past.kind != "value" for _, past in slots)
+        or any(isinstance(axis, IndexList) for _, past in slots for axis in past.region)
         or len(fields) < len(with_past)
     ):
         return states
@@ -56,7 +59,8 @@ def with_history(
     history = []
     for slot, past in slots:
         assert slot.recall.partition is not None
-        name, box = f"{past.kind} {past.lag} of {names[past.field]}", tuple(map(boxes.span, past.region))
+        name = f"{past.kind} {past.lag} of {names[past.field]}"
+        box = tuple(boxes.span(cast(range, axis)) for axis in past.region)
         length = 0 if past.kind == "value" else slot.find_update().details[1]
         history.append(StateSlot(slot.recall.details[0], slot.recall.partition, name, box, past.kind, length))
     return replace(states, history=history, history_feeds_scans=with_past <= before.keys())

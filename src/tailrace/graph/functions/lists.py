@@ -1,4 +1,4 @@
-"""Indexing by lists and fixed masks. A short list joins slices, so that only its elements are read."""
+"""Indexing by lists and fixed masks. A short list joins slices, and a long one goes into the contract."""
 
 from collections.abc import Sequence
 from functools import partial
@@ -57,14 +57,14 @@ def _along_one_axis(x: VirtualArray, axis: int, chosen: NDArray[Any]) -> Virtual
     stride = int(strides[0]) if strides.size and strides[0] and (strides == strides[0]).all() else 1
     breaks = np.flatnonzero(strides != stride) + 1
     if len(breaks) >= MOST_SLICES:
-        return _from_stretches(x, axis - (not x.static), chosen)
+        return _picked(x, axis - (not x.static), chosen)
     runs = np.split(chosen, breaks)
     slices = [along(x, axis, as_slice(range(run[0], run[-1] + stride, stride))) for run in runs]
     return end_to_end(slices, axis)
 
 
-def _from_stretches(x: VirtualArray, spatial: int, chosen: NDArray[Any]) -> VirtualArray:
-    """The workers pick the elements where they lie, and join the axis if the list is in another order."""
+def _picked(x: VirtualArray, spatial: int, chosen: NDArray[Any]) -> VirtualArray:
+    """The ranks pick the elements in ascending order. For any other order the workers join the axis."""
     if (chosen[1:] >= chosen[:-1]).all():
         step = Picked(x.expression, spatial, chosen).view()
     else:

@@ -1,6 +1,7 @@
 """The fields behind reshape, repeat, long lists, cumsum, argmax and gradient, which work chunk by chunk."""
 
 from collections.abc import Callable, Sequence
+from functools import cache
 from itertools import pairwise
 from math import ceil, prod
 from typing import Any
@@ -9,16 +10,21 @@ import numpy as np
 
 from tailrace.executor.kernels import chunkwise, elementwise
 from tailrace.executor.program import CALL
-from tailrace.graph.ir.expressions import Expression, Region, as_slice, cells, count, widest, with_axis
+from tailrace.graph.ir.expressions import (
+    Expression,
+    Region,
+    as_slice,
+    cells,
+    count,
+    index_of,
+    widest,
+    with_axis,
+)
 from tailrace.graph.ir.fields import JOIN_BYTES, Derived, Shifting
 from tailrace.graph.ir.gather import whole
+from tailrace.graph.ir.indices import IndexList, Indices, ascending
 from tailrace.graph.ir.lowering import compute, gather
 from tailrace.graph.ir.tasks import Graph, Task
-
-LEAST_GAP_BYTES = 8192
-"""A rank copies this much in about the time that one more read costs it."""
-MOST_GAPS = 1 << 17
-"""In all pieces together. Each takes two tasks, so this keeps a submit to some seconds."""
 
 
 class AlongCells(Derived):
@@ -34,41 +40,38 @@ class AlongCells(Derived):
         edges, number = self.edges[self._axis], self.locate(region)[self._axis]
         return with_axis(region, self._axis, range(edges[number], edges[number + 1]))
 
-    def _input(self, graph: Graph, region: Region, cell: range, lag: int) -> Task:
+    def _input(self, graph: Graph, region: Region, cell: Indices, lag: int) -> Task:
         return compute(graph, self._argument, with_axis(region, self._axis, cell), lag)
 
 
 class Picked(AlongCells):
     """The elements at some indices of an axis, which are in ascending order and may repeat.
 
-    Each cell reads one stretch of the argument, from its first index to its last. A wide gap between two
-    indices ends a cell, and is not read. So a dense list takes few reads, and a sparse one few bytes.
+    It asks its argument for a list of indices, which passes through other fields as a range does.
     """
 
     def __init__(self, argument: Expression, axis: int, chosen: np.ndarray[Any, Any]) -> None:
-        edges = _stretch_edges(argument, axis, chosen)
+        edges = np.unique(np.searchsorted(chosen, argument.edges[axis])).tolist()
         super().__init__(argument, axis, edges, argument.dtype)
-        self._cells = {
-            start: (range(chosen[start], chosen[stop - 1] + 1), chosen[start:stop] - chosen[start])
-            for start, stop in pairwise(edges)
-        }
+        self._chosen = chosen
+        self.read_bytes *= min(1, len(chosen) / argument.shape[axis])
+        self._wanted = cache(self._distinct)
+
+    def enclosing(self, region: Region, lag: int) -> Region:
+        return region
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        stretch, offsets = self._cells[region[self._axis].start]
-        details = (chunkwise.take, offsets, self._axis)
-        return graph.add(CALL, details, [self._input(graph, region, stretch, lag)], self.nbytes(region))
+        distinct, order = self._wanted(region[self._axis])
+        picked = self._input(graph, region, distinct, lag)
+        if len(distinct) == len(order):
+            return picked
+        return graph.add(CALL, (chunkwise.take, order, self._axis), [picked], self.nbytes(region))
 
-
-def _stretch_edges(argument: Expression, axis: int, chosen: np.ndarray[Any, Any]) -> list[int]:
-    """The places in `chosen` where a cell of the argument begins, or one of its widest gaps ends."""
-    borders = np.searchsorted(chosen, argument.edges[axis])
-    across = [edges for n, edges in enumerate(argument.edges) if n != axis]
-    least_gap = LEAST_GAP_BYTES / (prod(map(widest, across)) * argument.dtype.itemsize)
-    gaps = np.diff(chosen, prepend=chosen[0]) - 1
-    wide = np.setdiff1d(np.flatnonzero(gaps >= least_gap), borders)
-    widest_first = wide[np.argsort(-gaps[wide], kind="stable")]
-    most = MOST_GAPS // prod(len(edges) - 1 for edges in across)
-    return [*np.union1d(borders, widest_first[:most]).tolist()]
+    def _distinct(self, positions: Indices) -> tuple[Indices, np.ndarray[Any, Any]]:
+        """The argument's indices behind these positions, each once, and each position's place among them."""
+        chosen = self._chosen[index_of((positions,), (range(len(self._chosen)),))]
+        distinct, order = np.unique(chosen, return_inverse=True)
+        return ascending(distinct), order
 
 
 class Accumulated(AlongCells):
@@ -190,8 +193,15 @@ class Gradient(Shifting):
     def form(self) -> tuple[Any, ...]:
         return self._argument, self._spacing, self._axis, self._order
 
+    def enclosing(self, region: Region, lag: int) -> Region:
+        whole = super().enclosing(region, lag)
+        along = whole[self._axis]
+        is_listed = isinstance(along, IndexList)
+        return with_axis(whole, self._axis, range(along.start, along.stop)) if is_listed else whole
+
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         along, length = region[self._axis], self.edges[self._axis][-1]
+        assert isinstance(along, range)
         start = max(0, min(along[0] - 1, length - self._order - 1))
         stop = min(length, max(along[-1] + 2, self._order + 1))
         wider = gather(graph, self._argument, with_axis(region, self._axis, range(start, stop)), lag)

@@ -22,12 +22,15 @@ import numpy as np
 from tailrace.executor.kernels import elementwise, histories
 from tailrace.executor.nested import Leaf
 from tailrace.executor.program import ALWAYS, CALL, LITERAL
+from tailrace.graph.ir.indices import IndexList, Indices
 from tailrace.graph.ir.origins import Origin
 from tailrace.graph.ir.tasks import SMALL_BYTES, Graph, Past, Task
 from tailrace.graph.ir.warmup import Warmup, together
+from tailrace.protocol.arrays.index_lists import orthogonal
 
 T = TypeVar("T")
-Region: TypeAlias = tuple[range, ...]
+IndicesT = TypeVar("IndicesT", bound=Indices)
+Region: TypeAlias = tuple[Indices, ...]
 Edges: TypeAlias = tuple[tuple[int, ...], ...]
 """A grid: where its cells start on each axis, and then the axis' length."""
 Places: TypeAlias = tuple[range | None, ...]
@@ -65,6 +68,23 @@ def _within(indices: range, positions: range) -> range:
     """One index always comes back with a stride of 1, since the cache cannot tell such ranges apart."""
     taken = indices[as_slice(positions)]
     return range(taken.start, taken.start + 1) if len(taken) == 1 else taken
+
+
+def within(indices: range, positions: Indices) -> Indices:
+    return positions.within(indices) if isinstance(positions, IndexList) else _within(indices, positions)
+
+
+def index_of(region: Region, whole: Region) -> tuple[Any, ...]:
+    """The NumPy index that picks a region from an array that holds `whole`, which has no other lists."""
+    if IndexList not in map(type, region):
+        return tuple(map(_slice_of, region, whole))
+    key = [
+        inner.values - outer.start
+        if isinstance(inner, IndexList) and inner != outer
+        else _slice_of(inner, outer)
+        for inner, outer in zip(region, whole, strict=True)
+    ]
+    return orthogonal(key, [*map(len, whole)])
 
 
 @lru_cache(1 << 12)
@@ -169,7 +189,7 @@ class Field(ABC):
     def build(self, graph: Graph, region: Region, lag: int) -> Task: ...
 
     @cached_property
-    def cutters(self) -> list[Callable[[range], tuple[range, ...]]]:
+    def cutters(self) -> list[Callable[[Indices], tuple[Indices, ...]]]:
         return [cache(partial(cut, edges)) for edges in self.edges]
 
     def locate(self, region: Region) -> tuple[int, ...]:
@@ -182,7 +202,7 @@ class Field(ABC):
 
     def _part(self, graph: Graph, whole: Region, region: Region, lag: int) -> Task:
         source = graph.known.get((self, whole, lag)) or self.chunk(graph, whole, lag)
-        index = tuple(map(_slice_of, region, whole))
+        index = index_of(region, whole)
         return graph.add(CALL, (elementwise.pick, index), [source], self.nbytes(region))
 
     def published(self) -> "Field":
@@ -262,7 +282,7 @@ class Expression(Leaf, ABC):
         self, change: Callable[["Selection"], "Selection"], done: dict[int, "Expression"]
     ) -> "Expression": ...
 
-    def select(self, region: Region) -> "Expression":
+    def select(self, region: tuple[range, ...]) -> "Expression":
         return self.rewrite(lambda view: replace(view, ranges=view.ranges_of(region)), {})
 
     def arrange(self, axes: Sequence[int | None]) -> "Expression":
@@ -278,7 +298,7 @@ class Expression(Leaf, ABC):
 @dataclass(unsafe_hash=True)
 class Selection(Expression):
     field: Field
-    ranges: Region
+    ranges: tuple[range, ...]
     """The indices taken, on each of the field's axes."""
     axes: tuple[int | None, ...]
     """The field's axis behind each of the view's."""
@@ -306,19 +326,19 @@ class Selection(Expression):
         whole = self.field.places[axis]
         return whole and _within(whole, self.ranges[axis])
 
-    def ranges_of(self, region: Region) -> Region:
+    def ranges_of(self, region: tuple[IndicesT, ...]) -> tuple[IndicesT | range, ...]:
         """Maps a region of the view to the field's indices.
 
         On an axis of length 1, which is broadcast, the region is ignored.
         """
         if self._is_whole:
             return region
-        ranges = list(self.ranges)
+        ranges: list[Any] = list(self.ranges)
         for n, axis in self.varying:
-            ranges[axis] = _within(ranges[axis], region[n])
+            ranges[axis] = within(ranges[axis], region[n])
         return tuple(ranges)
 
-    def parts(self, region: Region) -> list[tuple[range, ...]]:
+    def parts(self, region: Region) -> list[tuple[Indices, ...]]:
         """For each of the field's axes, the region's indices there, cut at the field's edges."""
         return [*map(call, self.field.cutters, self.ranges_of(region))]
 
@@ -349,8 +369,10 @@ class Selection(Expression):
         return self.axes == tuple(range(len(self.ranges))) and all(axis.step > 0 for axis in self.ranges)
 
 
-def cut(edges: Sequence[int], indices: range) -> tuple[range, ...]:
-    """The indices in ascending order, as one range for each cell that holds any."""
+def cut(edges: Sequence[int], indices: Indices) -> tuple[Indices, ...]:
+    """The indices in ascending order, for each cell that holds any."""
+    if isinstance(indices, IndexList):
+        return indices.cut(edges)
     ascending = indices if indices.step > 0 else indices[::-1]
     return tuple(ascending[start:stop] for start, stop in pairwise(_edges_along(ascending, edges)))
 

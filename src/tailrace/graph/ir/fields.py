@@ -21,13 +21,15 @@ from tailrace.graph.ir.expressions import (
     Places,
     Region,
     Selection,
-    as_slice,
     cells,
     count,
+    index_of,
     widest,
     with_axis,
+    within,
 )
 from tailrace.graph.ir.fusing import kernel
+from tailrace.graph.ir.indices import IndexList, Indices
 from tailrace.graph.ir.lowering import KernelCall, compute, gather
 from tailrace.graph.ir.origins import Origin
 from tailrace.graph.ir.precision import is_cast, widen_products
@@ -78,8 +80,11 @@ class Source(Field):
         self, graph: Graph, region: Region, lag: int, narrowed: str, summary: tuple[Any, ...] | None = None
     ) -> Task:
         found = [*map(call, self._finders, region)]
-        box, position, shape = zip(*found, strict=True) if found else ((), (), ())
-        details = (self.layout.name, self.layout.dtype, box, narrowed, summary, None if self.static else lag)
+        box, position, shape, lists = zip(*found, strict=True) if found else ((), (), (), ())
+        if any(lists):
+            graph.index_lists |= {axis.digest: axis.packed for axis in region if isinstance(axis, IndexList)}
+        form = narrowed, summary, lists if any(lists) else ()
+        details = (self.layout.name, self.layout.dtype, box, *form, None if self.static else lag)
         nbytes = SUMMARY.size if summary else prod(shape) * np.dtype(narrowed or self.dtype).itemsize
         return graph.add(PIECE, details, (), nbytes, self._owner.item(position))
 
@@ -114,9 +119,12 @@ def summary_task(graph: Graph, x: Expression, cell: Region, lag: int, spec: Summ
     return graph.add(CALL, (summaries.reshaped, shape), [graph.known[key]], SUMMARY.size)
 
 
-def _find(edges: Sequence[int], indices: range) -> tuple[Any, int, int]:
-    """The indices' span, their cell's number and their count."""
-    return boxes.span(indices), bisect_right(edges, indices.start) - 1, len(indices)
+def _find(edges: Sequence[int], indices: Indices) -> tuple[boxes.Span, int, int, str]:
+    """The indices' span in a read, their cell's number, their count, and their digest if they are a list."""
+    cell, length = bisect_right(edges, indices.start) - 1, len(indices)
+    if isinstance(indices, IndexList):
+        return (indices.start, indices.start + length, 1), cell, length, indices.digest
+    return boxes.span(indices), cell, length, ""
 
 
 class Time(Field):
@@ -146,7 +154,7 @@ class Constant(Field):
         return (self._values,)
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        values = np.asarray(self._values[tuple(map(as_slice, region))])
+        values = np.asarray(self._values[index_of(region, tuple(map(range, self._values.shape)))])
         return graph.add(CALL, (elementwise.same, values), (), values.nbytes, ANYWHERE)
 
 
@@ -315,7 +323,7 @@ class Joined(Shifting):
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         along = region[self._axis]
         start = self._starts[number := bisect_right(self._starts, along.start) - 1]
-        inner = range(along.start - start, along.stop - start, along.step)
+        inner = within(range(-start, self._starts[-1]), along)
         return compute(graph, self._parts[number], with_axis(region, self._axis, inner), lag)
 
 

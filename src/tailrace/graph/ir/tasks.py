@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple
 
 from tailrace.executor.program import CALL, PIECE, RECALL, STEPS, Formula
+from tailrace.graph.ir.indices import Indices
 from tailrace.protocol.control.jobs import COORDINATOR
 
 ANYWHERE = -2
@@ -101,7 +102,7 @@ class Past(NamedTuple):
 
     kind: Literal["value", "lag", "window"]
     field: Any
-    region: tuple[range, ...]
+    region: tuple[Indices, ...]
     lag: int = 0
     """How many values ago, for a slot that holds a single one."""
 
@@ -137,6 +138,8 @@ class Graph:
         """For a field: another with the same values, which is computed in its place."""
         self.narrowed: dict[str, str] = {}
         """For a simulation array: the narrower type in which its pieces are read."""
+        self.index_lists: dict[str, bytes] = {}
+        """By digest: the lists that pieces are read by."""
         self.calls: dict[Hashable, Callable[..., Task]] = {}
         """What makes each expression's tasks."""
 

@@ -9,6 +9,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import asdict, replace
 
 from tailrace.protocol.arrays.boxes import Box
+from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.arrays.summaries import SummarySpec
 from tailrace.protocol.state.captures import ShardPlan
@@ -58,6 +59,8 @@ class Read(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """The narrower type that they are converted to, if any."""
     summary: SummarySpec | None = None
     """The summary that is then made of them and sent in their place, if any."""
+    lists: Digests = ()
+    """The lists of indices that pick the elements, if any. `index_lists` says what the box then means."""
 
 
 class Program(Struct, frozen=True):
@@ -187,6 +190,8 @@ class AnalysisSpec(Struct, frozen=True):
     """By partition: how much of its state an average step replaces. Empty if it may be all of it."""
     definition: str = ""
     """For a recipe's analysis: a digest of what it computes, whatever the decomposition."""
+    index_lists: dict[str, bytes] = {}
+    """By digest: the lists that its reads name."""
 
 
 class JobSpec(Struct, frozen=True):
@@ -218,4 +223,5 @@ class Part(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     order: Literal["C", "F"]
     narrowed: str = ""
     summary: SummarySpec | None = None
-    """These two are as in `Read`."""
+    lists: Digests = ()
+    """These three are as in `Read`."""

@@ -2,13 +2,15 @@
 
 import zlib
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.summaries import SUMMARY, SummarySpec
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, Read
 from tailrace.protocol.state_machine import Payload
@@ -43,6 +45,18 @@ class Run(Struct, frozen=True):
         return len(self.instances)
 
 
+class Form(NamedTuple):
+    """All of a `Read` but its box. Only the boxes of one form can be joined or taken from each other."""
+
+    array: str
+    narrowed: str
+    summary: SummarySpec | None
+    lists: Digests
+
+    def read(self, box: boxes.Box) -> Read:
+        return Read(self.array, box, self.narrowed, self.summary, self.lists)
+
+
 Document = TypeVar("Document", Run, JobSpec)
 
 
@@ -57,10 +71,15 @@ def unpack(packed: Payload, kind: type[Document]) -> Document:
 def union(reads: Iterable[Read]) -> list[Read]:
     """The same elements, each once in each type, and each summary once."""
     return [
-        Read(array, box, narrowed, summary)
-        for (array, narrowed, summary), found in by_form(reads).items()
-        for box in (sorted(found) if summary else boxes.disjoint(found))
+        form.read(box)
+        for form, found in by_form(reads).items()
+        for box in (sorted(found) if form.summary else boxes.disjoint(found))
     ]
+
+
+def plain(read: Read) -> Read:
+    """The same elements, neither narrowed nor summarised."""
+    return replace(read, narrowed="", summary=None)
 
 
 def sent_bytes(read: Read, dtype: str) -> int:
@@ -94,23 +113,31 @@ def bytes_by_rank(
 
     def total(rank: int) -> int:
         reads = (read for each in analyses for read in each.reads.get(rank, ()))
-        own = by_form((Read(read.array, read.box) for read in reads) if as_read else reads)
+        own = by_form(map(plain, reads) if as_read else reads)
         return sum(
             most_elements(found, layouts[array].boxes_of(rank))
             * np.dtype(narrowed or layouts[array].dtype).itemsize
-            for (array, narrowed, summary), found in own.items()
+            for (array, narrowed, summary, _), found in own.items()
             if not summary
         )
 
     return list(map(total, ranks))
 
 
-def by_form(reads: Iterable[Read]) -> dict[tuple[str, str, SummarySpec | None], set[boxes.Box]]:
-    """The reads' boxes, by their array, narrower type and summary."""
-    found: dict[tuple[str, str, SummarySpec | None], set[boxes.Box]] = {}
+def form_of(read: Read) -> Form:
+    return Form(read.array, read.narrowed, read.summary, read.lists)
+
+
+def by_form(reads: Iterable[Read]) -> dict[Form, set[boxes.Box]]:
+    found: dict[Form, set[boxes.Box]] = {}
     for read in reads:
-        found.setdefault((read.array, read.narrowed, read.summary), set()).add(read.box)
+        found.setdefault(form_of(read), set()).add(read.box)
     return found
+
+
+def lists_of(reads: Iterable[Read]) -> set[str]:
+    """The digests of the index lists that the reads name."""
+    return {digest for read in reads for digest in read.lists if digest}
 
 
 def buffer_slots(piece_bytes: int, buffer_bytes: int | None) -> int:

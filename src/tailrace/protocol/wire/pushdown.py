@@ -53,7 +53,7 @@ def choose(
     widened = _not_worth_narrowing(sent.values(), held)
     for read, form in sent.items():
         if form.array in widened and not form.summary:
-            sent[read] = Read(form.array, form.box)
+            sent[read] = documents.plain(form)
     chosen = {}
     anyway: set[Read] = set()
     for _, level in groupby(ordered, attrgetter("priority")):
@@ -79,7 +79,7 @@ def distinct(reads: Iterable[Read]) -> list[Read]:
     elements = [read for read in found if not read.summary]
     counted = [read for read in found if in_place_of(read, elements) is read]
     return documents.union(
-        read for read in counted if not (read.narrowed and _are_among(Read(read.array, read.box), elements))
+        read for read in counted if not (read.narrowed and _are_among(documents.plain(read), elements))
     )
 
 
@@ -120,7 +120,7 @@ def on_their_own(specs: Sequence[AnalysisSpec], layouts: Mapping[str, Layout]) -
 def unreduced(spec: AnalysisSpec) -> AnalysisSpec:
     """The same pipeline, with every reduction left to the workers."""
     plain = {
-        rank: documents.union(Read(read.array, read.box) for read in reads)
+        rank: documents.union(map(documents.plain, reads))
         for rank, reads in spec.reads.items()
         if any(read.summary or read.narrowed for read in reads)
     }
@@ -130,7 +130,7 @@ def unreduced(spec: AnalysisSpec) -> AnalysisSpec:
 def _are_among(elements: Read, others: Collection[Read]) -> bool:
     if elements in others:
         return True
-    found = documents.by_form(others).get((elements.array, elements.narrowed, None), ())
+    found = documents.by_form(others).get(documents.form_of(elements), ())
     return sum(map(boxes.size, boxes.disjoint(boxes.within(found, elements.box)))) == boxes.size(elements.box)
 
 
@@ -147,7 +147,7 @@ def _within_passes(reads: Iterable[Read], held: Mapping[str, Holding]) -> list[R
 
 def _not_worth_narrowing(reads: Iterable[Read], held: Mapping[str, Holding]) -> set[str]:
     """The arrays whose narrowed and plain elements together would be no smaller than the plain ones alone."""
-    elements = [read for read in reads if not read.summary]
+    elements = [read for read in reads if not (read.summary or read.lists)]
     widened = set()
     for array in {read.array for read in elements if read.narrowed}:
         (dtype, blocks), own = held[array], [read for read in elements if read.array == array]

@@ -32,6 +32,8 @@ class Term(Struct, frozen=True, array_like=True):
     reads: list[Read]
     priority: int = 0
     depth: int = 0
+    index_lists: dict[str, bytes] = {}
+    """By digest: the lists that its reads name, except those that an earlier term has brought."""
 
 
 class Tile(NamedTuple):
@@ -92,4 +94,4 @@ def _overlap(some: list[Read], others: list[Read]) -> bool:
 
 
 def _are_alike(a: Read, b: Read) -> bool:
-    return a.array == b.array and a.narrowed == b.narrowed
+    return a.array == b.array and a.narrowed == b.narrowed and a.lists == b.lists

@@ -3,8 +3,9 @@
 import zlib
 
 import msgspec
+import numpy as np
 
-from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.summaries import LEVELS, NARROWER, SUMMARISED
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, AnalysisSpec, JobSpec, Read
@@ -16,6 +17,8 @@ from tailrace.protocol.wire.documents import Run
 MAX_ANALYSES = 1024
 MAX_FRAGMENTS = 1 << 17
 MAX_FIGURE = 1 << 60
+MAX_LISTED = 1 << 23
+"""The most indices in a job's lists for one rank, which is sent all of them in one message."""
 
 
 def open_job(packed: Payload, run: Run | None) -> JobSpec | str:
@@ -35,7 +38,21 @@ def open_job(packed: Payload, run: Run | None) -> JobSpec | str:
         return f"it has {len(names):,} analyses, and a job takes from 1 to {MAX_ANALYSES:,}."
     if not 0 <= spec.read_bytes < MAX_FIGURE or not all(_fits(each, run) for each in spec.analyses):
         return "its document does not fit the run's arrays."
+    if (listed := _most_listed(spec)) > MAX_LISTED:
+        return (
+            f"its lists pick {listed:,} indices of one rank, and {MAX_LISTED:,} is the most: "
+            "take a slice, and mask that with np.where."
+        )
     return spec
+
+
+def _most_listed(spec: JobSpec) -> int:
+    sizes: dict[int, dict[str, int]] = {}
+    for analysis in filter(lambda each: each.index_lists, spec.analyses):
+        for rank, reads in analysis.reads.items():
+            own = {digest: len(analysis.index_lists[digest]) for digest in documents.lists_of(reads)}
+            sizes.setdefault(rank, {}).update(own)
+    return max((sum(own.values()) for own in sizes.values()), default=0) // index_lists.DTYPE.itemsize
 
 
 def _fits(analysis: AnalysisSpec, run: Run) -> bool:
@@ -63,8 +80,10 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
         and all(COORDINATOR <= partition < run.size for partition in partitions)
         and program.tasks.keys() == program.uses.keys()
         and program.shared.keys() >= {number for numbers in program.uses.values() for number in numbers}
+        and all(_is_index_list(digest, packed) for digest, packed in analysis.index_lists.items())
         and all(
             _is_inside(read, run.layouts.get(read.array), rank)
+            and _can_pick(read, analysis.index_lists, run.layouts[read.array], rank)
             and _can_reduce(read, run.layouts[read.array], rank)
             for rank, reads in analysis.reads.items()
             for read in reads
@@ -82,6 +101,26 @@ def _is_inside(read: Read, layout: Layout | None, rank: int) -> bool:
         len(held) > 1
         and _lies_in(read.box, boxes.hull(held))
         and sum(map(boxes.size, boxes.within(held, read.box))) == boxes.size(read.box)
+    )
+
+
+def _is_index_list(digest: str, packed: bytes) -> bool:
+    if len(packed) % index_lists.DTYPE.itemsize or index_lists.digest(packed) != digest:
+        return False
+    indices = index_lists.unpack(packed)
+    return bool(indices.size and np.all(indices[1:] > indices[:-1]))
+
+
+def _can_pick(read: Read, lists: index_lists.Table, layout: Layout, rank: int) -> bool:
+    """Whether the read's lists, if it has any, match its box and lie in one block."""
+    if not read.lists:
+        return True
+    if read.summary or len(read.lists) != len(read.box) or not documents.lists_of([read]) <= lists.keys():
+        return False
+    listed = [(span, index_lists.unpack(lists[n])) for span, n in zip(read.box, read.lists, strict=True) if n]
+    extent = index_lists.extent(read.box, read.lists, lists)
+    return all(span == (indices[0], indices[0] + len(indices), 1) for span, indices in listed) and any(
+        _lies_in(extent, block) for block in layout.boxes_of(rank)
     )
 
 

@@ -105,9 +105,7 @@ def _kinds_of_rank(spec: AnalysisSpec, run: Run) -> list[int]:
     def outline(read: Read, rank: int) -> Hashable:
         blocks = run.layouts[read.array].boxes_of(rank)
         return (
-            read.array,
-            read.narrowed,
-            read.summary,
+            documents.form_of(read),
             *[shifted(box, blocks[0]) for box in (read.box, *blocks)],
         )
 

@@ -272,11 +272,15 @@ class Ranks:
 
     def _assignment(self, rank: int) -> m.Assignment:
         view = self._view
-        terms = [
-            Term(pipeline.id, static_step, pipeline.steps, spec.reads[rank], priority, pipeline.depth)
-            for pipeline, spec, static_step, _, priority in view.fed
-            if rank in spec.reads
-        ]
+        terms: list[Term] = []
+        brought: set[str] = set()
+        for pipeline, spec, static_step, _, priority in view.fed:
+            if reads := spec.reads.get(rank):
+                lists = {each: spec.index_lists[each] for each in sorted(documents.lists_of(reads) - brought)}
+                brought.update(lists)
+                terms.append(
+                    Term(pipeline.id, static_step, pipeline.steps, reads, priority, pipeline.depth, lists)
+                )
         return m.Assignment(view.epoch, view.placement.revision, terms, self._is_run_small())
 
     def _is_run_small(self) -> bool:
