@@ -273,3 +273,13 @@ def test_what_a_rollback_superseded_makes_way_first_and_a_runs_end_stays_for_one
     roomy = retention.to_keep(History(segments, states), {1}, None)
     assert set(states) - set(roomy) == {ends[0], ends[2]}
     assert set(roomy) - set(retention.to_keep(History(segments, states), {1}, 7000)) == set(first[2:])
+
+
+def test_an_analysts_object_of_format_1_finds_every_public_name_wherever_that_lies_now():
+    """Tailrace 0.4.0 wrote the sample. Its object holds a block, a result, and each public name."""
+    state = files.read_slots(SAMPLE.with_name("public-names-1.npz"), [0])[0]
+    coords = {"x": np.arange(4.0)}
+    assert state.block == tailrace.Block((4,), (0,), (2,), "float32", dims=("x",), coords=coords, units="m")
+    assert state.result == tailrace.Result(3, 0.5, "ok", 1.0, "", "run")
+    assert len(state.names) == 27
+    assert state.names == {name: getattr(tailrace, name) for name in state.names}

@@ -15,6 +15,7 @@ from typing import IO, Any
 
 import numpy as np
 
+import tailrace
 from tailrace import storage
 from tailrace.campaign import file_formats
 from tailrace.campaign.file_formats import Parts
@@ -120,8 +121,8 @@ class _Unpickler(pickle.Unpickler):
         from tailrace.analyses import PCA, Alert
 
         ours = {"PCA": PCA, "Alert": Alert, "load_code": pythons.load_code}
-        if module.partition(".")[0] == "tailrace" and name in ours:
-            return ours[name]
+        if module.partition(".")[0] == "tailrace" and (name in ours or name in tailrace.__all__):
+            return ours.get(name) or getattr(tailrace, name)
         return super().find_class(module, name)
 
 
