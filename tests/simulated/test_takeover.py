@@ -270,6 +270,33 @@ def test_results_outlive_the_schedulers_machine_between_two_runs(lost_workers):
     assert [got.value for got in late.reading.results] == [got.value for got in story.results]
 
 
+@pytest.mark.parametrize("apart_s", [0, 15])
+def test_old_workers_bring_their_results_back_after_new_ones_have_formed_a_run(apart_s):
+    story = Story(workers=3)
+    world, cluster = story.world, story.cluster
+    assert story.finish() == []
+    old = list(cluster.workers)
+    for node in old:
+        node.paused = True
+    world.kill(cluster.scheduler)
+    cluster.restart_scheduler()
+    cluster.add_worker()
+    following = Simulation(world, SIZE, 0.2, name="next")
+    following.start()
+    world.run(2 * LONG_S)
+    assert following.nodes[0].machine.connected
+    for node in old:
+        world.resume(node)
+        world.run(apart_s)
+    assert world.run(LONG_S, cluster.is_repaired)
+    (late,) = cluster.read(100, ("total",), "late")
+    assert world.run(10, lambda: late.done)
+    assert [got.value for got in late.reading.results] == [got.value for got in story.results]
+    story.simulation, story.reader = following, story.submit(200, "corner")
+    world.run(2)
+    assert flows(story, 5)
+
+
 def test_a_new_cluster_starts_in_the_end_if_the_earlier_one_stays_silent():
     story = Story()
     world, cluster = story.world, story.cluster

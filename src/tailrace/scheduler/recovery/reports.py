@@ -9,9 +9,14 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.wire.messages import Report
 
 
-def age(placement: Placement, run_state: RunState) -> tuple[bool, int, int, int]:
-    """Returns a sort key by which newer placements and run states come later."""
-    return bool(placement.run), placement.epoch, placement.revision, run_state.schedule.serial
+def age(placement: Placement, run_state: RunState) -> tuple[bool, bool, int, int, int]:
+    """Returns a sort key by which newer placements and run states come later.
+
+    A placement that has never had a job holds nothing that could be lost, so it gives way to any that has.
+    The jobs of an earlier scheduler therefore come back however late its workers are.
+    """
+    has_had_jobs = placement.revision > 0
+    return has_had_jobs, bool(placement.run), placement.epoch, placement.revision, run_state.schedule.serial
 
 
 def newest_of(reports: Mapping[str, Report]) -> tuple[str, Placement, RunState]:
