@@ -1,7 +1,10 @@
 /* The mean and the scatter matrix of float32 or float64 samples, in one pass over memory.
  *
  * Each tile of rows is shifted and scaled into panels of WIDTH features. The lower triangle of its
- * Gram matrix is summed in registers, in the type REAL, and then added to the totals in float64. */
+ * Gram matrix is summed in registers, in the type REAL, and then added to the totals in float64.
+ *
+ * The multiplications take most of the time, so a panel's product with itself avoids computing each pair twice:
+ * the panel is multiplied lane by lane with its rotations, of which little more than half are needed. */
 
 #define WIDTH (Py_ssize_t)(LANES * sizeof(float) / sizeof(REAL))
 #define DEPTH Py_MIN(BAND, WIDTH)
@@ -12,6 +15,8 @@ typedef float Floats __attribute__((vector_size(WIDTH * sizeof(float)), aligned(
 
 /* One more than a tile's rows, so that the panels do not compete for the same cache sets. */
 #define PANEL (TILE_ROWS + 1)
+/* Two lanes of a panel are from 0 to WIDTH / 2 apart, the shorter way round. */
+#define DISTANCES (WIDTH / 2 + 1)
 
 TARGET INLINE void TYPED(add_to)(double *totals, Vector sum) {
     REAL lanes[WIDTH];
@@ -58,35 +63,73 @@ TARGET INLINE int TYPED(side_by_side)(const char **rows, Py_ssize_t bytes) {
     return !apart;
 }
 
+/* Copies the `left` features at `offsets`, or the first WIDTH of them, into a panel as they are. */
+TARGET INLINE void TYPED(collect)(const char **rows, int count, const Py_ssize_t *offsets, Py_ssize_t bytes,
+                                  Py_ssize_t left, Vector *panel) {
+    if (left <= WIDTH / 2)
+        for (Py_ssize_t lane = 0; lane < left; lane++)
+            for (Py_ssize_t r = 0; r < count; r++)
+                panel[r][lane] = (REAL)value_at(rows[r] + offsets[lane], bytes);
+    else
+        for (Py_ssize_t r = 0; r < count; r += WIDTH)
+            /* Narrower instruction sets gather faster than they shuffle. */
+            if (LANES == 16 && r + WIDTH <= count && TYPED(side_by_side)(rows + r, bytes))
+                TYPED(transpose)(rows[r], offsets, bytes, panel + r);
+            else
+                for (Py_ssize_t each = r; each < Py_MIN(count, r + WIDTH); each++)
+                    panel[each] = TYPED(gather)(rows[each], offsets, bytes);
+}
+
+TARGET INLINE Vector TYPED(rotate)(Vector values, int by) {
+#if LANES == 8
+    /* The compiler's general shuffle takes AVX2 processors longer than these two. No rotation needs 12 bytes. */
+    __m256i same = (__m256i)values, swapped = _mm256_permute2x128_si256(same, same, 1);
+    int bytes = by % WIDTH * sizeof(REAL);
+    __m256i low = bytes < 16 ? same : swapped, high = bytes < 16 ? swapped : same;
+    if (bytes % 16 == 4)
+        return (Vector)_mm256_alignr_epi8(high, low, 4);
+    return (Vector)(bytes % 16 == 8 ? _mm256_alignr_epi8(high, low, 8) : low);
+#else
+    Vector rotated;
+#pragma GCC unroll 16
+    for (int lane = 0; lane < WIDTH; lane++)
+        rotated[lane] = values[(lane + by) % WIDTH];
+    return rotated;
+#endif
+}
+
+/* Fills a panel with shifted and scaled values. Adds them to `sums`, and their products to `squares`, which has a
+ * row of WIDTH for each distance. */
 TARGET INLINE void TYPED(pack)(const char **rows, int count, const Py_ssize_t *offsets, Py_ssize_t bytes,
-                               Py_ssize_t left, REAL scale, Vector shift, Vector *panel, double *sums) {
+                               Py_ssize_t left, REAL scale, Vector shift, Vector *panel, double *sums,
+                               double *squares) {
     int adjacent = 1;
     for (int lane = 1; lane < WIDTH; lane++)
         adjacent &= offsets[lane] == offsets[0] + lane * bytes;
-    Vector sum = {0};
-    if (adjacent)
-        for (Py_ssize_t r = 0; r < count; r++)
-            sum += panel[r] = TYPED(load)(rows[r] + offsets[0], bytes) * scale - shift;
-    else if (left > WIDTH / 2)
-        for (Py_ssize_t r = 0; r < count;) {
-            Py_ssize_t end = Py_MIN(count, r + WIDTH);
-            /* Narrower instruction sets gather faster than they shuffle. */
-            if (LANES == 16 && end - r == WIDTH && TYPED(side_by_side)(rows + r, bytes))
-                TYPED(transpose)(rows[r], offsets, bytes, panel + r);
-            else
-                for (Py_ssize_t each = r; each < end; each++)
-                    panel[each] = TYPED(gather)(rows[each], offsets, bytes);
-            for (; r < end; r++)
-                sum += panel[r] = panel[r] * scale - shift;
-        }
-    else {
-        for (Py_ssize_t lane = 0; lane < left; lane++)
-            for (Py_ssize_t r = 0; r < count; r++)
-                panel[r][lane] = (REAL)value_at(rows[r] + offsets[lane], bytes) * scale - shift[lane];
-        for (Py_ssize_t r = 0; r < count; r++)
-            sum += panel[r];
+    if (!adjacent)
+        TYPED(collect)(rows, count, offsets, bytes, left, panel);
+    Vector sum = {0}, products[DISTANCES] = {{0}};
+    for (Py_ssize_t r = 0, first = offsets[0]; r < count; r++) {
+        Vector values = (adjacent ? TYPED(load)(rows[r] + first, bytes) : panel[r]) * scale - shift;
+        sum += panel[r] = values;
+#pragma GCC unroll 9
+        for (int distance = 0; distance < DISTANCES; distance++)
+            products[distance] += TYPED(rotate)(values, FIRST_ROTATION[distance]) *
+                                  TYPED(rotate)(values, FIRST_ROTATION[distance] + distance);
     }
     TYPED(add_to)(sums, sum);
+#pragma GCC unroll 9
+    for (int distance = 0; distance < DISTANCES; distance++)
+        TYPED(add_to)(squares + distance * WIDTH, products[distance]);
+}
+
+/* Puts one panel's `squares` into its block on the diagonal of the Gram matrix. */
+TARGET INLINE void TYPED(place_squares)(const double *squares, double *block, Py_ssize_t pitch) {
+    for (int distance = 0; distance < DISTANCES; distance++)
+        for (int lane = 0; lane < WIDTH; lane++) {
+            Py_ssize_t i = (lane + FIRST_ROTATION[distance]) % WIDTH, j = (i + distance) % WIDTH;
+            block[Py_MAX(i, j) * pitch + Py_MIN(i, j)] = squares[distance * WIDTH + lane];
+        }
 }
 
 /* Multiplies DEPTH features by `across` panels. Meanwhile one line of each row in `ahead` is fetched. */
@@ -108,12 +151,13 @@ TARGET INLINE void TYPED(multiply)(const REAL *band, const Vector *panels, int a
             TYPED(add_to)(totals + i * pitch + j * WIDTH, sums[i][j]);
 }
 
+/* Adds the products between different panels. */
 TARGET INLINE void TYPED(add_gram)(const Vector *tile, int count, Py_ssize_t features, double *gram,
                                    const char **ahead, const Py_ssize_t *offsets) {
     Py_ssize_t pitch = (features + WIDTH - 1) / WIDTH * WIDTH, fetched = 0;
-    for (Py_ssize_t f = 0; f < features; f += DEPTH) {
+    for (Py_ssize_t f = WIDTH; f < features; f += DEPTH) {
         const REAL *band = (const REAL *)(tile + f / WIDTH * PANEL) + f % WIDTH;
-        for (Py_ssize_t p = 0, left = f / WIDTH + 1; left;) {
+        for (Py_ssize_t p = 0, left = f / WIDTH; left;) {
             /* Four panels go as two and two: one alone leaves the multipliers waiting. */
             int across = left == 4 ? 2 : (int)Py_MIN(left, 3);
             Py_ssize_t line = offsets[Py_MIN(features - 1, fetched)];
@@ -124,7 +168,7 @@ TARGET INLINE void TYPED(add_gram)(const Vector *tile, int count, Py_ssize_t fea
                 TYPED(multiply)(band, tile + p * PANEL, 2, count, totals, pitch, ahead, line);
             else
                 TYPED(multiply)(band, tile + p * PANEL, 1, count, totals, pitch, ahead, line);
-            p += across, left -= across, fetched += CACHE_LINE_BYTES / sizeof(REAL) / 2;
+            p += across, left -= across, fetched += WIDTH;
         }
     }
 }
@@ -132,12 +176,13 @@ TARGET INLINE void TYPED(add_gram)(const Vector *tile, int count, Py_ssize_t fea
 /* Returns whether the result can be trusted, or -1 without memory. */
 TARGET static int TYPED(moments)(const Samples *samples, double *out) {
     Py_ssize_t features = samples->features, panels = (features + WIDTH - 1) / WIDTH, width = panels * WIDTH;
-    size_t row_bytes = (PANEL + 1) * sizeof(REAL) + (width + 1) * sizeof(double) + sizeof(Py_ssize_t);
+    size_t row_bytes = (PANEL + 1) * sizeof(REAL) + (width + 1 + DISTANCES) * sizeof(double) + sizeof(Py_ssize_t);
     char *memory = calloc(width * row_bytes + CACHE_LINE_BYTES, 1);
     if (!memory)
         return -1;
     Vector *tile = (Vector *)(memory + -(uintptr_t)memory % CACHE_LINE_BYTES), *shift = tile + panels * PANEL;
-    double *gram = (double *)(shift + panels), *sums = gram + width * width;
+    double *gram = (double *)(shift + panels), *squares = gram + width * width;
+    double *sums = squares + width * DISTANCES;
     /* The lanes beyond the last feature keep offset 0, which is safe to read. Their sums are dropped. */
     Py_ssize_t *offsets = (Py_ssize_t *)(sums + width);
     for (Py_ssize_t f = 0; f < features; f++)
@@ -152,12 +197,14 @@ TARGET static int TYPED(moments)(const Samples *samples, double *out) {
     for (Py_ssize_t done = 0; count;) {
         for (Py_ssize_t p = 0; p < panels; p++)
             TYPED(pack)(rows, count, offsets + p * WIDTH, bytes, features - p * WIDTH, scale, shift[p],
-                        tile + p * PANEL, sums + p * WIDTH);
+                        tile + p * PANEL, sums + p * WIDTH, squares + p * WIDTH * DISTANCES);
         int packed = count;
         count = locate_tile(samples, done += packed, rows);
         TYPED(add_gram)(tile, packed, features, gram, rows, offsets);
     }
 
+    for (Py_ssize_t f = 0; f < width; f += WIDTH)
+        TYPED(place_squares)(squares + f * DISTANCES, gram + f * width + f, width);
     double unit = 1.0 / scale, trace = 0, shifted_trace = 0, *scatter = out + features;
     for (Py_ssize_t i = 0; i < features; i++) {
         double excess = sums[i] / samples->rows;

@@ -87,6 +87,9 @@ INLINE void prefetch_ahead(const void *current, int bytes) {
 /* Products are summed in their own type over one tile only. At 64 float32 features a tile fits the L1 cache. */
 #define TILE_ROWS 128
 #define PROBE_ROWS 32
+/* Lanes that are a distance apart meet in the product of two rotations: this one, and that by the distance more.
+ * These choices need only the rotations by 1, 2, 5 and 8. */
+static const int FIRST_ROTATION[] = {0, 0, 0, 2, 1, 0, 2, 1, 0};
 
 static Py_ssize_t extent(const Py_buffer *view, int first_axis, int end_axis) {
     Py_ssize_t size = 1;
