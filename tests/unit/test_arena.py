@@ -4,6 +4,7 @@ import os
 import pytest
 
 from tailrace.net.frames import INLINE
+from tailrace.net.system.memfd import HUGE_PAGE_BYTES
 from tailrace.worker.storage.arena import (
     IDLE_TICKS,
     RELEASE_BYTES,
@@ -85,3 +86,19 @@ def test_a_full_span_overflows_to_the_heap_and_is_used_again_by_other_sizes():
     rest(arena)
     assert arena.offset(arena.take(4 * PIECE_BYTES)) == 0
     os.close(arena.fd)
+
+
+def test_buffers_that_share_huge_pages_keep_their_contents_and_leave_no_memory_behind(arena):
+    size_bytes = 3 * HUGE_PAGE_BYTES // 4
+    gap, *pieces = [arena.take(size_bytes) for _ in range(6)]
+    del gap
+    rest(arena)
+    for number in range(len(pieces)):
+        pieces[number][:] = bytes([number]) * size_bytes
+        asyncio.run(fault_in(pieces[number]))
+    pieces[2] = None
+    rest(arena)
+    assert [set(piece) for piece in pieces if piece] == [{0}, {1}, {3}, {4}]
+    pieces.clear()
+    rest(arena)
+    assert arena.resident_bytes == 0

@@ -11,7 +11,7 @@ import numpy as np
 
 from tailrace.errors import ClusterError
 from tailrace.net.frames import INLINE
-from tailrace.net.system.memfd import memfd
+from tailrace.net.system import memfd
 from tailrace.net.system.pool import Buffer, Pool
 
 IDLE_TICKS = 300
@@ -28,8 +28,15 @@ step is kept in reserve, however large the pieces are.
 
 
 async def fault_in(buffer: memoryview) -> None:
+    """Makes a buffer resident, on huge pages where it can, since analyses read those up to a third faster."""
+    await asyncio.to_thread(_touch, np.frombuffer(buffer, np.uint8))
+
+
+def _touch(buffer: Buffer) -> None:
     """Reading a page of shared memory makes it resident, and keeps what has been received into it."""
-    await asyncio.to_thread(np.frombuffer(buffer, np.uint8)[:: mmap.PAGESIZE].max)
+    buffer[:: memfd.HUGE_PAGE_BYTES].max()
+    memfd.make_huge(buffer.ctypes.data, len(buffer))
+    buffer[:: mmap.PAGESIZE].max()
 
 
 class Arena:
@@ -38,16 +45,15 @@ class Arena:
 
         Buffers that no longer fit in the span come from the heap, and executors are sent a copy of those.
         """
-        self.fd = memfd("tailrace-pieces")
+        self.fd = memfd.memfd("tailrace-pieces")
         try:
             os.ftruncate(self.fd, span_bytes)
-            self._map = mmap.mmap(self.fd, span_bytes)
-        except (OSError, ValueError):
+            self._all = np.frombuffer(memfd.map_aligned(self.fd, mmap.PROT_READ | mmap.PROT_WRITE), np.uint8)
+        except OSError:
             raise ClusterError(
                 f"a worker cannot reserve {span_bytes >> 20} MiB of address space for shared memory. "
                 "Raise `ulimit -v` and `ulimit -f`"
             ) from None
-        self._all = np.frombuffer(self._map, np.uint8)
         self._origin: int = self._all.ctypes.data
         self._unused = [(0, span_bytes)]
         """The stretches of the span that no buffer has, as sorted starts and ends."""
@@ -84,7 +90,7 @@ class Arena:
         for pool in list(self._wanted):
             while len(pool) < self._wanted[pool] and self._has_room(pool.size_bytes, budget_bytes):
                 buffer = self._make(pool.size_bytes)
-                await asyncio.to_thread(buffer.fill, 0)
+                await fault_in(buffer.data)
                 pool.idle.appendleft(buffer)
 
     def offset(self, piece: memoryview) -> int:
@@ -106,7 +112,6 @@ class Arena:
                 self._needless[pool] -= 1
                 released_bytes += size_bytes
                 if (offset := self.offset(pool.idle.popleft().data)) != INLINE:
-                    self._map.madvise(mmap.MADV_REMOVE, offset, size_bytes)
                     self._free(offset, size_bytes)
                 self._spare[size_bytes] = min(self._spare.get(size_bytes, 0), len(pool.idle))
             self._needless[pool] = min(self._needless[pool], len(pool.idle))
@@ -133,7 +138,10 @@ class Arena:
         return self._all[start : start + size_bytes]
 
     def _free(self, start: int, size_bytes: int) -> None:
-        """Joins the stretch to unused neighbours, so that buffers of any size can have it."""
+        """Joins the stretch to unused neighbours, so that buffers of any size can have it.
+
+        The pages of them all are given back, because a huge page may have reached into a neighbour.
+        """
         end, unused = start + size_bytes, self._unused
         place = bisect_left(unused, (start, end))
         if place < len(unused) and unused[place][0] == end:
@@ -141,3 +149,4 @@ class Arena:
         if place and unused[place - 1][1] == start:
             start = unused.pop(place := place - 1)[0]
         unused.insert(place, (start, end))
+        memfd.give_back(self._origin + start, end - start)
