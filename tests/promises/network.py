@@ -66,13 +66,17 @@ class Network(ExitStack):
             assert ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET) == 0
 
     @contextmanager
-    def capped(self, host: str, mbit_s: float, *, inward: bool = True):
-        """Limits what `host` sends to this rate, and by default what it receives too."""
+    def capped(self, host: str, mbit_s: float, *, inward: bool = True, queue_ms: float = 50):
+        """Limits what `host` sends to this rate, and by default what it receives too.
+
+        A packet that would wait for longer than `queue_ms` is dropped.
+        """
+        bucket = f"tbf rate {mbit_s}mbit burst 256kb latency {queue_ms}ms"
         ends = {f"{self._name}-{host}": "eth0"}
         if inward:
             ends[self._name] = f"port{self._number(host)}"
         for name, device in ends.items():
-            _run(f"tc -n {name} qdisc add dev {device} root tbf rate {mbit_s}mbit burst 256kb latency 50ms")
+            _run(f"tc -n {name} qdisc add dev {device} root {bucket}")
         try:
             yield
         finally:
