@@ -25,6 +25,9 @@ class Socket:
     def hold(self, held):
         self.held = held
 
+    def limit_window(self, bytes_per_s):
+        self.limit_bytes_per_s = bytes_per_s
+
 
 class Worker:
     """Its ranks' pieces share a link, and each rank has a top speed. Rates are in bytes a second."""

@@ -139,6 +139,11 @@ class Connection(asyncio.BufferedProtocol):
         """Gives the socket a control link's options, once the accepting side knows the link's use."""
         sockets.make_control_link(self._socket)
 
+    def limit_window(self, bytes_per_s: float) -> None:
+        """Keeps a peer that can send at this rate from filling the network's queues."""
+        if not self._is_closing():
+            sockets.limit_window(self._socket, bytes_per_s)
+
     def hold(self, held: bool) -> None:
         """Stops reading for the time being, or goes on."""
         self._held = held

@@ -2,6 +2,7 @@
 
 import errno
 import socket
+import sys
 from contextlib import suppress
 
 from tailrace.protocol.state_machine import Ending
@@ -10,11 +11,17 @@ DEAD_PEER_S = 30
 CONTROL_LINK_TIMEOUT_MS = 2**31 - 1
 """The longest that the kernel takes, which is 24 days."""
 CONTROL_LINK_RETRY_MS = 2000
+QUEUE_S = 0.02
+"""How long the bytes of a link with a limited window may keep other packets waiting in the network."""
+LEAST_WINDOW_SEGMENTS = 4
+"""With fewer packets under way, TCP would notice a loss only by a timeout."""
+LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES = 32 << 10, 1 << 30
 
 # These are Linux's numbers, which the `socket` module does not name.
 TCP_THIN_LINEAR_TIMEOUTS = 16
 TCP_RTO_MAX_MS = 44
 TCP_CLOSE_WAIT = 8
+TCP_INFO_MIN_RTT_US = slice(148, 152)
 
 
 def tune(sock: socket.socket) -> None:
@@ -47,6 +54,23 @@ def make_control_link(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, CONTROL_LINK_TIMEOUT_MS)
     with suppress(OSError):  # Before Linux 6.15, retries after a long cut are up to two minutes apart.
         sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, CONTROL_LINK_RETRY_MS)
+
+
+def limit_window(sock: socket.socket, bytes_per_s: float) -> None:
+    """Lets the peer have only as much under way as this rate needs, and `QUEUE_S` more.
+
+    Left alone, TCP sends more until the slowest hop's queue overflows. Every other packet on that hop then
+    waits behind the whole queue, or is dropped. The kernel may widen the window again, so repeat the call.
+    """
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_MIN_RTT_US.stop)
+    round_trip_s = int.from_bytes(info[TCP_INFO_MIN_RTT_US], sys.byteorder) / 1e6
+    segment_bytes = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+    window_bytes = max(
+        round(bytes_per_s * (round_trip_s + QUEUE_S)),
+        LEAST_WINDOW_SEGMENTS * segment_bytes,
+        LEAST_WINDOW_BYTES,
+    )
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, min(window_bytes, MOST_WINDOW_BYTES))
 
 
 def ending_of_error(number: int | None) -> Ending:

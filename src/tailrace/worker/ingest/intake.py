@@ -2,6 +2,9 @@
 
 Read all at once, they would all be complete at the last moment, with the executors idle until then. More are
 let in whenever those few do not fill the link. The earliest step goes first.
+
+Their senders, ranks and workers alike, may have only as much under way as keeps the link busy. Any more would
+lie in the network's queues, in front of summaries, partial results and heartbeats.
 """
 
 from asyncio import Future
@@ -46,6 +49,8 @@ class Intake:
         self._held: set[Link] = set()
         self._unready: dict[Link, Future[None]] = {}
         self._at_once = AT_ONCE
+        self._bytes_per_s = BEST_BYTES_PER_S
+        """The rate at which pieces have come lately. It only halves in a tick, so a pause costs little."""
         self._took_s: deque[float] = deque(maxlen=1)
         self._least_s = 0.0
         self._ended_bytes = 0
@@ -80,6 +85,7 @@ class Intake:
         self._arrivals[link] = _Arrival(key, size_bytes, connection, now, connection.traffic.bytes_in)
         if size_bytes >= LARGE_BYTES:
             self._throttle()
+            self._limit_windows([link])
 
     def hold_until(self, link: Link, ready: Future[None]) -> None:
         """Reads nothing from the link, whatever it is bringing, until its buffer is ready."""
@@ -121,6 +127,19 @@ class Intake:
             self._connections[link].heard = True
         self._completed = False
         self._throttle()
+        if busy_s:
+            self._bytes_per_s = max(size_bytes / busy_s, self._bytes_per_s / 2)
+        self._limit_windows(self._large)
+
+    @property
+    def _large(self) -> list[Link]:
+        return [link for link, arrival in self._arrivals.items() if arrival.size_bytes >= LARGE_BYTES]
+
+    def _limit_windows(self, links: list[Link]) -> None:
+        """Gives each link an equal share of the rate with those that are read at the same time."""
+        sharing = min(len(self._large), self._at_once)
+        for link in links:
+            self._arrivals[link].connection.limit_window(self._bytes_per_s / sharing)
 
     def _forget(self, link: Link, read_bytes: int) -> None:
         del self._arrivals[link]
@@ -129,8 +148,7 @@ class Intake:
             self._ended_s += self._clock() - self._busy_since
 
     def _throttle(self) -> None:
-        large = [link for link, arrival in self._arrivals.items() if arrival.size_bytes >= LARGE_BYTES]
-        held = set(sorted(large, key=lambda link: self._arrivals[link].key.step)[self._at_once :])
+        held = set(sorted(self._large, key=lambda link: self._arrivals[link].key.step)[self._at_once :])
         self._unready = {link: ready for link, ready in self._unready.items() if not ready.done()}
         held.update(self._unready)
         for link in (held ^ self._held) & self._connections.keys():
