@@ -261,10 +261,11 @@ class Bridge:
         if self._summary:
             return self._summary
         machine, shell, outbox = self._machine, self._shell, self._machine.outbox
+        timeout_s = None if timeout == "auto" else timeout
         with self._lock:
-            machine.close(failure.encode(errors="replace").decode()[:FAILURE_CHARACTERS])
+            machine.close(failure.encode(errors="replace").decode()[:FAILURE_CHARACTERS], timeout_s)
         self._loop.call_soon_threadsafe(shell.flush)
-        shell.wait(lambda: machine.is_closed(firm=timeout != "auto"), None if timeout == "auto" else timeout)
+        shell.wait(lambda: machine.is_closed(firm=timeout != "auto"), timeout_s)
         with self._lock:
             self._summary = Summary(outbox.totals["accepted"], outbox.totals["skipped"], outbox.undelivered())
             machine.leave_now()

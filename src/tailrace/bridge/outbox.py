@@ -3,7 +3,7 @@
 A step is accepted once it no longer needs this rank. Either every pipeline has committed it, or two workers
 hold its copies together with the static and earlier ones, which a lag may need. The first way costs no
 traffic, so the second is taken only when somebody waits, when a buffer is needed back, or when the rank
-leaves.
+leaves and the commit is late.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -51,6 +51,11 @@ class Outbox:
         self.awaited = -1
         """The latest step whose verdict somebody is waiting for."""
         self._ship = ship
+
+    @property
+    def is_confirmed(self) -> bool:
+        """Whether the primary is known to hold all that was sent."""
+        return not any(entry.sent and entry.unconfirmed for entry in self.entries.values())
 
     def held(self) -> list[int]:
         """The steps that it still holds copies of, oldest first."""

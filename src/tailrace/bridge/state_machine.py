@@ -18,9 +18,15 @@ from tailrace.bridge.run.run_lookup import RunLookup
 from tailrace.bridge.run.run_session import RunSession, SolverState
 from tailrace.protocol.arrays.declaration import as_list
 from tailrace.protocol.control.run_state import Schedule
-from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
+from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
+
+COMMIT_WAIT_FACTOR = 4
+"""A closing rank waits for the commit for this many times as long as its primary takes to receive a step.
+
+Second copies would take about one such time, and the commit waits for the slowest worker's link.
+"""
 
 
 @dataclass(frozen=True)
@@ -29,6 +35,7 @@ class Closing:
     """The tick at which `close` was called."""
     failure: str
     """The error that made the simulation close, if one did."""
+    timeout_s: float
 
 
 class Rank(Machine):
@@ -45,6 +52,8 @@ class Rank(Machine):
         self.session: RunSession | None = None
         self.closing: Closing | None = None
         self.stall_s = self.intake_s = 0.0
+        self._commit_wait_ticks = 0
+        """For how long it has been closing while its primary had all that it had sent."""
         self.waiting = m.Wait("the scheduler")
         self._lookup = RunLookup(self)
         self._marked: dict[int, tuple[int, ...]] = {}
@@ -184,9 +193,10 @@ class Rank(Machine):
         if self.session:
             self.session.report_again()
 
-    def close(self, failure: str = "") -> None:
+    def close(self, failure: str = "", timeout_s: float | None = None) -> None:
+        timeout_s = TIMEOUTS.drain * TICK_S if timeout_s is None else timeout_s
         self.closing = self.closing or Closing(
-            self.ticks, failure and f"rank {self.join.rank} failed: {failure}"
+            self.ticks, failure and f"rank {self.join.rank} failed: {failure}", timeout_s
         )
 
     def leave_now(self) -> None:
@@ -217,6 +227,8 @@ class Rank(Machine):
 
     def watch(self, heard: Set[Link]) -> None:
         self._lookup.watch()
+        if self.closing and self.outbox.is_confirmed:
+            self._commit_wait_ticks += 1
         if self.session:
             self.session.watch(self.stall_s)
 
@@ -236,7 +248,28 @@ class Rank(Machine):
     @property
     def _solver_state(self) -> SolverState:
         failure = self.closing.failure if self.closing else ""
-        return SolverState(self.position, self.promise, self._phase, failure, self.stall_s)
+        return SolverState(
+            self.position, self.promise, self._phase, failure, self.stall_s, self._awaits_commit
+        )
+
+    @property
+    def _awaits_commit(self) -> bool:
+        """Whether it is closing, and may still expect a commit to make second copies needless.
+
+        At least half of the timeout is left for those copies. A simulation that has failed is about to be
+        killed, so it does not wait.
+        """
+        closing = self.closing
+        return (
+            closing is not None
+            and not closing.failure
+            and self._commit_wait_ticks * TICK_S < COMMIT_WAIT_FACTOR * self.intake_s
+            and (self.ticks - closing.began_at) * TICK_S < closing.timeout_s / 2
+        )
+
+    def _note_intake(self, intake_s: float) -> None:
+        """A closing rank keeps the longest time, since its primary measures afresh in a new epoch."""
+        self.intake_s = max(intake_s, self.intake_s) if self.closing else intake_s
 
     @property
     def _phase(self) -> m.RankPhase:
@@ -256,7 +289,7 @@ class Rank(Machine):
             case m.Beat():
                 links.heard(link, message)
                 if link == links.primary:
-                    self.intake_s = message.intake_s
+                    self._note_intake(message.intake_s)
             case m.Want() if link == links.bulk:
                 self.outbox.supply(message.keys)
             case m.Replicated() if links.is_primary(link):
@@ -272,10 +305,8 @@ class Rank(Machine):
             case m.Assignment() if links.assigned(link, message.epoch):
                 session.assign(message)
                 self._lookup.succeeded()
-                self.intake_s, self.waiting = (
-                    message.intake_s,
-                    m.Wait("a job, and room for it on the workers"),
-                )
+                self._note_intake(message.intake_s)
+                self.waiting = m.Wait("a job, and room for it on the workers")
 
     def _join_run(self, directions: m.Directions) -> None:
         self._lookup.end()

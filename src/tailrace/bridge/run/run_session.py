@@ -34,6 +34,7 @@ class SolverState(NamedTuple):
     phase: m.RankPhase
     failure: str
     stall_s: float
+    awaits_commit: bool
 
 
 class RunSession:
@@ -134,7 +135,9 @@ class RunSession:
                 self.links.offer(m.Have(keys))
         outbox.push()
         if leaving:
-            outbox.hand_over(self.schedule)
+            # No commit will come for a suspended analysis' steps.
+            if not solver.awaits_commit or not set(outbox.pending()).isdisjoint(self.schedule.stalled):
+                outbox.hand_over(self.schedule)
         else:
             self._make_room(outbox.held(), self._free_steps() - len(unvoted := self._unvoted(solver)))
             needed = sum(
