@@ -24,6 +24,14 @@ RUN = Run("run", assemble(BLOCKS), ["first", "second"], [None, None], 0.2, ["sim
 PUTTING = RankSummary(putting=True, active=True)
 
 
+def altered(progress, **changes):
+    """A progress report with other values, each put in whichever part has a field of its name."""
+    for name in ("votes", "contracts", "pipelines"):
+        part = getattr(progress, name)
+        changes[name] = replace(part, **{n: changes.pop(n) for n in part.__struct_fields__ if n in changes})
+    return replace(progress, **changes)
+
+
 def member(name, machine=None):
     return Member(name, name, machine or name, 1 << 40, 1 << 33)
 
@@ -254,7 +262,5 @@ class DrivenScheduler(Driver):
         """The root says that every worker and rank knows the present jobs, unless `changes` say otherwise."""
         epoch, revision = self.placement.version
         serial = self.machine.registry.admission.serial
-        progress = ProgressReport(
-            epoch, serial, revision=revision, answered=revision, adopted=revision, ranks=PUTTING
-        )
-        self.hear(self.root, replace(progress, **changes))
+        progress = ProgressReport(epoch, serial, revision, ranks=PUTTING)
+        self.hear(self.root, altered(progress, **{"answered": revision, "adopted": revision} | changes))

@@ -13,7 +13,7 @@ from tailrace.scheduler.flow import leases
 from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.flow.credit import SUSPENDED, Cause, Credit, Refusal
 from tailrace.scheduler.placement.memory_plan import Budget
-from tests.unit.machines import PUTTING, RUN, job
+from tests.unit.machines import PUTTING, RUN, altered, job
 
 
 def budget(jobs, *, slots=4, room=64):
@@ -114,7 +114,7 @@ class Driven:
     def hear(self, yes=(), no=(), **changes):
         """A progress report, a second after the last. Returns the run state that goes out, if one does."""
         self.now += 1
-        self.state = replace(self.state, yes=frozenset(yes), no=frozenset(no), **changes)
+        self.state = altered(self.state, yes=frozenset(yes), no=frozenset(no), **changes)
         self.admission.absorb(self.state, self.now)
         return self.admission.publish(self.now)
 
@@ -274,7 +274,7 @@ def test_the_first_step_waits_for_no_recipe_of_a_lower_priority(priority, offers
     admission = Admission(RunState())
     admission.install(Placement(1, run=RUN.id, jobs=[job(1, 1)], revision=1), budget([job(1)]))
     admission.await_recipes([priority])
-    admission.absorb(ProgressReport(1, ranks=PUTTING, revision=1, adopted=1, low=0), 0.0)
+    admission.absorb(altered(ProgressReport(1, ranks=PUTTING), revision=1, adopted=1, low=0), 0.0)
     schedule = admission.publish(0.0).schedule
     assert (schedule.offers, schedule.preparing) == (offers, bool(offers))
     admission.publish(3.0)

@@ -80,14 +80,14 @@ def test_a_worker_that_cannot_load_the_program_says_so_and_fails_no_step():
     store.put(0)
     store.hear(EXECUTOR, tasks.Loaded(1, "no module"))
     assert store.take(SCHEDULER, m.Unfit) == [m.Unfit(1, "no module")]
-    assert (published(store), store.progress().loading) == ([], {1})
+    assert (published(store), store.progress().pipelines.loading) == ([], {1})
 
 
 def test_a_result_is_shown_and_committed_only_once_the_second_coordinator_has_it():
     store = with_steps(0)
     succeed(store, 0)
-    assert (store.records(), store.progress().watermarks) == ([], {1: Watermark(0)})
-    assert (published(store), store.progress().watermarks) == ([(0, 1, "ok")], {1: Watermark(1)})
+    assert (store.records(), store.progress().pipelines.watermarks) == ([], {1: Watermark(0)})
+    assert (published(store), store.progress().pipelines.watermarks) == ([(0, 1, "ok")], {1: Watermark(1)})
 
 
 def test_results_are_published_in_order_and_the_first_outcome_counts():
@@ -116,7 +116,7 @@ def test_a_record_waits_until_two_workers_hold_the_state_and_the_next_step_start
     assert store.fed(tasks.Carry) == []
     assert [key.kind for key in store.confirm()] == [m.Kind.STATE]
     assert [each.step for each in store.fed(tasks.Carry)] == [1]
-    assert (published(store), store.progress().watermarks) == (
+    assert (published(store), store.progress().pipelines.watermarks) == (
         [(0, 1, "ok")],
         {1: Watermark(1, state_version=0)},
     )
@@ -125,7 +125,7 @@ def test_a_record_waits_until_two_workers_hold_the_state_and_the_next_step_start
 def test_a_failed_step_leaves_the_state_as_it_was():
     store = with_steps(0, stateful=True)
     store.hear(EXECUTOR, tasks.Carried(1, 0, 0), tasks.Outcome(1, 0, "failed", "raised"))
-    assert (published(store), store.progress().watermarks) == (
+    assert (published(store), store.progress().pipelines.watermarks) == (
         [(0, 1, "failed")],
         {1: Watermark(1, state_version=None)},
     )
@@ -158,6 +158,9 @@ def test_a_cancelled_pipeline_has_stopped_once_all_that_it_wrote_is_committed():
     store = with_steps(0, 1)
     succeed(store, 0)
     store.amend(job(1, state="cancelling", revision=2))
-    assert store.progress().stopped == set()
+    assert store.progress().pipelines.stopped == set()
     assert published(store) == [(0, 1, "ok")]
-    assert (store.progress().stopped, store.progress().watermarks) == ({1}, {1: Watermark(1)})
+    assert (store.progress().pipelines.stopped, store.progress().pipelines.watermarks) == (
+        {1},
+        {1: Watermark(1)},
+    )

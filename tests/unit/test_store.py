@@ -129,10 +129,15 @@ def test_a_rank_cannot_supply_another_ranks_piece(store):
 def test_an_offer_needs_every_ranks_yes_and_only_one_ranks_no(store):
     store.follow([], reached=0, offers=[0, 1, 2])
     store.hear("rank0", rank_status(yes=[0, 1, 2]))
-    assert (store.progress().yes, store.progress().adopted) == (NOBODY, NO_REVISION)
+    assert (store.progress().votes.yes, store.progress().contracts.adopted) == (NOBODY, NO_REVISION)
     store.hear("rank1", rank_status(position=1, yes=[1], no=[0]))
     progress = store.progress()
-    assert (progress.yes, progress.no, progress.reached, progress.adopted) == ({1}, {0}, 1, 1)
+    assert (progress.votes.yes, progress.votes.no, progress.reached, progress.contracts.adopted) == (
+        {1},
+        {0},
+        1,
+        1,
+    )
 
 
 def test_votes_do_not_outlive_their_epoch(store):
@@ -142,7 +147,7 @@ def test_votes_do_not_outlive_their_epoch(store):
     store.next_epoch()
     for rank in ("rank0", "rank1"):
         store.hear(rank, rank_status(yes=[0]))
-    assert (store.progress().epoch, store.progress().yes) == (2, NOBODY)
+    assert (store.progress().epoch, store.progress().votes.yes) == (2, NOBODY)
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,7 @@
 """The pipelines that a worker takes part in: a task driver for each, and a coordinator for some."""
 
 from tailrace.protocol.control.jobs import Timestamp
-from tailrace.protocol.control.progress_report import ProgressReport
+from tailrace.protocol.control.progress_report import PipelineSummary
 from tailrace.protocol.state_machine import Link, Message, Payload
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire import tasks
@@ -129,11 +129,12 @@ class Pipelines:
         starting = self.coordinators.keys() & view.analyses.keys() - view.run_state.cursors.keys()
         return {pipeline for pipeline in sorted(starting) if not programs.replicate(view.analyses[pipeline])}
 
-    def progress(self, uploading: set[int]) -> ProgressReport:
+    def summary(self, uploading: set[int]) -> PipelineSummary:
+        """`uploading` has the pipelines whose programs are still on one worker."""
         coordinators, drivers = self.coordinators.items(), self.drivers.items()
         delays_start = self._services.helpers.delays_start
         loading = {pipeline for pipeline, driver in drivers if not driver.loaded or delays_start(pipeline)}
-        return ProgressReport(
+        return PipelineSummary(
             watermarks={pipeline: each.committed for pipeline, each in coordinators if each.committed},
             loading=frozenset(loading | uploading),
             stuck=frozenset(pipeline for pipeline, driver in drivers if driver.stuck or driver.is_unfit),

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import JobSpec, Timestamp
 from tailrace.protocol.control.placement import Member, Placement
-from tailrace.protocol.control.progress_report import ProgressReport
+from tailrace.protocol.control.progress_report import ContractSummary, ProgressReport
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.step_timings import StepTiming, TimingSummary
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
@@ -432,9 +432,9 @@ class Store(Machine):
             epoch=view.epoch,
             serial=view.run_state.schedule.serial,
             revision=view.placement.revision,
-            answered=view.placement.revision,
-            adopted=view.placement.revision,
+            contracts=ContractSummary(answered=view.placement.revision, adopted=view.placement.revision),
+            pipelines=self.pipelines.summary(uploading),
             settled=self._replicas.settled,
             timings=TimingSummary.of(self.timing),
         )
-        return own.merge(self.pipelines.progress(uploading)).merge(self._ranks.progress())
+        return own.merge(self._ranks.progress())

@@ -41,29 +41,51 @@ class RankSummary(Struct, frozen=True, array_like=True):
         )
 
 
-class ProgressReport(Message):
-    """What a subtree of workers knows of its ranks and pipelines. The default stands for nothing."""
+class Votes(Struct, frozen=True, array_like=True):
+    """What some ranks say of the open offers. The default stands for no rank at all."""
 
-    epoch: int = 0
-    serial: int = 0
-    """The serial of the sender's latest run state, which shows the scheduler that it is being heard."""
-    reached: int = 0
-    low: int = FOREVER
-    """Every rank has put the steps before this one, and has heard their verdicts."""
     yes: frozenset[int] | None = None
     """The offers that every rank voted for. None where there is no rank."""
     no: frozenset[int] = frozenset()
     admitted: frozenset[int] = frozenset()
     """The offers that an earlier scheduler is known to have admitted."""
-    revision: int = FOREVER
-    """The latest revision of the placement that every worker has."""
+
+    def merge(self, other: "Votes") -> "Votes":
+        if self.yes is None or other.yes is None:
+            yes = other.yes if self.yes is None else self.yes
+        else:
+            yes = self.yes & other.yes
+        return Votes(yes, self.no | other.no, self.admitted | other.admitted)
+
+    def adds_to(self, sent: "Votes") -> bool:
+        new_yes = (self.yes or frozenset()) - (sent.yes or frozenset())
+        return bool(new_yes or self.no - sent.no) or self.admitted != sent.admitted
+
+
+class ContractSummary(Struct, frozen=True, array_like=True):
+    """Which contracts some ranks have taken up. The default stands for no rank at all."""
+
     answered: int = FOREVER
     """The latest revision whose contract every rank has taken up, leaving out those that are silent."""
     adopted: int = FOREVER
     """The latest revision whose contract every rank has taken up, leaving out those that have left."""
     since: int = 0
     """The step from which the ranks cut by those contracts."""
-    ranks: RankSummary = RankSummary()
+
+    def merge(self, other: "ContractSummary") -> "ContractSummary":
+        return ContractSummary(
+            answered=min(self.answered, other.answered),
+            adopted=min(self.adopted, other.adopted),
+            since=max(self.since, other.since),
+        )
+
+    def adds_to(self, sent: "ContractSummary") -> bool:
+        return (self.answered, self.adopted) != (sent.answered, sent.adopted)
+
+
+class PipelineSummary(Struct, frozen=True, array_like=True):
+    """What some workers' coordinators and task drivers know of their pipelines."""
+
     watermarks: dict[int, Watermark] = {}
     loading: frozenset[int] = frozenset()
     """The pipelines whose program some executor has yet to load."""
@@ -71,64 +93,76 @@ class ProgressReport(Message):
     """The pipelines with a task that has gone on for so long that they may be suspended."""
     stopped: frozenset[int] = frozenset()
     """The pipelines of cancelled jobs whose coordinators will publish nothing beyond their watermarks."""
-    settled: bool = True
-    """Whether every copy that had to move in this epoch has reached its holders."""
-    stall_s: float = 0.0
-    timings: TimingSummary = TimingSummary()
-    """The workers' measured step times. The root leaves them out while they are unchanged."""
     settings: dict[int, Setting] = {}
     """By pipeline: the latest committed steering value, until the run state has it."""
 
-    @property
-    def present(self) -> bool:
-        """Whether every rank has either been heard in this epoch or left."""
-        return self.adopted != NO_REVISION
-
-    def merge(self, other: "ProgressReport") -> "ProgressReport":
-        if self.yes is None or other.yes is None:
-            yes = other.yes if self.yes is None else self.yes
-        else:
-            yes = self.yes & other.yes
-        return ProgressReport(
-            epoch=self.epoch,
-            serial=self.serial,
-            reached=max(self.reached, other.reached),
-            low=min(self.low, other.low),
-            yes=yes,
-            no=self.no | other.no,
-            admitted=self.admitted | other.admitted,
-            revision=min(self.revision, other.revision),
-            answered=min(self.answered, other.answered),
-            adopted=min(self.adopted, other.adopted),
-            since=max(self.since, other.since),
-            ranks=self.ranks if self.ranks == other.ranks else self.ranks.merge(other.ranks),
+    def merge(self, other: "PipelineSummary") -> "PipelineSummary":
+        return PipelineSummary(
             watermarks=self.watermarks | other.watermarks,
             loading=self.loading | other.loading,
             stuck=self.stuck | other.stuck,
             stopped=self.stopped | other.stopped,
-            settled=self.settled and other.settled,
-            stall_s=max(self.stall_s, other.stall_s),
-            timings=self.timings.merge(other.timings),
             settings=self.settings | other.settings,
+        )
+
+    def adds_to(self, sent: "PipelineSummary") -> bool:
+        return (
+            self.watermarks.keys() != sent.watermarks.keys()
+            or (self.loading, self.stuck, self.stopped) != (sent.loading, sent.stuck, sent.stopped)
+            or any(sent.settings.get(pipeline) != setting for pipeline, setting in self.settings.items())
+        )
+
+
+class ProgressReport(Message):
+    """What a subtree of workers knows of its ranks and pipelines. The default stands for nothing."""
+
+    epoch: int = 0
+    serial: int = 0
+    """The serial of the sender's latest run state, which shows the scheduler that it is being heard."""
+    revision: int = FOREVER
+    """The latest revision of the placement that every worker has."""
+    settled: bool = True
+    """Whether every copy that had to move in this epoch has reached its holders."""
+    reached: int = 0
+    low: int = FOREVER
+    """Every rank has put the steps before this one, and has heard their verdicts."""
+    stall_s: float = 0.0
+    ranks: RankSummary = RankSummary()
+    votes: Votes = Votes()
+    contracts: ContractSummary = ContractSummary()
+    pipelines: PipelineSummary = PipelineSummary()
+    timings: TimingSummary = TimingSummary()
+    """The workers' measured step times. The root leaves them out while they are unchanged."""
+
+    @property
+    def present(self) -> bool:
+        """Whether every rank has either been heard in this epoch or left."""
+        return self.contracts.adopted != NO_REVISION
+
+    def merge(self, other: "ProgressReport") -> "ProgressReport":
+        return ProgressReport(
+            epoch=self.epoch,
+            serial=self.serial,
+            revision=min(self.revision, other.revision),
+            settled=self.settled and other.settled,
+            reached=max(self.reached, other.reached),
+            low=min(self.low, other.low),
+            stall_s=max(self.stall_s, other.stall_s),
+            ranks=self.ranks if self.ranks == other.ranks else self.ranks.merge(other.ranks),
+            votes=self.votes.merge(other.votes),
+            contracts=self.contracts.merge(other.contracts),
+            pipelines=self.pipelines.merge(other.pipelines),
+            timings=self.timings.merge(other.timings),
         )
 
     def adds_to(self, sent: "ProgressReport") -> bool:
         """Whether this is worth a message of its own, leaving aside how far the pipelines have come."""
-        new_votes: frozenset[int] = (self.yes or frozenset()) - (sent.yes or frozenset()) or self.no - sent.no
-        steers = any(sent.settings.get(pipeline) != setting for pipeline, setting in self.settings.items())
-        return bool(new_votes) or steers or self._news() != sent._news()
-
-    def _news(self) -> tuple[object, ...]:
-        ranks = (self.reached, self.answered, self.adopted, self.ranks)
         return (
-            *ranks,
-            self.admitted,
-            self.revision,
-            self.watermarks.keys(),
-            self.loading,
-            self.stuck,
-            self.stopped,
-            self.settled,
+            (self.revision, self.settled, self.reached) != (sent.revision, sent.settled, sent.reached)
+            or self.ranks != sent.ranks
+            or self.votes.adds_to(sent.votes)
+            or self.contracts.adds_to(sent.contracts)
+            or self.pipelines.adds_to(sent.pipelines)
         )
 
 

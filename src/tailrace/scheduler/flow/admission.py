@@ -117,7 +117,7 @@ class Admission:
         return (
             progress is not None
             and progress.revision >= job.revision
-            and progress.loading.isdisjoint(n.id for n in job.pipelines)
+            and progress.pipelines.loading.isdisjoint(n.id for n in job.pipelines)
         )
 
     def amend(self, placement: Placement, budget: Budget) -> None:
@@ -160,7 +160,7 @@ class Admission:
 
     def blocking(self, job: JobEntry, budget: Budget) -> list[JobEntry]:
         """The jobs whose hung pipelines would leave no room for a step, with this new job and its budget."""
-        stuck = self.progress.stuck if self.progress else frozenset()
+        stuck = self.progress.pipelines.stuck if self.progress else frozenset()
         hung = [each for each in self._running if any(n.id in stuck for n in each.pipelines)]
         if not hung:
             return []
@@ -173,10 +173,10 @@ class Admission:
         """Applies a progress report: admits the offers that all ranks voted for, and moves the leases on."""
         before, old, ranks = self.run_state, self.run_state.schedule, progress.ranks
         reached = max(old.reached, progress.reached) if before.end == FOREVER else old.reached
-        agreed = (progress.yes or frozenset()) | (progress.admitted & self._inherited_offers)
+        agreed = (progress.votes.yes or frozenset()) | (progress.votes.admitted & self._inherited_offers)
         agreed |= self._delivered_offers
         won = [step for step in old.offers if step in agreed]
-        late = [step for step in old.offers if step in progress.no and step not in won]
+        late = [step for step in old.offers if step in progress.votes.no and step not in won]
         undecided = [step for step in old.offers if step not in won and step not in late]
         # A rank that is leaving has the offers withdrawn. Those that an earlier scheduler may have admitted
         # first wait until every rank that is still there has said what it knows of them.
@@ -327,7 +327,7 @@ class Admission:
         for step in candidates:
             if room > 0:
                 room -= self._record(step, credit.grant(step, progress.low if progress.present else None))
-        if not progress.stuck:
+        if not progress.pipelines.stuck:
             self._use(self._planned)
         elif credit.is_top_starved():  # Their steps were admitted when there was more room, as before a loss.
             self._use(self._planned.without_cover or self._planned)
@@ -340,7 +340,7 @@ class Admission:
             return
         is_ending = bool(schedule.aborted) or progress.ranks.left or not progress.ranks.putting
         if is_ending:  # Closing ranks do not wait for the steps of a suspended pipeline.
-            self._suspend(progress.stuck)
+            self._suspend(progress.pipelines.stuck)
         credit = Credit(self.run_state, self._running, self.budget, MAX_CREDITS, self._budgets)
         schedule = replace(self.run_state.schedule, unreplicated=credit.admit_copies(is_ending=is_ending))
         self._run_state = replace(self.run_state, schedule=schedule)
@@ -389,12 +389,12 @@ class Admission:
         """Returns the stuck pipelines whose backlog is keeping steps from a pipeline that could use them."""
         priorities = {pipeline.id: job.priority for job in self._running for pipeline in job.pipelines}
         lowest = min(
-            (level for pipeline, level in priorities.items() if pipeline not in progress.stuck),
+            (level for pipeline, level in priorities.items() if pipeline not in progress.pipelines.stuck),
             default=FOREVER,
         )
         return [
             pipeline
-            for pipeline in progress.stuck
+            for pipeline in progress.pipelines.stuck
             if priorities.get(pipeline) in full and priorities[pipeline] >= lowest
         ]
 

@@ -18,11 +18,11 @@ def start_jobs(run_state: RunState, jobs: Sequence[JobEntry], progress: Progress
     schedule, cursors = run_state.schedule, dict(run_state.cursors)
     for job in jobs:
         ids = {pipeline.id for pipeline in job.pipelines}
-        if job.state != "running" or not ids.isdisjoint(cursors) or progress.adopted < job.revision:
+        if job.state != "running" or not ids.isdisjoint(cursors) or progress.contracts.adopted < job.revision:
             continue
-        if progress.ranks.active and not ids.isdisjoint(progress.loading):
+        if progress.ranks.active and not ids.isdisjoint(progress.pipelines.loading):
             continue
-        first = max(schedule.reached, progress.since)
+        first = max(schedule.reached, progress.contracts.since)
         replaced = [
             pipeline.id
             for old in jobs
@@ -62,7 +62,7 @@ def renew(
                 continue
             watermark = max(
                 cursor.watermark,
-                progress.watermarks.get(pipeline.id, cursor.watermark),
+                progress.pipelines.watermarks.get(pipeline.id, cursor.watermark),
                 key=lambda watermark: watermark.step,
             )
             cursor = _lease(pipeline, run_state, [] if cursor.is_draining else won)
@@ -73,7 +73,7 @@ def renew(
                 watermark=watermark,
                 leased=[] if over else cursor.leased[max(0, committed - pipeline.depth) :],
                 skips=[skip for skip in cursor.skips if skip.stop > watermark.step],
-                suspended=cursor.suspended and pipeline.id in progress.stuck,
+                suspended=cursor.suspended and pipeline.id in progress.pipelines.stuck,
             )
     return replace(run_state, cursors=cursors)
 

@@ -35,7 +35,7 @@ def take_settings(run_state: RunState, progress: ProgressReport) -> RunState:
     """
     fresh = sorted(
         (setting.step, pipeline, setting)
-        for pipeline, setting in progress.settings.items()
+        for pipeline, setting in progress.pipelines.settings.items()
         if pipeline in run_state.cursors and setting.step >= run_state.cursors[pipeline].watermark.step
     )
     return with_values(run_state, {each.name: each.numbers for *_, each in fresh}) if fresh else run_state

@@ -28,7 +28,7 @@ def are_all_stuck(jobs: Iterable[JobEntry], run_state: RunState, progress: Progr
         for pipeline in pipelines
         if run_state.cursors[pipeline.id].watermark.step < run_state.end_of(pipeline)
     }
-    return bool(behind) and behind <= progress.stuck
+    return bool(behind) and behind <= progress.pipelines.stuck
 
 
 def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[JobEntry, dict[int, Cursor]]:

@@ -225,7 +225,7 @@ class Campaigns:
 
     def _stuck(self) -> Set[int]:
         progress = self._registry.admission.progress
-        return progress.stuck if progress else frozenset()
+        return progress.pipelines.stuck if progress else frozenset()
 
     def _watermark(self, pipeline: Pipeline) -> Watermark:
         cursor = self._registry.admission.run_state.cursors.get(pipeline.id)

@@ -246,7 +246,7 @@ class JobRegistry:
                 stopped = (
                     progress
                     and progress.revision >= job.revision
-                    and all(n.id in progress.stopped for n in job.pipelines)
+                    and all(n.id in progress.pipelines.stopped for n in job.pipelines)
                 )
                 if stopped or not self.has_started(job):
                     self._end(job, "cancelled", watermarks)

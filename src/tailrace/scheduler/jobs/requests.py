@@ -95,10 +95,14 @@ class RequestHandler:
         if (progress := self._progress_since(job)) is None:
             return None
         ids = {pipeline.id for pipeline in job.pipelines}
-        if job.state != "running" or ids <= progress.watermarks.keys():
+        if job.state != "running" or ids <= progress.pipelines.watermarks.keys():
             return m.Answer()
         # A silent rank delays the job's first step, but need not keep the analyst waiting.
-        return m.Answer() if ids.isdisjoint(progress.loading) and not registry.has_started(job) else None
+        return (
+            m.Answer()
+            if ids.isdisjoint(progress.pipelines.loading) and not registry.has_started(job)
+            else None
+        )
 
     def _propose(self, request: Propose, recipe: Payload) -> m.Answer | None:
         if (campaign := self._registry.table.campaigns.get(request.campaign)) is None:
@@ -123,10 +127,10 @@ class RequestHandler:
         # so a step that was withheld from other jobs may count as accepted for this one's sake alone.
         promised = (
             list(schedule.withheld)
-            if progress.adopted >= job.revision
+            if progress.contracts.adopted >= job.revision
             else schedule.offers + schedule.admitted
         )
-        last_step = max([schedule.reached - 1, progress.since - 1, *promised])
+        last_step = max([schedule.reached - 1, progress.contracts.since - 1, *promised])
         return m.Answer(last_step=last_step if last_step >= registry.run.first_step else None)
 
     def _steer(self, link: Link, request: m.Steer) -> m.Answer | None:
@@ -146,4 +150,4 @@ class RequestHandler:
     def _progress_since(self, job: JobEntry) -> ProgressReport | None:
         """The latest progress report, if all workers and all ranks that answer know the job's state."""
         progress = self._registry.admission.progress
-        return progress if progress and progress.answered >= job.revision else None
+        return progress if progress and progress.contracts.answered >= job.revision else None

@@ -58,7 +58,7 @@ class Relay:
         """Whether to send the report now. The root delays commits that nobody awaits until a heartbeat."""
         if progress.adds_to(sent):
             return True
-        if progress.watermarks == sent.watermarks:
+        if progress.pipelines.watermarks == sent.pipelines.watermarks:
             return False
         return self._parent is not None or self._awaited(progress) != self._awaited(sent)
 
@@ -71,7 +71,7 @@ class Relay:
         run_state, awaited = self._view.run_state, set()
         for pipeline, _, _, _, priority in self._view.analyses.values():
             if (cursor := run_state.cursors.get(pipeline.id)) and (
-                watermark := progress.watermarks.get(pipeline.id)
+                watermark := progress.pipelines.watermarks.get(pipeline.id)
             ):
                 alone = cursor.suspended or pipeline.waits_for_commits
                 group = ("pipeline", pipeline.id) if alone else ("level", priority)

@@ -4,7 +4,14 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.progress_report import NO_REVISION, ProgressReport, RankSummary, some_ranks
+from tailrace.protocol.control.progress_report import (
+    NO_REVISION,
+    ContractSummary,
+    ProgressReport,
+    RankSummary,
+    Votes,
+    some_ranks,
+)
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -102,12 +109,8 @@ def count_votes(
     return ProgressReport(
         reached=reached,
         low=low,
-        yes=yes,
-        no=no & offers,
-        admitted=admitted & offers,
-        answered=answered,
-        adopted=adopted,
-        since=since,
+        votes=Votes(yes, no & offers, admitted & offers),
+        contracts=ContractSummary(answered, adopted, since),
         ranks=RankSummary(putting, active, left, disconnected, gone, failure),
         stall_s=stall_s,
     )
