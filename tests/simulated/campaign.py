@@ -18,6 +18,7 @@ from typing import NamedTuple
 from unittest import mock
 
 import numpy as np
+from msgspec.structs import astuple
 
 import tailrace
 from tailrace.bridge.state_machine import Rank
@@ -339,7 +340,7 @@ class Campaign:
         for name, states in counted.items():
             for step in [step for step in states if step >= first_step]:
                 del states[step]
-            ordered = sorted(jobs, key=lambda job: job.by_name()[name].span)
+            ordered = sorted(jobs, key=lambda job: astuple(job.by_name()[name].ended))
             readers = [HeadReader(self.world, job.by_name()[name].id, name) for job in ordered]
             for reader in readers:
                 self.world.start(f"reader{reader.pipeline}", reader)

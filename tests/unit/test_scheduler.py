@@ -2,7 +2,7 @@
 
 import pytest
 
-from tailrace.protocol.control.placement import Watermark
+from tailrace.protocol.control.placement import Ended, Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -214,7 +214,10 @@ def test_cancel_is_answered_once_the_coordinator_has_stopped_and_the_ranks_have_
     cluster.progress(reached=3)
     assert [job.state for job in cluster.placement.jobs] == ["cancelling"]
     cluster.progress(reached=3, stopped=frozenset([1]), watermarks={1: Watermark(2)})
-    assert (cluster.placement.pipelines()[1].span, cluster.take("analyst", m.Answer)) == ((0, 2), [])
+    assert (cluster.placement.pipelines()[1].phase, cluster.take("analyst", m.Answer)) == (
+        Ended(0, 2, False),
+        [],
+    )
     cluster.progress(reached=4, since=5)
     assert cluster.take("analyst", m.Answer) == [m.Answer(last_step=4)]
 

@@ -139,8 +139,7 @@ def _job(job: JobEntry, run_state: RunState) -> JobStatus:
     analyses, first = [], None
     for pipeline in job.by_name().values():
         cursor = run_state.cursors.get(pipeline.id)
-        first = pipeline.span[0] if pipeline.span else cursor.first if cursor else None
-        watermark = cursor.watermark if cursor and not pipeline.span else pipeline.resume
+        first, watermark = run_state.first_of(pipeline), run_state.watermark_of(pipeline)
         suspended, resumed = bool(cursor and cursor.suspended), pipeline.past.note if pipeline.past else ""
         analyses.append(AnalysisStatus(pipeline.name, pipeline.steps, watermark.step, suspended, resumed))
     state: Literal["starting", "running", "finished", "cancelled"] = (

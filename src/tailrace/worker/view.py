@@ -173,7 +173,7 @@ class View:
 
     def _is_indexed(self, step: int, pipeline: Pipeline) -> bool:
         """Whether a step's shards are captured, or may yet be."""
-        if pipeline.span:
+        if pipeline.ended:
             return pipeline.resume.capture_index is not None and pipeline.resume.capture_index.has_captured(
                 step
             )

@@ -88,7 +88,7 @@ class RemoteShards:
         with suppress(ClusterError):  # The workers serve a capture while the scheduler is away.
             await self._directory.describe_once()
         pipeline = self._placed_pipeline()
-        if pipeline.span:
+        if pipeline.ended:
             self._watermark, self._ended = pipeline.resume, True
             return
         poller = self._poller()

@@ -105,7 +105,11 @@ class Watermark(Struct, frozen=True, array_like=True):
         }
 
 
-class Draining(Struct, frozen=True):
+class Live(Struct, frozen=True, tag=True, array_like=True):
+    """The phase of a pipeline that gets the steps of the present run."""
+
+
+class Draining(Struct, frozen=True, tag=True, array_like=True):
     """What a pipeline still needs to know of its run, once another run has taken that one's place."""
 
     end: int
@@ -114,6 +118,15 @@ class Draining(Struct, frozen=True):
     size_bytes: int
     """The size of one copy of the steps and the state that the pipeline holds."""
     timestamps: list[Timestamp] = []
+
+
+class Ended(Struct, frozen=True, tag=True, array_like=True):
+    """The phase of a pipeline whose job is over. Its results are those from `first` up to `end`."""
+
+    first: int
+    end: int
+    has_drained: bool
+    """Whether it outlived its run, so that its captures lie where a draining pipeline puts them."""
 
 
 class Pipeline(Struct, frozen=True):
@@ -125,27 +138,33 @@ class Pipeline(Struct, frozen=True):
     depth: int
     sharers: list[str] = []
     """The names of all its analyses, if there are several."""
-    coordinators: list[int] = []
-    """The worker that decides and publishes its results, and then the one with the second copy."""
-    resume: Watermark = Watermark()
-    fences: list[tuple[int, int]] = []
-    """Recent epochs and the steps they resumed at. Work past a fence, done before it, is void."""
-    at_once: int = 1
-    """How many steps may be under way, given the room for their intermediate values and states."""
-    forfeited: int = 0
-    """Both coordinators were lost, and may have published up to this step. State restarts only past it."""
-    span: tuple[int, int] | None = None
-    """Its first step and its end, once its job is over."""
     stretch: int = 1
     """How many of its steps in a row it needs for a value."""
-    error: str = ""
-    """Why no worker can load its program any more, so that its steps fail."""
+    phase: Live | Draining | Ended = Live()
+    coordinators: list[int] = []
+    """The worker that decides and publishes its results, and then the one with the second copy."""
+    at_once: int = 1
+    """How many steps may be under way, given the room for their intermediate values and states."""
     room: Room | None = None
     """The room that was granted for its captures, if it makes any."""
     past: RestoreSource | None = None
-    draining: Draining | None = None
     lender: int | None = None
     """The pipeline whose state it borrows. The two have the same coordinators, which hold some of that."""
+    resume: Watermark = Watermark()
+    fences: list[tuple[int, int]] = []
+    """Recent epochs and the steps they resumed at. Work past a fence, done before it, is void."""
+    forfeited: int = 0
+    """Both coordinators were lost, and may have published up to this step. State restarts only past it."""
+    error: str = ""
+    """Why no worker can load its program any more, so that its steps fail."""
+
+    @property
+    def draining(self) -> Draining | None:
+        return self.phase if isinstance(self.phase, Draining) else None
+
+    @property
+    def ended(self) -> Ended | None:
+        return self.phase if isinstance(self.phase, Ended) else None
 
     @property
     def waits_for_commits(self) -> bool:
@@ -338,6 +357,7 @@ class Placement(Struct, frozen=True):
         if (
             partition == COORDINATOR
             or pipeline.draining
+            or (pipeline.ended and pipeline.ended.has_drained)
             or (pipeline.room and pipeline.room.ranks == len(self.primaries))
         ):
             return self.holders(partition, pipeline)

@@ -11,7 +11,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import Pipeline, Watermark
+from tailrace.protocol.control.placement import Live, Pipeline, Watermark
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Message
 
@@ -184,12 +184,20 @@ class RunState(Message):
                 until = min(until, skip.start)
         return LATE_OFFER, until
 
+    def first_of(self, pipeline: Pipeline) -> int | None:
+        """The pipeline's first step, or None if it has yet to start."""
+        cursor = self.cursors.get(pipeline.id)
+        return pipeline.ended.first if pipeline.ended else cursor.first if cursor else None
+
+    def watermark_of(self, pipeline: Pipeline) -> Watermark:
+        """How far the pipeline is known to have committed."""
+        cursor = self.cursors.get(pipeline.id)
+        return cursor.watermark if cursor and not pipeline.ended else pipeline.resume
+
     def end_of(self, pipeline: Pipeline) -> int:
         """The step at which the pipeline's results end, as far as that is known."""
-        if pipeline.span:
-            return pipeline.span[1]
-        if pipeline.draining:
-            return pipeline.draining.end
+        if not isinstance(pipeline.phase, Live):
+            return pipeline.phase.end
         cursor = self.cursors.get(pipeline.id)
         return min(self.end, pipeline.steps.stop, cursor.end if cursor else FOREVER)
 

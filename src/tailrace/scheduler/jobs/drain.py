@@ -43,7 +43,7 @@ def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[
         versions = 2 if not is_finished else 0 if job.campaign else 1
         size_bytes = int(copies / 2 * demand.pinned[pipeline.id].sum() + versions * states[pipeline.id])
         draining = Draining(run_state.end_of(pipeline), run_state.schedule.unknown_before, size_bytes)
-        pipelines.append(replace(pipeline, draining=draining))
+        pipelines.append(replace(pipeline, phase=draining))
         cursors[pipeline.id] = replace(cursor, skips=[*cursor.skips, *run_state.skips], is_draining=True)
     return replace(job, pipelines=pipelines, aborted=run_state.schedule.aborted), cursors
 
@@ -60,7 +60,7 @@ def with_timestamps(job: JobEntry, reports: Mapping[str, Report]) -> JobEntry:
     return replace(
         job,
         pipelines=[
-            replace(n, draining=n.draining and replace(n.draining, timestamps=timestamps))
+            replace(n, phase=replace(n.draining, timestamps=timestamps)) if n.draining else n
             for n in job.pipelines
         ],
     )

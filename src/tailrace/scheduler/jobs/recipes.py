@@ -228,8 +228,7 @@ class Campaigns:
         return progress.pipelines.stuck if progress else frozenset()
 
     def _watermark(self, pipeline: Pipeline) -> Watermark:
-        cursor = self._registry.admission.run_state.cursors.get(pipeline.id)
-        return cursor.watermark if cursor and not pipeline.span else pipeline.resume
+        return self._registry.admission.run_state.watermark_of(pipeline)
 
     def _with_live_states(self, campaign: Campaign, reached: int) -> History:
         """The campaign's history with its running pipelines' states, as if the run were at step `reached`."""

@@ -10,6 +10,7 @@ from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import FOREVER, JobSpec
 from tailrace.protocol.control.placement import (
     PEEK_PRIORITY,
+    Ended,
     JobEntry,
     Member,
     Pipeline,
@@ -334,13 +335,9 @@ class JobRegistry:
         run_state, pipelines = self.admission.run_state, []
         for pipeline, watermark in zip(job.pipelines, watermarks, strict=True):
             cursor = run_state.cursors.get(pipeline.id)
-            pipelines.append(
-                replace(
-                    pipeline,
-                    resume=watermark,
-                    span=(cursor.first if cursor else watermark.step, watermark.step),
-                )
-            )
+            first = cursor.first if cursor else watermark.step
+            ended = Ended(first, watermark.step, has_drained=bool(pipeline.draining))
+            pipelines.append(replace(pipeline, resume=watermark, phase=ended))
         self._specs.pop(job.id, None)
         aborted = run_state.schedule.aborted if state == "finished" and self.ended else ""
         aborted = job.aborted if job.pipelines[0].draining else aborted
@@ -355,7 +352,7 @@ class JobRegistry:
                 self.table.remove(job_id)
         pipelines = [pipeline for job in self.jobs.values() for pipeline in job.pipelines]
         before = [[moved[k] for k in pipeline.coordinators] for pipeline in pipelines]
-        chosen = assignment.coordinators(before, [pipeline.span is None for pipeline in pipelines], placement)
+        chosen = assignment.coordinators(before, [not pipeline.ended for pipeline in pipelines], placement)
         coordinators = {
             pipeline.id: coordinator for pipeline, coordinator in zip(pipelines, chosen, strict=True)
         }

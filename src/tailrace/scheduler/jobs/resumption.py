@@ -24,7 +24,7 @@ def resumed(
     A record that one of them lacks was never visible. Building on it would rest on a single copy.
     """
     run_state, cursor = run_state.seen_by(pipeline), run_state.cursors.get(pipeline.id)
-    if pipeline.span:
+    if pipeline.ended:
         return pipeline
     committed = max(pipeline.resume, cursor.watermark if cursor else Watermark(), key=_step)
     held = [

@@ -94,7 +94,7 @@ class ResultStore:
         if poll.pipeline not in self._logs:
             return m.Records(poll.step, ask_elsewhere=True), nothing
         pipeline, log = self._view.pipelines[poll.pipeline], self._logs[poll.pipeline]
-        if (first := self._first(pipeline)) is None:
+        if (first := self._view.run_state.first_of(pipeline)) is None:
             return m.Records(poll.step, latest=0), nothing
         end, committed = self._view.run_state.end_of(pipeline), self._committed(pipeline)
         latest = min(end, max(committed, log.watermark.step if log.watermark else first))
@@ -110,21 +110,19 @@ class ResultStore:
     def _is_dropped(self, pipeline: int, step: int) -> bool:
         return pipeline not in self._logs or step < self._logs[pipeline].oldest
 
-    def _first(self, pipeline: Pipeline) -> int | None:
-        """The analysis' first step, or None if it has yet to begin."""
-        cursor = self._view.run_state.cursors.get(pipeline.id)
-        return pipeline.span[0] if pipeline.span else cursor.first if cursor else None
-
     def _committed(self, pipeline: Pipeline) -> int:
         """The step before which the run state vouches for every result."""
         cursor = self._view.run_state.cursors.get(pipeline.id)
-        return pipeline.span[1] if pipeline.span else cursor.watermark.step if cursor else 0
+        return pipeline.ended.end if pipeline.ended else cursor.watermark.step if cursor else 0
 
     def _tidy(self, pipeline: Pipeline) -> None:
         log, committed = self._logs[pipeline.id], self._committed(pipeline)
         while log.drop_oldest(keep_step=min(log.oldest, committed)):
             pass
-        if pipeline.coordinators[0] == self._view.me and (first := self._first(pipeline)) is not None:
+        if (
+            pipeline.coordinators[0] == self._view.me
+            and (first := self._view.run_state.first_of(pipeline)) is not None
+        ):
             log.pack(pipeline, first, committed)
 
     def _make_room(self) -> None:
