@@ -99,15 +99,15 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     with Recorder(keep.directory) as recorder:
         before = recorder.manifest
         earlier = _jobs_of_recording(client, before)
-        standing = next((job for job in earlier if job.campaign().state == "standing"), None)
-        if standing and standing.id == before.job_id and before.job != wanted.name:
+        active = next((job for job in earlier if job.campaign().is_active), None)
+        if active and active.id == before.job_id and before.job != wanted.name:
             raise ValueError(
                 f"{keep.directory} records the running job {before.job!r}: pass that as --name, "
                 "end it with `tailrace cancel`, or use another directory"
             )
         over: list[str] = []
-        if standing and _is_same(standing, wanted, before, digest):
-            job, run = standing, client.status().run
+        if active and _is_same(active, wanted, before, digest):
+            job, run = active, client.status().run
             over = [
                 a.run for a in job.campaign().attempts if run and (a.run != run.id or run.state != "running")
             ]
@@ -127,7 +127,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
             for saver in savers:
                 saver.join()
 
-        for replaced in (each for each in earlier if each.campaign().state != "standing"):
+        for replaced in (each for each in earlier if not each.campaign().is_active):
             for of_run in replaced.runs():
                 record(replaced, of_run)
         recorder.note(replaced_id=0)
@@ -187,7 +187,7 @@ def _saving(job: RecipeJob, of_run: Job, keep: Keep) -> Iterator[None]:
     stopped = Event()
 
     def save() -> None:
-        if job.campaign().state == "standing":
+        if job.campaign().is_active:
             job.save(keep.directory / STATES, keep.states_bytes)
 
     def has_saved(pause_s: float) -> bool:

@@ -157,7 +157,7 @@ def _campaign(campaign: Campaign, placement: Placement, run_state: RunState) -> 
             status = replace(status, run=attempt.run, state="refused", reason=attempt.error)
         for job in (each for each in placement.jobs if each.id == attempt.job):
             status = replace(_job(job, run_state), id=campaign.id)
-    if campaign.state != "standing":
+    if not campaign.is_active:
         return (
             status
             if status.state in ("running", "finished")

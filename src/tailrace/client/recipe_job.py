@@ -214,7 +214,7 @@ class RecipeJob(Job):
             later = campaign.attempts[runs.index(after.run) + 1 if after and after.run in runs else 0 :]
             if later:
                 return later[0]
-            if not wait or campaign.state != "standing":
+            if not wait or not campaign.is_active:
                 return None
             if timeout_s is not None and time.monotonic() - began >= timeout_s:
                 raise TimeoutError(f"job {self.name!r} had no new run within {timeout_s:g} s")

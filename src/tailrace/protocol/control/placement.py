@@ -248,7 +248,7 @@ class Campaign(Struct, frozen=True):
     """The id of the first recipe in its line of replacements, which no recipe on another cluster has."""
     joined: str = ""
     """The run that had already begun when it was submitted."""
-    state: Literal["standing", "replaced", "cancelled"] = "standing"
+    state: Literal["active", "replaced", "cancelled"] = "active"
     revision: int = 0
     attempts: list[Attempt] = []
     history: History = History()
@@ -258,9 +258,14 @@ class Campaign(Struct, frozen=True):
     def document(self) -> str:
         return str(self.id)
 
+    @property
+    def is_active(self) -> bool:
+        """Whether it still serves new runs."""
+        return self.state == "active"
+
     def awaits(self, run: str) -> bool:
         """Whether it has yet to be compiled for the run."""
-        return self.state == "standing" and all(attempt.run != run for attempt in self.attempts)
+        return self.is_active and all(attempt.run != run for attempt in self.attempts)
 
 
 class Placement(Struct, frozen=True):
@@ -317,12 +322,12 @@ class Placement(Struct, frozen=True):
         """What analysts have submitted. Those that have stopped come first, so the last of a name counts."""
         jobs = [job for job in self.jobs if not job.campaign]
         stopped: list[JobEntry | Campaign] = [job for job in jobs if job.is_over]
-        stopped += [each for each in self.campaigns if each.state != "standing"]
-        standing = [each for each in self.campaigns if each.state == "standing"]
+        stopped += [each for each in self.campaigns if not each.is_active]
+        active = [each for each in self.campaigns if each.is_active]
         return [
             *sorted(stopped, key=lambda each: each.revision),
             *(job for job in jobs if not job.is_over),
-            *standing,
+            *active,
         ]
 
     def pipelines(self) -> dict[int, Pipeline]:
@@ -330,7 +335,7 @@ class Placement(Struct, frozen=True):
 
     def documents(self) -> set[str]:
         named = {self.run, *(name for job in self.jobs for name in (job.run, job.document))}
-        return (named - {""}) | {each.document for each in self.campaigns if each.state == "standing"}
+        return (named - {""}) | {each.document for each in self.campaigns if each.is_active}
 
     def snapshots(self) -> list[Snapshot]:
         """The states of earlier jobs that stay in memory, for a later run or for a job that resumes them."""

@@ -65,7 +65,7 @@ class Campaigns:
 
     def propose(self, request: Propose, recipe: Payload) -> str:
         """Takes a recipe on, or returns why not."""
-        registry, old = self._registry, self._table.standing(request.name)
+        registry, old = self._registry, self._table.active_campaign(request.name)
         if str(request.campaign) in registry.documents:
             return NUMBER_TAKEN
         if (old or self._registry.running(request.name)) and not request.replace:
@@ -92,7 +92,7 @@ class Campaigns:
         if (campaign := self._table.campaigns.get(campaign_id)) is None:
             return campaign_id
         ids = [attempt.job for attempt in campaign.attempts]
-        if campaign.state == "standing":
+        if campaign.is_active:
             self._table.retire_campaign(campaign.name, "cancelled")
             ids += [job.id for job in self._registry.running(campaign.name)]
         for job_id in ids:
@@ -125,7 +125,7 @@ class Campaigns:
     def pin(self, request: Pin, ticks: int) -> Pinned:
         self._review()
         campaign = self._table.campaigns.get(request.campaign)
-        if campaign is None or campaign.state != "standing":
+        if campaign is None or not campaign.is_active:
             return Pinned(History(), "it was cancelled or replaced, which lets go of its states")
         if request.saved:
             self._table.put_campaign(replace(campaign, saved=request.saved))
@@ -170,7 +170,7 @@ class Campaigns:
         for job in [job for job in registry.jobs.values() if job.holds_states and job.is_over]:
             if any(pipeline.past and pipeline.past.awaits for pipeline in job.pipelines):
                 continue  # It took no step, and so has ended before the job that it replaces.
-            campaign = self._table.standing(job.name) if self._is_inherited(job) else None
+            campaign = self._table.active_campaign(job.name) if self._is_inherited(job) else None
             self._table.put(replace(job, holds_states=False))
             if campaign:
                 ended = [
@@ -180,12 +180,10 @@ class Campaigns:
                 ]
                 history = History(campaign.history.segments, [*campaign.history.snapshots, *ended])
                 self._table.put_campaign(replace(campaign, history=history))
-        for campaign in [each for each in self._table.campaigns.values() if each.state == "standing"]:
+        for campaign in [each for each in self._table.campaigns.values() if each.is_active]:
             self._table.put_campaign(replace(campaign, history=self._pruned(campaign)))
         in_use = {job.campaign for job in registry.unfinished()}
-        retired = [
-            c.id for c in self._table.campaigns.values() if c.state != "standing" and c.id not in in_use
-        ]
+        retired = [c.id for c in self._table.campaigns.values() if not c.is_active and c.id not in in_use]
         for campaign_id in retired[:-RETAINED_CAMPAIGNS]:
             self._table.remove_campaign(campaign_id)
 
@@ -214,7 +212,7 @@ class Campaigns:
         )
 
     def _is_inherited(self, job: JobEntry) -> bool:
-        """Whether its states belong to the standing recipe of its name: its own, or one that replaced it."""
+        """Whether its states belong to the active recipe of its name: its own, or one that replaced it."""
         own = self._table.campaigns.get(job.campaign)
         return own is not None and own.state != "cancelled"
 

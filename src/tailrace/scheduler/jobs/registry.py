@@ -145,7 +145,7 @@ class JobRegistry:
         pipelines = (pipeline for job in self.jobs.values() for pipeline in job.pipelines)
         if str(request.job) in self.documents or any(pipeline.id in ids for pipeline in pipelines):
             return NUMBER_TAKEN
-        if (self.running(spec.name) or self.table.standing(spec.name)) and not request.replace:
+        if (self.running(spec.name) or self.table.active_campaign(spec.name)) and not request.replace:
             return NAME_TAKEN
         return self.why_not_steer([each.steers for each in spec.analyses]) or spec
 

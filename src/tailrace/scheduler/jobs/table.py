@@ -34,8 +34,8 @@ class JobTable:
     def revision(self) -> int:
         return self._revision
 
-    def standing(self, name: str) -> Campaign | None:
-        return next((c for c in self._campaigns.values() if c.name == name and c.state == "standing"), None)
+    def active_campaign(self, name: str) -> Campaign | None:
+        return next((c for c in self._campaigns.values() if c.name == name and c.is_active), None)
 
     def put(self, job: JobEntry, is_new: bool = False) -> None:
         """Adds or changes a job. One that is new, or has another state, is marked with the new revision.
@@ -66,7 +66,7 @@ class JobTable:
 
     def retire_campaign(self, name: str, state: Literal["replaced", "cancelled"]) -> None:
         """The recipe of that name serves no more runs. Its running job is left as it is."""
-        if old := self.standing(name):
+        if old := self.active_campaign(name):
             self.put_campaign(replace(old, state=state, history=History(old.history.segments)))
 
     def remove_campaign(self, campaign_id: int) -> None:
