@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
-from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Campaign, JobEntry, Member, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import (
@@ -95,7 +94,7 @@ def _degradation(placement: Placement, run_state: RunState) -> str:
 
 def _tells_all(placement: Placement, stats: list[m.WorkerStats | None]) -> bool:
     """Whether the scheduler would have nothing to add."""
-    same = all(each and each.version == placement.version and each.run_state.end == FOREVER for each in stats)
+    same = all(each and each.version == placement.version and not each.run_state.has_ended for each in stats)
     return bool(placement.running()) and same and _is_current(placement, stats) and not placement.absent
 
 
@@ -117,7 +116,7 @@ def _silent(absent: list[Silence], workers: list[WorkerStatus], stats: list[m.Wo
 def _run(run: Run, run_state: RunState, stall_s: float) -> RunStatus:
     arrays = [ArrayStatus(layout.name, layout.shape, layout.dtype) for layout in run.layouts.values()]
     schedule = run_state.schedule
-    state: Literal["running", "ended", "aborted"] = "running" if run_state.end == FOREVER else "ended"
+    state: Literal["running", "ended", "aborted"] = "ended" if run_state.has_ended else "running"
     if schedule.aborted:
         state = "aborted"
     return RunStatus(
@@ -163,7 +162,7 @@ def _campaign(campaign: Campaign, placement: Placement, run_state: RunState) -> 
             if status.state in ("running", "finished")
             else replace(status, state="cancelled", reason="")
         )
-    if campaign.awaits(placement.run) and placement.run and run_state.end == FOREVER:
+    if campaign.awaits(placement.run) and placement.run and not run_state.has_ended:
         return replace(status, state="starting", reason="")
     return replace(status, state="waiting") if status.state in ("finished", "cancelled") else status
 

@@ -20,7 +20,7 @@ from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.protocol.control.jobs import FOREVER, JobSpec
+from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Placement
 from tailrace.protocol.state import snapshots
 from tailrace.protocol.state.snapshots import Segment
@@ -164,7 +164,7 @@ class RecipeJob(Job):
             run_state = (await self._directory.caller.ask(root, m.Probe(), m.WorkerStats))[0].run_state
         except ClusterError:
             return True
-        return job is not None and job.pipelines[0].id not in run_state.cursors and run_state.end == FOREVER
+        return job is not None and job.pipelines[0].id not in run_state.cursors and not run_state.has_ended
 
     def segment(self, run: str) -> Segment:
         return next(segment for segment in self.campaign().history.segments if segment.run == run)

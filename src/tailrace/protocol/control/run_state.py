@@ -100,6 +100,11 @@ class Schedule(Message):
             step += 1
         return min([step, *self.offers])
 
+    @property
+    def after_promised(self) -> int:
+        """The step from which none has been reached, offered or admitted."""
+        return max([self.reached, *(step + 1 for step in self.offers + self.admitted)])
+
     def for_rank(self, rank: int) -> "Schedule":
         return replace(self, steering={}) if rank and self.steering else self
 
@@ -146,15 +151,19 @@ class RunState(Message):
     """The running jobs would still fit in the workers' memory after the loss of one more worker."""
 
     @property
+    def has_ended(self) -> bool:
+        return self.end != FOREVER
+
+    @property
     def is_open(self) -> bool:
         """Whether the run has neither ended nor been aborted."""
-        return self.end == FOREVER and not self.schedule.aborted
+        return not self.has_ended and not self.schedule.aborted
 
     @property
     def bottleneck(self) -> str:
         """The reason for the latest skip, while that is recent."""
         skip = self.latest_skip
-        is_recent = skip and self.end == FOREVER and self.schedule.reached - skip.stop < RECENT_STEPS
+        is_recent = skip and not self.has_ended and self.schedule.reached - skip.stop < RECENT_STEPS
         return skip.reason if skip and is_recent else ""
 
     def asks(self, pipeline: Pipeline, step: int) -> bool:

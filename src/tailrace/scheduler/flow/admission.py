@@ -172,7 +172,7 @@ class Admission:
     def absorb(self, progress: ProgressReport, now: float) -> None:
         """Applies a progress report: admits the offers that all ranks voted for, and moves the leases on."""
         before, old, ranks = self.run_state, self.run_state.schedule, progress.ranks
-        reached = max(old.reached, progress.reached) if before.end == FOREVER else old.reached
+        reached = old.reached if before.has_ended else max(old.reached, progress.reached)
         agreed = (progress.votes.yes or frozenset()) | (progress.votes.admitted & self._inherited_offers)
         agreed |= self._delivered_offers
         won = [step for step in old.offers if step in agreed]

@@ -31,7 +31,7 @@ def start_jobs(run_state: RunState, jobs: Sequence[JobEntry], progress: Progress
             if pipeline.id in cursors
         ]
         if replaced:  # Their coordinators may publish any step that has been offered, without asking anybody.
-            first = max([first, *(step + 1 for step in schedule.offers + schedule.admitted)])
+            first = max(first, schedule.after_promised)
             cursors |= {
                 pipeline: replace(cursors[pipeline], end=min(first, cursors[pipeline].end))
                 for pipeline in replaced

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import FOREVER, JobSpec
+from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import (
     RESUMED,
     Attempt,
@@ -252,7 +252,7 @@ class Campaigns:
 
     def _pruned(self, campaign: Campaign) -> History:
         run_state = self._registry.admission.run_state
-        whole = self._with_live_states(campaign, 0 if run_state.end == FOREVER else run_state.end)
+        whole = self._with_live_states(campaign, run_state.end if run_state.has_ended else 0)
         jobs = [self._registry.jobs.get(attempt.job) for attempt in campaign.attempts]
         latest = [job for job in jobs if job and (job.is_over or self._registry.has_started(job))][-1:]
         kept = campaign.history.snapshots
@@ -343,7 +343,7 @@ class Campaigns:
         }
         schedule, first_step = admission.run_state.schedule, segment.first_step
         if any(map(self._registry.has_started, self._registry.running(campaign.name))):
-            first_step = max([schedule.reached, *(step + 1 for step in schedule.offers + schedule.admitted)])
+            first_step = schedule.after_promised
         elif campaign.joined == segment.run:
             first_step = schedule.reached
         return [

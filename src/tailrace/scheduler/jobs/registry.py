@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tailrace.protocol.control import steering
-from tailrace.protocol.control.jobs import FOREVER, JobSpec
+from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import (
     PEEK_PRIORITY,
     Ended,
@@ -73,7 +73,7 @@ class JobRegistry:
 
     @property
     def ended(self) -> bool:
-        return self.admission.run_state.end != FOREVER
+        return self.admission.run_state.has_ended
 
     def unfinished(self) -> list[JobEntry]:
         return [job for job in self.jobs.values() if not job.is_over]

@@ -236,7 +236,7 @@ class HelperManager:
 
     def _compilations(self) -> Iterator[tuple[Hashable, cm.Order]]:
         placement, run_state = self._view.placement, self._view.run_state
-        if not placement.run or run_state.end != FOREVER:
+        if not placement.run or run_state.has_ended:
             return
         for campaign in (each for each in placement.campaigns if each.awaits(placement.run)):
             limits = [member.memory_limit_bytes or 0 for member in placement.members]
