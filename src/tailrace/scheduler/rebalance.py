@@ -91,7 +91,12 @@ class Balance:
         """Whether every worker has headroom, so that a move could only bring results forward."""
         return all(each.needed_s < FULL_SHARE * each.period_s for each in self._timings.slowest)
 
-    def wants_move(self, placement: Placement, ticks: int) -> bool:
+    @property
+    def wants_move(self) -> bool:
+        return bool(self._speeds)
+
+    def watch(self, placement: Placement, ticks: int) -> None:
+        """Works out, on each tick, which changes of speed the latest timings call for."""
         progress = self._registry.admission.progress
         live = progress and not progress.ranks.left and not self._registry.ended and placement.fed()
         if live:
@@ -101,7 +106,6 @@ class Balance:
             self._balanced_at, self._weighed, self._speeds = ticks, {}, {}
         elif ticks - self._balanced_at > SETTLING_TICKS and measured != self._weighed:
             self._weighed, self._speeds = measured, self._affordable(placement, measured)
-        return bool(self._speeds)
 
     def apply(self, before: Placement, ticks: int) -> Placement:
         """Ends an epoch. Returns its placement with the speeds that the next one is to follow."""

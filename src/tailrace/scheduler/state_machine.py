@@ -127,6 +127,7 @@ class Scheduler(Machine):
                 obstacle = self.waiting_for
             case Running() as phase:
                 self._boundaries.watch(registry.admission.run_state.schedule, self.ticks)
+                self._balance.watch(self.placement, self.ticks)
                 self._watch_root(phase, heard)
                 if self._should_regroup(phase):
                     self.seal()
@@ -295,7 +296,7 @@ class Scheduler(Machine):
         is_sealed = self.phase is not phase  # The root's silence may just have caused that.
         if is_sealed or self.membership.blocklist.has_detour_begun(self.ticks):
             return True
-        moving = self._balance.wants_move(self.placement, self.ticks)
+        moving = self._balance.wants_move
         planned = (
             moving
             or (phase.regroup_at is not None and self.ticks >= phase.regroup_at)

@@ -185,6 +185,8 @@ class Admission:
         unknown_before = old.unknown_before
         if self.verdicts_unknown:
             unknown_before = reached if progress.present else FOREVER
+        if not (ranks.disconnected and self._first_disconnected):
+            self._first_disconnected = ranks.disconnected
         schedule = replace(
             old,
             reached=reached,
@@ -416,7 +418,9 @@ class Admission:
             return f"recovery: the cluster was waiting for {self.awaited}"
         if self.budget.credits == 0:
             return f"overload: {self.budget.shortfall}"
-        if self.progress is None or not (self.progress.present and progress.present):
+        # The steps were passed between the last report and this one, so a rank may have been away at either.
+        was_present = self.progress is not None and self.progress.present
+        if not (was_present and progress.present):
             return RECOVERY
         refused = (
             steps.start < self._refused_before and steps.stop <= self._refused_before + self.budget.ahead
@@ -432,9 +436,6 @@ class Admission:
 
     def _why_aborted(self, ranks: RankSummary) -> str:
         """One rank's death often makes the others fail or be killed, so the first sign of trouble counts."""
-        self._first_disconnected = (
-            (self._first_disconnected or ranks.disconnected) if ranks.disconnected else frozenset()
-        )
         if ranks.gone or (ranks.failure and self._first_disconnected):
             return f"{name_ranks(self._first_disconnected or ranks.gone)} vanished"
         return ranks.failure
