@@ -37,7 +37,7 @@ class Cursor(Struct, frozen=True, array_like=True):
     leased: list[int] = []
     """The admitted steps whose pieces it needs: those it has yet to commit, and those it lags to."""
     end: int = FOREVER
-    """The step from which another job replaces its own."""
+    """The step from which it gets nothing, because its job is replaced or cancelled."""
     skips: list[Skip] = []
     """Why steps that were offered to other pipelines were withheld from this one."""
     suspended: bool = False

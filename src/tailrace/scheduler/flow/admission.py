@@ -125,6 +125,7 @@ class Admission:
         cut = [step for step in self.run_state.schedule.leased if step < self.run_state.schedule.reached]
         self._budgets = {step: self._budgets.get(step, self.budget) for step in cut if self._running}
         self._jobs, self._running, self._planned = placement.jobs, placement.fed(), budget
+        self._run_state = leases.end_cancelled(self.run_state, self._jobs)
         self._use(budget)
 
     def _use(self, budget: Budget) -> None:
@@ -368,13 +369,9 @@ class Admission:
         schedule = replace(schedule, offers=sorted([*schedule.offers, step]))
         if self.budget.is_lean:
             schedule = replace(schedule, unreplicated=[*schedule.unreplicated, step])
-        # A cancelled job has no credits, and may take long to stop if a worker has yet to hear of it.
-        stopping = [n.id for job in self._jobs if job.state == "cancelling" for n in job.pipelines]
-        if left_out := sorted([*grant.withheld, *grant.replaced, *stopping]):
+        if left_out := sorted([*grant.withheld, *leases.ended_before(run_state, self._jobs, step)]):
             schedule = replace(schedule, withheld=schedule.withheld | {step: left_out})
         cursors, latest = dict(run_state.cursors), run_state.latest_skip
-        for pipeline in cursors.keys() & stopping:  # Its results end here, or it would call the step skipped.
-            cursors[pipeline] = replace(cursors[pipeline], end=min(step, cursors[pipeline].end))
         for pipeline in sorted(grant.withheld.keys() & cursors.keys()):
             latest = Skip(step, step + 1, grant.withheld[pipeline].reason)
             cursors[pipeline] = replace(

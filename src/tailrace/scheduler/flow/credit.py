@@ -63,8 +63,6 @@ class Grant(NamedTuple):
     """The pipelines that get it. One that is still loading is not listed, as it may not start in time."""
     withheld: dict[int, Refusal]
     """The other pipelines that ask for the step, or will once they have loaded."""
-    replaced: list[int]
-    """The pipelines whose terms still cover the step, though other jobs have taken over from theirs."""
     refused: int | None
     """The highest priority that had no room for it."""
 
@@ -189,10 +187,7 @@ class Credit:
                     self._held[pipeline.id].add(step)
                     if run_state.gives(pipeline, step):
                         granted.append(pipeline.id)
-        replaced = [
-            n.id for n in self._pipelines if n.id in cursors and step in n.steps and step >= cursors[n.id].end
-        ]
-        return Grant(granted, withheld, replaced, refused)
+        return Grant(granted, withheld, refused)
 
     def is_top_starved(self) -> bool:
         """Whether the top level has been refused a step although it holds none."""

@@ -1,6 +1,7 @@
 """Each pipeline's cursor: when it starts, how far it has come, and which steps' pieces it still needs."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from itertools import count
 
 from msgspec.structs import replace
 
@@ -32,10 +33,7 @@ def start_jobs(run_state: RunState, jobs: Sequence[JobEntry], progress: Progress
         ]
         if replaced:  # Their coordinators may publish any step that has been offered, without asking anybody.
             first = max(first, schedule.after_promised)
-            cursors |= {
-                pipeline: replace(cursors[pipeline], end=min(first, cursors[pipeline].end))
-                for pipeline in replaced
-            }
+            cursors |= _ending(cursors, replaced, first)
         due = first if replaced or job.due_from is None else job.due_from
         run_state = _share_verdicts(run_state, job)
         for pipeline in job.pipelines:
@@ -46,6 +44,32 @@ def start_jobs(run_state: RunState, jobs: Sequence[JobEntry], progress: Progress
         run_state = replace(run_state, cursors=dict(cursors))
         cursors |= {pipeline.id: _lease(pipeline, run_state, schedule.admitted) for pipeline in job.pipelines}
     return replace(run_state, cursors=cursors)
+
+
+def end_cancelled(run_state: RunState, jobs: Sequence[JobEntry]) -> RunState:
+    """Ends the cancelled jobs' cursors at the first step that may yet be offered.
+
+    Such a job has no credits, and may take long to stop if a worker has yet to hear of the cancel.
+    """
+    schedule, cursors = run_state.schedule, run_state.cursors
+    promised = {*schedule.offers, *schedule.admitted}
+    end = next(step for step in count(schedule.reached) if step not in promised)
+    cancelled = (pipeline for job in jobs if job.state == "cancelling" for pipeline in job.pipelines)
+    started = [pipeline.id for pipeline in cancelled if pipeline.id in cursors and not pipeline.draining]
+    return replace(run_state, cursors=cursors | _ending(cursors, started, end))
+
+
+def ended_before(run_state: RunState, jobs: Sequence[JobEntry], step: int) -> list[int]:
+    """The pipelines that are replaced or cancelled, though the ranks' contracts still cover the step."""
+    pipelines = (pipeline for job in jobs if not job.is_over for pipeline in job.pipelines)
+    return [
+        pipeline.id
+        for pipeline in pipelines
+        if (cursor := run_state.cursors.get(pipeline.id))
+        and not cursor.is_draining
+        and step >= cursor.end
+        and step in pipeline.steps
+    ]
 
 
 def renew(
@@ -125,6 +149,11 @@ def with_skip(skips: Sequence[Skip], new: Skip, most: int) -> list[Skip]:
     if len(skips) >= most:
         return [skips[1]._replace(start=skips[0].start), *skips[2:], new]
     return [*skips, new]
+
+
+def _ending(cursors: Mapping[int, Cursor], pipelines: Iterable[int], end: int) -> dict[int, Cursor]:
+    """These pipelines' cursors, which get no step and owe no result from `end` on."""
+    return {n: replace(cursors[n], end=min(end, cursors[n].end)) for n in pipelines}
 
 
 def _share_verdicts(run_state: RunState, job: JobEntry) -> RunState:
