@@ -11,7 +11,7 @@ from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.run_state import RunState, Schedule
 from tailrace.protocol.control.step_timings import TimingSummary
 from tailrace.protocol.wire.messages import Key, Kind
-from tailrace.worker.ingest.intake import AT_ONCE, Intake
+from tailrace.worker.ingest.intake import AT_ONCE, BEST_BYTES_PER_S, LARGE_BYTES, Intake
 from tailrace.worker.ingest.step_timer import StepTimer
 from tailrace.worker.view import View
 
@@ -167,3 +167,29 @@ def test_a_rank_of_an_earlier_run_is_not_named_as_the_slowest():
     worker.view.ranks = []
     worker.settle()
     assert worker.step_timer.timing.slowest_rank is None
+
+
+@pytest.mark.parametrize("size_bytes", [PIECE_BYTES, LARGE_BYTES - 1])
+@pytest.mark.parametrize("link", [5e6, 25e6])
+def test_the_senders_together_may_have_no_more_under_way_than_the_link_carries(link, size_bytes):
+    worker = Worker(link=link)
+    for rank in range(RANKS):
+        worker.intake.begin(rank, Key(Kind.PIECE, 0, rank), size_bytes)
+    for _ in range(12):
+        worker.now += 0.1
+        for socket in (flowing := [socket for socket in worker.sockets.values() if not socket.held]):
+            socket.traffic.bytes_in += round(0.1 * link / len(flowing))
+        worker.intake.tick(link)
+    assert sum(socket.limit_bytes_per_s for socket in worker.sockets.values()) == pytest.approx(
+        link, rel=0.01
+    )
+    assert all((socket.limit_bytes_per_s == 0) == socket.held for socket in worker.sockets.values())
+
+
+def test_a_piece_gets_its_share_of_the_rate_as_soon_as_its_turn_comes():
+    worker = Worker(link=25e6)
+    for rank in range(AT_ONCE + 1):
+        worker.intake.begin(rank, Key(Kind.PIECE, 0, rank), PIECE_BYTES)
+    assert worker.sockets[AT_ONCE].limit_bytes_per_s == 0
+    worker.intake.end(0)
+    assert worker.sockets[AT_ONCE].limit_bytes_per_s == BEST_BYTES_PER_S / AT_ONCE

@@ -9,7 +9,7 @@ lie in the network's queues, in front of summaries, partial results and heartbea
 
 from asyncio import Future
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from math import inf
 from time import monotonic
 from typing import NamedTuple
@@ -129,17 +129,13 @@ class Intake:
         self._throttle()
         if busy_s:
             self._bytes_per_s = max(size_bytes / busy_s, self._bytes_per_s / 2)
-        self._limit_windows(self._large)
+        self._limit_windows(self._arrivals)
 
-    @property
-    def _large(self) -> list[Link]:
-        return [link for link, arrival in self._arrivals.items() if arrival.size_bytes >= LARGE_BYTES]
-
-    def _limit_windows(self, links: list[Link]) -> None:
-        """Gives each link an equal share of the rate with those that are read at the same time."""
-        sharing = min(len(self._large), self._at_once)
+    def _limit_windows(self, links: Iterable[Link]) -> None:
+        """Divides the rate among the links that are being read. A held one gets the least window."""
+        share = self._bytes_per_s / max(1, len(self._arrivals.keys() - self._held))
         for link in links:
-            self._arrivals[link].connection.limit_window(self._bytes_per_s / sharing)
+            self._connections[link].limit_window(0 if link in self._held else share)
 
     def _forget(self, link: Link, read_bytes: int) -> None:
         del self._arrivals[link]
@@ -148,9 +144,11 @@ class Intake:
             self._ended_s += self._clock() - self._busy_since
 
     def _throttle(self) -> None:
-        held = set(sorted(self._large, key=lambda link: self._arrivals[link].key.step)[self._at_once :])
+        large = [link for link, arrival in self._arrivals.items() if arrival.size_bytes >= LARGE_BYTES]
+        held = set(sorted(large, key=lambda link: self._arrivals[link].key.step)[self._at_once :])
         self._unready = {link: ready for link, ready in self._unready.items() if not ready.done()}
         held.update(self._unready)
-        for link in (held ^ self._held) & self._connections.keys():
+        changed, self._held = (held ^ self._held) & self._connections.keys(), held
+        self._limit_windows(changed & self._arrivals.keys())
+        for link in changed:
             self._connections[link].hold(link in held)
-        self._held = held
