@@ -335,3 +335,22 @@ def test_a_transform_of_three_axes_cuts_its_pencils_both_ways(transform, monkeyp
     np.testing.assert_allclose(sim.values(analysis, seed=0), transform(steps, axes=(1, 2, 3)), atol=1e-10)
     spec = sim.compile(analysis)
     assert len(list(program.load(spec.program.pack(), spec.partitions))) < 64 * 28
+
+
+@pytest.mark.parametrize("splits", [(8, 8, 4), (16, 16, 1)], ids=str)
+def test_many_ranks_share_their_pencils_evenly(splits, monkeypatch):
+    monkeypatch.setattr(fields, "JOIN_BYTES", 1)
+    steps = np.random.default_rng(0).standard_normal((1, 32, 32, 32))
+    sim = Simulation({"x": steps}, splits=splits)
+    specs = []
+    for most in 256, 64:
+        monkeypatch.setattr(fields, "MOST_PENCILS", most)
+        analysis = abs(np.fft.fftn(sim["x"], axes=(1, 2, 3))).max(axis=(2, 3))
+        specs.append(sim.compile(analysis))
+    np.testing.assert_allclose(sim.values(analysis), abs(np.fft.fftn(steps, axes=(1, 2, 3))).max(axis=(2, 3)))
+    many, few = (len(list(program.load(spec.program.pack(), spec.partitions))) for spec in specs)
+    assert few < many / 2
+    by_worker = np.bincount(
+        [rank // 8 for rank in range(256)], [specs[1].scratch_bytes.get(n, 0) for n in range(256)]
+    )
+    assert by_worker.max() < 1.3 * by_worker.mean()

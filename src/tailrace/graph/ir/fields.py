@@ -46,6 +46,12 @@ JOIN_CHUNKS = 64
 
 Sharing out a join takes a task for each pair of its chunks.
 """
+MOST_PENCILS = 1024
+PENCIL_RATIO = 4
+"""A transform of several axes has no more pencils than that, unless each would exceed this many chunks.
+
+Its exchanges take a task for each pair of pencils that meet, and neighbouring ranks mostly share a worker.
+"""
 OUTER_RATIO = 4
 """A product that is this much larger than its factors is summed by BLAS."""
 _EXTREMES = SummarySpec(LEVELS.pack(-inf, inf))
@@ -371,8 +377,16 @@ class Along(Derived):
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         lines = tuple(range(self._argument.shape[n]) if n in self._axes else x for n, x in enumerate(region))
-        joined = gather(graph, self._argument, lines, lag, turn=sum(self.locate(region)))
+        joined = gather(graph, self._argument, lines, lag, turn=self._turn(region))
         return graph.add(CALL, (self._function,), [joined], self.nbytes(region))
+
+    def _turn(self, region: Region) -> int:
+        """Cells that are joined from the same chunks go to evenly spaced ones, so that workers share them."""
+        before, after = (prod(len(axis) - 1 for axis in grid) for grid in (self._argument.edges, self.edges))
+        chunks = prod(len(self._argument.edges[n]) - 1 for n in self._axes)
+        spacing = min(chunks, max(1, before // after))
+        offset, part = divmod(sum(self.locate(region)), chunks // spacing)
+        return part * spacing + offset % spacing
 
 
 def joins_at_once(argument: Expression, axes: Sequence[int]) -> bool:
@@ -387,7 +401,11 @@ def _spread(argument: Expression, axes: Sequence[int], later: Sequence[int]) -> 
     edges = list(argument.edges)
     widths = {n: widest(axis) for n, axis in enumerate(edges) if n not in axes}
     nbytes = prod(widths.values()) * prod(argument.shape[n] for n in axes) * argument.dtype.itemsize
-    parts = min(prod(len(edges[n]) - 1 for n in axes), ceil(nbytes / JOIN_BYTES))
+    chunks = prod(len(edges[n]) - 1 for n in axes)
+    parts = min(chunks, ceil(nbytes / JOIN_BYTES))
+    if later:
+        columns = prod(len(edges[n]) - 1 for n in widths)
+        parts = min(parts, max(MOST_PENCILS // columns, ceil(chunks / PENCIL_RATIO)))
     across = sorted(widths, key=lambda n: (n not in later and widths[n] >= parts, widths[n]), reverse=True)
     # The later joins take a task for each pair of cells, which are fewest if their axes are cut alike.
     root = max(n for n in range(1, isqrt(parts) + 1) if parts % n == 0)
