@@ -26,6 +26,8 @@ from tailrace.graph.api.tiling import _Adder
 from tests.unit.harness import Simulation
 
 SHAPE, MODES, COMPONENTS = (577,) * 3, 32, 8
+ROUNDING = 1e-6
+"""`error` leaves rounding out, so smaller errors count as this."""
 BOXES = {
     "spread": SHAPE,
     "block": (120, 120, 120),
@@ -33,6 +35,8 @@ BOXES = {
     "line": (1, 1, 577),
     "blob": (12,) * 3,
 }
+MOVED_CELLS = 1e7
+"""A smaller box is quick to fold, and lies in another place in each trial."""
 SPECTRA = {
     "0.5^i": 0.5 ** np.arange(MODES),
     "0.7^i": 0.7 ** np.arange(MODES),
@@ -43,11 +47,11 @@ SPECTRA = {
 def folded_modes(box, rng):
     """Products of cosines, each with its own wave numbers."""
     tiles = folding.tile_edges(SHAPE, np.dtype(np.float32))
-    adder = _Adder(partial(folding.fold, SHAPE), tiles, folding.BUCKETS, np.dtype(float))
+    adder = _Adder(partial(folding.fold, SHAPE), tiles, folding.SUMS, np.dtype(float))
     starts = [int(rng.integers(whole - length + 1)) for whole, length in zip(SHAPE, box, strict=True)]
     cell = tuple(range(start, start + length) for start, length in zip(starts, box, strict=True))
     counts = [min(length, 64 if box.count(1) == 2 else 10) for length in box]
-    buckets = np.zeros((MODES, np.prod([len(axis) - 1 for axis in tiles]), folding.BUCKETS))
+    buckets = np.zeros((MODES, np.prod([len(axis) - 1 for axis in tiles]), folding.SUMS))
     for own, number in zip(buckets, rng.permutation(np.prod(counts)), strict=False):
         waves = [
             np.cos(np.pi * wave * (np.arange(length) + 0.5) / length)
@@ -56,7 +60,7 @@ def folded_modes(box, rng):
         first, second, third = np.ix_(*(np.float32(wave / np.linalg.norm(wave)) for wave in waves))
         for tile, sums in adder.add_up([cell], first * second * third).items():
             own[tile] = sums
-    return buckets
+    return buckets * np.sqrt(0.5)
 
 
 def misses(pca, samples):
@@ -74,9 +78,10 @@ def misses(pca, samples):
 def measure(options, place):
     rng, figures = np.random.default_rng([options.seed, list(BOXES).index(place)]), {}
     with threadpool_limits(1):
-        buckets = folded_modes(BOXES[place], rng)
-        for name, spectrum in SPECTRA.items():
-            for _ in range(options.trials):
+        for trial in range(options.trials):
+            if not trial or np.prod(BOXES[place]) < MOVED_CELLS:
+                buckets = folded_modes(BOXES[place], rng)
+            for name, spectrum in SPECTRA.items():
                 amplitudes = rng.normal(size=(options.steps, MODES)) * rng.permutation(spectrum)
                 simulation = Simulation(
                     {"x": amplitudes, "sums": np.tensordot(amplitudes, buckets, 1)}, (16,)
@@ -116,7 +121,8 @@ def main():
             for name, trials in figures.items():
                 degrees, truth, error = np.transpose(trials)
                 ranges = "".join(f"{np.median(x):9.2g}{x.max():9.2g}" for x in (degrees, truth))
-                near, low = np.sum((truth / 5 <= error) & (error <= 5 * truth)), np.sum(error < truth / 5)
+                ratios = np.maximum(error, ROUNDING) / np.maximum(truth, ROUNDING)
+                near, low = np.sum((ratios >= 1 / 5) & (ratios <= 5)), np.sum(ratios < 1 / 5)
                 print(
                     f"{place:7}{name:6}{ranges}{np.median(error):9.2g}  {near} of {len(truth)}, {low}",
                     flush=True,

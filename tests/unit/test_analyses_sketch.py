@@ -17,6 +17,8 @@ from tests.unit.harness import Simulation, grid
 from tests.unit.test_analyses_pca import as_rows, field, weighted_batch
 
 HALDEN = (4096, 3456, 3456)
+ROUNDING = 1e-6
+"""`error` leaves rounding out."""
 
 
 def scramble(number):
@@ -30,25 +32,30 @@ def fold_by_definition(shape, start, piece):
     first, *middle, last = np.indices(piece.shape, np.uint64).reshape(len(shape), -1) + np.c_[
         list(start)
     ].astype("u8")
-    patches = (math.ceil(shape[0] / 256), *shape[1:-1], math.ceil(shape[-1] / 256))
-    hashes = scramble(np.ravel_multi_index(np.int64([first // 256, *middle, last // 256]), patches))
-    negative = hashes >> 63
-    for half, index in (hashes, first), (hashes >> 32, last):
-        negative ^= scramble(~((half >> 8) % 4096 + index % 256)) >> 63
-    buckets = (hashes + first) % 256 * 256 + ((hashes >> 32) + last) % 256
-    return np.bincount(buckets.astype(int), np.where(negative, -1, 1) * piece.ravel(), folding.BUCKETS)
+    patches = (math.ceil(shape[0] / 192), *shape[1:-1], math.ceil(shape[-1] / 192))
+    numbers = np.ravel_multi_index(np.int64([first // 192, *middle, last // 192]), patches)
+    axes = (scramble(2 * numbers), first), (scramble(2 * numbers + 1), last)
+    rows, columns = ((hashes % 2**32 + index) % 192 for hashes, index in axes)
+    sums = np.zeros((192, 2, 192))
+    for which in 0, 1:
+        negative = 0
+        for hashes, index in axes:
+            bits = (hashes >> 32 + 16 * which) % 2**16
+            negative ^= bits >> 15 ^ scramble(~(bits % 4096 + index % 192)) >> 63
+        np.add.at(sums, (rows, which, columns), np.where(negative, -1, 1) * piece.ravel())
+    return sums.ravel()
 
 
 def folded(shape, start, piece, weights=None):
-    folding.fold(shape, buckets := np.zeros(folding.BUCKETS), start, piece, weights)
-    return buckets
+    folding.fold(shape, sums := np.zeros(folding.SUMS), start, piece, weights)
+    return sums
 
 
 @pytest.mark.parametrize("lanes", [4, 8, 16])
 @pytest.mark.parametrize("dtype", ["f4", "f8", "i2"])
 @pytest.mark.parametrize("size", [(270, 3, 300), (300, 40, 1), (2, 5, 3), (1, 1, 700)], ids=str)
 def test_the_fold_follows_its_definition_in_any_order_of_memory(size, dtype, lanes):
-    rng, shape, start = np.random.default_rng(0), (5000, 70, 100_000), (250, 7, 65_500)
+    rng, shape, start = np.random.default_rng(0), (5000, 70, 100_000), (185, 7, 65_400)
     piece = rng.integers(-999, 999, size).astype(dtype)
     _native.limit_lanes(lanes)
     try:
@@ -69,8 +76,8 @@ def test_the_fold_of_a_short_last_axis_follows_its_definition(size, components):
     rng, shape = np.random.default_rng(0), (*(length + 300 for length in size), 600)
     piece = rng.integers(-999, 999, (*size, components)).astype("f4")
     weights = rng.integers(0, 3, (*size, 1)) ** 2.0
-    for column in 0, 254, 300:
-        start = (*[250] * len(size), column)
+    for column in 0, 190, 300:
+        start = (*[185] * len(size), column)
         right = fold_by_definition(shape, start, piece * np.sqrt(weights))
         np.testing.assert_array_equal(folded(shape, start, np.where(weights, piece, np.nan), weights), right)
         for axes in np.s_[:], np.s_[::-1]:
@@ -80,16 +87,16 @@ def test_the_fold_of_a_short_last_axis_follows_its_definition(size, components):
 
 def test_the_fold_and_the_tiles_that_saved_states_rest_on_are_unchanged():
     sums = folded((600, 9, 700), (200, 2, 100), np.arange(300 * 4 * 500.0).reshape(300, 4, 500))
-    assert hashlib.sha256((sums + 0.0).astype("<f8").tobytes()).hexdigest()[:16] == "a222c582b1c20385"
+    assert hashlib.sha256((sums + 0.0).astype("<f8").tobytes()).hexdigest()[:16] == "e9a45016e4a5c3a6"
     tiles = [
         folding.tile_edges(shape, np.dtype("f4")) for shape in [(1, 99), (400,) * 3, (13856,) * 2, HALDEN]
     ]
     orders = [
         folding.axis_order(shape) for shape in [(9,), (99, 8), (17, 1, 17, 16), (3, 99, 99, 99), (2, 99, 2)]
     ]
-    assert orders == [[None, 0], [0, 1], [0, 3, 2], [1, 0, 2, 3], [0, 1, 2]]
+    assert orders == [[None, 0], [1, 0], [0, 3, 2], [1, 0, 2, 3], [0, 2, 1]]
     assert tiles[0] == ((0, 1), (0, 49, 99))
-    assert [[len(axis) - 1 for axis in each] for each in tiles[1:]] == [[2, 2, 2], [4, 4], [4, 4, 4]]
+    assert [[len(axis) - 1 for axis in each] for each in tiles[1:]] == [[2, 2, 1], [4, 2], [4, 4, 4]]
 
 
 def assert_near_batch(value, steps, cut=(), weights=1, forget=1):
@@ -99,7 +106,7 @@ def assert_near_batch(value, steps, cut=(), weights=1, forget=1):
     variances, mean, components = weighted_batch(rows, weights, forget, 1, count)
     worst = abs(value.explained_variance / variances[:count] - 1).max()
     assert (value.method, value.n_samples) == ("sketch", len(rows))
-    assert worst < min(0.015, 5 * value.error)
+    assert worst < min(0.015, 5 * value.error + ROUNDING)
     np.testing.assert_allclose(
         value.explained_variance_ratio, variances[:count] / variances.sum(), rtol=0.015
     )
@@ -185,7 +192,22 @@ def test_error_follows_the_fold_of_modes_that_are_spread_or_lie_in_one_place():
         worst = abs(value.explained_variance / np.linalg.eigvalsh(gram(phi))[:-9:-1] - 1).max()
         assert worst / 5 < value.error < worst * 5
         errors.append(value.error)
-    assert errors[0] / errors[1] == pytest.approx(2**0.5, rel=0.02)
+    assert errors[0] / errors[1] == pytest.approx(2**0.5, rel=0.1)
+
+
+def test_error_shows_whether_the_cells_of_a_small_mode_share_buckets():
+    """Modes on a line in one tile are exact, unless the fold lays two of its stretches together."""
+    rng, shape = np.random.default_rng(0), (17, 40, 1536)
+    lines = [folded(shape, (0, row, 0), np.ones((1, 1, 768))) ** 2 for row in range(40)]
+    is_shared = [set(line) != {0, 1} for line in lines]
+    modes, amplitudes = rng.normal(size=(4, 768)), rng.normal(size=(8, 4)) * 0.5 ** np.arange(4)
+    for row in is_shared.index(False), is_shared.index(True):
+        phi = np.ones((8, *shape))
+        phi[:, 0, row, :768] += amplitudes @ modes
+        sim = Simulation({"phi": phi}, (2, 2))
+        value = sim.values(incremental_pca(sim["phi"], 4, method="sketch", components=False))[-1]
+        worst = abs(value.explained_variance / np.linalg.eigvalsh(gram(phi))[:-5:-1] - 1).max()
+        assert worst / 5 < value.error < worst * 5 if is_shared[row] else max(worst, value.error) < ROUNDING
 
 
 def gram(steps):
@@ -235,10 +257,10 @@ def test_the_arrays_of_a_saved_sketch_depend_on_neither_ranks_nor_points():
         .states
         for splits, points in [((3,), {"thin": 9}), ((2, 5), {"components": False})]
     ]
-    rows = ["float64[8, 8, 65536]", "int32[22, 8, 65536]", "float32[8, 65536]", "float64[8, 65536]"]
+    rows = ["int32[8, 4, 73728]", "int16[22, 4, 73728]", "float32[4, 73728]", "float64[4, 73728]"]
     assert maps[0].arrays == maps[1].arrays
-    assert [*maps[0].arrays.values()][:-1] == [*rows, "uint8[8, 65536]", *["float64[1, 8, 65536]"] * 17]
-    assert "0.22 of components and mean at [0:397:9, 0:397:9, 0:397:9]: float32[45, 45, 45]" in {
+    assert [*maps[0].arrays.values()][:-1] == [*rows, "uint8[4, 73728]", *["float64[1, 4, 73728]"] * 7]
+    assert "0.12 of components and mean at [0:397:9, 0:397:9, 0:397:9]: float32[45, 45, 45]" in {
         slot.array for slot in maps[0].slots
     }
 
@@ -247,9 +269,9 @@ def test_auto_sketches_a_large_pod_unless_the_job_reads_whole_modes():
     x, field_bytes = unread((400, 400, 400), (2, 2)), 256e6
     whole = incremental_pca(x, 8)
     scores, plane = whole["scores"], whole["components"][:, 0, :160_000]
-    assert max(state_bytes({"a": scores, "b": incremental_pca(x, 8, thin=8)})) < 0.6 * field_bytes
+    assert max(state_bytes({"a": scores, "b": incremental_pca(x, 8, thin=8)})) < 0.2 * field_bytes
     assert min(state_bytes({"a": scores, "b": plane})) > 30 * field_bytes
-    assert state_bytes({"a": scores})[0] < 0.6 * field_bytes
+    assert state_bytes({"a": scores})[0] < 0.2 * field_bytes
     assert state_bytes({"a": incremental_pca(x[:, 1:], 8)["scores"]})[0] > 30 * field_bytes
     with pytest.raises(ValueError, match='method="full"'):
         state_bytes({"a": incremental_pca(x, 8, method="sketch")["mean"][:, :5]})

@@ -56,11 +56,12 @@ def encode(
     """
 
 def fold(values: _Array, scales: _Array, places: _Array, transposed: bool, out: _Array, /) -> None:
-    """Add float32 or float64 `values`, times float64 `scales` and signs, to the 256 x 256 buckets of `out`.
+    """Add float32 or float64 `values`, times float64 `scales` and signs, to the 192 x 2 x 192 sums of `out`.
 
-    `places` has two int64 rows: the global index of the first value, and for each axis how much the
-    number of a patch grows from one to the next. With `transposed`, the axes are the field's in reverse, and
-    so are those of `out`. Any strides will do, but a short or strided last axis is slow.
+    `places` has three int64 rows: the global index of the first value, for each axis how much the number of
+    a patch grows from one to the next, and the axes from the fastest in memory to the slowest. With
+    `transposed`, the axes are the field's in reverse, and so are those of `out`. Any strides will do, but a
+    short or strided last axis is slow.
     """
 
 def limit_lanes(lanes: int, /) -> None:

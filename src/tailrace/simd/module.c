@@ -314,7 +314,9 @@ static int can_fold(const Py_buffer *values, const Py_buffer *scales, const Py_b
     int axes = values->ndim;
     int fits = values->len && axes >= 2 && axes <= FOLD_AXES && scales->ndim == axes &&
                (!strcmp(values->format, "f") || !strcmp(values->format, "d")) && !strcmp(scales->format, "d") &&
-               places->len == 2 * axes * (Py_ssize_t)sizeof(int64_t) && doubles(out) == SIDE * SIDE;
+               places->len == 3 * axes * (Py_ssize_t)sizeof(int64_t) && doubles(out) == 2 * SIDE * SIDE;
+    for (int n = 0; fits && n < axes; n++)
+        fits = ((const uint64_t *)places->buf)[2 * axes + n] < (uint64_t)axes;
     return fits && !memcmp(values->shape, scales->shape, axes * sizeof(Py_ssize_t));
 }
 
@@ -326,7 +328,8 @@ static PyObject *fold(PyObject *module, PyObject *args) {
         return NULL;
     int fits = !PyObject_GetBuffer(array, &values, PyBUF_RECORDS_RO) &&
                !PyObject_GetBuffer(scale_array, &scales, PyBUF_RECORDS_RO) && can_fold(&values, &scales, &places, &out);
-    Fold work = {&values, &scales, places.buf, (int64_t *)places.buf + values.ndim, transposed, out.buf};
+    const int64_t *rows = places.buf;
+    Fold work = {&values, &scales, rows, rows + values.ndim, rows + 2 * values.ndim, transposed, out.buf};
     Py_BEGIN_ALLOW_THREADS
     if (fits)
         (values.itemsize == sizeof(float) ? loops->fold32 : loops->fold64)(&work);

@@ -1,14 +1,19 @@
 """Folds a field into a few buckets, so that inner products between its steps stay nearly as they were.
 
-This is a count sketch. Each element goes with a pseudo-random sign to one bucket of its tile. A squared
-length comes out unbiased, with a relative variance under 2 / BUCKETS if it all lies in one tile, and less if
-it is spread over several. Tiles, buckets and signs follow from the field's shape and global indices alone, so
-the sums do not depend on how ranks divide the field. `simd/fold.h` has the arithmetic.
+This is a count sketch. Each element goes to one bucket of its tile. A bucket has two sums, and the element is
+added to each with its own pseudo-random sign. Half of the sums' squared length estimates the field's without
+bias. Its relative variance is about 2 / SUMS if the field all lies in one tile, and less if it is spread over
+several. A bucket's two sums differ in size only if several elements meet there, which shows the error.
+
+Tiles, buckets and signs follow from the field's shape and global indices alone, so the sums do not depend on
+how ranks divide the field. `simd/fold.h` has the arithmetic.
 
 Saved states depend on every constant here.
 """
 
 import math
+from collections.abc import Sequence
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -18,14 +23,17 @@ from tailrace.analyses.pca.weighting import checked
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
 from tailrace.simd import _native
 
-SIDE = 256
-BUCKETS = SIDE**2
+SIDE = 192
+TILE_SHAPE = (SIDE, 2, SIDE)
+"""That of a tile's sums: the rows of buckets, the two sums, and the columns."""
+SUMS = math.prod(TILE_SHAPE)
 LEAST_TILES, MOST_TILES = 2, 64
 """With the most tiles the sketch is more accurate than the truncated basis that follows it."""
-GROWTH_BYTES = 8e6
+GROWTH_BYTES = 40e6
 """The number of tiles doubles when the field reaches this times the square of that number."""
 SHORT_AXIS = 16
 """An axis up to this length, such as a vector's components, gives runs that are slow to fold."""
+_ONE = np.ones(1)
 
 
 def axis_order(shape: tuple[int, ...]) -> list[int | None]:
@@ -34,7 +42,7 @@ def axis_order(shape: tuple[int, ...]) -> list[int | None]:
     long = [axis for axis, length in enumerate(shape) if length > SHORT_AXIS]
     if len(long) >= 2:
         return [long[0], *(axis for axis in axes if axis not in (long[0], long[-1])), long[-1]]
-    return [None] * (2 - len(axes)) + axes
+    return [None] * (2 - len(axes)) + [axis for axis in axes if axis not in long] + long
 
 
 def tile_edges(shape: tuple[int, ...], dtype: np.dtype[Any]) -> tuple[tuple[int, ...], ...]:
@@ -61,50 +69,61 @@ def even_grid(shape: tuple[int, ...], most_cells: int) -> tuple[tuple[int, ...],
 
 def fold(
     shape: tuple[int, ...],
-    buckets: NDArray[Any],
+    sums: NDArray[Any],
     start: tuple[int, ...],
     piece: NDArray[Any],
     weights: NDArray[Any] | None = None,
 ) -> None:
-    """Adds a piece, which lies within one tile of a field of this `shape`, to that tile's flat `buckets`.
+    """Adds a piece, which lies within one tile of a field of this `shape`, to that tile's flat `sums`.
 
     The field has two axes at least. `weights` have as many, and broadcast to the piece. A complex piece has
-    twice the buckets: those of its real part, and then those of its imaginary part.
+    twice the sums: those of its real part, and then those of its imaginary part.
     """
     if piece.dtype.kind == "c":
-        for half, part in zip(np.split(buckets, 2), (piece.real, piece.imag), strict=True):
+        for half, part in zip(np.split(sums, 2), (piece.real, piece.imag), strict=True):
             fold(shape, half, start, part, weights)
         return
     piece = np.require(piece, np.promote_types(piece.dtype, np.float32), "A")
-    weights = np.ones((1,) * piece.ndim) if weights is None else weights
-    patches = (math.ceil(shape[0] / SIDE), *shape[1:-1], math.ceil(shape[-1] / SIDE))
-    patch_steps = [math.prod(patches[axis + 1 :]) for axis in range(len(shape))]
-    # Transposing the buckets would take longer than a small piece does in any order.
-    if piece.size < BUCKETS or _cost_of_runs(piece, -1) <= _cost_of_runs(piece, 0):
-        _fold_along_last_axis(buckets, start, piece, weights, patch_steps, transposed=False)
+    # Transposing the sums would take longer than a small piece does in any order.
+    if piece.size < SUMS or _cost_of_runs(piece, -1) <= _cost_of_runs(piece, 0):
+        _fold_along_last_axis(sums, start, piece, weights, _patch_steps(shape), transposed=False)
     else:
-        own = np.zeros((SIDE, SIDE))
-        _fold_along_last_axis(own, start[::-1], piece.T, weights.T, patch_steps[::-1], transposed=True)
-        buckets += own.T.ravel()
+        own, weights = np.zeros(TILE_SHAPE), None if weights is None else weights.T
+        _fold_along_last_axis(own, start[::-1], piece.T, weights, _patch_steps(shape)[::-1], transposed=True)
+        sums += own.T.ravel()
 
 
 def _cost_of_runs(piece: NDArray[Any], axis: int) -> tuple[bool, int]:
-    return piece.shape[axis] == 1, abs(piece.strides[axis])
+    return piece.shape[axis] <= SHORT_AXIS, abs(piece.strides[axis])
+
+
+@cache
+def _patch_steps(shape: tuple[int, ...]) -> tuple[int, ...]:
+    """For each axis, how much the number of a patch grows from one to the next."""
+    patches = (math.ceil(shape[0] / SIDE), *shape[1:-1], math.ceil(shape[-1] / SIDE))
+    return tuple(math.prod(patches[axis + 1 :]) for axis in range(len(shape)))
 
 
 def _fold_along_last_axis(
-    buckets: NDArray[np.float64],
+    sums: NDArray[np.float64],
     start: tuple[int, ...],
     piece: NDArray[Any],
-    weights: NDArray[Any],
-    patch_steps: list[int],
+    weights: NDArray[Any] | None,
+    patch_steps: tuple[int, ...],
     *,
     transposed: bool,
 ) -> None:
     """The roots of large weights are taken a part at a time, so that they stay in the cache."""
+    order = sorted(range(piece.ndim), key=lambda axis: abs(piece.strides[axis]))
+
+    def add(starts: Sequence[int], values: NDArray[Any], scales: NDArray[np.float64]) -> None:
+        _native.fold(values, scales, np.array([starts, patch_steps, order], np.int64), transposed, sums)
+
+    if weights is None:  # For a small piece, `np.broadcast_to` would take as long as the fold.
+        add(start, piece, np.ndarray(piece.shape, np.float64, _ONE, 0, (0,) * piece.ndim))
+        return
     for part in tiles(weights.shape, TILE_ELEMENTS):
         cuts = [cut if length > 1 else slice(None) for cut, length in zip(part, weights.shape, strict=True)]
         values, scales = piece[*cuts], np.sqrt(checked(weights[*cuts]), dtype=np.float64, order="C")
         starts = [first + (cut.start or 0) for first, cut in zip(start, cuts, strict=True)]
-        places = np.array([starts, patch_steps], np.int64)
-        _native.fold(values, np.broadcast_to(scales, values.shape), places, transposed, buckets)
+        add(starts, values, np.broadcast_to(scales, values.shape))

@@ -51,23 +51,25 @@ class Form(NamedTuple):
     """That of the kept snapshots."""
     directions: int
     batch: int
+    is_single: bool
+    """Whether the frozen basis is only as precise as float32 data needs."""
 
     @classmethod
     def of(cls, request: Request, given: np.dtype[Any], spare: int) -> "Form":
         dtype, count = np.promote_types(given, np.float32), request.n_components
         directions = min(request.features, count + spare) + svd.TRIALS
-        frozen = _frozen_rows(dtype, count, directions)
+        form = cls(dtype, directions, BATCHES[-1], is_single=np.finfo(dtype).bits == 32)
+        frozen = form.frozen_rows(count)
         feature_bytes = sum(np.dtype(kind).itemsize * math.prod(rows) for kind, rows in frozen)
         steps = feature_bytes / (request.samples_a_step * dtype.itemsize)
-        return cls(dtype, directions, next((n for n in BATCHES if steps / n <= BASIS_TRAFFIC), BATCHES[-1]))
+        return form._replace(batch=next((n for n in BATCHES if steps / n <= BASIS_TRAFFIC), form.batch))
 
-
-def _frozen_rows(dtype: np.dtype[Any], count: int, directions: int) -> list[tuple[Any, tuple[int, ...]]]:
-    """For the first four arrays of a `Stack`: the type, and the shape that one feature has."""
-    parts = 2 if dtype.kind == "c" else 1
-    fine, coarse = ("i4", "i2") if dtype.itemsize == 4 * parts else ("f8", "i4")
-    others = directions + svd.PROBES - count
-    return [(fine, (parts * count,)), (coarse, (parts * others,)), (np.float32, ()), (precise(dtype), ())]
+    def frozen_rows(self, count: int) -> list[tuple[Any, tuple[int, ...]]]:
+        """For the first four arrays of a `Stack`: the type, and the shape that one feature has."""
+        parts, mean = 2 if self.dtype.kind == "c" else 1, precise(self.dtype)
+        fine, coarse = ("i4", "i2") if self.is_single else ("f8", "i4")
+        others = self.directions + svd.PROBES - count
+        return [(fine, (parts * count,)), (coarse, (parts * others,)), (np.float32, ()), (mean, ())]
 
 
 def truncated_pca(inputs: weighting.Inputs, request: Request, spare: int) -> VirtualArray:
@@ -83,7 +85,7 @@ def initial(request: Request, form: Form, step: da.Array) -> State:
 
 
 def empty_stack(count: int, samples: int, form: Form, chunks: _Chunks) -> Stack:
-    frozen = [zeros(kind, chunks, *rows) for kind, rows in _frozen_rows(form.dtype, count, form.directions)]
+    frozen = [zeros(kind, chunks, *rows) for kind, rows in form.frozen_rows(count)]
     return Stack._make([*frozen, zeros(np.uint8, chunks), (zeros(form.dtype, chunks, samples),) * form.batch])
 
 

@@ -36,8 +36,8 @@ CHUNK_POINTS = 1 << 15
 """The published points' chunks are at least this large, so that their frozen arrays travel only once."""
 CHUNK_PIECES = 128
 """Chunks are smaller than CHUNK_POINTS if each would else take points from more pieces than this."""
-SAMPLE_STRIDE = 31
-"""Every so many buckets show how a mode is spread over the tiles. An odd number meets all their columns."""
+BATCH = 7
+"""The steps for which a basis stays frozen. A sketch is small, so a long batch would save little traffic."""
 LEAST_NOISE = 1e-7
 """Rounding leaves this share of the variance unexplained in a fit, even if no direction was dropped."""
 
@@ -46,7 +46,8 @@ def sketched_pod(inputs: Inputs, request: Request, spare: int) -> VirtualArray:
     x = _on_feature_axes(inputs.x, request)
     buckets = _folded(x, inputs.weights)
     of_buckets = Request(buckets.shape[1:], (0, 1), request.n_components, None, request.forget)
-    form = pod.Form.of(of_buckets, buckets.dtype, spare)
+    # The fold's errors are far larger than those of a basis with few bits.
+    form = pod.Form.of(of_buckets, buckets.dtype, spare)._replace(batch=BATCH, is_single=True)
     sketch = scan(partial(_advance, request), partial(pod.initial, of_buckets, form), buckets)
     pca = sketch["pca"]
     if request.points is None:
@@ -84,10 +85,13 @@ def _folded(x: VirtualArray, weights: Any) -> VirtualArray:
         x,
         *others,
         tiles=folding.tile_edges(shape, x.dtype),
-        length=folding.BUCKETS * (2 if is_complex else 1),
+        length=folding.SUMS * (2 if is_complex else 1),
         dtype=np.float64,
     )
-    return sums[..., : folding.BUCKETS] + 1j * sums[..., folding.BUCKETS :] if is_complex else sums
+    if is_complex:
+        sums = sums[..., : folding.SUMS] + 1j * sums[..., folding.SUMS :]
+    halved: VirtualArray = sums * math.sqrt(0.5)  # Each element is in two sums.
+    return halved
 
 
 def _advance(request: Request, state: pod.State, buckets: da.Array) -> tuple[pod.State, dict[str, Any]]:
@@ -95,7 +99,7 @@ def _advance(request: Request, state: pod.State, buckets: da.Array) -> tuple[pod
     following, taken, record = pod.take(request.forget, state, snapshot, None)
     count = request.n_components
     by_tile = map_chunks(
-        without_copies(partial(_sampled_scatters, count)),
+        without_copies(partial(_fold_variances, count)),
         taken,
         record,
         chunks=(buckets.chunks[0], (count,)),
@@ -106,18 +110,23 @@ def _advance(request: Request, state: pod.State, buckets: da.Array) -> tuple[pod
     return following, {"pca": pca, "before": pod.whole(state[1]), "after": record}
 
 
-def _sampled_scatters(count: int, taken: pod.Taken, record: NDArray[np.void]) -> NDArray[np.float64]:
-    """Each component's scatter over a sample of one tile's buckets."""
-    sample = np.arange(0, folding.BUCKETS, SAMPLE_STRIDE)
-    rows = basis.present_rows(taken.stack, Bookkeeping.from_record(record), slice(count), sample)
-    return np.asarray(np.vecdot(rows, rows).real[None])
+def _fold_variances(count: int, taken: pod.Taken, record: NDArray[np.void]) -> NDArray[np.float64]:
+    """One tile's share of the variance of each component's relative error.
+
+    Elements that meet in a bucket add an error to the sum of its two squares. The difference of the squares
+    has the same distribution as that error.
+    """
+    tally = Bookkeeping.from_record(record)
+    rows = basis.present_rows(taken.stack, tally, slice(count), np.arange(folding.SUMS))
+    squares, scatters = abs(rows.reshape(count, *folding.TILE_SHAPE)) ** 2, tally.kept[:count, None]
+    gaps = (squares[:, :, 0] - squares[:, :, 1]).reshape(count, -1) / np.where(scatters, scatters, 1)
+    return np.asarray(np.vecdot(gaps, gaps)[None])
 
 
 def _describe(request: Request, record: NDArray[np.void], by_tile: NDArray[np.float64]) -> PCA:
     """`error` gains the fold's share: the largest of as many normal errors as there are components."""
     tally, count = Bookkeeping.from_record(record), request.n_components
-    shares = by_tile / np.where(by_tile.any(axis=0), by_tile.sum(axis=0), 1)
-    deviations = np.sqrt(2 * (shares**2).sum(axis=0) / folding.BUCKETS)
+    deviations = np.sqrt(by_tile.sum(axis=0))
     missing = tally.missing[:count] + math.sqrt(2 * math.log(2 * count)) * deviations * tally.kept[:count]
     return replace(tally._replace(missing=missing).describe(request), method="sketch")
 
@@ -141,12 +150,15 @@ class _Points(NamedTuple):
     coverage: Any
     """Each row of the basis, and then the mean, is a sum of steps. This is the Gram matrix of the
     coefficients of those that the points have had, each divided by its step's weight."""
+    scales: Any
+    """For each age of a frozen basis: the factors by which its rows were shortened beyond unit length."""
 
 
 def _initial_points(count: int, form: pod.Form, first: tuple[da.Array, Any, Any]) -> _Points:
     chunks, rows = first[0].chunks, form.directions + PROBES + 1
     stack, origin = pod.empty_stack(count, 1, form, chunks), pod.zeros(form.dtype, chunks)
-    return _Points(stack, origin, np.zeros(()), np.zeros((rows, rows), precise(form.dtype)))
+    coverage, scales = np.zeros((rows, rows), precise(form.dtype)), np.ones((1 + form.batch, rows - 1))
+    return _Points(stack, origin, np.zeros(()), coverage, scales)
 
 
 def _advance_points(
@@ -156,13 +168,16 @@ def _advance_points(
     samples, coverage = pod.whole(state.samples), pod.whole(state.coverage)
     origin = map_chunks(without_copies(_origin), state.origin, points, samples, chunks=chunks, dtype=dtype)
     snapshot = map_chunks(without_copies(_offset), points, origin, chunks=((1,), *chunks), dtype=dtype)
-    taken = pod.take_in_chunks(state.stack, before, snapshot, None)
     covered = delayed(without_copies(partial(_covered, forget)))(samples, coverage, before, after)
     fit = delayed(without_copies(partial(_fit, count)))(covered, after)
+    old_scales, rescaled = pod.whole(state.scales), delayed(without_copies(_rescaled))
+    scales = delayed(without_copies(_next_scales))(old_scales, covered, after)
+    taken = pod.take_in_chunks(state.stack, rescaled(before, old_scales), snapshot, None)
+    record = rescaled(after, scales)
 
     def gathered(function: Any, rows: int, dtype: np.dtype[Any]) -> da.Array:
         own = ((rows,), *chunks)
-        parts = map_chunks(without_copies(function), taken, after, fit, origin, chunks=own, dtype=dtype)
+        parts = map_chunks(without_copies(function), taken, record, fit, origin, chunks=own, dtype=dtype)
         flat = delayed(np.reshape)(pod.whole(parts), (rows, -1))
         return map_chunks(np.asarray, flat, chunks=((rows,), (origin.size,)), dtype=dtype)
 
@@ -171,6 +186,7 @@ def _advance_points(
         origin,
         map_chunks(itemgetter(0), covered, chunks=(), dtype=np.float64),
         map_chunks(itemgetter(1), covered, chunks=state.coverage.chunks, dtype=state.coverage.dtype),
+        map_chunks(np.asarray, scales, chunks=state.scales.chunks, dtype=np.float64),
     )
     return following, {
         "components": gathered(_components, count, dtype),
@@ -203,6 +219,26 @@ def _covered(
     rows, lengths = len(coverage), old.recipes[0].diagonal()
     mix, own = new.recipes[1, :, :rows] / np.where(lengths, lengths, np.inf), new.recipes[1, :, rows]
     return np.asarray(samples + 1), mix @ coverage @ mix.conj().T / forget + np.outer(own, own.conj())
+
+
+def _next_scales(scales: NDArray[Any], covered: tuple[Any, Any], record: NDArray[np.void]) -> NDArray[Any]:
+    """Points that have missed some steps store all their rows on the scale of the longest.
+
+    A weak row is a sum of steps that nearly cancel, so a part of that sum can be as long as any row. At its
+    usual scale it would take all the digits, which the rows of a frozen basis share.
+    """
+    tally = Bookkeeping.from_record(record)
+    lengths = tally.recipes[0].diagonal()[:-1].real
+    is_partial = covered[0] < Counts(*tally.counts).samples
+    latest = np.divide(lengths.max(), lengths, out=np.ones(len(lengths)), where=is_partial & (lengths > 0))
+    return np.vstack([latest, scales[:-1]])
+
+
+def _rescaled(record: NDArray[np.void], scales: NDArray[np.float64]) -> NDArray[np.void]:
+    """The record whose recipes suit the points' frozen rows."""
+    own = record.copy()
+    own["recipes"][..., : scales.shape[1]] *= scales[:, None]
+    return own
 
 
 def _fit(count: int, covered: tuple[Any, NDArray[Any]], record: NDArray[np.void]) -> NDArray[Any]:

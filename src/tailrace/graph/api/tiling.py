@@ -2,8 +2,9 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import lru_cache
 from itertools import product
 from math import prod
 from typing import Any, NamedTuple, TypeAlias
@@ -71,24 +72,28 @@ class _Adder:
     length: int
     dtype: np.dtype[Any]
 
-    def parts(self, cell: Region) -> Iterator[tuple[int, Region]]:
-        """Each tile that the cell meets, by its number in C order, with what the two have in common."""
-        for part in product(*map(cut, self.tiles, cell)):
-            number = 0
-            for edges, axis in zip(self.tiles, part, strict=True):
-                number = number * (len(edges) - 1) + bisect_right(edges, axis.start) - 1
-            yield number, part
-
     def add_up(self, regions: Sequence[Region], *arrays: Array) -> _Sums:
         """`arrays` has each argument's values for the first cell, then for the second, and so on."""
         sums: _Sums = defaultdict(lambda: np.zeros(self.length, self.dtype))
         each = len(arrays) // len(regions)
         for number, cell in enumerate(regions):
-            for tile, part in self.parts(cell):
-                index = index_of(part, cell)
-                own = [y[_broadcast(index, y.shape, slice(1))] for y in arrays[number * each :][:each]]
-                self.deposit(sums[tile], tuple(axis.start for axis in part), *own)
+            x, *others = arrays[number * each : (number + 1) * each]
+            for tile, start, index in _parts(self.tiles, cell):
+                own = [y[_broadcast(index, y.shape, slice(1))] for y in others]
+                self.deposit(sums[tile], start, x[index], *own)
         return dict(sums)
+
+
+@lru_cache(1 << 13)
+def _parts(tiles: Edges, cell: Region) -> list[tuple[int, tuple[int, ...], tuple[Any, ...]]]:
+    """Each tile that the cell meets: its number in C order, and the overlap's start and index in the cell."""
+    parts = []
+    for part in product(*map(cut, tiles, cell)):
+        number = 0
+        for edges, axis in zip(tiles, part, strict=True):
+            number = number * (len(edges) - 1) + bisect_right(edges, axis.start) - 1
+        parts.append((number, tuple(axis.start for axis in part), index_of(part, cell)))
+    return parts
 
 
 def _broadcast(index: Sequence[Any], shape: Sequence[int], only: Any) -> tuple[Any, ...]:
@@ -186,6 +191,6 @@ class _TileSums(Derived):
                 piece,
                 *(gather(graph, y, _broadcast(cell, y.shape, range(1)), lag) for y in others),
             ]
-            group.tiles.update(tile for tile, _ in self._adder.parts(cell))
+            group.tiles.update(tile for tile, _, _ in _parts(self._adder.tiles, cell))
             group.size_bytes += count(cell) * x.dtype.itemsize
         return groups
