@@ -62,6 +62,29 @@ def test_the_parts_of_a_package_have_no_cycle(package):
     assert set(TopologicalSorter(uses).static_order()) >= parts
 
 
+def executed_imports(node):
+    """The dotted names that a module imports when it runs, whether at its top or inside a function."""
+    if isinstance(node, ast.Import):
+        yield from (alias.name for alias in node.names)
+    elif isinstance(node, ast.ImportFrom):
+        yield from (f"{node.module}.{alias.name}" for alias in node.names)
+    elif not (isinstance(node, ast.If) and ast.unparse(node.test) == "TYPE_CHECKING"):
+        for child in ast.iter_child_nodes(node):
+            yield from executed_imports(child)
+
+
+def test_the_modules_have_no_cycle():
+    paths = {
+        ".".join(path.relative_to(SOURCE.parent).with_suffix("").parts).removesuffix(".__init__"): path
+        for path in [*SOURCE.rglob("*.py"), *SOURCE.rglob("*.pyi")]  # A stub stands for a module in C.
+    }
+    uses = {}
+    for module, path in paths.items():
+        names = executed_imports(ast.parse(path.read_text()))
+        uses[module] = {name if name in paths else name.rpartition(".")[0] for name in names} - {module}
+    assert set(TopologicalSorter(uses).static_order()) >= paths.keys()
+
+
 @pytest.mark.parametrize("layer", GRAPH_LAYERS)
 def test_a_layer_of_the_graph_imports_only_those_below_it(layer):
     names = [name for name in imports_of(f"graph/{layer}") if name.startswith("tailrace.graph.")]

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import nested
-from tailrace.graph.api.array import VirtualArray
+from tailrace.graph.api.base import ArrayBase
 from tailrace.graph.ir.expressions import with_axis
 from tailrace.graph.ir.fields import Constant
 from tailrace.graph.rules import labelling, selecting
@@ -43,17 +43,17 @@ class _Operand:
 
 
 def has_time(x: Any) -> bool:
-    return isinstance(x, VirtualArray) and not x.static
+    return isinstance(x, ArrayBase) and not x.static
 
 
-def is_constant(x: VirtualArray) -> bool:
+def is_constant(x: ArrayBase) -> bool:
     """Whether it is made of the analyst's own numbers alone."""
     return all(isinstance(view.field, Constant) for view in x.expression.views)
 
 
 def _operand(x: Any) -> _Operand:
     """The labelled constants are an `xarray.DataArray` and an `AxisArray`."""
-    if isinstance(x, VirtualArray):
+    if isinstance(x, ArrayBase):
         return _Operand(x, x.axes, is_constant(x))
     if not (dims := getattr(x, "dims", None)):
         return _Operand(x)
@@ -71,14 +71,16 @@ def _operand(x: Any) -> _Operand:
     return _Operand(values, axes)
 
 
-def with_labels(x: Any, run: str) -> Any:
-    """Turns a labelled constant into a static array, so that its labels follow it through any function."""
-    if isinstance(x, VirtualArray):
+def with_labels(x: Any, other: ArrayBase) -> Any:
+    """Turns a labelled constant into a static array, so that its labels follow it through any function.
+
+    `other` is a virtual array that it meets.
+    """
+    if isinstance(x, ArrayBase):
         return x
-    own = _operand(x)
-    return (
-        VirtualArray(Constant(own.values).view(), Timeline(run, None), own.axes) if own.axes else own.values
-    )
+    if not (own := _operand(x)).axes:
+        return own.values
+    return type(other)(Constant(own.values).view(), Timeline(other.timeline.run, None), own.axes)
 
 
 def broadcast(given: Sequence[Any], joined: int | None = None) -> list[Any]:
@@ -102,7 +104,7 @@ def paired(given: Sequence[Any], terms: Sequence[Sequence[Hashable]]) -> list[An
     return _paired(operands, [t[len(t) - len(x.axes) :] for x, t in zip(operands, terms, strict=True)])
 
 
-def along(x: VirtualArray, given: Any, axes: Sequence[int]) -> Any:
+def along(x: ArrayBase, given: Any, axes: Sequence[int]) -> Any:
     """Implements `VirtualArray.aligned`."""
     shape = [x.expression.shape[n] for n in axes]
     frame = _Operand(np.broadcast_to(False, shape), [x.axes[n] for n in axes], is_constant=False)
@@ -120,14 +122,14 @@ def check_arguments(given: Any, broadcasts: bool = False) -> None:
     # They count as virtual arrays, since a constant would be looked up.
     for a, b in combinations([replace(x, is_constant=False) for x in operands], 2):
         if _lengths(a) == _lengths(b) or (
-            broadcasts and all(isinstance(x.values, VirtualArray) for x in (a, b))
+            broadcasts and all(isinstance(x.values, ArrayBase) for x in (a, b))
         ):
             _paired([a, b], [range(-len(x.axes), 0) for x in (a, b)])
 
 
 def _is_labelled_step(x: Any) -> bool:
     """A constant that has a time axis is a table for the function to look into."""
-    if isinstance(x, VirtualArray):
+    if isinstance(x, ArrayBase):
         return any(axis.name for axis in x.axes)
     return hasattr(type(x), "variable") and TIME_DIM not in x.dims and x.dtype.kind in "biufc"
 

@@ -1,7 +1,6 @@
 """The virtual array: a simulation field with an unbounded time axis in front, and no data."""
 
-from collections.abc import Callable, Iterable, Sequence
-from copy import copy
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
 from html import escape
@@ -17,6 +16,8 @@ from numpy.lib.array_utils import normalize_axis_tuple
 
 from tailrace.executor import nested
 from tailrace.executor.kernels import guards
+from tailrace.graph.api import alignment, dispatch
+from tailrace.graph.api.base import PASS_IT
 from tailrace.graph.api.labelled import WINDOW_DIM, Labelled
 from tailrace.graph.api.methods import ArrayMethods
 from tailrace.graph.dask import adapter
@@ -24,10 +25,9 @@ from tailrace.graph.dask.numpy_calls import with_numpy_meanings
 from tailrace.graph.dask.scans import trace_scan
 from tailrace.graph.dask.tracing import trace_map
 from tailrace.graph.ir import history, precision
-from tailrace.graph.ir.expressions import Expression, Places
+from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import TIME, Source
 from tailrace.graph.ir.gather import Applied
-from tailrace.graph.ir.origins import Origin
 from tailrace.graph.rules import calls, foreign, indexing, labelling, trials
 from tailrace.graph.rules.labelling import Axis
 from tailrace.graph.rules.timeline import USE_LAG, Timeline, combine
@@ -37,73 +37,9 @@ from tailrace.protocol.state.public_calls import check_version, public_call
 
 Axes: TypeAlias = int | str | Sequence[int | str] | None
 
-PASS_IT = "to use a second virtual array inside a function, pass it in, as in x.map(f, y)"
-
 
 class VirtualArray(ArrayMethods, Labelled):
     """Behaves like a NumPy array whose first axis is the simulation's steps. A static one lacks that axis."""
-
-    picked = False
-    """Whether it was taken by key out of a Python object. It may be numbers, of unknown shape."""
-
-    def __init__(
-        self, step: Any, timeline: Timeline, axes: Iterable[Axis] | None = None, units: str | None = None
-    ) -> None:
-        self.step = step
-        """The expression of one step, or a dict, tuple or dataclass that holds expressions."""
-        self.timeline = timeline
-        unnamed = () if self.opaque else (Axis(),) * len(step.shape)
-        self.axes, self.units = unnamed if axes is None else labelling.distinct(axes), units
-        precision.require_portable(self.dtype)
-
-    @property
-    def static(self) -> bool:
-        return self.timeline.window is None
-
-    @property
-    def opaque(self) -> bool:
-        """Whether each step's value is some Python object rather than an array."""
-        return not isinstance(self.step, Expression) or self.step.opaque
-
-    @property
-    def expression(self) -> Expression:
-        if (items := nested.children(self.step)) is not None:
-            raise TypeError(f"each step of this holds the items {list(items)}: take one out by its key")
-        if self.opaque:
-            raise TypeError(
-                "each step of this is a Python object of unknown shape: publish it, or make an array of it "
-                "with x.apply(f, shape=..., dtype=...), where f can be np.asarray or take out a field"
-            )
-        expression: Expression = self.step
-        return expression
-
-    @property
-    def shape(self) -> tuple[Any, ...]:
-        spatial = () if self.opaque else self.expression.shape
-        return spatial if self.static else (inf, *spatial)
-
-    @property
-    def ndim(self) -> int:
-        return len(self.shape)
-
-    @property
-    def dtype(self) -> np.dtype[Any]:
-        return np.dtype(object) if self.opaque else self.expression.dtype
-
-    @property
-    def origin(self) -> Origin | None:
-        """The way back to global indices, if the elements are those of a simulation array."""
-        return None if self.opaque else self.expression.origin
-
-    @property
-    def places(self) -> Places:
-        """For each spatial axis, its elements' indices in the simulation's array, if they have any."""
-        return () if self.opaque else self.expression.places
-
-    @property
-    def rolled_places(self) -> tuple[Any, ...]:
-        """Along an axis that a roll has shifted, the indices that its elements came from. Otherwise None."""
-        return tuple(axis.rolled_places for axis in self.axes)
 
     @property
     @public_call
@@ -111,21 +47,6 @@ class VirtualArray(ArrayMethods, Labelled):
         """Each step's simulation time. Like a Python float, it leaves a float32 array float32."""
         self._require_time("time")
         return self.derive(TIME.view())
-
-    def derive(self, step: Any, axes: Iterable[Axis] | None = None) -> "VirtualArray":
-        """Another array on the same steps. It has no labels but the `axes` that it is given."""
-        return VirtualArray(step, self.timeline, axes)
-
-    def altered(self, **attributes: Any) -> "VirtualArray":
-        """A copy that keeps its labels, and whatever else is not named."""
-        duplicate = copy(self)
-        vars(duplicate).update(attributes)
-        return duplicate
-
-    def __copy__(self) -> "VirtualArray":
-        duplicate = object.__new__(VirtualArray)
-        vars(duplicate).update(vars(self))
-        return duplicate
 
     @public_call
     def lag(self, k: int = 1) -> "VirtualArray":
@@ -152,7 +73,7 @@ class VirtualArray(ArrayMethods, Labelled):
         """
         if elementwise:
             safe = partial(guards.call_on_copies, foreign.frozen(f)) if foreign.is_foreign(f) else f
-            result: VirtualArray = dispatch.apply_elementwise(safe, self, *others)
+            result = dispatch.apply_elementwise(safe, self, *others)
             return result.altered(step=trials.checked(result.expression))
         steps, timeline = _unwrap([self, *others])
         return VirtualArray(trace_map(with_numpy_meanings(f), steps), timeline)
@@ -342,7 +263,3 @@ def scan(
     except TypeError:
         output = trace_scan(with_numpy_meanings(f), nested.apply(delayed, initial), step)
     return VirtualArray(output, timeline).altered(picked=isinstance(output, Expression) and output.opaque)
-
-
-# NumPy's functions are written in terms of the class above, so they are imported after it.
-from tailrace.graph.api import alignment, dispatch  # noqa: E402

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any
+from typing import TYPE_CHECKING, Any, cast
 
 import numpy as np
 from dask.delayed import delayed
@@ -10,10 +10,14 @@ from dask.delayed import delayed
 from tailrace.executor import nested
 from tailrace.graph.api import alignment
 from tailrace.graph.api.alignment import has_time
-from tailrace.graph.api.array import PASS_IT, VirtualArray, common_timeline
+from tailrace.graph.api.base import PASS_IT, ArrayBase
 from tailrace.graph.dask.tracing import LAZY
 from tailrace.graph.rules import calls, labelling, operations
 from tailrace.graph.rules.calls import FUNCTIONS, USE_APPLY, public_name
+from tailrace.graph.rules.timeline import combine
+
+if TYPE_CHECKING:
+    from tailrace.graph.api.array import VirtualArray
 
 _UFUNC_METHODS: dict[tuple[np.ufunc, str], Callable[..., Any]] = {
     (np.add, "reduce"): np.sum,
@@ -43,14 +47,14 @@ def call_function(function: Any, args: Sequence[Any], options: dict[str, Any]) -
     named = calls.honoured(function, named)
     if implementation.virtual is not None:
         fixed = {name: value for name, value in named.items() if name not in implementation.virtual}
-        if not isinstance(positional[0], VirtualArray) or virtual_among(fixed):
+        if not isinstance(positional[0], ArrayBase) or virtual_among(fixed):
             allowed = "".join(f" and `{name}`" for name in implementation.virtual)
             raise TypeError(
                 f"only the first argument{allowed} of {public_name(function)} can be virtual: "
                 "pass several virtual arrays to plain NumPy code with x.apply(f, y, shape=..., dtype=...)"
             )
     arrays = virtual_among([positional, named])
-    with_labels = partial(nested.apply, partial(alignment.with_labels, run=arrays[0].timeline.run))
+    with_labels = partial(nested.apply, partial(alignment.with_labels, other=arrays[0]))
     if implementation.virtual is None and function is not np.polyval:  # Its coefficients meet no axis.
         positional, named = with_labels((positional, named))
     else:
@@ -77,7 +81,7 @@ def call_ufunc(ufunc: np.ufunc, method: str, inputs: Sequence[Any], options: dic
     return _with_units(ufunc, virtual_among(inputs), apply_elementwise(function, *inputs))
 
 
-def index_by_lists(x: VirtualArray, key: Any) -> Any:
+def index_by_lists(x: ArrayBase, key: Any) -> Any:
     return FUNCTIONS[np.ndarray.__getitem__].run(None, x, key)
 
 
@@ -86,29 +90,29 @@ def refuse_where(where: Any) -> None:
         raise TypeError("`where` would leave elements unset: write np.where(condition, value, otherwise)")
 
 
-def virtual_among(value: Any) -> list[VirtualArray]:
-    return nested.split(value, VirtualArray)[1]
+def virtual_among(value: Any) -> list["VirtualArray"]:
+    return cast("list[VirtualArray]", nested.split(value, ArrayBase)[1])
 
 
 def _nth(function: Callable[..., Any], n: int, *args: Any) -> Any:
     return function(*args)[n]
 
 
-def _with_units(function: Any, operands: Sequence[VirtualArray], result: Any) -> Any:
+def _with_units(function: Any, operands: Sequence[ArrayBase], result: Any) -> Any:
     """Gives the result its operands' common unit, if the function keeps units. Booleans are ignored."""
-    if not isinstance(result, VirtualArray):
+    if not isinstance(result, ArrayBase):
         return result
     units = {x.units for x in operands if x.dtype != bool}
     return result.altered(units=units.pop() if function in labelling.KEEP_UNITS and len(units) == 1 else None)
 
 
-def apply_elementwise(function: Callable[..., Any], *operands: Any) -> VirtualArray:
+def apply_elementwise(function: Callable[..., Any], *operands: Any) -> "VirtualArray":
     """Broadcasts as NumPy does, once the axes are aligned. One number a step goes with any shape."""
-    arrays = [x for x in operands if isinstance(x, VirtualArray)]
+    arrays = cast("list[VirtualArray]", [x for x in operands if isinstance(x, ArrayBase)])
     if any(x.picked for x in arrays):
         return _on_whole_values(function, operands)
-    timeline = common_timeline(arrays)
-    given = [_operand(alignment.with_labels(x, timeline.run)) for x in operands]
+    timeline = combine([x.timeline for x in arrays])
+    given = [_operand(alignment.with_labels(x, arrays[0])) for x in operands]
     if ndim := max((len(x.axes) for x in arrays if not x.static), default=0):
         given = [x[0, ...] if _stands_for_every_step(x, ndim) else x for x in given]
     aligned = alignment.broadcast(given)
@@ -120,23 +124,23 @@ def apply_elementwise(function: Callable[..., Any], *operands: Any) -> VirtualAr
             "reduce with keepdims=True, or add axes as in x[:, None]"
         )
     step = operations.elementwise(function, [getattr(x, "expression", x) for x in aligned])
-    labelled = [(x, alignment.is_constant(x)) for x in aligned if isinstance(x, VirtualArray)]
+    labelled = [(x, alignment.is_constant(x)) for x in aligned if isinstance(x, ArrayBase)]
     axes = []
     for n in range(-len(step.shape), 0):
         meeting = [(x.axes[n], x.shape[n], is_constant) for x, is_constant in labelled if len(x.axes) >= -n]
         axes.append(labelling.of_result(meeting, step.shape[n]))
-    return VirtualArray(step, timeline, axes)
+    return type(arrays[0])(step, timeline, axes)
 
 
 def _stands_for_every_step(x: Any, ndim: int) -> bool:
     """Whether it lacks a time axis, but has a nameless one of length 1 where `ndim` axes have time."""
     if has_time(x) or np.ndim(x) != ndim + 1 or np.shape(x)[0] != 1:
         return False
-    return not isinstance(x, VirtualArray) or x.dims[0] is None
+    return not isinstance(x, ArrayBase) or x.dims[0] is None
 
 
 def _operand(x: Any) -> Any:
-    if isinstance(x, VirtualArray):
+    if isinstance(x, ArrayBase):
         x.expression  # noqa: B018 (It raises for a Python object, which has no elements.)
         return x
     if isinstance(x, LAZY):
@@ -144,11 +148,11 @@ def _operand(x: Any) -> Any:
     return x if x is None or np.isscalar(x) else calls.constant(x)
 
 
-def _on_whole_values(function: Callable[..., Any], operands: Sequence[Any]) -> VirtualArray:
+def _on_whole_values(function: Callable[..., Any], operands: Sequence[Any]) -> "VirtualArray":
     """Maths on a field of a Python object, such as a PCA's. Its shape is known only on the workers."""
-    given = [x if isinstance(x, VirtualArray) and x.picked else _operand(x) for x in operands]
-    skeleton, (first, *others) = nested.split(given, VirtualArray)
-    result: VirtualArray = first.map(delayed(partial(_call, function, skeleton)), *others)
+    given = [x if isinstance(x, ArrayBase) and x.picked else _operand(x) for x in operands]
+    skeleton, (first, *others) = nested.split(given, ArrayBase)
+    result = cast("VirtualArray", first).map(delayed(partial(_call, function, skeleton)), *others)
     return result.altered(picked=True)
 
 

@@ -2,22 +2,19 @@
 
 from collections.abc import Mapping
 from dataclasses import replace
-from typing import TYPE_CHECKING, Any, NoReturn, cast
+from typing import Any, NoReturn, Self, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.executor import nested
+from tailrace.graph.api.base import ArrayBase
 from tailrace.graph.ir.expressions import with_axis
 from tailrace.graph.rules import labelling, selecting
 from tailrace.graph.rules.axis_arrays import AxisArray
 from tailrace.graph.rules.calls import PUT_IT_FIRST, constant
 from tailrace.graph.rules.labelling import Axis
-from tailrace.protocol.arrays.labels import TIME_DIM, Labels
+from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.state.public_calls import public_call
-
-if TYPE_CHECKING:
-    from tailrace.graph.api.array import VirtualArray
 
 WINDOW_DIM = "window"
 
@@ -33,21 +30,9 @@ class _Coordinates(dict[str, NDArray[Any]]):
         return dict, (dict(self),)
 
 
-class Labelled:
-    axes: tuple[Axis, ...]
-    """The labels of each spatial axis."""
-    units: str | None
+class Labelled(ArrayBase):
     item_labels: Mapping[str, Labels] = {}
     """Where each step is a dict or another structure: the labels of the arrays in it, by key."""
-
-    @property
-    def _array(self) -> "VirtualArray":
-        return cast("VirtualArray", self)
-
-    @property
-    def dims(self) -> tuple[str | None, ...]:
-        """Each axis' name, time included. An axis that has none has None."""
-        return (*[TIME_DIM] * (not self._array.static), *(axis.name for axis in self.axes))
 
     @property
     def coords(self) -> dict[str, NDArray[Any]]:
@@ -61,38 +46,25 @@ class Labelled:
         return labelling.to_plain(self.axes, self.units)
 
     @public_call
-    def labelled(self, labels: Labels | None, key: str | None = None) -> "VirtualArray":
+    def labelled(self, labels: Labels | None, key: str | None = None) -> Self:
         """The same values with other labels, such as `x.labels`, or none. With `key`, those of one item."""
-        x = self._array
         if key is not None:
             others = {name: each for name, each in self.item_labels.items() if name != key}
-            return x.altered(item_labels=others if labels is None else others | {key: labels})
+            return self.altered(item_labels=others if labels is None else others | {key: labels})
         if labels is None:
-            return x.altered(axes=tuple(Axis(rolled_places=a.rolled_places) for a in self.axes), units=None)
-        axes = labelling.from_plain(labels, x.expression.shape)
-        return x.altered(axes=labelling.distinct(axes), units=labels.units)
+            return self.altered(
+                axes=tuple(Axis(rolled_places=a.rolled_places) for a in self.axes), units=None
+            )
+        axes = labelling.from_plain(labels, self.expression.shape)
+        return self.altered(axes=labelling.distinct(axes), units=labels.units)
 
     def published_labels(self) -> dict[str, Labels]:
         """What `AnalysisSpec.labels` holds for this analysis."""
         labelled = self.units is not None or any(axis.name not in (None, WINDOW_DIM) for axis in self.axes)
         return {"": self.labels} if labelled else dict(self.item_labels)
 
-    def axis_numbers(self, axis: Any) -> Any:
-        """The same axis or axes, with its number in the place of each name. Time is axis 0."""
-        return nested.apply(lambda each: self._axis_number(each) if isinstance(each, str) else each, axis)
-
-    def _axis_number(self, name: str) -> int:
-        if name not in self.dims:
-            raise ValueError(
-                f"no axis is named {name!r}: the axes are {self.dims}. A simulation names them with "
-                "Block(..., dims=), and y.labelled(x.labels) names those of what map, scan or apply returns"
-            )
-        return self.dims.index(name)
-
     @public_call
-    def isel(
-        self, indexers: Mapping[str, Any] | None = None, /, drop: bool = False, **named: Any
-    ) -> "VirtualArray":
+    def isel(self, indexers: Mapping[str, Any] | None = None, /, drop: bool = False, **named: Any) -> Self:
         """Indexes by axis name. Each list chooses along its own axis, apart from any other list.
 
         As in xarray, DataArrays that share a dimension choose points, and the result has that dimension.
@@ -110,7 +82,7 @@ class Labelled:
         tolerance: float | None = None,
         drop: bool = False,
         **named: Any,
-    ) -> "VirtualArray":
+    ) -> Self:
         """Indexes by coordinate. A slice includes both of its ends."""
         given = {**(indexers or {}), **named}
         keys = {}
@@ -127,11 +99,11 @@ class Labelled:
         return x.altered(axes=tuple(replace(a, taken_from=None) if a.name in listed else a for a in x.axes))
 
     def _spatial_number(self, name: str) -> int:
-        return self._axis_number(name) - (not self._array.static)
+        return self._axis_number(name) - (not self.static)
 
-    def _chosen(self, keys: Mapping[str, Any], given: Mapping[str, Any]) -> "VirtualArray":
+    def _chosen(self, keys: Mapping[str, Any], given: Mapping[str, Any]) -> Self:
         """`keys` are the indices, and `given` is what the analyst wrote for each, maybe a DataArray."""
-        x = self._array
+        x: Any = self
         by_dim: dict[str, dict[str, Any]] = {}
         for name in sorted(keys, key=self._axis_number):
             dim, key = name, keys[name]
@@ -160,7 +132,7 @@ class Labelled:
                 x = x.altered(
                     axes=with_axis(x.axes, axis - (not x.static), labelling.of_constant(points, dim))
                 )
-        return x
+        return cast(Self, x)
 
 
 def _is_data_array(value: Any) -> bool:
