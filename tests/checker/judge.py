@@ -115,7 +115,7 @@ def judge(record: Record, models: Mapping[str, Model], excuses: Excuses | None =
     alert_alone = used - {got.step for reading in others for got in reading.results if got.status in USED}
     found = [*_one_verdict(steps), *_given(steps, record.readings)]
     for log in record.ranks:
-        found += _receipts(log, record.put_timeout_s + excuses.lateness_s)
+        found += _receipts(log, record.put_timeout_s, excuses)
         found += _summary(log, excuses)
         found += _sizes(log, used, alert_alone)
     for reading in record.readings:
@@ -172,14 +172,14 @@ def _since(reading: Reading) -> Iterator[Violation]:
             )
 
 
-def _receipts(log: RankLog, bound_s: float) -> Iterator[Violation]:
+def _receipts(log: RankLog, timeout_s: float, excuses: Excuses) -> Iterator[Violation]:
     for count, put in enumerate(log.puts):
         if put.step != count:
             yield Violation("whole", put.step, f"this was put number {count} of rank {log.rank}")
-        if put.stall_s > bound_s:
+        if excuses.overran(put.stall_s, put.queued_s, timeout_s):
             spent = f"{put.stall_s:.3f} s in put ({put.queued_s:.3f} s without a core)"
             yield Violation("bounded", put.step, f"rank {log.rank} spent {spent} at {put.started_at:.2f}")
-        if put.fresh_pages * SLOW_PAGE_S > bound_s:
+        if put.fresh_pages * SLOW_PAGE_S > timeout_s + excuses.lateness_s:
             yield Violation(
                 "bounded", put.step, f"rank {log.rank} needed {put.fresh_pages} fresh pages in put"
             )
@@ -199,7 +199,7 @@ def _summary(log: RankLog, excuses: Excuses) -> Iterator[Violation]:
             yield Violation("saved", put.step, f"rank {log.rank} closed without naming this pending step")
     if closed.undelivered and not excuses.undelivered:
         yield Violation("saved", closed.undelivered[0], f"rank {log.rank} left {closed.undelivered} behind")
-    if closed.took_s > closed.timeout_s + excuses.lateness_s + 0.1:
+    if excuses.overran(closed.took_s, closed.queued_s, closed.timeout_s + 0.1):
         yield Violation("bounded", None, f"rank {log.rank} overran in close: {closed}")
 
 

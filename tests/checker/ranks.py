@@ -2,6 +2,7 @@
 
 import ctypes
 import resource
+import threading
 import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -32,8 +33,15 @@ def hold_the_gil(seconds: float) -> None:
 
 
 def _hindrances() -> tuple[float, int]:
-    """How long this thread has waited for a core so far, and its page faults."""
-    queued_ns = int(Path("/proc/thread-self/schedstat").read_bytes().split()[1])
+    """How long this thread and the bridges' have waited for a core so far, and this thread's page faults.
+
+    The bridges' thread counts because it may lose its core while it holds the GIL.
+    """
+    threads = [each for each in threading.enumerate() if each.name == "tailrace"]
+    paths = (
+        Path(f"/proc/self/task/{each.native_id}/schedstat") for each in (threading.current_thread(), *threads)
+    )
+    queued_ns = sum(int(path.read_bytes().split()[1]) for path in paths)
     return queued_ns / 1e9, resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
 
 
@@ -130,12 +138,11 @@ class Ranks:
         limit_s = 600 if timeout_s is None else timeout_s
 
         def close_one(rank: int) -> Ended:
-            began = time.perf_counter()
+            (queued_before_s, _), began = _hindrances(), time.perf_counter()
             summary = self.bridges[rank].close(*[] if timeout_s is None else [timeout_s])
             took_s = time.perf_counter() - began
-            return Ended(
-                rank, Closed(summary.accepted, summary.skipped, summary.undelivered, took_s, limit_s)
-            )
+            timing = took_s, limit_s, min(took_s, _hindrances()[0] - queued_before_s)
+            return Ended(rank, Closed(summary.accepted, summary.skipped, summary.undelivered, *timing))
 
         with ThreadPoolExecutor(len(self.bridges)) as pool:
             endings = list(pool.map(close_one, self.bridges))

@@ -19,7 +19,7 @@ class Put(Struct, array_like=True, gc=False):
     stall_s: float = 0.0
     started_at: float = 0.0
     queued_s: float = 0.0
-    """The part of the stall in which the caller was ready to run, and had no core."""
+    """The part of the stall in which the caller or the bridge's thread was ready to run, and had no core."""
     fresh_pages: int = 0
     """The caller's page faults."""
 
@@ -32,6 +32,8 @@ class Closed(Struct, frozen=True):
     undelivered: list[int]
     took_s: float = 0.0
     timeout_s: float = 30.0
+    queued_s: float = 0.0
+    """As in `Put`."""
 
 
 class RankLog(Struct):
@@ -115,3 +117,8 @@ class Excuses(Struct, frozen=True):
     """Ranks may have closed while the cluster was out of reach."""
     lateness_s: float = 0.0
     """How long the operating system may keep a rank off the processor."""
+    queueing: bool = False
+    """Other programs share the ranks' cores, so a call's measured wait for a core does not count."""
+
+    def overran(self, took_s: float, queued_s: float, limit_s: float) -> bool:
+        return took_s - (queued_s if self.queueing else 0) > limit_s + self.lateness_s

@@ -1,8 +1,10 @@
-"""One cluster for all the tests of a file that ask for it."""
+"""The tests of a file that ask for a cluster share one."""
 
 import pytest
 
 import tailrace
+from tailrace.bridge import api
+from tests.system import PATIENCE_S
 
 
 @pytest.fixture(scope="module")
@@ -15,3 +17,13 @@ def cluster():
 def client(cluster):
     with tailrace.Client(cluster.address) as client:
         yield client
+
+
+@pytest.fixture
+def patient_bridges(monkeypatch):
+    """A bridge that decides to wait for its thread waits until that is done, however late it gets a core.
+
+    The bridge also needs a long `put_timeout`.
+    """
+    for limit in ("CATCH_UP_S", "FIRST_CATCH_UP_S", "STEERING_CATCH_UP_S"):
+        monkeypatch.setattr(api, limit, PATIENCE_S)

@@ -74,8 +74,9 @@ def test_static_arrays_that_put_could_not_copy_in_time_are_refused_at_once(tmp_p
         tailrace.Bridge(tmp_path / "absent.json", rank=0, size=1, arrays={"mesh": mesh})
 
 
+@pytest.mark.usefixtures("patient_bridges")
 def test_a_solver_that_holds_the_gil_between_puts_gets_its_steps_through(cluster, client):
-    bridge, arrays = lone_rank(cluster, 2_000_000)
+    bridge, arrays = lone_rank(cluster, 2_000_000, put_timeout=10)
     with bridge:
         summed(client)
         assert bridge.wait_for_analysis(30)

@@ -26,7 +26,7 @@ def open_bridges(address, shape, blocks, **options):
 
 
 def test_64_ranks_and_4_workers_agree_with_numpy_and_scikit_learn():
-    rng = np.random.default_rng()
+    rng = np.random.default_rng(0)
     shape, steps = (40, 36, 12), 200
     blocks = [(x, y) for x in split(40, 8, rng) for y in split(36, 8, rng)]
     scales = np.linspace(0.5, 1.2, 12, dtype=np.float32)

@@ -1,6 +1,9 @@
 """Steering values, from an analysis or a client to rank 0, on real processes."""
 
 import ctypes
+import os
+import shlex
+import sys
 
 import numpy as np
 import pytest
@@ -8,10 +11,18 @@ import pytest
 import tailrace
 from tailrace.protocol.control.steering import MAX_NAMES
 from tests.cluster.playing import published, run
-from tests.system import eventually
+from tests.promises.company import gated
+from tests.system import PATIENCE_S, eventually
 
 FIELD = {"phi": np.arange(40.0)[:, None] * np.ones(6)}
 SPLITS = {"phi": (3,)}
+LETS_STEP_2_COMMIT = """import os, sys, time, tailrace
+os.remove(sys.argv[2])
+with tailrace.Client(sys.argv[1]) as client:
+    while client.status().jobs[-1].analyses[0].committed < 3:
+        time.sleep(0.05)
+time.sleep(1)  # Only the rank could tell when its worker has passed the value on.
+"""
 
 
 def test_values_reach_rank_0_outlive_failures_and_end_with_their_run():
@@ -46,16 +57,22 @@ def test_values_reach_rank_0_outlive_failures_and_end_with_their_run():
             assert eventually(ranks.bridges[0].steering) == {"fresh": 1}
 
 
+@pytest.mark.usefixtures("patient_bridges")
 @pytest.mark.parametrize("asks_before_put", [False, True])
-def test_a_solver_that_holds_the_gil_has_the_value_one_step_later(cluster, client, asks_before_put):
+def test_a_solver_that_holds_the_gil_has_the_value_one_step_later(cluster, client, tmp_path, asks_before_put):
     with run(cluster, FIELD, {"phi": (1,)}) as ranks:
         (bridge,) = ranks.bridges
-        client.submit({"level": tailrace.steer("level", client.array("phi").max(axis=1))})
+        bridge.put_timeout = 10
+        gate = tmp_path / "gate"
+        job = client.submit({"level": tailrace.steer("level", gated(client.array("phi"), gate).max(axis=1))})
         ranks.put(2)
+        next(job.results("level", start=1, timeout=PATIENCE_S))
+        gate.touch()
         assert bridge.wait_for_analysis()
-        bridge.put({"phi": FIELD["phi"][7]})
-        bridge.steering()
-        ctypes.PyDLL(None).usleep(1_500_000)
+        assert bridge.put({"phi": FIELD["phi"][7]}).wait(PATIENCE_S) == "accepted"
+        assert bridge.steering().get("level") != 7
+        command = shlex.join([sys.executable, "-c", LETS_STEP_2_COMMIT, cluster.address, str(gate)])
+        assert ctypes.PyDLL(None).system(os.fsencode(command)) == 0  # This call holds the GIL.
         if not asks_before_put:
             bridge.put({"phi": FIELD["phi"][7]})
         assert bridge.steering() == {"level": 7}

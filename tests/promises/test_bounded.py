@@ -21,7 +21,9 @@ PR_SET_THP_DISABLE = 41
 
 def assert_full_speed(record, steps: slice):
     for log in record.ranks:
-        assert statistics.mean(put.stall_s for put in log.puts[steps]) < record.put_timeout_s / 4
+        assert (
+            statistics.mean(put.stall_s - put.queued_s for put in log.puts[steps]) < record.put_timeout_s / 4
+        )
 
 
 def test_overload_skips_whole_steps_for_everybody(running):

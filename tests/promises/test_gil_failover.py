@@ -12,9 +12,11 @@ RANK = """
 import ctypes, sys
 import numpy as np
 import tailrace
+from tailrace.bridge import api
 from tailrace.protocol.timeouts import TIMEOUTS
 
 object.__setattr__(TIMEOUTS, "retry", 25)  # On a busy machine, one round trip may take this long.
+api.CATCH_UP_S = api.FIRST_CATCH_UP_S = 5  # And the thread may wait this long for a core.
 block = tailrace.Block((4,), (0,), (4,), "int64")
 bridge = tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"u": block}, put_timeout=10)
 assert bridge.wait_for_analysis()

@@ -193,6 +193,14 @@ def test_a_doctored_record_breaks_its_promise(case):
     assert promise in broken(record)
 
 
+def test_only_the_measured_wait_for_a_core_is_excused_and_only_on_request():
+    record = record_of()
+    put(6, stall_s=1.0, queued_s=0.9)(record)
+    assert broken(record) == {"bounded"} and not broken(record, queueing=True)
+    put(6, queued_s=0.7)(record)
+    assert broken(record, queueing=True) == {"bounded"}
+
+
 def test_a_summary_alone_is_enough_only_for_a_step_that_only_an_alert_used():
     record = record_of()
     record.ranks[2].may_send_summary_alone = True
