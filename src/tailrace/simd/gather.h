@@ -22,6 +22,7 @@ typedef struct Move {
     Py_ssize_t gap, offset;
     int real_bytes, narrow_bytes; /* The widths of a float before and after narrowing, or 0 for a plain copy. */
     int is_surveyed, is_fortran, is_streamed, depth;
+    int is_prefetched; /* By a plain copy in this walk, which does so line by line, and so better than a burst. */
     const char *from; /* The next byte to be read. */
     char *to;
     Py_ssize_t run_bytes, run_done_bytes, left_bytes;
@@ -98,7 +99,7 @@ static void begin_move(Move *move, char *piece) {
     move->depth = depth, move->from = source->buf, move->to = piece + move->offset, move->run_done_bytes = 0;
     int is_in_place = move->to == move->from && !depth && !move->real_bytes; /* The simulation computed it there. */
     move->left_bytes = is_in_place ? 0 : source->len;
-    move->follower = NULL, move->is_streamed = part_bytes(move) >= STREAM_BYTES;
+    move->follower = NULL, move->is_prefetched = !move->real_bytes, move->is_streamed = part_bytes(move) >= STREAM_BYTES;
     if (move->is_surveyed) begin_survey(&move->survey, source, move->is_fortran);
     memset(piece + move->gap, 0, move->offset - move->gap); /* The buffer may have held anything before. */
 }
@@ -118,7 +119,7 @@ INLINE const char *next_stretch(Move *move, char *staged, Py_ssize_t *size_bytes
     const char *stretch = staged;
     if (!move->depth || run >= (move->real_bytes ? SHORT_RUN_BYTES : SHORT_COPY_BYTES)) {
         stretch = move->from, size = Py_MIN(STRETCH_BYTES, run - move->run_done_bytes);
-        if (move->real_bytes) prefetch_ahead(stretch, size);
+        if (!move->is_prefetched) prefetch_ahead(stretch, size);
         move->from += size;
         if ((move->run_done_bytes += size) == run) {
             move->from -= run, move->run_done_bytes = 0;
@@ -177,8 +178,10 @@ static int is_same_array(const Py_buffer *a, const Py_buffer *b) {
 /* Has the other parts of a survey's array follow it, so that short runs are collected only once. */
 static void lead(Move *survey, Move *moves, Py_ssize_t count) {
     for (Move *other = moves; other < moves + count; other++)
-        if (other != survey && other->left_bytes && is_same_array(&other->source, &survey->source))
+        if (other != survey && other->left_bytes && is_same_array(&other->source, &survey->source)) {
             other->left_bytes = 0, other->follower = survey->follower, survey->follower = other;
+            survey->is_prefetched |= other->is_prefetched && other->is_streamed;
+        }
 }
 
 static void gather_moves(const Loops *loops, char *piece, Move *moves, Py_ssize_t count) {
