@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from tailrace.bridge.state_machine import Rank
 from tailrace.protocol.arrays.declaration import Block
+from tailrace.protocol.arrays.summaries import LEVELS, SummarySpec
 from tailrace.protocol.control.jobs import Read, Steps
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import DeferredTask, Dial, Ending, Hangup, Send, Use
@@ -17,6 +18,7 @@ BLOCKS = {"x": Block((8,), (4,), (4,), "float32"), "mesh": Block((8,), (4,), (4,
 WHOLE = Term(1, -1, Steps(), [Read("x", ((4, 8, 1),))])
 CORNER = Term(2, -2, Steps(), [Read("x", ((4, 5, 1),))], priority=1)
 MESH = Term(1, -1, Steps(), [Read("mesh", ((4, 8, 1),))])
+PEAK = Term(3, -3, Steps(), [Read("x", ((4, 8, 1),), summary=SummarySpec(LEVELS.pack(-1, 1)))])
 VALUES = np.arange(4, dtype="float32")
 STATIC = m.Key(m.Kind.PIECE, -1, 1)
 
@@ -93,6 +95,31 @@ def test_a_step_admitted_during_its_copy_is_sent_at_once(driven):
     (sent,) = driven.flush()
     assert (sent.link, sent.message.key) == (driven.links["old bulk"], piece(0))
     assert bytes(sent.payload) == VALUES.tobytes()
+
+
+def test_a_step_can_go_ahead_of_the_report_and_is_not_sent_again_with_it():
+    driven = Driven(terms=(WHOLE, PEAK))
+    driven.hear("old", admitted(0))
+    driven.put()
+    assert driven.rank.session.send_ahead(0)
+    sent = {action.link: action.message for action in driven.rank.take_actions()}
+    assert sent.keys() == {driven.links["old"], driven.links["old bulk"]}
+    assert sent[driven.links["old"]].key.readers == (3,)
+    (report,) = driven.sent(m.Copy | m.RankStatus)
+    assert report.position == 1
+
+
+@pytest.mark.parametrize("hindrance", ["no verdict", "awaited", "failover"])
+def test_a_step_that_needs_more_than_sending_does_not_go_ahead_of_the_report(hindrance):
+    driven = Driven(terms=(WHOLE, PEAK))
+    if hindrance != "no verdict":
+        driven.hear("old", admitted(0))
+    driven.put()
+    if hindrance == "awaited":
+        driven.rank.outbox.awaited = 0
+    if hindrance == "failover":
+        driven.fail_over((WHOLE, PEAK))
+    assert not driven.rank.session.send_ahead(0)
 
 
 def test_a_timestamp_names_the_last_two_checkpoints_up_to_its_step_whether_skipped_or_not():

@@ -19,7 +19,7 @@ from numpy.typing import ArrayLike
 from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.blocks import all_blocks, blocks_of, checked_declaration
 from tailrace.bridge.receipt import Receipt
-from tailrace.bridge.shell import MAX_QUIET_S, MIN_QUIET_S, SUMMARY_QUIET_S, SUMMARY_QUIET_SHARE, RankShell
+from tailrace.bridge.shell import MIN_QUIET_S, RankShell
 from tailrace.bridge.state_machine import Rank
 from tailrace.bridge.timing import AcceptancePredictor
 from tailrace.net import contact, loops
@@ -115,7 +115,7 @@ class Bridge:
         self._prompt_by_default, self._prompt_on_request = AcceptancePredictor(4), AcceptancePredictor(2)
         self._shell.after_flush = self._update_predictors
         self._summary: Summary | None = None
-        self._worst_stall_s = self._last_put_at = 0.0
+        self._worst_stall_s = 0.0
         self._loop = loops.background()
         self._loop.call_soon_threadsafe(self._shell.start)
         self._pid = os.getpid()
@@ -173,6 +173,7 @@ class Bridge:
 
         `checkpoint`, on all ranks, says that the simulation can later restart at the step after this one.
         """
+        # The solver has emptied the caches, so each call here costs microseconds. Leave work to the shell.
         began = perf_counter()
         machine, shell = self._machine, self._shell
         self._check_process()
@@ -182,7 +183,7 @@ class Bridge:
             machine.statics.keep(checked)
         starved = shell.was_starved(began)
         if starved and not machine.has_voted:  # The step's offer may be lying unread.
-            shell.catch_up(0, self._catch_up_s(began) / 2)
+            shell.catch_up(self._catch_up_s(began) / 2)
         wait_until = None
         with self._lock:
             if machine.closing:
@@ -191,35 +192,36 @@ class Bridge:
             try:
                 checked, lent = self._arguments.take_back(checked, reservation)
                 if reservation:
-                    orders = reservation.cut.fill(checked, reservation.piece, True)
-                    if orders or lent:
-                        shell.postponed.append((receipt.step, timestamp, reservation, orders, lent))
+                    cut = reservation.cut
+                    orders = cut.fill(checked, reservation.piece, True)
+                    if cut.size_bytes:
+                        shell.postponed.append(
+                            (receipt.step, timestamp, reservation, orders, lent, began, perf_counter())
+                        )
                     else:  # With nothing to send, the step may be accepted at once.
                         machine.finish(receipt.step, timestamp, [])
-                    wait_until = self._plan_wait(receipt, wait, began, starved)
+                    receipt.hurry = shell.hurry
+                    if wait or (wait is None and machine.session and machine.session.assignment.small):
+                        wait_until = self._plan_wait(receipt, wait, began, starved)
             except BaseException:
                 machine.interrupt(receipt.step)
                 shell.send_after(0)
                 raise
         copied = reservation is not None
-        step_s, self._last_put_at, least_s = began - self._last_put_at, began, MIN_QUIET_S
-        if reservation and reservation.cut.has_summaries:
-            least_s = _clamp(SUMMARY_QUIET_SHARE * step_s, MIN_QUIET_S, SUMMARY_QUIET_S)
         del reservation, lent  # Their buffers may be wanted for another step while this thread waits.
-        now = perf_counter()
-        quiet_s = 0 if machine.outbox.awaited == receipt.step else _clamp(now - began, least_s, MAX_QUIET_S)
         if starved:
-            shell.catch_up(quiet_s, self._catch_up_s(began))
+            shell.catch_up(self._catch_up_s(began))
             if receipt.step > machine.join.first_step:
                 shell.finish_failover(began + WAIT_SHARE * self.put_timeout - perf_counter())
         else:
-            shell.send_after(quiet_s)
+            shell.send_after(0 if machine.outbox.awaited == receipt.step else MIN_QUIET_S)
         if wait_until is not None:
             receipt.wait(wait_until - perf_counter())
         if starved:  # How late this timer fires shows whether the next put must wait for the thread too.
             shell.send_after(MIN_QUIET_S)
         stall_s = perf_counter() - began
-        self._worst_stall_s = max(self._worst_stall_s, stall_s)
+        if stall_s > self._worst_stall_s:
+            self._worst_stall_s = stall_s
         if copied:  # Under overload, the skipped steps would hide what the others cost.
             machine.stall_s = stall_s
         return receipt
@@ -232,7 +234,7 @@ class Bridge:
             return {}
         if shell.was_held_up() and not machine.closing:
             # The solver has held the GIL, so the latest values may be lying unread in the socket.
-            shell.catch_up(0, STEERING_CATCH_UP_S)
+            shell.catch_up(STEERING_CATCH_UP_S)
         session = machine.session
         values = session.schedule.steering if session else {}
         return {name: numbers.decode() for name, numbers in values.items()}
@@ -269,7 +271,7 @@ class Bridge:
         with self._lock:
             self._summary = Summary(outbox.totals["accepted"], outbox.totals["skipped"], outbox.undelivered())
             machine.leave_now()
-        shell.catch_up(0, CATCH_UP_S)
+        shell.catch_up(CATCH_UP_S)
         self._loop.call_soon_threadsafe(shell.stop)
         atexit.unregister(self._leave_at_exit)
         return self._summary
@@ -289,14 +291,8 @@ class Bridge:
         self.__exit__(None, None if hasattr(sys, "ps1") else getattr(sys, "last_value", None), None)
 
     def _plan_wait(self, receipt: Receipt, wait: bool | None, began: float, starved: bool) -> float | None:
-        """Asks for the step's replication if the caller may wait for it. Returns when to stop waiting.
-
-        It returns None if `put` should not wait at all.
-        """
-        machine, receipt.hurry = self._machine, self._shell.hurry
-        if not (wait or (wait is None and machine.session and machine.session.assignment.small)):
-            return None
-        now = perf_counter()
+        """Asks for the step's replication. Returns when to stop waiting, or None if `put` should not wait."""
+        machine, now = self._machine, perf_counter()
         predictor, deadline = self._prompt_on_request, began + WAIT_SHARE * self.put_timeout
         if wait is None:
             predictor, deadline = self._prompt_by_default, min(deadline, now + DEFAULT_WAIT_S)
@@ -314,7 +310,7 @@ class Bridge:
         """
         is_first = self._machine.position <= self._machine.join.first_step + 1
         left_s = began + WAIT_SHARE * self.put_timeout - perf_counter()
-        return _clamp(left_s, 0, FIRST_CATCH_UP_S if is_first else CATCH_UP_S)
+        return max(0.0, min(left_s, FIRST_CATCH_UP_S if is_first else CATCH_UP_S))
 
     def _update_predictors(self) -> None:
         self._prompt_by_default.review()
@@ -323,10 +319,6 @@ class Bridge:
     def _check_process(self) -> None:
         if os.getpid() != self._pid:
             raise RuntimeError("this bridge belongs to the process that made it, and not to a forked child")
-
-
-def _clamp(value: float, low: float, high: float) -> float:
-    return min(high, max(low, value))
 
 
 def _describe(error: BaseException | None) -> str:

@@ -9,6 +9,7 @@ import threading
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from math import inf
 from time import perf_counter
 
 from tailrace.bridge import _copy
@@ -26,15 +27,15 @@ from tailrace.protocol.wire.messages import Beat, Route, TileCopy
 
 REST_TICKS = TIMEOUTS.beat + 1
 """A rest ends if no heartbeat has come for this long."""
-MIN_QUIET_S = 0.002
+MIN_QUIET_S = 0.003
 MAX_QUIET_S = 0.05
-"""Bounds on the pause between a put's copy and its sending.
+"""Bounds on the pause between a put's copy and the sending of its elements.
 
 The pause lasts as long as the copy took, because sending would compete with the ranks that are still copying.
 """
-SUMMARY_QUIET_S = 0.014
+SUMMARY_QUIET_S = 0.012
 SUMMARY_QUIET_SHARE = 1 / 16
-"""A step with summaries pauses for this long at least, so that workers get those before the elements.
+"""A step with summaries pauses for this long at least, so that the workers deal with those first.
 
 In a fast simulation it is only this share of a step, or the pause would lower the highest rate.
 """
@@ -48,7 +49,7 @@ class RankShell(Shell[Rank]):
         self.after_flush: Callable[[], None] = lambda: None
         """Runs in the background thread, with the lock held."""
         self._changed = threading.Condition(lock)
-        self.postponed: deque[tuple[int, float, Reservation, Orders, Arrays]] = deque()
+        self.postponed: deque[tuple[int, float, Reservation, Orders, Arrays, float, float]] = deque()
         """The arguments of the calls of `_finish` that are due.
 
         `put` only copies, and leaves the rest of its work to the background thread.
@@ -62,6 +63,10 @@ class RankShell(Shell[Rank]):
         self._alarm_due = 0.0
         self._quiet_until = 0.0
         """No piece leaves before this time, since it would slow the ranks that are still copying."""
+        self._summaries_alone_until = 0.0
+        """Until this time, the rank's report need not follow its summaries."""
+        self._last_put = (0, -inf)
+        """The latest step that had something to send, and when its put began."""
         self._catch_ups_asked = self._catch_ups_done = 0
         self._waiting = Waiting("Tailrace's bridge")
 
@@ -81,15 +86,10 @@ class RankShell(Shell[Rank]):
         self._loop.add_reader(self._alarm, self._ring)
         self._loop.add_reader(self._rest_alarm, self._end_rest)
 
-    def send_after(self, quiet_s: float) -> None:
-        """Has the background thread send a step, unless it is about to wake for an earlier one.
-
-        Elements leave after `quiet_s`. The other messages are too small to slow other ranks, and leave
-        sooner.
-        """
-        if not (self._alarm_set and quiet_s):
-            now, delay_s = perf_counter(), min(quiet_s, MIN_QUIET_S)
-            self._alarm_set, self._alarm_due, self._quiet_until = True, now + delay_s, now + quiet_s
+    def send_after(self, delay_s: float) -> None:
+        """Has the background thread send a step after the delay, unless it is about to wake anyway."""
+        if not (self._alarm_set and delay_s):
+            self._alarm_set, self._alarm_due = True, perf_counter() + delay_s
             _copy.arm(self._alarm, delay_s)
 
     def hurry(self, step: int) -> None:
@@ -99,13 +99,13 @@ class RankShell(Shell[Rank]):
                 self.machine.outbox.awaited = step
                 self.send_after(0)
 
-    def catch_up(self, delay_s: float, timeout_s: float) -> None:
+    def catch_up(self, timeout_s: float) -> None:
         """Lets the background thread catch up now, for a solver that will not let it run later.
 
         It reads what has come, votes, and gives the step to the native sender, which needs no GIL.
         """
         self._catch_ups_asked += 1
-        self._alarm_set, self._quiet_until = False, perf_counter() + delay_s
+        self._alarm_set = False
         self._loop.call_soon_threadsafe(self._finish_catch_up, self._catch_ups_asked)
         self.wait(
             lambda: self._catch_ups_done == self._catch_ups_asked and not self.machine.is_connecting,
@@ -147,15 +147,15 @@ class RankShell(Shell[Rank]):
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         to.send(message, payload)
         if payload and type(message) is TileCopy:
-            to.drain(max(0.0, self._quiet_until - perf_counter()))
+            is_awaited = message.key.step <= self.machine.outbox.awaited
+            to.drain(0.0 if is_awaited else max(0.0, self._quiet_until - perf_counter()))
 
     def flush(self) -> None:
         if self._alarm_set and perf_counter() < self._alarm_due:
             return
         if self._is_resting and not self.machine.may_rest():
             self._end_rest()
-        while self.postponed:
-            self._finish(*self.postponed.popleft())
+        self._finish_postponed()
         super().flush()
         with self._changed:
             self.after_flush()
@@ -179,12 +179,48 @@ class RankShell(Shell[Rank]):
         """When the background thread should next have run."""
         return min(self._tick_due, self._alarm_due) if self._alarm_set else self._tick_due
 
-    def _finish(self, step: int, time: float, reservation: Reservation, orders: Orders, lent: Arrays) -> None:
-        """Cuts the lent arrays too, and gives the piece to the outbox."""
+    def _finish_postponed(self) -> None:
+        while self.postponed:
+            self._finish(*self.postponed.popleft())
+
+    def _finish(
+        self,
+        step: int,
+        time: float,
+        reservation: Reservation,
+        orders: Orders,
+        lent: Arrays,
+        began: float,
+        copied_at: float,
+    ) -> None:
+        """Cuts the lent arrays too, gives the piece to the outbox, and sets the pause before it leaves."""
         cut, piece = reservation.cut, reservation.piece
         tiles = cut.tiles(orders | cut.fill(lent, piece, False), piece, step, self.machine.join.rank)
         with self._lock:
             self.machine.finish(step, time, tiles)
+        (last_step, last_began), self._last_put = self._last_put, (step, began)
+        if cut.has_summaries:
+            step_s = (began - last_began) / max(1, step - last_step)
+            self._summaries_alone_until = copied_at + min(SUMMARY_QUIET_SHARE * step_s, SUMMARY_QUIET_S)
+        pause_s = min(max(copied_at - began, MIN_QUIET_S), MAX_QUIET_S)
+        self._quiet_until = max(copied_at + pause_s, self._summaries_alone_until)
+
+    def _send_summaries_ahead(self) -> bool:
+        """Sends a step with summaries, and puts the rest of the flush off. Returns whether it did.
+
+        A rank's report makes the scheduler offer another step, on which all ranks then vote. That would keep
+        the workers from the summaries.
+        """
+        self._finish_postponed()
+        delay_s = self._summaries_alone_until - perf_counter()
+        with self._lock:
+            session, step = self.machine.session, self.machine.position - 1
+            if delay_s < MIN_QUIET_S or self.machine.closing or not (session and session.send_ahead(step)):
+                return False
+            actions = self.machine.take_actions()
+            self.send_after(delay_s)
+        self.carry_out(actions)
+        return True
 
     def _expect_tick(self, delay_s: float) -> None:
         self._starvation.woke(now := perf_counter(), self._due)
@@ -225,11 +261,13 @@ class RankShell(Shell[Rank]):
             os.read(self._alarm, 8)
             self._starvation.woke(perf_counter(), self._due)
             self._alarm_set = False
-            self.flush()
+            if not (self.postponed and self._send_summaries_ahead()):
+                self.flush()
 
     def _finish_catch_up(self, number: int, polled: bool = False) -> None:
         """Completes a `catch_up`, once the loop has polled its sockets and no work is left."""
         if not polled:
+            self._alarm_set = False  # A report that was to follow its summaries cannot wait now.
             with self._lock:
                 self.machine.redial()
             self.flush()

@@ -145,6 +145,19 @@ class RunSession:
             )
             self._make_room(outbox.in_slots(), self._free_slots() - needed)
 
+    def send_ahead(self, step: int) -> bool:
+        """Sends the step without the rank's report, and returns whether it did.
+
+        It does not if somebody waits for the verdict, or if the step needs anything but to be sent.
+        """
+        outbox, links = self._outbox, self.links
+        entry = outbox.entries.get(step)
+        has_offered = links.connected and self._offered_on == (self.assignment.epoch, links.bulk)
+        if not (has_offered and entry and entry.admitted and step > outbox.awaited):
+            return False
+        outbox.push()
+        return True
+
     def leave_now(self, solver: SolverState) -> None:
         """Gives up the pending steps, and sends the end marker on the control links, which have no queue."""
         if not self.sent_end_marker:
