@@ -314,20 +314,7 @@ class _Scenario:
         )
         if self.cut_short or unknown:  # `close` gave up, or nobody is left who knows those steps' verdicts.
             excuses = replace(excuses, undelivered=True)
-        found = judge(record, users.models(self.size, sorted(accepted | lost), self.storm, lost), excuses)
-        return [
-            each for each in found if not ("never reported" in each.what and self._left_no_trace(each.step))
-        ]
-
-    def _left_no_trace(self, step):
-        """Whether a rank died, and only ranks that had nothing to send were told `accepted`."""
-        accepted = [
-            (rank, receipts[step][0].nbytes)
-            for rank, receipts in enumerate(self.simulation.receipts)
-            if step < len(receipts) and receipts[step][0].status == "accepted"
-        ]
-        is_empty = all(rank and not size_bytes for rank, size_bytes in accepted)  # Rank 0 sends the time.
-        return bool(accepted) and is_empty and not all(self.simulation.closed)
+        return judge(record, users.models(self.size, sorted(accepted | lost), self.storm, lost), excuses)
 
     def _end_the_run(self):
         world, simulation, rng = self.world, self.simulation, self.rng

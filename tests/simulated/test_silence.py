@@ -6,7 +6,7 @@ import pytest
 
 from tailrace.protocol.wire import messages as m
 from tests.simulated.scenario import LONG_S, Cluster
-from tests.simulated.story import SIZE, Story
+from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Story
 from tests.simulated.users import Operator, Simulation
 from tests.simulated.world import World, both_ways
 
@@ -77,6 +77,67 @@ def test_ranks_whose_machines_lost_power_hold_their_run_open_until_an_operator_g
     story.world.start("operator", Operator(story.world, m.GiveUp(None)))
     assert story.world.run(3, lambda: story.reader.done)
     assert "vanished" in story.aborted
+
+
+def is_in_run(story, simulation):
+    return story.scheduler.registry.run.instances[0] == simulation.nodes[0].machine.join.instance
+
+
+@pytest.mark.parametrize("fault", [None, "kill", "power loss"])
+def test_a_waiting_simulation_does_not_end_ranks_that_run_only_inside_long_steps(fault):
+    story = Story(workers=3, period_s=35, holds_gil=True)
+    second = Simulation(story.world, SIZE, 0.2, name="second")
+    story.world.run(20)
+    if fault:
+        story.world.kill(story.primary(1), silently=fault == "power loss")
+    story.world.run(100)
+    assert story.finish() == []
+    assert not story.aborted
+    assert story.world.run(10, lambda: is_in_run(story, second))
+
+
+@pytest.mark.parametrize("others", ["lose power", "hang"])
+def test_a_waiting_simulation_ends_a_run_once_a_ranks_machine_has_stopped_answering(others):
+    story = Story(workers=3)
+    story.simulation.pause()
+    for node in story.simulation.nodes if others == "lose power" else story.simulation.nodes[:1]:
+        story.world.lose_power(node)
+    second = Simulation(story.world, SIZE, 0.2, name="second")
+    assert story.world.run(LONG_S, lambda: is_in_run(story, second))
+    assert story.world.run(3, lambda: story.reader.done)
+
+
+def forming(moment):
+    """A run has just formed, and the ranks have yet to reach a worker."""
+    world = World(random.Random(0), delay_s=0.05)
+    cluster, simulation = Cluster(world, 3), Simulation(world, SIZE, 0.2)
+    registry, last = cluster.scheduler.machine.registry, simulation.nodes[-1].machine
+    while not (registry.run if moment == "sealed" else last.session):
+        world.run(0.001)
+    assert not last.connected
+    return world, registry, simulation
+
+
+@pytest.mark.parametrize("dying", [1, SIZE])
+@pytest.mark.parametrize("moment", ["sealed", "directed"])
+def test_ranks_that_die_before_they_have_reached_a_worker_end_their_run(moment, dying):
+    world, registry, simulation = forming(moment)
+    for node in simulation.nodes[-dying:]:
+        world.kill(node)
+    assert world.run(2 * RANK_TIMEOUT_S, lambda: registry.may_make_way())
+    assert "vanished" in registry.admission.run_state.schedule.aborted
+
+
+@pytest.mark.parametrize("moment", ["sealed", "directed"])
+def test_a_rank_that_stops_running_before_it_has_reached_a_worker_is_waited_for(moment):
+    world, registry, simulation = forming(moment)
+    run, last = registry.run, simulation.nodes[-1]
+    last.paused = True
+    Simulation(world, SIZE, 0.2, name="second")
+    world.run(2 * LONG_S)
+    world.resume(last)
+    assert world.run(10, lambda: last.machine.connected)
+    assert registry.open_run is run
 
 
 def test_a_reset_of_one_control_link_does_not_end_a_rank_that_holds_the_gil():

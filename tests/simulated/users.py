@@ -241,6 +241,7 @@ class Simulation:
             self._schedule(rank, due + self.period_s)
 
     def _end_turn(self, rank, due, rounds):
+        self.world.flush(self.nodes[rank])  # A put is woken only by the end of a flush.
         if rounds and self.nodes[rank].machine.is_connecting:
             self.world.after(self.world.delay_s, self._end_turn, rank, due, rounds - 1)
         else:

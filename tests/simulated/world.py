@@ -2,7 +2,7 @@
 
 Links behave like TCP: ordered, delayed at random, stalled by a cut and resumed when it heals. A link that
 is reset or whose process dies drops whatever was still on its way. After a long cut each end gives the link
-up, unless it is a control link.
+up, unless it is a control link. A worker is told when one of those has gone unanswered for as long.
 """
 
 import heapq
@@ -25,7 +25,8 @@ from tailrace.protocol.state_machine import (
 )
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
-from tailrace.protocol.wire.messages import Died, Stuck
+from tailrace.protocol.wire.messages import Died, Stuck, Unanswered
+from tailrace.worker.state_machine import Store
 
 CONNECT_TIMEOUT_S, HANDSHAKE_TIMEOUT_S, KEEPALIVE_S = 3.0, 20.0, 30.0
 CLOSE = Ending.CLOSED
@@ -41,11 +42,11 @@ def both_ways(some, others):
 class End:
     """One end of a link. `inbox` has what is on its way to it, with the earliest time of arrival."""
 
-    __slots__ = ("due", "inbox", "link", "node", "other", "stalled_at", "unsent", "use", "waking")
+    __slots__ = ("due", "inbox", "link", "node", "other", "quiet_s", "stalled_at", "unsent", "use", "waking")
 
     def __init__(self, node, link, use=Use.PLAIN):
         self.node, self.link, self.use, self.other = node, link, use, None
-        self.unsent, self.stalled_at = None, None
+        self.unsent, self.stalled_at, self.quiet_s = None, None, 0
         self.inbox, self.due, self.waking = deque(), 0.0, False
 
 
@@ -253,9 +254,20 @@ class World:
                 self.tick(node)
 
     def tick(self, node):
+        if isinstance(node.machine, Store) and node.machine.ticks % round(1 / TICK_S) == 0:
+            self._probe_control_links(node)
         heard, node.heard = node.heard, set()
         node.machine.tick(heard)
         self.flush(node)
+
+    def _probe_control_links(self, node):
+        """A paused rank's kernel still answers."""
+        for end in [end for end in node.ends.values() if end.use is Use.CONTROL_LINK]:
+            rank, was_unanswered = end.other.node, end.quiet_s > KEEPALIVE_S
+            answers = rank.powered and self.cuts.isdisjoint([(node, rank), (rank, node)])
+            end.quiet_s = 0 if answers else end.quiet_s + 1
+            if was_unanswered != (end.quiet_s > KEEPALIVE_S):
+                node.machine.deliver(end.link, Unanswered(not was_unanswered), b"")
 
     def _dial(self, node, link, address, use):
         if address == EXECUTOR:

@@ -304,8 +304,10 @@ def test_a_step_waits_for_its_static_array_though_the_rank_closes_at_once():
     driven.rank.statics.keep({"mesh": VALUES})
     receipt = driven.put()
     driven.rank.close()
-    (sent,) = driven.flush()
-    assert (sent.message.key, bytes(sent.payload), receipt.status) == (STATIC, VALUES.tobytes(), "pending")
+    empty, sent = driven.flush()
+    assert (sent.message.key, bytes(sent.payload)) == (STATIC, VALUES.tobytes())
+    driven.hear("old", m.Replicated([empty.message.key]))
+    assert (driven.flush(), receipt.status) == ([], "pending")
     driven.hear("old", m.Replicated([STATIC]))
     assert [each.key.kind for each in driven.sent(m.Copy)] == [m.Kind.END_MARKER]
     assert receipt.status == "accepted"

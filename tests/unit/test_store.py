@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.progress_report import NO_REVISION
-from tailrace.protocol.control.run_state import RunState, Schedule
+from tailrace.protocol.control.run_state import GivenUp, RunState, Schedule
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -185,7 +185,7 @@ def test_a_silent_rank_is_named_but_ends_only_once_the_run_state_gives_it_up(sto
     store.hear("prober", m.Probe())
     assert store.take("prober", m.WorkerStats)[0].silent_ranks.keys() == {1}
     assert store.progress().ranks.gone == NOBODY
-    store.follow([], reached=0, ranks_given_up=True)
+    store.follow([], reached=0, ranks_given_up=GivenUp.SILENT)
     assert store.progress().ranks.gone == {1}
     store.hear("rank1", rank_status())
     assert store.take("rank1", m.Route)[-1].holders is None

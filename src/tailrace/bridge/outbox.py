@@ -4,6 +4,9 @@ A step is accepted once it no longer needs this rank. Either every pipeline has 
 hold its copies together with the static and earlier ones, which a lag may need. The first way costs no
 traffic, so the second is taken only when somebody waits, when a buffer is needed back, or when the rank
 leaves and the commit is late.
+
+A step with nothing to send has an empty copy, so that the same rule holds for it. That copy is the workers'
+evidence that the step was admitted and put, should the rank die. It is sent only to be replicated.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -39,6 +42,10 @@ class OutboxEntry:
     @property
     def is_pending(self) -> bool:
         return self.receipt is not None and self.receipt.status == "pending"
+
+    @property
+    def is_empty(self) -> bool:
+        return Kind.EMPTY in self.kinds
 
 
 class Outbox:
@@ -85,7 +92,7 @@ class Outbox:
     def fill(self, step: int, copies: Sequence[tuple[Copy, Payload]]) -> None:
         if entry := self.entries.get(step):
             entry.copies = {copy.key: (copy, payload) for copy, payload in copies}
-            entry.unconfirmed = set(entry.copies)
+            entry.unconfirmed = {key for key in entry.copies if key.kind is not Kind.EMPTY}
             entry.kinds = frozenset(key.kind for key in entry.copies)
 
     def judge(self, schedule: Schedule) -> None:
@@ -96,7 +103,7 @@ class Outbox:
                 continue
             if not entry.admitted:
                 self._finish(step, None if step < schedule.unknown_before else "skipped")
-            elif step not in schedule.uncommitted:
+            elif step not in schedule.uncommitted and _has_lasting_verdict(step, entry, schedule):
                 # An aborted run may have given up on this very piece, and committed the step as lost.
                 status: PutStatus | None = None if schedule.aborted and entry.unconfirmed else "accepted"
                 if status and step in schedule.leased:
@@ -107,23 +114,22 @@ class Outbox:
     def accept_replicated(self) -> None:
         """Accepts the steps that two workers hold, with everything that they may need from this rank.
 
-        A step that sends only its timestamp may still be read with earlier timestamps. One that sends nothing
-        at all is read by no pipeline, so it needs nothing earlier.
+        A step that sends only its timestamp may still be read with earlier timestamps. An empty one is read
+        by no pipeline, so it needs nothing earlier, and no later step needs it.
         """
         static_held = earlier_held = False
         for step, entry in sorted(self.entries.items()):  # Static arrays have the lowest numbers.
             if entry.copies != {} or not entry.admitted:
-                static_held, earlier_held = static_held or step < 0, True
-            elif not (static_held or (earlier_held and entry.kinds)):
+                static_held, earlier_held = static_held or step < 0, earlier_held or not entry.is_empty
+            elif not (static_held or (earlier_held and not entry.is_empty)):
                 self._finish(step, "accepted")
 
     def push(self) -> None:
         """Sends the admitted steps in order, and has those replicated that need it."""
         for step, entry in sorted(self.entries.items()):
-            if entry.copies and entry.admitted and not entry.sent:
-                entry.sent = True
-                self.supply(list(entry.copies))
-            if step <= self.awaited or entry.receipt is None or Kind.PIECE not in entry.kinds:
+            if not entry.is_empty:
+                self._send(entry)
+            if step <= self.awaited or entry.receipt is None or entry.kinds == {Kind.TIMESTAMP}:
                 self.replicate([step])
 
     def supply(self, keys: list[Key]) -> None:
@@ -152,6 +158,7 @@ class Outbox:
 
     def replicate(self, steps: Iterable[int]) -> None:
         for entry in map(self.entries.__getitem__, steps):
+            self._send(entry)
             if entry.copies and entry.sent and not entry.replicating:
                 entry.replicating = True
                 self._ship(Replicate(list(entry.copies)), b"")
@@ -163,7 +170,8 @@ class Outbox:
         """
         moving_bytes = 0
         for step, entry in sorted(self.entries.items(), reverse=True):
-            if entry.sent and step not in schedule.unreplicated and moving_bytes < HANDOVER_BYTES:
+            has_room = entry.sent and step not in schedule.unreplicated
+            if entry.is_empty or (has_room and moving_bytes < HANDOVER_BYTES):
                 self.replicate([step])
                 moving_bytes += sum(len(payload) for _, payload in (entry.copies or {}).values())
 
@@ -178,6 +186,11 @@ class Outbox:
         for step in list(self.entries) if steps is None else steps:
             if step in self.entries:
                 self._finish(step, None)
+
+    def _send(self, entry: OutboxEntry) -> None:
+        if entry.copies and entry.admitted and not entry.sent:
+            entry.sent = True
+            self.supply(list(entry.copies))
 
     def _holding(self, key: Key) -> OutboxEntry | None:
         entry = self.entries.get(key.step)
@@ -194,3 +207,11 @@ class Outbox:
             else:
                 self.abandoned.append(entry.receipt.step)
             entry.receipt.settle(status or "pending")
+
+
+def _has_lasting_verdict(step: int, entry: OutboxEntry, schedule: Schedule) -> bool:
+    """Whether the admission of a step that awaits no commit would outlive the scheduler's machine.
+
+    If a pipeline has used the step, its result is on two workers. Otherwise every rank must have heard.
+    """
+    return Kind.PIECE in entry.kinds or step in schedule.leased or step not in schedule.admitted

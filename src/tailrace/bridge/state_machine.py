@@ -176,11 +176,9 @@ class Rank(Machine):
             marked = self._marked.pop(step, ())
             timestamp = m.TimestampCopy(m.Key(m.Kind.TIMESTAMP, step, 0), time, marked)
             tiles = [(timestamp, b""), *tiles]
-        self.outbox.fill(step, tiles)
+        self.outbox.fill(step, tiles or [(m.Copy(m.Key(m.Kind.EMPTY, step, self.join.rank)), b"")])
         if self.session and step not in self.session.schedule.uncommitted:
             self.outbox.judge(self.session.schedule)
-        if not tiles and not self.statics.arrays:
-            self.outbox.accept_replicated()
 
     def redial(self) -> None:
         """Dials the missing links now, for a rank whose next heartbeat may be several steps away."""
@@ -309,7 +307,7 @@ class Rank(Machine):
                 self.waiting = m.Wait("a job, and room for it on the workers")
 
     def _join_run(self, directions: m.Directions) -> None:
-        self._lookup.end()
+        self._lookup.pause()
         if self.session is None or self.session.run != directions.run:
             self._leave_run()
             self.join = replace(self.join, cohort=directions.run)

@@ -144,6 +144,11 @@ class Connection(asyncio.BufferedProtocol):
         if not self._is_closing():
             sockets.limit_window(self._socket, bytes_per_s)
 
+    @property
+    def is_unanswered(self) -> bool:
+        """Whether the peer's machine has been silent for so long that only a control link is still open."""
+        return not self._is_closing() and sockets.is_unanswered(self._socket)
+
     def hold(self, held: bool) -> None:
         """Stops reading for the time being, or goes on."""
         self._held = held

@@ -2,6 +2,7 @@
 
 import errno
 import socket
+import struct
 import sys
 from contextlib import suppress
 
@@ -21,6 +22,8 @@ LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES = 32 << 10, 1 << 30
 TCP_THIN_LINEAR_TIMEOUTS = 16
 TCP_RTO_MAX_MS = 44
 TCP_CLOSE_WAIT = 8
+LAST_ACK_MS = struct.Struct("56xI")
+"""The start of `tcp_info`, up to the time since the last acknowledgement."""
 TCP_INFO_MIN_RTT_US = slice(148, 152)
 
 
@@ -71,6 +74,12 @@ def limit_window(sock: socket.socket, bytes_per_s: float) -> None:
         LEAST_WINDOW_BYTES,
     )
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, min(window_bytes, MOST_WINDOW_BYTES))
+
+
+def is_unanswered(sock: socket.socket) -> bool:
+    """Whether the peer's kernel has acknowledged nothing for `DEAD_PEER_S`, not even a keepalive probe."""
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, LAST_ACK_MS.size)
+    return bool(LAST_ACK_MS.unpack(info)[0] > 1000 * DEAD_PEER_S)
 
 
 def ending_of_error(number: int | None) -> Ending:

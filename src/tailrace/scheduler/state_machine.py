@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
-from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.control.run_state import GivenUp, RunState
 from tailrace.protocol.control.status import SchedulerStatistics
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -25,7 +25,7 @@ from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.requests import RequestHandler
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
-from tailrace.scheduler.membership.rendezvous import Rendezvous
+from tailrace.scheduler.membership.rendezvous import Rendezvous, is_rank_of
 from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
 from tailrace.scheduler.rebalance import Balance, StepBoundaries
 from tailrace.scheduler.recovery.sealing import Sealing
@@ -74,6 +74,8 @@ class Scheduler(Machine):
         """New workers, by the link on which the scheduler is checking that it can reach them."""
         self._giving_up_until = 0
         """An operator has given up the ranks that are silent, and the workers have until this tick to act."""
+        self._is_run_forming = False
+        """Whether this scheduler has formed a run, some of whose ranks have yet to reach a worker."""
 
     @property
     def waiting_for(self) -> str:
@@ -137,7 +139,7 @@ class Scheduler(Machine):
                 elif not registry.may_make_way():
                     obstacle = "the end of the run before it"
         if run := self._rendezvous.form_run(f"{self._epoch:x}", obstacle):
-            self._giving_up_until = 0
+            self._giving_up_until, self._is_run_forming = 0, True
             is_sequel = any(
                 each.cohort and each.instance == run.instances[0] for each in self._rendezvous.joins.values()
             )
@@ -267,15 +269,14 @@ class Scheduler(Machine):
     def _direct(self, link: Link, join: m.Join) -> None:
         """Answers a rank of the present run."""
         run, placement = self.registry.run, self.placement
-        if isinstance(self.phase, Sealing) or not run or run.instances[join.rank :][:1] != [join.instance]:
+        if isinstance(self.phase, Sealing) or not run or not is_rank_of(run, join):
             return
         holders = [placement.members[worker].address for worker in placement.holders(join.rank)]
         if join.unreachable == holders[0]:
             self.membership.blocklist.detour(
                 placement, join.machine, placement.primaries[join.rank], None, self.ticks
             )
-        self._rendezvous.leave(link)
-        self.send(link, m.Directions(run.id, placement.epoch, holders))
+        self._rendezvous.direct(link, m.Directions(run.id, placement.epoch, holders))
 
     def _watch_root(self, phase: Running, heard: Set[Link]) -> None:
         """Accuses the root of the relay tree and seals, if it is silent or does not hear the scheduler."""
@@ -326,7 +327,9 @@ class Scheduler(Machine):
             self.absences.settle(self.placement)
             if not awaited:
                 admission.declare_complete()
-        admission.give_up_ranks(self._are_ranks_given_up)
+        if admission.progress and admission.progress.present:
+            self._is_run_forming = False
+        admission.give_up_ranks(self._ranks_given_up)
         registry.end_jobs()
         self._request_handler.serve(self.placement)
         self._campaigns.serve(self.placement, self.ticks)
@@ -362,7 +365,7 @@ class Scheduler(Machine):
         if takeover.is_fetching or self._awaits_old_workers or not phase.has_expected_reports(self.placement):
             return
         phase.look_for_the_missing(self.placement, self._epoch)
-        if phase.may_end(self.placement, self._are_ranks_given_up):
+        if phase.may_end(self.placement, self._ranks_given_up is not GivenUp.NONE):
             self._install(reports)
 
     @property
@@ -383,9 +386,15 @@ class Scheduler(Machine):
         return not self.epochs or is_early or self._has_heard_of_a_run
 
     @property
-    def _are_ranks_given_up(self) -> bool:
-        """Whether silent ranks are no longer waited for."""
-        return self._rendezvous.has_rival(self.registry.run) or self.ticks < self._giving_up_until
+    def _ranks_given_up(self) -> GivenUp:
+        """Which ranks are no longer waited for. Only an operator can end a run whose ranks are all alive."""
+        run, is_aborted = self.registry.run, bool(self.registry.admission.run_state.schedule.aborted)
+        has_rival = self._rendezvous.has_rival(run)
+        if self.ticks < self._giving_up_until or (has_rival and is_aborted):
+            return GivenUp.SILENT
+        if run and (has_rival or self._is_run_forming) and not self._rendezvous.has_rank_of(run):
+            return GivenUp.UNREACHABLE
+        return GivenUp.NONE
 
     @property
     def _awaits_old_workers(self) -> bool:

@@ -146,8 +146,9 @@ class View:
                 return not self.run_state.is_needed(key.step, key.readers)
             case Kind.PIECE:
                 return key.step not in self._static_revisions
-            case Kind.TIMESTAMP:
-                return self.run_state.schedule.is_expired(key.step)
+            case Kind.TIMESTAMP | Kind.EMPTY:  # They prove the admission, until every rank has heard of it.
+                schedule = self.run_state.schedule
+                return schedule.is_past(key.step) and key.step not in schedule.admitted
             case Kind.STATE if (key.pipeline, key.step) in self._snapshots:
                 return False
             case Kind.STATE if key.pipeline in self.analyses or key.pipeline in self._holding_pipelines:

@@ -203,9 +203,9 @@ class Links:
     def ship(self, message: Message, payload: Payload = b"") -> None:
         """Sends on the bulk link, behind the pieces that are already on their way.
 
-        Summaries and timestamps pass those, on the control link. So does a request for second copies, which
-        frees a buffer. If the control link breaks, the bulk link is replaced with it, and so whatever either
-        has lost is offered again.
+        Summaries, timestamps and empty copies pass those, on the control link. So does a request for second
+        copies, which frees a buffer. If the control link breaks, the bulk link is replaced with it, and so
+        whatever either has lost is offered again.
         """
         if _is_urgent(message):
             self.tell(message, payload)
@@ -251,4 +251,6 @@ class Links:
 def _is_urgent(message: Message) -> bool:
     if isinstance(message, m.TileCopy):
         return bool(message.parts) and all(part.summary for part in message.parts)
-    return isinstance(message, m.TimestampCopy | m.Replicate)
+    if isinstance(message, m.Copy):
+        return message.key.kind in (m.Kind.TIMESTAMP, m.Kind.EMPTY)
+    return isinstance(message, m.Replicate)

@@ -1,4 +1,8 @@
-"""A rank's question to the scheduler: which run it belongs to, and where its holders are."""
+"""A rank's question to the scheduler: which run it belongs to, and where its holders are.
+
+The link stays open until the rank has reached its primary. A living rank is therefore always connected to the
+scheduler or to a worker, however long its thread goes without running.
+"""
 
 from msgspec.structs import replace
 
@@ -15,12 +19,13 @@ class RunLookup:
         self._machine = machine
         self._answered = False
         self._asked: Join | None = None
+        """The question, until the scheduler has sent directions."""
         self._heard_at = self._retry_at = 0
         self._pause_ticks = TIMEOUTS.retry
 
     @property
     def is_due(self) -> bool:
-        return self.link is None and self._machine.ticks >= self._retry_at
+        return self._asked is None and self._machine.ticks >= self._retry_at
 
     @property
     def is_fresh(self) -> bool:
@@ -32,8 +37,9 @@ class RunLookup:
         )
 
     def ask(self, join: Join) -> None:
-        self.link, self._heard_at = self._machine.dial(SCHEDULER), self._machine.ticks
-        self._answered, self._asked = False, join
+        if self.link is None:
+            self.link = self._machine.dial(SCHEDULER)
+        self._answered, self._asked, self._heard_at = False, join, self._machine.ticks
         self._machine.send(self.link, join)
 
     def update(self, hears_holder: bool) -> None:
@@ -51,20 +57,24 @@ class RunLookup:
         A scheduler sends reminders to waiting ranks, so silence means that the link is dead.
         """
         if self.link is not None and self._machine.ticks - self._heard_at > TIMEOUTS.end_marker:
-            self.end()
+            self._hang_up()
+            self.pause()
 
     def closed(self) -> None:
-        self.link, self.failed = None, True
+        self.link, self._asked, self.failed = None, None, True
         self._retry_at = self._machine.ticks + min(self._pause_ticks, TIMEOUTS.beat)
         self._pause_ticks = min(TIMEOUTS.failover, 2 * self._pause_ticks)
 
-    def end(self) -> None:
-        """Hangs up. Each further question waits longer, until the rank has found a primary."""
-        if self.link is not None:
-            self._machine.hangup(self.link)
-            self.link, self._retry_at = None, self._machine.ticks + self._pause_ticks
-            self._pause_ticks = min(TIMEOUTS.failover, 2 * self._pause_ticks)
+    def pause(self) -> None:
+        """Ends the question. Each further one waits longer, until the rank has found a primary."""
+        self._asked, self._retry_at = None, self._machine.ticks + self._pause_ticks
+        self._pause_ticks = min(TIMEOUTS.failover, 2 * self._pause_ticks)
 
     def succeeded(self) -> None:
-        self.end()
-        self.failed, self._retry_at, self._pause_ticks = False, 0, TIMEOUTS.retry
+        self._hang_up()
+        self._asked, self.failed, self._retry_at, self._pause_ticks = None, False, 0, TIMEOUTS.retry
+
+    def _hang_up(self) -> None:
+        if self.link is not None:
+            self._machine.hangup(self.link)
+            self.link = None

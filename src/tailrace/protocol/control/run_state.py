@@ -5,6 +5,7 @@ analyses and their backlog, and not on the number of ranks or workers.
 """
 
 from collections.abc import Iterable
+from enum import IntEnum
 from typing import NamedTuple
 
 from msgspec import Struct, field
@@ -26,6 +27,16 @@ class Skip(NamedTuple):
     start: int
     stop: int
     reason: str
+
+
+class GivenUp(IntEnum):
+    """Which ranks are no longer waited for, besides those that are known to be dead."""
+
+    NONE = 0
+    UNREACHABLE = 1
+    """Those whose machines answer no worker on a control link."""
+    SILENT = 2
+    """Also those that send nothing, as a rank does that is paused or holds the GIL."""
 
 
 class Cursor(Struct, frozen=True, array_like=True):
@@ -145,8 +156,7 @@ class RunState(Message):
 
     No lost worker can therefore have published this step or a later one.
     """
-    ranks_given_up: bool = False
-    """Silent ranks are no longer waited for: another simulation is ready to run, or an operator said so."""
+    ranks_given_up: GivenUp = GivenUp.NONE
     is_covered: bool = True
     """The running jobs would still fit in the workers' memory after the loss of one more worker."""
 

@@ -42,6 +42,8 @@ class Kind(IntEnum):
     """A fragment of a large program, whose number is `step`."""
     SHARD = 7
     """A partition's part of a captured array, for one step."""
+    EMPTY = 8
+    """A rank has put an admitted step for which it has nothing to send."""
 
 
 class Key(Struct, frozen=True, order=True, array_like=True, gc=False):
@@ -312,7 +314,7 @@ class Hello(Message):
 
 
 class LinkReport(Message):
-    """To a primary: its ranks that have a control link to the sender, and those whose machines closed one."""
+    """To a primary: its ranks whose machines answer the sender on a control link, or have closed one."""
 
     open: frozenset[int]
     closed: frozenset[int]
@@ -671,6 +673,12 @@ class Stuck(Message):
     """From a worker's shell: whether an executor's task has gone on for `Timeouts.stuck`."""
 
     stuck: bool
+
+
+class Unanswered(Message):
+    """From a worker's shell: whether the machine at the other end of a control link has stopped answering."""
+
+    is_unanswered: bool
 
 
 class Died(Message):

@@ -11,7 +11,7 @@ from tailrace.protocol.arrays.declaration import name_ranks
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import JobEntry, Placement
 from tailrace.protocol.control.progress_report import ProgressReport, RankSummary
-from tailrace.protocol.control.run_state import LATE_OFFER, RunState, Skip
+from tailrace.protocol.control.run_state import LATE_OFFER, GivenUp, RunState, Skip
 from tailrace.protocol.control.steering import Numbers
 from tailrace.scheduler.flow import leases, steering
 from tailrace.scheduler.flow.credit import Cause, Credit, Grant, Refusal
@@ -230,7 +230,7 @@ class Admission:
             run_state, self._running, self.budget, min(progress.low, passed.stop)
         )
 
-    def give_up_ranks(self, ranks_given_up: bool) -> None:
+    def give_up_ranks(self, ranks_given_up: GivenUp) -> None:
         if ranks_given_up != self.run_state.ranks_given_up:
             self._run_state = replace(self.run_state, ranks_given_up=ranks_given_up)
 

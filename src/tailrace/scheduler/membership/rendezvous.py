@@ -1,13 +1,17 @@
-"""Ranks that wait for the rest of their run. They stay connected, so a dead one drops out by itself."""
+"""Ranks that wait for the rest of their run, or are on their way to a worker.
+
+They stay connected until a worker has taken them on, so a dead one drops out by itself.
+"""
 
 from collections import defaultdict
+from itertools import chain
 
 from tailrace.protocol.arrays import declaration
 from tailrace.protocol.arrays.declaration import name_ranks
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.documents import Run
-from tailrace.protocol.wire.messages import Join, Wait
+from tailrace.protocol.wire.messages import Directions, Join, Wait
 
 
 class Rendezvous:
@@ -16,6 +20,8 @@ class Rendezvous:
         self.state = Wait("a simulation")
         self._waiting: list[Run] = []
         """The whole simulations that are waiting."""
+        self._directed: dict[Link, Join] = {}
+        """The ranks that have been told where their workers are."""
         self._machine = machine
         self._told: dict[Link, tuple[bool, int]] = {}
         self._judged: dict[str, tuple[list[Link], Run | Wait]] = {}
@@ -24,11 +30,21 @@ class Rendezvous:
         """Whether another whole simulation is waiting. The run's own ranks come here too, if lost."""
         return any(run is None or each.instances != run.instances for each in self._waiting)
 
+    def has_rank_of(self, run: Run) -> bool:
+        """Whether one of the run's ranks is still connected, and so may be alive with no link to a worker."""
+        return any(is_rank_of(run, join) for join in chain(self._directed.values(), self.joins.values()))
+
     def enter(self, link: Link, join: Join) -> None:
         self.joins[link] = join
 
+    def direct(self, link: Link, directions: Directions) -> None:
+        self._directed[link] = self.joins.pop(link)
+        self._told.pop(link, None)
+        self._machine.send(link, directions)
+
     def leave(self, link: Link) -> None:
         self.joins.pop(link, None)
+        self._directed.pop(link, None)
         self._told.pop(link, None)
 
     def form_run(self, run_id: str, obstacle: str) -> Run | None:
@@ -54,6 +70,10 @@ class Rendezvous:
                     self._told[link] = (self.state.fatal, self._machine.ticks)
                     self._machine.send(link, self.state)
         return None
+
+
+def is_rank_of(run: Run, join: Join) -> bool:
+    return join.rank < run.size and run.instances[join.rank] == join.instance
 
 
 def _judge(run_id: str, joins: list[Join]) -> Run | Wait:

@@ -21,6 +21,8 @@ class ControlLinks:
         self._latest: dict[tuple[str, int], Link] = {}
         """By run and rank, the rank's latest control link."""
         self._closed: set[tuple[str, int]] = set()
+        self._unanswered: set[Link] = set()
+        """The links whose machines have been silent for long, though a kernel answers for a busy rank."""
         self._complaints: dict[int, tuple[int, m.Complaint]] = {}
         """By rank: its latest complaint, and the tick at which that came."""
         self._told: dict[int, m.LinkReport] = {}
@@ -29,6 +31,14 @@ class ControlLinks:
 
     def of(self, rank: int) -> Link | None:
         return self._latest.get((self._view.placement.run, rank))
+
+    def reaches(self, rank: int) -> bool:
+        """Whether the rank has a control link here, on which its machine answers."""
+        return (link := self.of(rank)) is not None and link not in self._unanswered
+
+    def note_unanswered(self, link: Link, is_unanswered: bool) -> None:
+        (self._unanswered.add if is_unanswered else self._unanswered.discard)(link)
+        self._changed = True
 
     def was_closed(self, rank: int) -> bool:
         """Whether the rank's machine closed its latest control link."""
@@ -61,6 +71,7 @@ class ControlLinks:
 
     def closed(self, link: Link, ending: Ending) -> None:
         attach = self.attached.pop(link)
+        self._unanswered.discard(link)
         if self._latest.get(who := (attach.run, attach.rank)) == link:
             del self._latest[who]
             self._changed = True
@@ -134,7 +145,8 @@ class ControlLinks:
         self._changed, view = False, self._view
         run, primaries = view.placement.run, view.placement.primaries
         seen: dict[int, tuple[set[int], set[int]]] = defaultdict(lambda: (set(), set()))
-        for side, found in enumerate((self._latest, self._closed)):
+        answering = {who for who, link in self._latest.items() if link not in self._unanswered}
+        for side, found in enumerate((answering, self._closed)):
             for rank in (rank for its_run, rank in found if its_run == run and rank < len(primaries)):
                 seen[primaries[rank]][side].add(rank)
         stands_by_for = {primary for primary in primaries if view.placement.standbys[primary] == view.me}

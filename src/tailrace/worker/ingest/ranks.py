@@ -1,12 +1,13 @@
 """A primary's side of its ranks: their contracts, pieces, votes and departures.
 
 Silence never ends a rank, since its thread may not run for minutes. It is gone once its machine has closed a
-control link and no worker has another, or once the run state says that silent ranks are given up.
+control link and no worker has another, or once the run state says that ranks like it are given up.
 """
 
 from collections.abc import Set
 
 from tailrace.protocol.control.progress_report import ProgressReport
+from tailrace.protocol.control.run_state import GivenUp
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents
@@ -73,7 +74,7 @@ class Ranks:
         return frozenset(
             key.step
             for key in self._replicas.items
-            if key.kind in (m.Kind.PIECE, m.Kind.TIMESTAMP) and not self._view.is_draining(key)
+            if key.kind in (m.Kind.PIECE, m.Kind.TIMESTAMP, m.Kind.EMPTY) and not self._view.is_draining(key)
         )
 
     def amend(self) -> None:
@@ -103,6 +104,8 @@ class Ranks:
             case m.Detach() if not attach.bulk:
                 self._control_links.detach(link)
                 self._detach_session(link, attach.rank)
+            case m.Unanswered(is_unanswered):
+                self._control_links.note_unanswered(link, is_unanswered)
             case m.Ping() if not (attach.bulk or self._view.is_sealed):
                 self._route(link)
             case m.Complaint() if not attach.bulk:
@@ -189,9 +192,11 @@ class Ranks:
                 if alive := report.closed & heard_now:
                     self._control_links.refute(worker, alive)
         if not (self._view.is_sealed or stale):
+            given_up = self._view.run_state.ranks_given_up
             for rank, session in self._sessions.items():
-                session.dead_ticks = session.dead_ticks + 1 if self._seems_dead(rank, session) else 0
-                silent_ticks = session.silent_ticks if self._view.run_state.ranks_given_up else 0
+                seems_dead = (session.disconnected or given_up) and self._is_unreachable(rank)
+                session.dead_ticks = session.dead_ticks + 1 if seems_dead else 0
+                silent_ticks = session.silent_ticks if given_up is GivenUp.SILENT else 0
                 is_overdue = max(session.dead_ticks, silent_ticks) > self._view.placement.rank_timeout_ticks
                 if is_overdue and not session.has_left:
                     self._replicas.add(m.Copy(m.Key(m.Kind.DEATH, 0, rank)), b"", shared=True, fresh=True)
@@ -228,13 +233,13 @@ class Ranks:
                 self._tell(session, m.Beat(stale))
         self._heard.clear()
 
-    def _seems_dead(self, rank: int, session: RankSession) -> bool:
-        """Whether the rank's machine has closed a control link, and no worker has another."""
+    def _is_unreachable(self, rank: int) -> bool:
+        """Whether no worker has a control link on which the rank's machine answers."""
         view = self._view
         standby = view.placement.standbys[view.me]
         reported = standby == view.me or standby in self._link_reports
         borne_out = reported and not any(rank in each.open for each in self._link_reports.values())
-        return session.disconnected and borne_out
+        return borne_out and not self._control_links.reaches(rank)
 
     def _find_disconnected(self) -> None:
         for rank, session in self._sessions.items():
@@ -329,10 +334,12 @@ def _is_well_formed(rank: int, copy: m.Copy) -> bool:
             m.Key(m.Kind.END_MARKER) as key
         ):
             return _may_send(rank, key)
+        case m.Copy(m.Key(m.Kind.EMPTY) as key):
+            return type(copy) is m.Copy and _may_send(rank, key)
     return False
 
 
 def _may_send(rank: int, key: m.Key) -> bool:
     """Whether the key is one that this rank could have made."""
-    kinds = (m.Kind.PIECE, m.Kind.END_MARKER, m.Kind.TIMESTAMP if rank == 0 else None)
+    kinds = (m.Kind.PIECE, m.Kind.END_MARKER, m.Kind.TIMESTAMP if rank == 0 else m.Kind.EMPTY)
     return key.partition == rank and key.kind in kinds and not key.pipeline and key.step <= m.MAX_STEP
