@@ -5,7 +5,8 @@ the placement and the run state, and an analyst whose save was disturbed asks ag
 """
 
 from collections.abc import Callable, Hashable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import KW_ONLY, dataclass, field
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -23,26 +24,46 @@ from tailrace.worker.view import Analysis, View
 CHECKPOINT_SHARE = 1 / 3
 """The largest share of the room for data that one job may take to keep all of its checkpoints."""
 TRIES = 2
+ABANDONED_SAVE_TICKS = 300
+"""A save is ended and forgotten once no analyst has asked about it for this long."""
 
 
 @dataclass
 class _HelperProcess:
-    order: cm.Order
+    """What the three kinds below have in common."""
+
     link: Link
+    order: cm.Order
+    _: KW_ONLY
     tries: int = 1
     outcome: tuple[cm.Done | cm.Compiled, Payload] | None = None
-    states: dict[m.Key, list[Payload]] = field(default_factory=dict)
-    """The states that it is to save. This reference keeps them in memory until they are written."""
+    told_on: tuple[int, Link | None] = (0, None)
+    """The epoch and the link on which the scheduler was told its outcome."""
+
+
+@dataclass
+class _Compiling(_HelperProcess):
+    order: cm.Compile
     fragments: dict[int, list[Payload]] = field(default_factory=dict)
     """By analysis, the fragments of the large programs that it has compiled."""
     uploaded_in: int = 0
     """The epoch in which those were last sent to their coordinators."""
+
+
+@dataclass
+class _Resuming(_HelperProcess):
+    order: cm.Resume
+
+
+@dataclass
+class _Saving(_HelperProcess):
+    order: cm.Dump
+    states: dict[m.Key, list[Payload]]
+    """The states that it is to save. This reference keeps them in memory until they are written."""
+    complete_in: int
+    """The value for `Written.complete_in`."""
     asked_at: int = 0
     """The tick at which an analyst last asked how the writing goes."""
-    complete_in: int = 0
-    """The value for `Written.complete_in`."""
-    told_on: tuple[int, Link | None] = (0, None)
-    """The epoch and the link on which the scheduler was told its outcome."""
 
 
 class HelperManager:
@@ -51,7 +72,9 @@ class HelperManager:
     ) -> None:
         self._machine, self._replicas, self._view, self._tell = machine, replicas, view, tell
         self._documents: Mapping[str, Payload] = {}
-        self._helpers: dict[Hashable, _HelperProcess] = {}
+        self._helpers: dict[Hashable, _Compiling | _Resuming] = {}
+        self._saves: dict[str, _Saving] = {}
+        """By the analyst's name for the attempt."""
         self._askers: dict[Link, str] = {}
         """The analysts that wait for a `Written`, each with its attempt."""
 
@@ -64,7 +87,7 @@ class HelperManager:
     def is_resuming(self, pipeline: int) -> bool:
         """Whether some partition here still waits for the state that the pipeline starts from."""
         helper, analysis = self._helpers.get((pipeline, self._view.epoch)), self._view.analyses.get(pipeline)
-        return bool(analysis and self._unseeded(analysis)) and not (helper and self._has_lost_state(helper))
+        return bool(analysis and self._unseeded(analysis)) and not self._has_lost_state(helper)
 
     def delays_start(self, pipeline: int) -> bool:
         """Whether the pipeline must wait for its earlier state before it starts.
@@ -80,37 +103,40 @@ class HelperManager:
 
         Call it only while the epoch runs.
         """
-        orders = dict([*self._compilations(), *self._resumptions()])
+        orders = dict(self._compilations()) | dict(self._resumptions())
+        for attempt, save in list(self._saves.items()):
+            if self._machine.ticks - save.asked_at > ABANDONED_SAVE_TICKS:
+                self._end(self._saves.pop(attempt))
         for key, helper in list(self._helpers.items()):
-            if isinstance(helper.order, cm.Dump):
-                if self._machine.ticks - helper.asked_at > TIMEOUTS.abandon:
-                    self._end(key)
-            elif helper.fragments and (job := self._unstarted_job(helper)):
+            if isinstance(helper, _Compiling) and helper.fragments and (job := self._unstarted_job(helper)):
                 self._upload(helper, job)
             elif key not in orders:
-                self._end(key)
+                self._end(self._helpers.pop(key))
             elif helper.outcome and scheduler is not None and helper.told_on != (self._view.epoch, scheduler):
                 helper.told_on = (self._view.epoch, scheduler)
-                if isinstance(helper.order, cm.Compile):
+                if isinstance(helper, _Compiling):
                     self._machine.send(scheduler, *helper.outcome)
-                elif isinstance(helper.order, cm.Resume) and not self._has_lost_state(helper):
+                elif not self._has_lost_state(helper):
                     self._machine.send(
                         scheduler, cm.Unreadable(helper.order.pipeline, helper.outcome[0].error)
                     )
         for key, order in orders.items():
             if key not in self._helpers:
-                self._helpers[key] = _HelperProcess(order, self._launch(order))
+                link = self._launch(order)
+                self._helpers[key] = (
+                    _Compiling(link, order) if isinstance(order, cm.Compile) else _Resuming(link, order)
+                )
 
     def watch(self) -> None:
         for link, attempt in list(self._askers.items()):
-            helper = self._helpers.get(attempt)
-            if helper and self._machine.ticks - helper.asked_at >= TIMEOUTS.beat:
+            save = self._saves.get(attempt)
+            if save and self._machine.ticks - save.asked_at >= TIMEOUTS.beat:
                 del self._askers[link]
                 self._machine.send(link, cm.Written(is_done=False))
 
     def write(self, link: Link, write: cm.Write, running: bool) -> None:
         view = self._view
-        if write.attempt not in self._helpers:
+        if write.attempt not in self._saves:
             wanted = {each.id for each in write.snapshots}
             states = {
                 key: item.parts
@@ -128,10 +154,8 @@ class HelperManager:
                 self._machine.send(link, cm.Written(True, partitions, complete_in=complete_in))
                 return
             order = cm.Dump(write.snapshots, partitions, f"{view.workers[view.me].id}.npz")
-            self._helpers[write.attempt] = _HelperProcess(
-                order, self._launch(order), states=states, complete_in=complete_in
-            )
-        self._helpers[write.attempt].asked_at = self._machine.ticks
+            self._saves[write.attempt] = _Saving(self._launch(order), order, states, complete_in)
+        self._saves[write.attempt].asked_at = self._machine.ticks
         self._askers[link] = write.attempt
         self._answer_askers()
 
@@ -139,25 +163,27 @@ class HelperManager:
         """Handles a message from a helper process."""
         helper = self._find(link)
         assert helper
-        match message, helper.order:
+        match message, helper:
             case m.Fetch(name), _:
                 self._machine.send(link, m.Fetched(name), self._documents.get(name, b""))
-            case cm.AskState(), cm.Dump():
-                self._machine.send(link, cm.GiveState(link), helper.states[_key(message)][message.part])
-            case cm.AskState() as ask, cm.Resume() if running:
+            case cm.AskState() as ask, _Saving(states=states):
+                self._machine.send(link, cm.GiveState(link), states[_key(ask)][ask.part])
+            case cm.AskState() as ask, _Resuming() if running:
                 held_here = self._replicas.get(key := _key(ask)) or key.pipeline not in self._view.pipelines
                 holder = self._view.me if held_here else self._view.holders(key)[0]
                 self._tell(holder, replace(ask, asker=self._view.me, helper=link), b"")
-            case cm.Fragment(analysis), _:
-                helper.fragments.setdefault(analysis, []).append(payload)
-            case cm.Seed(partition), cm.Resume(pipeline=pipeline):
-                self._seed(pipeline, partition, payload)
+            case cm.Fragment(analysis), _Compiling(fragments=fragments):
+                fragments.setdefault(analysis, []).append(payload)
+            case cm.Seed(partition), _Resuming(order=order):
+                self._seed(order.pipeline, partition, payload)
             case cm.Done() | cm.Compiled() as outcome, _:
                 self._finish(helper, outcome, payload)
-            case m.Died(cause=cause), order if helper.tries < TRIES:
+            case m.Died(), _ if helper.tries < TRIES:
                 self._machine.hangup(link)
-                helper.link, helper.tries, helper.fragments = self._launch(order), helper.tries + 1, {}
-            case m.Died(cause=cause), cm.Compile(campaign=campaign, run=run):
+                helper.link, helper.tries = self._launch(helper.order), helper.tries + 1
+                if isinstance(helper, _Compiling):
+                    helper.fragments = {}
+            case m.Died(cause=cause), _Compiling(order=cm.Compile(campaign=campaign, run=run)):
                 self._finish(helper, cm.Compiled(campaign, run, error=f"compiling the recipe {cause}"), b"")
             case m.Died(cause=cause), _:
                 self._finish(helper, cm.Done(f"the process that had the state {cause}"), b"")
@@ -174,38 +200,37 @@ class HelperManager:
         self._askers.pop(link, None)
 
     def _find(self, link: Link) -> _HelperProcess | None:
-        return next((each for each in self._helpers.values() if each.link == link and not each.outcome), None)
+        helpers = chain(self._helpers.values(), self._saves.values())
+        return next((each for each in helpers if each.link == link and not each.outcome), None)
 
     def _launch(self, order: cm.Order) -> Link:
         link = self._machine.dial(cm.HELPER)
         self._machine.send(link, order)
         return link
 
-    def _end(self, key: Hashable) -> None:
-        if not (helper := self._helpers.pop(key)).outcome:
+    def _end(self, helper: _HelperProcess) -> None:
+        if not helper.outcome:
             self._machine.hangup(helper.link)
 
     def _finish(self, helper: _HelperProcess, outcome: cm.Done | cm.Compiled, payload: Payload) -> None:
         self._machine.hangup(helper.link)
-        helper.outcome, helper.states = (outcome, payload), {}
-        self._answer_askers()
+        helper.outcome = (outcome, payload)
+        if isinstance(helper, _Saving):
+            helper.states = {}
+            self._answer_askers()
 
     def _answer_askers(self) -> None:
         for link, attempt in list(self._askers.items()):
-            helper = self._helpers.get(attempt)
-            if helper and helper.outcome and isinstance(order := helper.order, cm.Dump):
+            if (save := self._saves.get(attempt)) and save.outcome:
                 del self._askers[link]
+                order, error = save.order, save.outcome[0].error
                 self._machine.send(
-                    link,
-                    cm.Written(
-                        True, order.partitions, order.file, helper.outcome[0].error, helper.complete_in
-                    ),
+                    link, cm.Written(True, order.partitions, order.file, error, save.complete_in)
                 )
 
-    def _unstarted_job(self, helper: _HelperProcess) -> JobEntry | None:
+    def _unstarted_job(self, helper: _Compiling) -> JobEntry | None:
         """The job that was made of what the helper process compiled, if that has yet to start."""
         view, order = self._view, helper.order
-        assert isinstance(order, cm.Compile)
         attempts = (
             a for each in view.placement.campaigns if each.id == order.campaign for a in each.attempts
         )
@@ -213,7 +238,7 @@ class HelperManager:
         jobs = (job for job in view.placement.running() if job.id in ids)
         return next((job for job in jobs if job.pipelines[0].id not in view.run_state.cursors), None)
 
-    def _upload(self, helper: _HelperProcess, job: JobEntry) -> None:
+    def _upload(self, helper: _Compiling, job: JobEntry) -> None:
         """Sends the fragments to their coordinators, once in each epoch, when all workers know the job."""
         if helper.uploaded_in != self._view.epoch and self._view.run_state.revision >= job.revision:
             helper.uploaded_in = self._view.epoch
@@ -222,19 +247,17 @@ class HelperManager:
                 for number, fragment in enumerate(fragments):
                     self._tell(pipeline.coordinators[0], m.Upload(pipeline.id, number), fragment)
 
-    def _has_lost_state(self, helper: _HelperProcess) -> bool:
+    def _has_lost_state(self, helper: _HelperProcess | None) -> bool:
         """Whether the state that the helper process was to resume is lost.
 
         A damaged file that is found before the job starts does not count, because the scheduler is told of
         it.
         """
-        order = helper.order
-        assert isinstance(order, cm.Resume)
-        return helper.outcome is not None and (
-            order.origin.held or order.pipeline in self._view.run_state.cursors
-        )
+        if not isinstance(helper, _Resuming) or helper.outcome is None:
+            return False
+        return helper.order.origin.held or helper.order.pipeline in self._view.run_state.cursors
 
-    def _compilations(self) -> Iterator[tuple[Hashable, cm.Order]]:
+    def _compilations(self) -> Iterator[tuple[Hashable, cm.Compile]]:
         placement, run_state = self._view.placement, self._view.run_state
         if not placement.run or run_state.has_ended:
             return
@@ -249,7 +272,7 @@ class HelperManager:
                 order = cm.Compile(campaign.id, *details, campaign.cluster, earlier)
                 yield (campaign.document, placement.run), order
 
-    def _resumptions(self) -> Iterator[tuple[Hashable, cm.Order]]:
+    def _resumptions(self) -> Iterator[tuple[Hashable, cm.Resume]]:
         """Yields an order for each pipeline that has to resume from an earlier state.
 
         The orders wait until every copy is in its place, so that a state which its holder lacks is known to
