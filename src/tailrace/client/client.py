@@ -130,18 +130,17 @@ class Client:
             spec = peeks.with_state_of_job(self._directory, self._placement(), compiled, lender)
         else:
             spec = compiled()
-        for _ in range(peeks.TRIES):
+        while True:  # The scheduler drops a peek whose client it has not heard for a while.
             with peeks.holding(self._directory, job_id := _new_id()):
                 peek, began = self._start(m.Submit(job_id, PEEK_PRIORITY), spec), time.monotonic()
                 try:
                     value = peeks.first_value(peek, timeout)
-                except ClusterError as error:
+                except ClusterError:
                     if not peeks.was_dropped(self._placement(), peek):
                         raise
-                    cause, timeout = error, timeout and max(0.0, timeout - (time.monotonic() - began))
+                    timeout = timeout and max(0.0, timeout - (time.monotonic() - began))
                 else:
                     return peeks.read_out(peek, value)
-        raise ClusterError("the scheduler keeps losing touch with this client, and drops its peek") from cause
 
     def job(self, name: str) -> Job:
         """The latest job of that name, running or not."""

@@ -23,8 +23,6 @@ from tailrace.protocol.wire import fragments
 from tailrace.protocol.wire import messages as m
 
 RENEW_S = 1.0
-TRIES = 3
-"""A peek that the scheduler has dropped is submitted again, up to this many times in all."""
 
 
 def with_state_of_job(
