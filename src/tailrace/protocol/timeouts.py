@@ -18,14 +18,21 @@ class Timeouts:
     """Between two heartbeats on a link."""
     report: int = 8
     """A seal stops waiting once no report has come for this long."""
+    download: int = 8
+    """A worker that hears nothing from the peer that it downloads from asks the scheduler instead."""
     uneasy: int = 10
-    """A silence that is too short for an accusation, but long enough to bear out another worker's.
-    It is also the time between the root's heartbeats to the scheduler."""
+    """A silence that is too short for an accusation, but long enough to bear out another worker's."""
+    root_beat: int = 10
+    """Between two heartbeats from the root of the relay tree to the scheduler."""
     suspect: int = 15
     """A peer that has been silent for this long is reported, and its work moves."""
     failover: int = 30
     """A failover has normally ended by now, so a rank that has heard of none asks the scheduler.
-    It is also the first term on the bench, and the silence after which the status names a rank."""
+    It is also the silence after which the status names a rank."""
+    first_term: int = 30
+    """The first time that a worker is benched, or that ranks are kept away from it, lasts this long."""
+    reminder: int = 30
+    """Between two answers to a rank that waits for its run, and at most between two of its questions."""
     install: int = 50
     """A worker sends heartbeats for this long to a peer that has the next placement before it does."""
     storm: int = 60
@@ -34,6 +41,8 @@ class Timeouts:
     """One link is silent, while others to the same peer are heard. This allows TCP five timeouts in a row."""
     end_marker: int = 90
     """A closing rank waits this long to deliver its end marker: enough for a complaint to be acted on."""
+    lookup: int = 90
+    """A waiting rank that has had no reminder for this long takes its link to the scheduler for dead."""
     rejoin: int = 100
     """A scheduler that has been out of touch leaves nobody out until no worker has returned for this long."""
     stuck: int = 200
@@ -52,6 +61,7 @@ class Timeouts:
     def __post_init__(self) -> None:
         assert list(astuple(self)) == sorted(astuple(self))
         assert self.failover >= self.suspect + self.report + self.beat
+        assert self.lookup >= 3 * self.reminder
         assert self.end_marker >= self.stall + self.suspect
 
 

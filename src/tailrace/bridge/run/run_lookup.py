@@ -56,19 +56,19 @@ class RunLookup:
 
         A scheduler sends reminders to waiting ranks, so silence means that the link is dead.
         """
-        if self.link is not None and self._machine.ticks - self._heard_at > TIMEOUTS.end_marker:
+        if self.link is not None and self._machine.ticks - self._heard_at > TIMEOUTS.lookup:
             self._hang_up()
             self.pause()
 
     def closed(self) -> None:
         self.link, self._asked, self.failed = None, None, True
         self._retry_at = self._machine.ticks + min(self._pause_ticks, TIMEOUTS.beat)
-        self._pause_ticks = min(TIMEOUTS.failover, 2 * self._pause_ticks)
+        self._pause_ticks = min(TIMEOUTS.reminder, 2 * self._pause_ticks)
 
     def pause(self) -> None:
         """Ends the question. Each further one waits longer, until the rank has found a primary."""
         self._asked, self._retry_at = None, self._machine.ticks + self._pause_ticks
-        self._pause_ticks = min(TIMEOUTS.failover, 2 * self._pause_ticks)
+        self._pause_ticks = min(TIMEOUTS.reminder, 2 * self._pause_ticks)
 
     def succeeded(self) -> None:
         self._hang_up()

@@ -79,7 +79,7 @@ class Blocklist:
         longest = TIMEOUTS.longest_term
         self._terms = {each: term for each, term in self._terms.items() if ticks - term.ends_at < longest}
         before = self._terms.get(entry)
-        length_ticks = min(longest, GROWTH * before.length_ticks) if before else TIMEOUTS.failover
+        length_ticks = min(longest, GROWTH * before.length_ticks) if before else TIMEOUTS.first_term
         self._terms[entry] = _Term(ticks + length_ticks, length_ticks)
 
     def _in_force(self, ticks: int) -> set[_Entry]:

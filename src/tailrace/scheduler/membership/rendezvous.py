@@ -66,7 +66,7 @@ class Rendezvous:
             self.state = Wait(obstacle) if isinstance(verdict, Run) else verdict
             for link in links:
                 fatal, told_at = self._told.get(link, (None, 0))
-                if fatal != self.state.fatal or self._machine.ticks - told_at >= TIMEOUTS.failover:
+                if fatal != self.state.fatal or self._machine.ticks - told_at >= TIMEOUTS.reminder:
                     self._told[link] = (self.state.fatal, self._machine.ticks)
                     self._machine.send(link, self.state)
         return None

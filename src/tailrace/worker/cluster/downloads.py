@@ -70,7 +70,7 @@ class Downloads:
 
     def watch(self, heard: Set[Link]) -> None:
         self._silent_ticks = 0 if self.link in heard else self._silent_ticks + 1
-        if self.link is not None and self._silent_ticks > TIMEOUTS.report:
+        if self.link is not None and self._silent_ticks > TIMEOUTS.download:
             self._machine.hangup(self.link)
             self.closed(self.link)
 

@@ -49,7 +49,7 @@ class Relay:
             known = self._parent is None and self._sent and self._sent.timings == self.merged.timings
             self._sent, self._sent_at = self.merged, self._machine.ticks
             self._machine.send(link, replace(self.merged, timings=TimingSummary()) if known else self.merged)
-        elif self._parent is None and quiet_ticks >= TIMEOUTS.uneasy:
+        elif self._parent is None and quiet_ticks >= TIMEOUTS.root_beat:
             # Other workers watch the root too, so the scheduler can do with fewer heartbeats than they.
             self._sent_at = self._machine.ticks
             self._machine.send(link, Beat())

@@ -25,6 +25,8 @@ LARGE_ANSWERS = 2
 
 The readers' next polls start the next batch.
 """
+ABANDONED_TICKS = 15
+"""A transfer ends once no reader has asked for a slice of it for this long."""
 
 Found = Iterator[tuple[m.Record, Payload]]
 
@@ -126,7 +128,7 @@ class Readers:
         spare_bytes = MAX_RESULT_BYTES
         for place, transfer in list(self._transfers.items()):
             size_bytes = len(transfer.value) if self._is_dropped(*place) else 0
-            if size_bytes > spare_bytes or self._machine.ticks - transfer.asked_at > TIMEOUTS.suspect:
+            if size_bytes > spare_bytes or self._machine.ticks - transfer.asked_at > ABANDONED_TICKS:
                 del self._transfers[place]
             else:
                 spare_bytes -= size_bytes
