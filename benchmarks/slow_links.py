@@ -55,6 +55,8 @@ def measure(options: argparse.Namespace, for_the_analyst: list[str], directory: 
             while run.steps_put() < step:
                 assert all(each.pids for each in (*run.simulation, analyst)), "a user's process ended"
                 time.sleep(0.1)
+            if options.kill and not counted:
+                site.workers[0].kill()
             counted.append(sent_bytes(network, ["ranks"]))
         assert not any(each.process.wait() for each in (*run.simulation, analyst)), "a user raised"
     _, record = logs.load([out])
@@ -82,6 +84,7 @@ if __name__ == "__main__":
     add("--period", type=float, default=5, help="seconds between steps")
     add("--steps", type=int, default=12)
     add("--lead", type=float, default=15, help="seconds for all to start, before the first step")
+    add("--kill", action="store_true", help="kill a worker while the second step is on its way")
     add("--hold-gil", action="store_true", help="the solver keeps the GIL from one put to the next")
     with tempfile.TemporaryDirectory() as scratch:
         measure(*parser.parse_known_args(), Path(scratch))
