@@ -207,7 +207,10 @@ def run(seed, trace=None):
             patches.enter_context(mock.patch.multiple(fragments, INLINE_BYTES=0, FRAGMENT_BYTES=300))
         if seed >= SUMMARISED:
             patches.enter_context(users.in_floats())
-        return _Scenario(rng, trace, seed >= EXTENDED, seed >= SUMMARISED).run()
+        scenario = _Scenario(rng, trace, seed >= EXTENDED, seed >= SUMMARISED)
+        if seed >= EXTENDED and seed % 2:  # Closing ranks wait for the commit, as on slow links.
+            scenario.world.intake_s = scenario.simulation.period_s
+        return scenario.run()
 
 
 class _Scenario:

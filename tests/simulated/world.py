@@ -9,6 +9,8 @@ import heapq
 from collections import deque
 from itertools import count, product
 
+from msgspec.structs import replace
+
 from tailrace.bridge.state_machine import Rank
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
@@ -25,7 +27,7 @@ from tailrace.protocol.state_machine import (
 )
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
-from tailrace.protocol.wire.messages import Died, Stuck, Unanswered
+from tailrace.protocol.wire.messages import Assignment, Beat, Died, Stuck, TileCopy, Unanswered
 from tailrace.worker.state_machine import Store
 
 CONNECT_TIMEOUT_S, HANDSHAKE_TIMEOUT_S, KEEPALIVE_S = 3.0, 20.0, 30.0
@@ -131,6 +133,10 @@ class World:
         """For the pipelines that are slow to load, how long each new executor takes over that."""
         self.bulk_s = 0.0
         """How long each tile takes up a rank's bulk link."""
+        self.copy_s = 0.0
+        """How long each tile takes up a link between two workers."""
+        self.intake_s = 0.0
+        """What workers tell their ranks about the time that a step's pieces take. A shell measures it."""
         self.trace = None
         self.check = lambda node: None
         """Runs after each batch of events on a node."""
@@ -241,6 +247,8 @@ class World:
         self.flush(node)
 
     def _recode(self, node, end, message):
+        if isinstance(message, Beat | Assignment):
+            message = replace(message, intake_s=self.intake_s)
         watermark = frames.head(message, 0)
         for each in (node, end.other.node):
             each.messages += 1
@@ -337,6 +345,8 @@ class World:
             and item[1]
         ):
             end.due += self.bulk_s
+        elif end.use is Use.PLAIN and type(item) is tuple and isinstance(item[0], TileCopy):
+            end.due += self.copy_s
         end.inbox.append((end.due, item))
         if not end.waking:
             end.waking = True

@@ -75,6 +75,8 @@ class Driver:
     def __init__(self, machine):
         self.machine, self.actions, self.silent = machine, [], set()
         self.links = defaultdict(count(1).__next__)
+        self.dialled = {}
+        """The address of each link that the machine has dialled and not hung up. A peer may have several."""
 
     def hear(self, name, *messages, payload=b""):
         for message in messages:
@@ -94,15 +96,20 @@ class Driver:
     def flush(self):
         actions = self.machine.flush(self.machine.ticks / 10)
         self.links |= {action.address: action.link for action in actions if isinstance(action, Dial)}
+        for action in actions:
+            if isinstance(action, Dial):
+                self.dialled[action.link] = action.address
+            elif isinstance(action, Hangup):
+                self.dialled.pop(action.link, None)
         self.actions += actions
 
     def take(self, name, kind):
-        """The messages of that kind which have gone to the link since the last such call."""
+        """The messages of that kind which have gone to the peer since the last such call."""
         taken = [
             action
             for action in self.actions
-            if isinstance(action, Send) and action.link == self.links[name]
-            if isinstance(action.message, kind)
+            if isinstance(action, Send) and isinstance(action.message, kind)
+            if action.link == self.links[name] or self.dialled.get(action.link) == name
         ]
         self.actions = [action for action in self.actions if not any(action is each for each in taken)]
         return [action.message for action in taken]

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 import uvloop
 
-from tailrace.net import contact, frames
+from tailrace.net import contact, frames, sockets
 from tailrace.net.connection import Connection
 from tailrace.net.filling import Fillers
 from tailrace.protocol.state_machine import Ending
@@ -76,6 +76,23 @@ def test_a_thread_gives_the_socket_back_whatever_the_sender_does(fate):
         server.close()
 
     uvloop.run(exchange())
+
+
+def test_a_window_holds_a_moment_of_the_rate_and_never_less_than_a_few_packets():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()),
+        server.accept()[0] as receiver,
+    ):
+
+        def window_bytes(bytes_per_s):
+            sockets.limit_window(receiver, bytes_per_s)
+            return receiver.getsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP)
+
+        segment_bytes = receiver.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+        assert window_bytes(0) == max(4 * segment_bytes, sockets.LEAST_WINDOW_BYTES)
+        assert 1e8 * sockets.QUEUE_S <= window_bytes(1e8) < sockets.MOST_WINDOW_BYTES
+        assert window_bytes(1e15) == sockets.MOST_WINDOW_BYTES
 
 
 def test_a_batch_of_pieces_ends_when_it_is_full_or_when_no_more_come():

@@ -19,6 +19,8 @@ PIECE_BYTES, RANKS, TICKS_A_STEP = 10_000_000, 10, 50
 
 
 class Socket:
+    is_in_transfer = False
+
     def __init__(self):
         self.traffic, self.held, self.heard = Traffic(), False, False
 
@@ -193,3 +195,13 @@ def test_a_piece_gets_its_share_of_the_rate_as_soon_as_its_turn_comes():
     assert worker.sockets[AT_ONCE].limit_bytes_per_s == 0
     worker.intake.end(0)
     assert worker.sockets[AT_ONCE].limit_bytes_per_s == BEST_BYTES_PER_S / AT_ONCE
+
+
+def test_a_state_that_is_on_its_way_is_limited_by_the_capacity_of_the_link_once_that_is_known():
+    worker = Worker(link=25e6)
+    state = worker.sockets[0]
+    state.is_in_transfer, state.limit_bytes_per_s = True, None
+    worker.intake.tick(inf)
+    assert state.limit_bytes_per_s is None
+    worker.intake.tick(25e6)
+    assert state.limit_bytes_per_s == 25e6

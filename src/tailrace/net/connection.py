@@ -139,6 +139,11 @@ class Connection(asyncio.BufferedProtocol):
         """Gives the socket a control link's options, once the accepting side knows the link's use."""
         sockets.make_control_link(self._socket)
 
+    @property
+    def is_in_transfer(self) -> bool:
+        """Whether a payload has partly come over the network."""
+        return self.token is not None and self._reader is not None and self._reader.is_in_payload
+
     def limit_window(self, bytes_per_s: float) -> None:
         """Keeps a peer that can send at this rate from filling the network's queues."""
         if not self._is_closing():

@@ -110,6 +110,11 @@ class FrameReader:
         self._filled = 0
         self._need = next(parser)
 
+    @property
+    def is_in_payload(self) -> bool:
+        """Whether the rest of a payload has yet to come."""
+        return not isinstance(self._need, int)
+
     def room(self) -> memoryview:
         return self._inbox[self._filled :] if isinstance(self._need, int) else self._need
 

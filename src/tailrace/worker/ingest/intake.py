@@ -130,6 +130,18 @@ class Intake:
         if busy_s:
             self._bytes_per_s = max(size_bytes / busy_s, self._bytes_per_s / 2)
         self._limit_windows(self._arrivals)
+        if link_bytes_per_s < inf:
+            self._limit_other_windows(link_bytes_per_s)
+
+    def _limit_other_windows(self, link_bytes_per_s: float) -> None:
+        """Divides the link's capacity among states and the like, which may come far faster than pieces."""
+        others = [
+            connection
+            for link, connection in self._connections.items()
+            if connection.is_in_transfer and link not in self._arrivals
+        ]
+        for connection in others:
+            connection.limit_window(link_bytes_per_s / len(others))
 
     def _limit_windows(self, links: Iterable[Link]) -> None:
         """Divides the rate among the links that are being read. A held one gets the least window."""
