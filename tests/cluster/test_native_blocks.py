@@ -11,6 +11,7 @@ from tests.cluster.native import BARE, HERE, PATIENCE_S, build, running
 from tests.cluster.playing import published, values
 
 PHI = np.fromfunction(lambda step, row, column: step**2 * 1000 + row * 10 + column, (14, 12, 5))
+LONG_LIST = [4, 0, 1] * 1000
 
 
 def recipe(arrays):
@@ -18,6 +19,7 @@ def recipe(arrays):
     return {
         "whole": phi,
         "part": phi[:, 1::3, ::-2],
+        "listed": phi[:, :, LONG_LIST],
         "mean": tailrace.time_average(phi),
         "event": tailrace.capture(phi, when=phi[:, 0, 0] > 20_000, before=3, after=1),
     }
@@ -67,4 +69,5 @@ def test_blocks_are_captured_through_a_fault_and_resume_under_another_decomposit
     for found, steps in (before, np.s_[:9]), (after, np.s_[8:]):
         assert_array_equal(values(found["whole"]), PHI[steps])
         assert_array_equal(values(found["part"]), PHI[steps, 1::3, ::-2])
+        assert_array_equal(values(found["listed"]), PHI[steps][..., LONG_LIST])
         assert_allclose(values(found["mean"]), values(unbroken["mean"][steps]), rtol=1e-12)

@@ -22,6 +22,7 @@ HELD = [
 PHI = np.random.default_rng(0).random((4, *SHAPE))
 WALL = np.arange(72.0).reshape(SHAPE)
 R = np.linspace(0, 1, 9)
+LONG_LIST = [7, 0, 1, 3, 4, 5] * 600
 
 
 def block(index, **options):
@@ -113,8 +114,9 @@ def test_analyses_match_numpy(cluster, client, make):
         assert_allclose(values(results[name])[-1].explained_variance, expected**2 / (len(samples) - 1))
 
 
-def test_only_the_contracted_elements_leave(cluster, client):
-    index = np.s_[:, 0:9:8, 3::2]
+@pytest.mark.parametrize(("columns", "count"), [(np.s_[3::2], 3), (LONG_LIST, 6)])
+def test_only_the_contracted_elements_leave(cluster, client, columns, count):
+    index = np.s_[:, 0:9:8, columns]
     wanting = set()
 
     def note(bridge, arrays):
@@ -123,9 +125,23 @@ def test_only_the_contracted_elements_leave(cluster, client):
 
     with ranks(cluster, declarations()) as bridges:
         job = client.submit({"rows": client.array("phi")[index]})
-        assert play(bridges, note) == job.contract.nbytes == PHI[index][0].nbytes
-    assert wanting == {0}
+        assert play(bridges, note) == job.contract.nbytes == 2 * count * PHI.itemsize
+    assert wanting == ({0, 1} if columns is LONG_LIST else {0})
     assert_array_equal(values(published(job)["rows"]), PHI[index])
+
+
+@pytest.mark.parametrize("make", [lambda bridge, arrays: arrays, in_buffers, in_swapped_buffers])
+def test_long_lists_are_picked_beside_other_jobs(cluster, client, make):
+    with ranks(cluster, declarations()) as bridges:
+        x, wall = client.array("phi"), client.array("wall")
+        jobs = [
+            client.submit({"y": x}),
+            client.submit({"y": (x * wall)[..., LONG_LIST]}, priority=1),
+            client.submit({"y": x[:, 1:][..., LONG_LIST]}),
+        ]
+        play(bridges, make)
+    for job, expected in zip(jobs, [PHI, (PHI * WALL)[..., LONG_LIST], PHI[:, 1:, LONG_LIST]], strict=True):
+        assert_array_equal(values(published(job)["y"]), expected)
 
 
 def test_a_wrong_put_names_the_cause_and_uses_up_no_step(cluster, client):

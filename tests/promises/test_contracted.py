@@ -17,6 +17,7 @@ STEPS = 8
 READS = {
     "strided": np.s_[::2, 1:13:3, 1::2, -2],
     "overlapping": np.s_[:, 4:8, 3:6, ::4],
+    "listed": np.s_[:, :, [0, 1, 3, 7] * 600, 1:3],
 }
 PUBLIC, SECRET = np.frombuffer(b"public!@secret!@", "float64")
 EXTREMES = (SECRET / 2, SECRET * 2)

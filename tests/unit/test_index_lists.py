@@ -7,9 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 import tailrace
-from tailrace.graph import Contract, compile_job
+from tailrace.graph import Contract, compile_job, source
 from tailrace.graph.functions import lists
 from tailrace.protocol.arrays import index_lists
+from tailrace.protocol.arrays.declaration import assemble
 from tailrace.protocol.wire import documents
 from tailrace.scheduler.jobs import validation
 from tailrace.scheduler.placement.demand import Claim, Demand
@@ -106,6 +107,18 @@ def test_the_contract_the_plan_and_the_ranks_count_a_list_once():
     assert sum(sent) == job.read_bytes == FIELDS[0][..., CELLS].nbytes
     assert all(planned >= sent)
     assert Contract(job, ranks.layouts).arrays["x"].region == "part of [:, :, 2:]"
+
+
+def test_a_list_may_be_read_across_neighbouring_blocks_of_one_rank():
+    own = {"x": [tailrace.Block(SHAPE, (row, 0, 0), (6, *SHAPE[1:]), "float64") for row in (6, 0)]}
+    ranks = Ranks("float64", random.Random(0))
+    ranks.declared, ranks.layouts = [own], assemble([own])
+    job = compile_job("job", {"y": source("", ranks.layouts["x"])[..., CELLS]}, None)
+    assert len(job.analyses[0].reads[0]) == 1
+    run = documents.Run("", ranks.layouts, [""], [None], 1.0)
+    assert not isinstance(validation.open_job(documents.pack(job), run), str)
+    (results,) = ranks.results(job.analyses, FIELDS, LAYOUTS[0])
+    np.testing.assert_array_equal([each.value for each in results], FIELDS[..., CELLS])
 
 
 def test_the_scheduler_refuses_lists_that_a_rank_could_not_take(monkeypatch):

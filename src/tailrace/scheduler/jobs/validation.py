@@ -112,15 +112,17 @@ def _is_index_list(digest: str, packed: bytes) -> bool:
 
 
 def _can_pick(read: Read, lists: index_lists.Table, layout: Layout, rank: int) -> bool:
-    """Whether the read's lists, if it has any, match its box and lie in one block."""
+    """Whether the read's lists, if it has any, match its box, and lie whole in each block that it meets."""
     if not read.lists:
         return True
     if read.summary or len(read.lists) != len(read.box) or not documents.lists_of([read]) <= lists.keys():
         return False
-    listed = [(span, index_lists.unpack(lists[n])) for span, n in zip(read.box, read.lists, strict=True) if n]
-    extent = index_lists.extent(read.box, read.lists, lists)
-    return all(span == (indices[0], indices[0] + len(indices), 1) for span, indices in listed) and any(
-        _lies_in(extent, block) for block in layout.boxes_of(rank)
+    met = [block for block in layout.boxes_of(rank) if boxes.intersect(block, read.box)]
+    listed = {axis: index_lists.unpack(lists[digest]) for axis, digest in enumerate(read.lists) if digest}
+    return all(
+        read.box[axis] == (indices[0], indices[0] + len(indices), 1)
+        and all(block[axis][0] <= indices[0] and indices[-1] < block[axis][1] for block in met)
+        for axis, indices in listed.items()
     )
 
 
