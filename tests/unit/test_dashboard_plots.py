@@ -8,7 +8,7 @@ import pytest
 from tailrace import Result
 from tailrace.analyses.values import Alert
 from tailrace.dashboard.model import history
-from tailrace.dashboard.model.history import Frame, Reel, Series, Span
+from tailrace.dashboard.model.history import Reel, Series, Span
 from tailrace.dashboard.model.panel import Panel
 from tailrace.dashboard.views import plots, thinning
 from tailrace.dashboard.views.axes import Legend
@@ -112,7 +112,7 @@ def test_a_waterfall_keeps_every_burst_of_one_step_and_shows_where_steps_were_sk
 def test_a_thinned_reel_keeps_the_latest_the_favoured_and_an_even_spread():
     reel = Reel()
     for step in range(10_000):
-        reel.append(Frame(step, None, plots.Drawing("", {}, [])))
+        reel.add(Result(step, None, "ok"), plots.Drawing("", {}, []))
         if len(reel.frames) > 100:
             reel.thin({1234})
     steps = [frame.step for frame in reel.frames]

@@ -12,13 +12,21 @@ from pathlib import Path
 
 import numpy as np
 
+from tailrace.client import Result
 from tailrace.dashboard.model.conditions import Condition
 from tailrace.dashboard.model.history import Frame, Reel
 from tailrace.dashboard.model.panel import Panel
 from tailrace.dashboard.replay import RecordedResults
 from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.sheets import Sheet, Viewpoint, compose
-from tailrace.dashboard.views.snapshots import BoardSnapshot, PanelView, StepCounts, Strip, listed_stretches
+from tailrace.dashboard.views.snapshots import (
+    STRIP_STEPS,
+    BoardSnapshot,
+    PanelView,
+    StepCounts,
+    Strip,
+    listed_stretches,
+)
 from tailrace.dashboard.views.values import counted
 from tailrace.recording import manifest, schemas, stores
 from tailrace.recording.reading import read_datasets
@@ -41,7 +49,7 @@ class _DiskReel(Reel):
         """The panel has had the rows before this one."""
         self._frame = lru_cache(maxsize=4)(self._read_frame)
 
-    def append(self, frame: Frame) -> None:
+    def add(self, result: Result, drawing: plots.Drawing) -> None:
         pass
 
     def at(self, step: int) -> Frame | None:
@@ -71,6 +79,7 @@ class _RecordedPanel(Panel):
         """Records the next batch of results."""
         rows = self.unread_rows[: self.reel.results.batch_rows]
         batch = self.reel.results.read(rows, whole=False)
+        first_in_strip = int(self.reel.results.steps[-STRIP_STEPS:][0])
         for (is_missed, run), group in groupby(
             batch, lambda each: (each[0].status == manifest.MISSED, each[0].run)
         ):
@@ -81,7 +90,8 @@ class _RecordedPanel(Panel):
             for result, self.legend in group:
                 is_ok = result.status == "ok"
                 self.record(result, plots.draw(result.value, self.legend, whole=False) if is_ok else None)
-                strip.record(result.step, result.status, result.reason)
+                if result.step >= first_in_strip:
+                    strip.record(result.step, result.status, result.reason)
         self.reel.read_rows, self.version = rows.stop, time.time_ns() // 1000
 
 

@@ -3,7 +3,6 @@
 import dataclasses
 import math
 import re
-from bisect import bisect_right
 from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, Any
 
@@ -20,7 +19,7 @@ from tailrace.recording.schemas import SchemaChange
 if TYPE_CHECKING:
     import xarray as xr
 
-BATCH_ROWS = 1024
+BATCH_ROWS = 2048
 BATCH_BYTES = 16 << 20
 _PCA_ARRAYS = ("components", "mean")
 _REQUIRED_FIELDS = {
@@ -29,6 +28,7 @@ _REQUIRED_FIELDS = {
     for kind in (Alert, PCA)
 }
 """The variables that every value of the type has. A PCA may lack its arrays."""
+_NO_FLAGS = np.empty(0, bool)
 _OTHER_FORM = re.compile(r"(.+)#\d+", re.DOTALL)
 """The name of a variable for a field's second or later shape."""
 
@@ -56,8 +56,10 @@ class RecordedResults:
         ]
         self._change_rows = [change.first_row for change in changes]
         self._legends = [_inferred_legend(data), *(Legend.of(change.schema) for change in changes)]
-        if _holds(PCA, names):  # Nothing of a PCA is drawn over time, and its mean may be large.
+        self._may_be_alert, self._may_be_pca = _holds(Alert, names), _holds(PCA, names)
+        if self._may_be_pca:  # Nothing of a PCA is drawn over time, and its mean may be large.
             self._over_time = [name for name in names if self._fields[name] not in _PCA_ARRAYS]
+        self._items = {name: variable.attrs.get(ITEMS, ()) for name, variable in self._variables.items()}
         self._members = {field: self._member(field) for field in self._fields.values()}
         row_bytes = sum(8 * math.prod(self._variables[name].shape[1:]) for name in self._over_time)
         self.batch_rows = min(BATCH_ROWS, 1 + BATCH_BYTES // max(1, row_bytes))
@@ -69,10 +71,13 @@ class RecordedResults:
         """Unless `whole` is set, the values have only the members that are drawn over time."""
         stored = self._stored_rows[rows.start : rows.stop]
         names = self._variables if whole else self._over_time
-        columns = {name: _cells(self._variables[name].isel({ROW: stored})) for name in names}
+        # Zarr reads a slice several times faster than a list.
+        key = slice(stored[0], stored[-1] + 1) if stored[-1] - stored[0] < len(stored) else stored
+        columns = {name: _cells(self._variables[name].isel({ROW: key})) for name in names}
         labels = (column[rows.start : rows.stop].tolist() for column in self._labels.values())
+        changes = np.searchsorted(self._change_rows, stored, "right").tolist()
         for place, (step, time, status, reason, run, since) in enumerate(zip(*labels, strict=True)):
-            legend = self._legends[bisect_right(self._change_rows, stored[place])]
+            legend = self._legends[changes[place]]
             value = None
             if status == "ok":
                 value = self._value({name: column[place] for name, column in columns.items()}, legend)
@@ -86,12 +91,12 @@ class RecordedResults:
             field = self._fields[name]
             # A row has its value in only one of a field's variables.
             if cell is not None and (field not in cells or _evidence(cell) > _evidence(cells[field])):
-                cells[field], items[field] = cell, self._variables[name].attrs.get(ITEMS, ())
+                cells[field], items[field] = cell, self._items[name]
         if legend.captures:
             return cells.get("value")
-        if _holds(Alert, cells):
+        if self._may_be_alert and _holds(Alert, cells):
             return _alert(cells)
-        if _holds(PCA, cells):
+        if self._may_be_pca and _holds(PCA, cells):
             fields: dict[str, Any] = {field.name: cells.get(field.name) for field in dataclasses.fields(PCA)}
             fields["feature_shape"] = tuple(cells["feature_shape"].tolist())
             return PCA(**fields)
@@ -146,7 +151,10 @@ def _alert(cells: dict[str, Any]) -> Alert:
         for name, cell in cells.items()
         if name.startswith("coords.")
     }
-    index, is_global = tuple(map(int, cells["index"])), tuple(map(bool, cells.get("is_global", ())))
+    index, is_global = (
+        tuple(map(int, cells["index"].tolist())),
+        tuple(cells.get("is_global", _NO_FLAGS).tolist()),
+    )
     fired, count, peak = bool(cells["fired"]), int(cells["count"]), float(cells["peak"])
     return Alert(fired, count, peak, index, is_global, float(cells.get("excess", 0)), coords)
 

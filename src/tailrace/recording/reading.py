@@ -71,6 +71,10 @@ def _open_store(path: Path) -> "xr.Dataset":
             array = zarr.open_array(store, path=key, mode="r")
             coords[name] = xr.Variable([key], array[:], dict(array.attrs))
     unknown = {"since": np.array(np.nan), DEFINITION: np.array("", np.dtypes.StringDType())}
-    blank = {name: xr.Variable([ROW], np.repeat(value, data.sizes[ROW])) for name, value in unknown.items()}
+    # Without `fastpath`, xarray imports Dask to see whether these are its arrays.
+    rows = data.sizes[ROW]
+    blank = {
+        name: xr.Variable([ROW], np.repeat(value, rows), fastpath=True) for name, value in unknown.items()
+    }
     data.attrs.pop(storage.TRUE_NAME, None)
     return xr.Dataset(variables, blank | coords, data.attrs)

@@ -109,7 +109,9 @@ class Waterfall(_Table):
 
     def fits(self, band: plots.Band) -> bool:
         first = self._first
-        return band.values.dtype == first.values.dtype and np.array_equal(band.y.values, first.y.values)
+        return band.values.dtype == first.values.dtype and (
+            band.axis is first.axis or np.array_equal(band.y.values, first.y.values)
+        )
 
     def append(self, step: int, time: float | None, band: plots.Band | None) -> None:
         """A step without a band leaves a gap."""
@@ -176,8 +178,8 @@ class Reel:
         self.frames: list[Frame] = []
         self.size_bytes = 0
 
-    def append(self, frame: Frame) -> None:
-        self.frames.append(frame)
+    def add(self, result: Result, drawing: plots.Drawing) -> None:
+        self.frames.append(frame := Frame.of(result, drawing))
         self.size_bytes += frame.size_bytes
 
     def forget_from(self, step: int) -> None:

@@ -141,9 +141,8 @@ class Panel:
             self.alerts = self.alerts or AlertLog(self.job, self.analysis)
             self.alerts.record(result.step, alert, self._after_gap)
         self._after_gap = False
-        frame = Frame.of(result, drawing)
-        self._plot(result.step, result.time, drawing, frame.fired is not None)
-        self.reel.append(frame)
+        self._plot(result.step, result.time, drawing, bool(alert and alert.fired))
+        self.reel.add(result, drawing)
 
     def miss(self, run: str, steps: range) -> None:
         """Takes note of results that the cluster no longer retains."""

@@ -89,10 +89,15 @@ Plot: TypeAlias = Lines | Bars | Image | Words
 class Band(NamedTuple):
     """A curve as one column of a waterfall."""
 
-    y: PlotAxis
+    axis: PlotAxis
+    """That of the whole curve."""
     values: NDArray[Any]
     length: int
     """How many points of the curve each value stands for."""
+
+    @property
+    def y(self) -> PlotAxis:
+        return _thinned(self.axis, self.length)
 
 
 class Drawing(NamedTuple):
@@ -163,7 +168,7 @@ def real(name: str, array: NDArray[Any]) -> tuple[str, NDArray[Any]]:
 
 def _band(values: NDArray[Any], x: PlotAxis) -> Band:
     length = thinning.block_length(len(values), WATERFALL_ROWS)
-    return Band(_thinned(x, length), thinning.outliers(values, (length,)), length)
+    return Band(x, thinning.outliers(values, (length,)) if length > 1 else values.copy(), length)
 
 
 def _thinned(axis: PlotAxis, length: int) -> PlotAxis:

@@ -57,6 +57,9 @@ def summary(value: object) -> str:
 def members(value: object, name: str = "", depth: int = 3) -> Iterator[tuple[str, object]]:
     """The named leaves of nested containers, with numbers as arrays."""
     items: Iterable[tuple[object, object]]
+    if type(value) is np.ndarray and value.dtype.kind in "biufc":  # Most are, and the tests below are slow.
+        yield name, value
+        return
     if isinstance(value, list) and all(isinstance(item, int | float | np.number) for item in value):
         value = np.asarray(value)
     if depth and isinstance(value, Mapping):
