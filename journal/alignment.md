@@ -52,10 +52,10 @@ Each run of a list was a box, and boxes were compared pair by pair: 4,000 indice
 Sorting boxes into groups that cannot overlap removes that square, but not the rest: 10,000 probes on 8 ranks still take 3.3 s to submit and
 10.8 s to the first result, and every box costs its rank a copy on each step.
 
-A contract with lists of indices would be exact, but every user of boxes would need a second case. We did not build it. Beyond 1,000 runs a
-list is read as stretches, and the workers pick. The first version left out only the 256 widest gaps, which for a sparse list on a large mesh would read
+A contract with lists of indices would be exact, but we feared that every user of boxes would need a second case. So until e9c3403, beyond 1,000 runs a
+list was read as stretches, and the workers picked. The first version left out only the 256 widest gaps, which for a sparse list on a large mesh would read
 most of the field. The second shared 32,768 gaps evenly among the pieces, which at 4,096 ranks is eight each. But a boundary lies on few ranks, which then sent
-nearly all their data. Now every gap of 8 KiB is left out, up to 131,072 wherever they lie. A box costs its rank about 5 µs in `put`: 1,250 probes took
+nearly all their data. The third left out every gap of 8 KiB, up to 131,072 wherever they lay. A box costs its rank about 5 µs in `put`: 1,250 probes took
 6 ms, against 0.15 ms for the rank's whole 400 kB. So exact reads of a dense list would slow the simulation, and 8 KiB errs on the side of few bytes.
 
 The probes' 10.8 s were mostly another square: each reader looked through all of a piece's parts, and compared them with the last step's.
@@ -78,7 +78,30 @@ For 4,096 ranks of 48 MB, in CPU time on a busy machine:
 | 1,000,000, on a thousandth | 0.1 s | 197 MB |
 | 1,000,000, on all, which is past the limit | 10.2 s | 117 GB of 197 |
 
-The last row needs a contract that holds a list of indices.
+Stretches sent 3.2 MB for 128 kB of wanted elements, in a product whose contracts are meant to be exact. So from 2e1d8af a read can name a list for each axis.
+The fear of a second case everywhere was mostly wrong, for two reasons.
+
+- A listed read's box is the place that its elements would fill if they were pushed together. It has their number and lies in their block, so sizes, tiles,
+  the memory plan and the executor's readers treat the list as they treat a narrower type: as one more thing that two reads must share to be joined.
+  `put` does not change at all, since a move's NumPy index may as well hold an array.
+- The compiler already asks each field for a region. A region's axis may now be a list, which passes through maths, lags, windows and work along other axes as a range does.
+  We weighed rewriting each kind of field over a picked argument instead, and did not build it: that takes a method in eight classes, and loses shared work.
+
+The parts of a piece travel on every step, so they name a list by its digest, and the indices travel once with the job. We use NumPy's indexing and not `np.take`,
+which first copies a whole block that is in Fortran order or has ghost cells.
+
+| Scattered indices | Ranks | Stretches | Lists |
+|---|---|---|---|
+| 16,000 of 400,000 | 8 | 0.05 s, 3.2 MB | 0.06 s, 128 kB |
+| 1,000,000 of 8,000,000, sorted; shuffled; as a Python list | 8 | 0.3; 1.3; 2.1 s, 64 MB | 0.4; 0.7; 2.1 s, 8 MB |
+| 100,000, on all ranks of 48 MB | 4,096 | 7.3 s, 2.5 MB | 0.6 s, 0.8 MB |
+| 1,000,000, on all ranks of 48 MB | 4,096 | 10.2 s, 117 GB | 0.8 s, 8 MB |
+
+Each cell has the time to submit, or for 4,096 ranks the CPU time to compile, and the bytes that leave the ranks on a step. They are single runs on a busy machine.
+Picking 125,000 doubles cost a `put` about 1 ms of CPU. The last row's document takes 3.8 MB, and checking and sizing it costs the scheduler 0.45 s.
+
+What remains: two different lists share no elements, and a list shares none with a box, so such elements are sent twice. A list after a gradient along its own axis
+reads the stretch that it spans. A lag or window that is listed only afterwards, as in `x.window(4)[..., nodes]`, does not go with a checkpoint, since a saved chunk is a box.
 
 ## A clock that goes back
 
@@ -95,14 +118,27 @@ state, so the state could not remember the reset.
 Our first answer (`c87bcbc`) gave the step no weight and marked the state, so that all later steps failed. That published a step as `ok` that it had
 left out without a word, and one stray time ended a campaign's average for good, where it used to cost one step.
 
-The mark now lives with the keeper, which does see failed steps. The first time that lies behind fails, as it always did. A second before the next
-value makes the keeper drop the state, as it does after a loss, so `since` and `reason` are true with no further mechanism. All of the analysis starts
+Our second (until e9c3403) kept the mark with the coordinator, which does see failed steps. The first time that lay behind failed. A second before the next
+value made it drop the state, as after a loss, so `since` and `reason` were true with no further mechanism. All of the analysis starts
 afresh, since one `since` could not describe two scans that began at different steps. We first cleared the mark whenever the state changed. But a window
 before the average refills after each failed step, which changes the state, so the second failure never counted.
 
-The new average lacks the new clock's first two steps. Keeping them would take a third field in the state, because a stray and a new clock look the same
-until the next step. Beginning afresh at once is worse: after a stray 0, the jump back to the true time would outweigh everything. A new clock that
-passes the old one within one used step is still taken for a stray.
+That average lacked the new clock's first two steps, although both were accepted. A stray and a new clock look the same until the next step, so something must hold both.
+
+| Option | Verdict |
+|---|---|
+| Begin afresh at once if a run's first step is behind | A solver that writes time 0 before it has read its checkpoint would replace a campaign's average, and the jump back would outweigh everything. Not built. |
+| A third field in the average's state | Every average would carry and copy it on every step, and saved states would change shape. Not built. |
+| Run the step again from the initial state once it has failed | Only a new epoch can run a step twice. Not built. |
+| Decide before the step runs, and keep its state as one more version | Chosen. |
+
+The watermark already knew the state's latest time, and every worker gets the timestamp. So `clocks.py` picks the state that a step starts from: a step that is behind runs
+from the initial state, and its state is kept beside the old one for one step. Checkpoints, saves and failovers go on seeing the old state alone. The price is that such an
+analysis gets its state only once the timestamp has come, which its tasks need anyway.
+
+The step is still published as `failed`, though the next value covers it. As `ok` it would be the average of one step, and for a stray time a flag that stays set
+would be published as false, and might steer the simulation. A state of format 1 has no times, so the scan's own refusal tells the watermark, and one step is lost.
+A new clock that passes the old one within one used step is still taken for a stray.
 
 ## Not done: the 3-D FFT's compile time
 

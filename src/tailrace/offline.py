@@ -17,8 +17,10 @@ from tailrace.graph.rules import labelling
 from tailrace.protocol.arrays import dlpack, index_lists
 from tailrace.protocol.arrays.declaration import Block, assemble
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import AnalysisSpec, Part, Timestamp
 from tailrace.protocol.control.placement import Watermark
+from tailrace.protocol.state.snapshots import Times
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import blobs, pushdown, tasks
 
@@ -173,7 +175,9 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         raise ValueError(f"analysis {spec.name!r} cannot be loaded: {loaded.error}")
     for arrived, payload in recording.piece(spec, _STATIC_STEP):
         runner.receive(arrived, payload)
-    states = empty = dict.fromkeys(spec.state_bytes, PackedState(b"", {}))
+    versions: dict[int | None, dict[int, PackedState]] = {
+        None: dict.fromkeys(spec.state_bytes, PackedState(b"", {}))
+    }
     earlier: list[int] = []
     watermark = Watermark()
     held = spec.shards and HeldShards(spec.shards)
@@ -184,6 +188,10 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         runner.receive(Timestamp(step, time))
         for arrived, payload in recording.piece(spec, step):
             runner.receive(arrived, payload)
+        is_behind = spec.states.follows_clock and clocks.is_behind(watermark, None, time)
+        states = versions[
+            clocks.starting_version(watermark, None, time) if is_behind else watermark.state_version
+        ]
         for partition, state in states.items():
             for message, payload in carry(step, partition, state):
                 runner.receive(message, payload)
@@ -191,13 +199,20 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         while runner.next_step() is not None:
             emitted += runner.work()
         outcome, value = next((each, load) for each, load in emitted if isinstance(each, tasks.Outcome))
-        if outcome.status != "failed":
-            states = saved_states(emitted, states)
-            since = step if watermark.since is None else watermark.since
-            watermark = replace(watermark, state_version=step, since=since)
-        elif outcome.clock_is_behind:
-            watermark = watermark.after_time_went_back()
-            states = empty if watermark.state_version is None else states
+        if outcome.state_time is not None:
+            watermark = clocks.after_refusal(watermark, outcome.state_time)
+        elif outcome.status != "failed":
+            versions[step] = saved_states(emitted, states)
+            if is_behind:
+                watermark, failure = clocks.after_step_behind(watermark, None, step, time)
+                if failure:
+                    outcome, value = tasks.Outcome(0, step, "failed", failure), b""
+            else:
+                since = step if watermark.since is None else watermark.since
+                watermark = replace(
+                    watermark, state_version=step, since=since, times=Times(None, time), new_clock=None
+                )
+        versions = {each: versions[each] for each in (None, *watermark.state_versions)}
         reason = outcome.reason
         if outcome.status == "ok":
             watermark, reason = watermark.after_value(reason)

@@ -59,7 +59,7 @@ def compress(path):
             archive.writestr(name, contents)
 
 
-def simulate(address, job, steps, edges):
+def simulate(address, job, steps, edges, time=float):
     """Ranks that share the first axis put the steps, and the job reaches their end."""
     bridges = [
         tailrace.Bridge(
@@ -74,7 +74,7 @@ def simulate(address, job, steps, edges):
     for step in steps:
         assert all(bridge.wait_for_analysis(60) for bridge in bridges)
         for bridge, piece in zip(bridges, np.split(field(step), edges[1:-1]), strict=True):
-            bridge.put({"phi": piece}, time=float(step), checkpoint=step + 1 == RESTART)
+            bridge.put({"phi": piece}, time=time(step), checkpoint=step + 1 == RESTART)
     for bridge in bridges:
         bridge.close()
     return {name: list(job.latest().results(name, timeout=60)) for name in job.analyses}

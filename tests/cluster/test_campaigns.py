@@ -325,8 +325,8 @@ def test_an_average_begins_afresh_when_a_restart_has_a_new_clock(fault):
                     cluster.workers[0].kill()
             bridge.close()
             results += job.latest().results("mean", timeout=60)
-    assert [each.step for each in results if each.status != "ok"] == [2, 4, 5]
+    assert [each.step for each in results if each.status != "ok"] == [2, 4]
     good = [each for each in results if each.status == "ok"]
-    assert [each.since for each in good] == [0] * 3 + [6] * 5
+    assert [each.since for each in good] == [0] * 3 + [4] * 6
     np.testing.assert_allclose([each.value for each in good], [(each.since + each.step) / 2 for each in good])
-    assert [each.step for each in good if "time went back" in each.reason] == [6]
+    assert [each.step for each in good if "time went back" in each.reason] == [5]

@@ -20,6 +20,7 @@ from playwright.sync_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
 import tailrace
+from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.server import link, viewing_token
 from tests.cluster.browser import card, drag, hover, open_page, point, save, saved_table
 from tests.cluster.commands import Command, one_rank, run
@@ -128,6 +129,8 @@ def test_the_page_through_a_reload_failures_a_cancel_and_a_new_run(live, page):
         expect(page.locator("#serving.warning")).to_have_text("1 of 2 serving")
         expect(page.locator("#cover")).to_contain_text("No cover for a lost worker")
         expect(page.locator("#workers .gone")).to_have_count(1)
+        with Monitor(live.client) as later:  # It has never seen the lost worker.
+            eventually(lambda: later.snapshot().cluster.detail.startswith("1 of 2 workers serving"))
 
         put(noise[2])
         expect(page.locator("#alarm")).to_have_class("bad")

@@ -48,6 +48,17 @@ def test_the_sample_of_each_format_resumes_and_can_be_added_to(cluster, client, 
     assert before < {each.folder for each in files.read_history(path).snapshots}
 
 
+def test_an_average_of_format_1_gives_way_to_a_new_clock(cluster, client):
+    """That format does not say how far its clock had come, so finding that out costs a step."""
+    path, since = ROOT / "tests/unit/samples/built-in-states-1", RESTART + 1
+    job = client.submit(recipe, name="sample", resume=path)
+    results = simulate(cluster.address, job, STEPS, [0, 24], time=lambda step: (step - RESTART) / 4)
+    job.cancel()
+    last, fields = results["average"][-1], np.array([field(step)[:, :4] for step in range(since, STEPS.stop)])
+    assert_close(last.value, np.trapezoid(fields, axis=0) / (len(fields) - 1))
+    assert (last.since, results["sum"][-1].since) == (since, 0)
+
+
 def test_the_sample_of_a_sketch_resumes_with_its_points(cluster, client, tmp_path):
     path = shutil.copytree(ROOT / "tests/unit/samples/sketch-states-2", tmp_path / "states")
     unbroken = tailrace.evaluate(sketch_recipe, {"phi": np.array([*map(field, range(STEPS.stop))])})["sketch"]

@@ -226,12 +226,9 @@ def test_an_alert_on_a_number_has_no_place():
 
 def test_the_cluster_is_not_green_until_a_lost_worker_is_replaced():
     room = Room()
-    for names, tone, detail in [
-        ("abc", "good", "3 of 3"),
-        ("ab", "warning", "2 of 3"),
-        ("abd", "good", "3 of 3"),
-    ]:
-        room.news = {"workers": [WorkerStatus(name, name, name, "serving") for name in names]}
+    for names, departed, tone, detail in [("ab", ["c"], "warning", "2 of 3"), ("abd", [], "good", "3 of 3")]:
+        workers = [WorkerStatus(name, name, name, "serving") for name in names]
+        room.news = {"workers": workers, "departed": departed}
         room.wait(1)
         assert (room.snapshot.cluster.tone, room.snapshot.cluster.detail) == (
             tone,

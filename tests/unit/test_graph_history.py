@@ -222,12 +222,21 @@ def test_a_time_average_fails_only_while_time_is_behind():
 
 def test_a_time_average_leaves_stray_times_out_and_begins_afresh_on_a_new_clock():
     times = [10, 11, 0, np.nan, 12, 0, 13, 0, 5, 10, 15, 20]
-    values = np.array([2.0, 4, 99, 99, 6, 99, 8, 99, 99, 20, 40, 60])
+    values = np.array([2.0, 4, 99, 99, 6, 99, 8, 0, 10, 20, 30, 40])
     results = evaluate(lambda arrays: {"mean": time_average(arrays["x"])}, {"x": values}, times)["mean"]
     found = [(each.step, each.value, each.since) for each in results if each.status == "ok"]
-    assert found == [(0, 2, 0), (1, 3, 0), (4, 4, 0), (6, 5, 0), (9, 20, 9), (10, 30, 9), (11, 40, 9)]
+    assert found == [
+        (0, 2, 0),
+        (1, 3, 0),
+        (4, 4, 0),
+        (6, 5, 0),
+        (8, 5, 7),
+        (9, 10, 7),
+        (10, 15, 7),
+        (11, 20, 7),
+    ]
     assert "finite" in results[3].reason
-    assert [each.step for each in results if "starts afresh" in each.reason] == [9]
+    assert [each.step for each in results if "starts afresh" in each.reason] == [8]
 
 
 def test_the_warm_up_of_a_window_does_not_hide_a_new_clock():
@@ -235,7 +244,7 @@ def test_the_warm_up_of_a_window_does_not_hide_a_new_clock():
         return {"mean": time_average(arrays["x"].window(2).max(axis=1))}
 
     results = evaluate(recipe, {"x": np.arange(16.0)}, [4, 5, 6, *range(13)])["mean"]
-    assert (results[-1].value, results[-1].since) == (pytest.approx(np.mean(range(7, 16))), 6)
+    assert (results[-1].value, results[-1].since) == (pytest.approx(np.mean(range(4, 16))), 3)
 
 
 def test_memory_is_reserved_for_a_joined_step_and_for_its_chunks():

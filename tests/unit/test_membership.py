@@ -1,13 +1,14 @@
 """Which workers serve, which one is blamed for a broken link, and which absent ones are waited for."""
 
 import pytest
+from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
-from tailrace.scheduler.membership.absent_workers import AbsentWorkers
+from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
 from tailrace.scheduler.membership.fault_attribution import Blame
 from tailrace.scheduler.membership.workers import Membership, Worker
 from tests.unit.machines import Driver, Idle, job, member
@@ -172,3 +173,18 @@ def test_a_pair_is_forgotten_once_one_of_it_is_back_and_has_put_its_copies_in_pl
     missing.absences.settle(placed("acd"))
     missing.absences.regroup(placed("acd"), set("cd"))
     assert missing.awaited == ""
+
+
+def test_a_worker_counts_as_departed_until_it_is_replaced_or_another_run_begins():
+    before = Placement()
+    for run, names, departed in [
+        ("", "abcd", ""),
+        ("", "abc", "d"),
+        ("first", "ab", "dc"),
+        ("first", "abc", "d"),
+        ("first", "bce", "a"),
+        ("second", "bc", "e"),
+    ]:
+        after = replace(placed(names), run=run)
+        before = replace(after, departed=departed_workers(before, after))
+        assert before.departed == [member(name).name for name in departed]

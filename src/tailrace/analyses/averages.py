@@ -13,6 +13,7 @@ from tailrace.analyses.arguments import require_numbers
 from tailrace.analyses.pca.moments import precise
 from tailrace.executor.failures import ClockError
 from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
+from tailrace.protocol.control import clocks
 from tailrace.protocol.state.public_calls import public_call
 
 State: TypeAlias = tuple[Any, da.Array, da.Array]
@@ -24,8 +25,8 @@ def time_average(x: VirtualArray, *, version: int | str | None = None) -> Virtua
     """The mean of all steps so far, weighted by simulation time, in float64 or complex128.
 
     It is the integral by the trapezoidal rule divided by the time since the first step, so uneven and skipped
-    steps need no care. The first step's mean is that step. A step whose time goes back is `failed` and
-    left out. After two in a row the clock has begun again, and so does the analysis.
+    steps need no care. The first step's mean is that step. A step whose time goes back is `failed`.
+    If the next is behind too, the clock has begun again, and the analysis starts afresh with both steps.
     `version` is as in `scan`.
     """
     require_numbers("time_average", x)
@@ -40,6 +41,7 @@ def _initial(first: tuple[da.Array, da.Array]) -> State:
     return np.full(2, np.nan), zeros(dtype=precise(step.dtype)), zeros(dtype=step.dtype)
 
 
+@clocks.following
 def _advance(state: State, now: tuple[da.Array, da.Array]) -> tuple[State, da.Array]:
     (times, mean, previous), (step, time) = state, now
     interval = delayed(without_copies(_next_interval))(times, time)
@@ -55,10 +57,7 @@ def _next_interval(times: NDArray[np.float64], time: float) -> tuple[NDArray[np.
         raise ValueError(f"a time average needs finite times, not {time:g}: have rank 0 pass one to put")
     start, latest = (time, time) if np.isnan(times[0]) else times
     if time < latest:
-        raise ClockError(
-            f"a time average needs times that do not go back, but {time:g} follows {latest:g}: "
-            "have rank 0 pass an increasing `time` to put"
-        )
+        raise ClockError(time, float(latest))
     return np.array([start, time]), float((time - latest) / (time - start)) if time > start else None
 
 

@@ -64,7 +64,16 @@ class Survey:
         workers = _workers(placement, stats)
         silent = _silent(absent, workers, current)
         return Status(
-            state, placement.epoch, waiting_for, run, jobs, workers, bottleneck, silent, degradation
+            state,
+            placement.epoch,
+            waiting_for,
+            run,
+            jobs,
+            workers,
+            bottleneck,
+            silent,
+            degradation,
+            placement.departed,
         )
 
     async def _probe(self, placement: Placement) -> list[m.WorkerStats | None]:

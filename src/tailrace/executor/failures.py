@@ -4,12 +4,21 @@ import linecache
 import sys
 import traceback
 
+from tailrace.protocol.control import clocks
+
 _LIBRARIES = {"cloudpickle", "dask", "numpy", "scipy", "tailrace", "toolz", *sys.stdlib_module_names}
 """A failure is reported at the innermost line of code that lies outside these packages."""
 
 
 class ClockError(ValueError):
-    """The step's time lies before one that the state has taken in. See `Watermark.clock_is_behind`."""
+    """The step's time lies before the latest that the state has taken in, and its watermark did not know."""
+
+    def __init__(self, time: float, latest: float) -> None:
+        super().__init__(time, latest)
+        self.time, self.latest = time, latest
+
+    def __str__(self) -> str:
+        return clocks.went_back(self.time, self.latest)
 
 
 def explain(error: BaseException) -> str:

@@ -139,8 +139,10 @@ class Runner:
             with np.errstate(all="ignore"):
                 self._advance(step, out_of_time)
         except (Exception, SystemExit) as error:
-            reason, is_behind = failures.explain(error), isinstance(error, failures.ClockError)
-            self._emit(Outcome(self._load.epoch, number, "failed", reason, clock_is_behind=is_behind))
+            latest = error.latest if isinstance(error, failures.ClockError) else None
+            self._emit(
+                Outcome(self._load.epoch, number, "failed", failures.explain(error), state_time=latest)
+            )
             step.unfinished = 0
         if not (step.ready and step.unfinished):
             self._runnable.remove(number)

@@ -24,7 +24,7 @@ from tailrace.scheduler.broadcast import Broadcast
 from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.requests import RequestHandler
-from tailrace.scheduler.membership.absent_workers import AbsentWorkers
+from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
 from tailrace.scheduler.membership.rendezvous import Rendezvous, is_rank_of
 from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
 from tailrace.scheduler.rebalance import Balance, StepBoundaries
@@ -436,6 +436,7 @@ class Scheduler(Machine):
             timeout_factor=self.membership.timeout_factor.factor(self.ticks),
             closing=serving[0].leaving and not (self.absences.absent and registry.unfinished()),
             absent=self.absences.absent,
+            departed=departed_workers(before, placement),
             former_holders=sorted(self.absences.pairs),
         )
         self._run_state = registry.install(self.placement)

@@ -24,7 +24,6 @@ from tailrace.dashboard.views.snapshots import (
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.control.status import JobStatus, RunStatus, Status
 
-DEPARTED_WORKERS = 8
 WORKERS_SILENT_S = 8.0
 SCHEDULER_SILENT_S = 5.0
 FRAME_BYTES = 512 << 20
@@ -47,9 +46,6 @@ class Board:
         self._version = time.time_ns() // 1000
         self._jobs: dict[int, _Job] = {}
         self._pace: RunPace | None = None
-        self._departed: list[str] = []
-        self._most_workers = 0
-        """The most that the cluster has had at one time during this run."""
         self._strips: defaultdict[str, Strip] = defaultdict(Strip)
         """By run, since a run's first results can come before the status that names it."""
         self._stalls = Series()
@@ -63,9 +59,6 @@ class Board:
     def update(self, status: Status, now: float) -> dict[int, list[Panel]]:
         """Takes a new status, and returns by job id the panels that it shows for the first time."""
         earlier, self.status, self.workers_heard_at = self.status, status, now
-        known = self._departed + [worker.name for worker in (earlier or status).workers]
-        present = {worker.name for worker in status.workers}
-        self._departed = [name for name in known if name not in present][-DEPARTED_WORKERS:]
         before, run = earlier and earlier.run, status.run
         if run and before and self._pace and self._pace.run == run.id:
             self._pace.note(run, now)
@@ -74,9 +67,8 @@ class Board:
                 self._stalls.append(run.step - 1, None, run.stall_s * 1000)
         elif run:
             self._pace = RunPace(run, now, watched_from_start=earlier is not None)
-            self._departed, self._most_workers, self._stalls = [], 0, Series()
+            self._stalls = Series()
             self._strips = defaultdict(Strip, {run.id: self._strips[run.id]})
-        self._most_workers = max(self._most_workers, len(status.workers))
         return self._update_jobs(status)
 
     def record(self, panel: Panel, result: Result, drawing: plots.Drawing | None, now: float) -> None:
@@ -98,7 +90,7 @@ class Board:
     def snapshot(self, now: float) -> BoardSnapshot:
         status, pace, workers_answer = self.status, self._pace, self._workers_answer(now)
         scheduler_answers = now - self.scheduler_heard_at <= SCHEDULER_SILENT_S
-        cluster = conditions.of_cluster(status, self._most_workers, workers_answer, scheduler_answers)
+        cluster = conditions.of_cluster(status, workers_answer, scheduler_answers)
         run = conditions.of_run(status, pace, workers_answer and scheduler_answers, now)
         # A job whose name has been used again is replaced, and so no longer counts for the banner.
         current = {job.status.name: job for job in self._jobs.values()}
@@ -122,8 +114,6 @@ class Board:
             status=status,
             counts=_counts(put),
             last_step_age_s=pace.age_s(now) if pace else None,
-            expected_workers=self._most_workers,
-            departed=list(self._departed),
             verdicts=strip.verdicts,
             skip_reason=strip.skip_reason,
             held=(min(f[0].step for f in frames), max(f[-1].step for f in frames)) if frames else None,

@@ -35,9 +35,7 @@ def duration(seconds: float) -> str:
     return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:.1f} h"
 
 
-def of_cluster(
-    status: Status | None, expected_workers: int, workers_answer: bool, scheduler_answers: bool
-) -> Condition:
+def of_cluster(status: Status | None, workers_answer: bool, scheduler_answers: bool) -> Condition:
     if not workers_answer:
         return Condition("unreachable", "bad", "The cluster does not answer. This is the last that it said.")
     if not scheduler_answers:
@@ -45,6 +43,7 @@ def of_cluster(
     if status is None:
         return Condition("connecting", "neutral")
     serving = sum(worker.state == "serving" for worker in status.workers)
+    expected_workers = len(status.workers) + len(status.departed)
     detail = f"{serving} of {counted(expected_workers, 'worker')} serving"
     if status.state == "overloaded":
         detail = status.bottleneck or detail

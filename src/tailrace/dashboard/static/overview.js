@@ -146,11 +146,12 @@ export function showJobs({ jobs, status }) {
 }
 
 // Every worker is one square. The table names the troubled ones, and then the fullest.
-export function showWorkers({ status, departed, expected_workers }) {
+export function showWorkers({ status }) {
   const fullness = (worker) => worker.memory_bytes / worker.memory_limit_bytes || 0;
   const memory = (worker) => `${size(worker.memory_bytes)} of ${size(worker.memory_limit_bytes)}`;
   const silences = (status?.silent ?? []).filter((silence) => silence.role === "worker");
   const silentS = new Map(silences.map((silence) => [silence.name, silence.seconds]));
+  const departed = status?.departed ?? [];
   const listed = [...(status?.workers ?? []), ...departed.map((name) => ({ name, state: "gone" }))];
   const workers = listed.map((worker) =>
     silentS.has(worker.name) ? { ...worker, state: "silent" } : worker,
@@ -175,8 +176,8 @@ export function showWorkers({ status, departed, expected_workers }) {
     ],
   }));
   fillTable(byId("workers"), rows);
-  write(byId("serving"), `${serving.length} of ${expected_workers} serving`);
-  byId("serving").className = serving.length < expected_workers ? "warning" : "";
+  write(byId("serving"), `${serving.length} of ${workers.length} serving`);
+  byId("serving").className = serving.length < workers.length ? "warning" : "";
   write(byId("cover"), status?.degradation ? `No cover for a lost worker: ${status.degradation}` : "");
   write(byId("workers-note"), isMany ? "Squares show memory. Listed: the troubled and the fullest." : "");
 }

@@ -95,10 +95,6 @@ class BoardSnapshot(Struct, frozen=True, kw_only=True):
     status: Status | None = None
     counts: StepCounts
     last_step_age_s: float | None = None
-    expected_workers: int = 0
-    """The most that the cluster has had at one time during this run."""
-    departed: list[str] = []
-    """Workers that left during this run, and that the status therefore no longer lists."""
     verdicts: list[tuple[int, Verdict]]
     skip_reason: str
     held: tuple[int, int] | None

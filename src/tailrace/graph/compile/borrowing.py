@@ -80,6 +80,7 @@ def borrow(peek: AnalysisSpec, pipeline: int, lender: AnalysisSpec) -> AnalysisS
         state_bytes={},
         renewed_bytes={},
         scratch_bytes=scratch,
+        states=replace(peek.states, follows_clock=False),
         loan=Loan(pipeline, partitions),
     )
 

@@ -7,7 +7,7 @@ on by name, and the functions that would still differ are replaced.
 
 import warnings
 from collections.abc import Callable
-from functools import partial
+from functools import partial, wraps
 from inspect import Parameter, signature
 from threading import get_ident
 from typing import Any
@@ -37,6 +37,7 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
     The change acts only on the thread that runs `f`. The analyst's other threads get Dask's own answers.
     """
 
+    @wraps(f)
     def traced(*args: Any) -> Any:
         array_class: Any = da.Array
         before, thread = array_class.__array_function__, get_ident()

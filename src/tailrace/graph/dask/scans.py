@@ -19,6 +19,7 @@ from tailrace.graph.ir.subexpressions import fields_behind
 from tailrace.graph.ir.tasks import Graph, Task
 from tailrace.graph.ir.warmup import Gate, Warmup
 from tailrace.protocol.arrays import boxes
+from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import StateMap, StateSlot
 
 MOST_TRACES = 4
@@ -67,6 +68,8 @@ class Scan:
     """Later calls have higher numbers."""
     optional: dict[State, str] = field(default_factory=dict)
     """The states that `mark_optional` has named."""
+    follows_clock: bool = False
+    """As in `StateMap`."""
 
 
 class Scanned(Traced):
@@ -123,7 +126,7 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     for state in states:
         state.updates = trace
     numbers = range(len(updates), len(trace.collections))
-    scan = Scan(arguments, states)
+    scan = Scan(arguments, states, follows_clock=clocks.is_following(f))
     return nested.fill(skeleton, *(Scanned(scan, ticks, trace, number).view() for number in numbers))
 
 
@@ -152,7 +155,7 @@ def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
     slots: list[StateSlot] = []
     optional_scans: list[str] = []
     arrays, is_complete, scan_number = {}, True, -1
-    for scan in scans_behind(expressions):
+    for scan in (scans := scans_behind(expressions)):
         if scan.optional and len(scan.optional) == len(scan.states):
             optional_scans.append(scan.optional[scan.states[0]])
         else:
@@ -169,7 +172,10 @@ def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
             is_complete &= None not in own
         if None not in optional:  # A part of them would not fit the initial values of the others.
             slots += filter(None, optional)
-    return StateMap(arrays, slots, is_complete, optional=" and ".join(optional_scans))
+    follows_clock = any(scan.follows_clock for scan in scans)
+    return StateMap(
+        arrays, slots, is_complete, optional=" and ".join(optional_scans), follows_clock=follows_clock
+    )
 
 
 def _slots(graph: Graph, state: State, name: str) -> list[StateSlot | None]:

@@ -135,6 +135,8 @@ class StateMap(Struct, frozen=True):
     """Only a recipe's analyses have one."""
     optional: str = ""
     """In words, what those scans hold that may start afresh while the others go on."""
+    follows_clock: bool = False
+    """Whether a scan needs times that do not go back, so that a new clock needs a new state."""
 
     @property
     def coverage(self) -> str:

@@ -46,8 +46,6 @@ FORFEIT = -1
 RESUMED = -2
 """The state version of an analysis that goes on from `RestoreSource.origin`, until a step changes it."""
 
-AFTER_NEW_CLOCK = "starts afresh, since the simulation's time went back and stayed there"
-
 
 class Checkpoint(NamedTuple):
     """An analysis' state where the simulation can restart. `Watermark` explains the other fields."""
@@ -58,6 +56,13 @@ class Checkpoint(NamedTuple):
     since: int | None
     remark: str
     times: Times
+
+
+class NewClock(NamedTuple):
+    """A step whose time went back, and whose state holds that step alone. See `clocks`."""
+
+    step: int
+    time: float
 
 
 class Watermark(Struct, frozen=True, array_like=True):
@@ -74,35 +79,21 @@ class Watermark(Struct, frozen=True, array_like=True):
     """The first step that its scans have taken in, in this run or an earlier one."""
     remark: str = ""
     """What its next value has to say: that the state began afresh, or left steps out."""
-    clock_is_behind: bool = False
-    """Whether a step has failed, since the last value, because its time lay before the state's.
-
-    A failed step cannot change the state, so this is remembered here.
-    """
+    new_clock: NewClock | None = None
+    """The latest step that made a state, if its time lay before that of the state above."""
     times: Times = Times()
-    """Those of its scans' state. They have a meaning only while `since` has one."""
+    """Those of its scans' state, as far as they are known."""
 
     def after_value(self, reason: str) -> tuple["Watermark", str]:
         """The watermark once a value has been published, and that value's reason with the remark."""
         reason = "; ".join(filter(None, [reason, self.remark and f"the analysis {self.remark}"]))
-        return replace(self, remark="", clock_is_behind=False), reason
-
-    def after_time_went_back(self) -> "Watermark":
-        """One such time is taken for a stray, and a second for a new clock, which needs a new state."""
-        if self.clock_is_behind:
-            return replace(
-                self, state_version=None, since=None, remark=AFTER_NEW_CLOCK, clock_is_behind=False
-            )
-        return replace(self, clock_is_behind=True)
+        return replace(self, remark=""), reason
 
     @property
     def state_versions(self) -> set[int]:
         """The versions of the states that the analysis still needs."""
-        return {
-            state_version
-            for state_version in (self.state_version, *(each.state_version for each in self.checkpoints))
-            if state_version is not None
-        }
+        versions = [self.state_version, *(each.state_version for each in self.checkpoints)]
+        return {each for each in (*versions, self.new_clock and self.new_clock.step) if each is not None}
 
 
 class Live(Struct, frozen=True, tag=True, array_like=True):
@@ -296,6 +287,8 @@ class Placement(Struct, frozen=True):
     former_holders: list[tuple[str, str]] = []
     """Pairs of workers, by id, that may hold the only two copies of something from an earlier epoch."""
     campaigns: list[Campaign] = []
+    departed: list[str] = []
+    """As in `Status`, the earliest first."""
 
     @property
     def version(self) -> tuple[int, int]:

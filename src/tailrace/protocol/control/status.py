@@ -102,6 +102,8 @@ class Status(Struct, frozen=True):
     silent: list[Silence] = []
     degradation: str = ""
     """Why the cluster could not go on after the loss of one more worker, if it could not."""
+    departed: list[str] = []
+    """The names of the workers that have gone during this run, and that no new worker has replaced."""
 
 
 class SchedulerStatistics(Struct, frozen=True):

@@ -356,7 +356,7 @@ class Ended(Message):
     restart: bool = False
     """The carried state is lost too."""
     numbers: Numbers | None = None
-    clock_is_behind: bool = False
+    state_time: float | None = None
     """These two are as in `tasks.Outcome`."""
 
 

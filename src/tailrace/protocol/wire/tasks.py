@@ -111,8 +111,8 @@ class Outcome(Message):
     reason: str = ""
     numbers: Numbers | None = None
     """The value once more, for a store that has to act on it."""
-    clock_is_behind: bool = False
-    """It failed because its time lies before one that the carried state has taken in."""
+    state_time: float | None = None
+    """The latest time that the carried state has taken in, if the step failed because its own is earlier."""
 
 
 class Finished(Message):

@@ -112,3 +112,15 @@ class AbsentWorkers:
         link = self._machine.dial(member.address)
         self._probes[link] = member.id
         self._machine.send(link, m.Probe(self._epoch()))
+
+
+def departed_workers(before: Placement, after: Placement) -> list[str]:
+    """The names for `Placement.departed`. A new worker replaces its namesake, or else the first to go."""
+    old, new = (
+        {member.id: member.name for member in each.members + each.benched} for each in (before, after)
+    )
+    departed = list(before.departed) if before.run in ("", after.run) else []
+    departed += [name for member_id, name in old.items() if member_id not in new]
+    joined = [name for member_id, name in new.items() if member_id not in old]
+    strangers = sum(name not in departed for name in joined)
+    return [name for name in departed if name not in joined][strangers:]

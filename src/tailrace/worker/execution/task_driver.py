@@ -10,6 +10,7 @@ from functools import cache, partial
 from itertools import cycle, islice, zip_longest
 from typing import NamedTuple
 
+from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import ResultStatus, Timestamp
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.run_state import RunState
@@ -155,6 +156,8 @@ class TaskDriver:
         """Passes the timestamp to the executor, unless it is another run's or its step is not used."""
         if self._timestamps.get(timestamp.step) is timestamp and self._uses(timestamp.step):
             self._machine.send(self.link, timestamp)
+            if self.analysis.spec.states.follows_clock:
+                self._carry()
 
     def value(self, step: int, payload: Payload) -> None:
         if step >= self._retained.first and step not in self._finished:
@@ -196,7 +199,7 @@ class TaskDriver:
                     message.reason,
                     payload,
                     message.numbers,
-                    message.clock_is_behind,
+                    message.state_time,
                 )
             case tasks.Finished():
                 self._finished.add(message.step)
@@ -247,7 +250,7 @@ class TaskDriver:
             and due is not None
             and not self._helpers.is_resuming(self.state_pipeline)
             and due < run_state.schedule.reached
-            and not all(map(self._replicas.is_coming, self._states()))
+            and not all(map(self._replicas.is_coming, self._states(due)))
         ):
             reason = "no copy is left of the carried state, which starts again after this step"
             self._tell(
@@ -327,8 +330,16 @@ class TaskDriver:
             self._starts_from = cursor.watermark
         return min((step for step in self._windows if step >= self._starts_from.step), default=None)
 
-    def _states(self) -> list[m.Key]:
-        state_version = self._starts_from.state_version
+    def _starting_version(self, step: int) -> int | None:
+        watermark, timestamp = self._starts_from, self._timestamps.get(step)
+        if not (self.analysis.spec.states.follows_clock and timestamp):
+            return watermark.state_version
+        return clocks.starting_version(
+            watermark, self._view.pipelines[self._pipeline.id].past, timestamp.time
+        )
+
+    def _states(self, step: int) -> list[m.Key]:
+        state_version = self._starting_version(step)
         return (
             []
             if state_version is None
@@ -343,8 +354,10 @@ class TaskDriver:
         step = self._due() if self._state_partitions else None
         if step is None or step == self._carried or step in self._finished:
             return
-        if all(map(self._can_build_on, keys := self._states())):
-            unchanged = self._unchanged if self._carried == self._starts_from.state_version else set()
+        if self.analysis.spec.states.follows_clock and step not in self._timestamps:
+            return
+        if all(map(self._can_build_on, keys := self._states(step))):
+            unchanged = self._unchanged if self._carried == self._starting_version(step) else set()
             self._carried, self._unchanged = step, set()
             self._in_use[step] = [*map(self._replicas.get, keys)]
             for partition, item in zip_longest(self._state_partitions, self._in_use[step]):
@@ -379,13 +392,11 @@ class TaskDriver:
         reason: str,
         payload: Payload = b"",
         numbers: Numbers | None = None,
-        clock_is_behind: bool = False,
+        state_time: float | None = None,
     ) -> None:
         if status == "failed":
             self._finished.add(step)
-        ended = m.Ended(
-            self._pipeline.id, step, status, reason, numbers=numbers, clock_is_behind=clock_is_behind
-        )
+        ended = m.Ended(self._pipeline.id, step, status, reason, numbers=numbers, state_time=state_time)
         self._tell(self._pipeline.coordinators[0], ended, payload)
 
 

@@ -8,6 +8,7 @@ from math import isfinite
 
 from msgspec.structs import replace
 
+from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
 from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState
@@ -38,6 +39,7 @@ class Coordinator:
             self._steers = ""
         self._state_partitions = set(analysis.spec.state_bytes)
         self._has_scans = bool(self._state_partitions and analysis.spec.states.slots)
+        self._follows_clock = self._has_scans and analysis.spec.states.follows_clock
         self._state_workers = sorted(
             {view.primary(partition, self._pipeline) for partition in self._state_partitions}
         )
@@ -143,13 +145,17 @@ class Coordinator:
             return False
         for waiting in (self._outcomes, self._losses, self._saved, self._sharded):
             waiting.pop(step, None)
-        capture_index, reason = self._index_capture(ended)
         watermark = self._noting_checkpoints(replace(self._written, step=step), step)
-        watermark = (
-            watermark.after_time_went_back()
-            if ended.clock_is_behind
-            else self._with_state_version(watermark, state_version, time)
-        )
+        if ended.state_time is not None:
+            watermark = clocks.after_refusal(watermark, ended.state_time)
+        elif self._follows_clock and state_version == step and clocks.is_behind(watermark, self._past, time):
+            assert time is not None
+            watermark, failure = clocks.after_step_behind(watermark, self._past, step, time)
+            if failure:
+                ended, payload = m.Ended(self._pipeline.id, step, "failed", failure), b""
+        else:
+            watermark = self._with_state_version(watermark, state_version, time)
+        capture_index, reason = self._index_capture(ended)
         if ended.status == "ok":
             watermark, reason = watermark.after_value(reason)
         watermark = self._noting_checkpoints(
@@ -169,8 +175,9 @@ class Coordinator:
             return replace(watermark, state_version=state_version)
         if state_version is None:
             return replace(
-                watermark, state_version=None, since=None, remark=AFTER_LOSS, clock_is_behind=False
+                watermark, state_version=None, since=None, remark=AFTER_LOSS, times=Times(), new_clock=None
             )
+        watermark = replace(watermark, new_clock=None)
         time = time if time is not None and isfinite(time) else None
         if watermark.since is not None:
             return replace(watermark, state_version=state_version, times=Times(watermark.times.first, time))

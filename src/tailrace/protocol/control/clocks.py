@@ -1,0 +1,78 @@
+"""What becomes of a state that weighs steps by time, when the simulation's time goes back.
+
+One such step may have a stray time, or be the first of a new clock, and only the next step tells which. So it
+runs from the initial state, and its state is kept beside the old one. The step fails, as no value is known to
+be right. If the next step is behind too, it goes on from the new state, and otherwise from the old one.
+
+The task drivers and the coordinator all ask these functions, so they agree on a step's starting state.
+"""
+
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.placement import RESUMED, NewClock, Watermark
+from tailrace.protocol.state.snapshots import RestoreSource, Times
+
+AFTER_NEW_CLOCK = "starts afresh, since the simulation's time went back and stayed there"
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+
+def following(f: F) -> F:
+    """Marks a scan's function as one whose state needs times that do not go back."""
+    f.follows_clock = True  # type: ignore[attr-defined]
+    return f
+
+
+def is_following(f: object) -> bool:
+    return getattr(f, "follows_clock", False) is True
+
+
+def went_back(time: float, latest: float) -> str:
+    return f"a time average needs times that do not go back, but {time:g} follows {latest:g}"
+
+
+def _latest_time(watermark: Watermark, past: RestoreSource | None) -> float | None:
+    if watermark.times.last is None and watermark.state_version == RESUMED and past and past.origin:
+        return past.origin.times.last
+    return watermark.times.last
+
+
+def is_behind(watermark: Watermark, past: RestoreSource | None, time: float | None) -> bool:
+    latest = _latest_time(watermark, past)
+    return time is not None and latest is not None and time < latest
+
+
+def starting_version(watermark: Watermark, past: RestoreSource | None, time: float) -> int | None:
+    """The version of the state that a step at this time starts from, or None for the initial state."""
+    if not is_behind(watermark, past, time):
+        return watermark.state_version
+    return watermark.new_clock.step if watermark.new_clock else None
+
+
+def after_step_behind(
+    watermark: Watermark, past: RestoreSource | None, step: int, time: float
+) -> tuple[Watermark, str]:
+    """The watermark once such a step has made its state, and why the step fails all the same, if it does."""
+    if (first := watermark.new_clock) is None:
+        latest = _latest_time(watermark, past)
+        assert latest is not None
+        failure = f"{went_back(time, latest)}. If the next step is behind too, the analysis begins again here"
+        return replace(watermark, new_clock=NewClock(step, time)), failure
+    times = Times(first.time, time)
+    return replace(
+        watermark, state_version=step, since=first.step, remark=AFTER_NEW_CLOCK, times=times, new_clock=None
+    ), ""
+
+
+def after_refusal(watermark: Watermark, state_time: float) -> Watermark:
+    """The watermark once the state itself has refused a step's time, as being before `state_time`.
+
+    Either the new clock has gone back in its turn, or the watermark lacked the state's time, which format 1
+    did not save.
+    """
+    if watermark.new_clock:
+        return replace(watermark, new_clock=None)
+    return replace(watermark, times=Times(watermark.times.first, state_time))

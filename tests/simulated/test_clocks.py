@@ -1,0 +1,69 @@
+"""A time average through stray times and new clocks, at restarts and within runs, amid faults."""
+
+import numpy as np
+import pytest
+
+import tailrace
+from tests.simulated import campaign
+from tests.simulated.campaign import Campaign, HeadReader, Run
+
+
+def recipe(_, arrays):
+    return {"mean": tailrace.time_average(arrays["x"]).min(axis=1)}
+
+
+class FaultyRun(Run):
+    """One step in five has a stray time, and one in ten begins a new clock."""
+
+    def put(self):
+        rng, clock = self.world.rng, self.clock
+        draw, back = rng.random(), rng.randrange(3, 30)
+        self.clock -= back * (draw < 0.3)
+        super().put()
+        if draw < 0.2:
+            self.clock = clock
+
+
+def results_of(played, seed):
+    """Yields for each run the results of its used steps, each with the step's value and its `since`."""
+    world, first_step, clock = played.world, 0, 0
+    played.propose()
+    for number in range(3):
+        run = FaultyRun(world, f"run{number}", first_step, 0.1, clock - 50 * ((seed + number) % 2))
+        assert world.run(120, run.is_admitted)
+        run.put()
+        for _ in range(2):
+            world.run(played.rng.uniform(0, 1))
+            played._maybe_fault(run)
+        run.end(killed=False)
+        assert world.run(300, lambda: played.cluster.is_repaired() and not played._unfinished())
+        (job,) = (job for job in played.placement.jobs if job.run == played.placement.run)
+        world.start(f"reader{number}", reader := HeadReader(world, job.pipelines[0].id, "mean"))
+        assert world.run(60, lambda reader=reader: reader.done)
+        used = [got for got in reader.reading.results if got.status != "skipped"]
+        yield [(got, run.weights[got.step], reader.since.get(got.step)) for got in used]
+        first_step, clock = run.position, run.clock
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_average_covers_every_step_of_its_clock_and_no_stray_one(seed, monkeypatch):
+    monkeypatch.setattr(campaign, "recipe", recipe)
+    covered, restarts = [], 0
+    for results in results_of(Campaign(seed), seed):
+        behind = []
+        for got, weight, since in results:
+            now, is_afresh = (got.step, got.time, weight), False
+            if not covered or got.time >= covered[-1][1]:
+                covered, behind = [*covered, now], []
+            elif behind and got.time >= behind[0][1]:
+                covered, behind, is_afresh = [*behind, now], [], True
+            else:
+                behind = [] if behind else [now]
+                assert got.status == "failed" and "follows" in got.reason
+                continue
+            steps, times, weights = np.array(covered, float).T
+            span = times[-1] - times[0]
+            assert got.value == pytest.approx(np.trapezoid(weights, times) / span if span else weight, abs=2)
+            assert (since, "time went back" in got.reason) == (steps[0], is_afresh)
+            restarts += is_afresh
+    assert restarts
