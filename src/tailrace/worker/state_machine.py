@@ -115,7 +115,7 @@ class Store(Machine):
         elif self.pipelines.owns(link):
             self.pipelines.from_executor(link, message, payload)
         elif self._helpers.owns(link):
-            self._helpers.receive(link, message, payload, self.running)
+            self._helpers.receive(link, message, payload)
         elif link in self._peers.workers:
             self._from_peer(link, message, payload)
         elif link in (self._scheduler_link.link, self._downloads.link):
@@ -281,12 +281,12 @@ class Store(Machine):
             case m.Poll():
                 self._results.poll(link, message)
             case m.Upload():
-                self.send(link, self._programs.upload(message, payload, self.running))
+                self.send(link, self._programs.upload(message, payload))
             case m.Take():
-                complete_in = self.view.epoch if self.running and self.view.run_state.complete else 0
-                self.send(link, *slice_of(self._replicas.get(message.key), message.offset, complete_in))
+                item = self._replicas.get(message.key)
+                self.send(link, *slice_of(item, message.offset, self.view.complete_in))
             case campaign_messages.Write():
-                self._helpers.write(link, message, self.running)
+                self._helpers.write(link, message)
             case m.Probe(epoch):
                 self.send(link, self._stats())
                 if epoch > self._sealed and self._scheduler_link.note_missed(epoch):
@@ -323,7 +323,7 @@ class Store(Machine):
             case m.Routed() | m.NextState() | m.Ended() | m.Saved():
                 self.pipelines.from_worker(message, payload)
             case m.Upload():
-                self._programs.upload(message, payload, self.running)
+                self._programs.upload(message, payload)
             case campaign_messages.AskState() | campaign_messages.GiveState():
                 self._helpers.lend(message, payload)
 

@@ -71,6 +71,11 @@ class View:
             pipeline.id for job in placement.jobs if job.holds_states for pipeline in job.pipelines
         }
 
+    @property
+    def complete_in(self) -> int:
+        """The epoch, if it runs and every copy is in its place, so that a missing one is lost. Else 0."""
+        return self.epoch if self.run_state.complete and not self.is_sealed else 0
+
     def holders(self, key: Key) -> list[int]:
         if key.kind is Kind.SHARD:
             return self.placement.shard_holders(key.partition, self.pipelines[key.pipeline])

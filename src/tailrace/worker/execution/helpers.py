@@ -134,7 +134,7 @@ class HelperManager:
                 del self._askers[link]
                 self._machine.send(link, cm.Written(is_done=False))
 
-    def write(self, link: Link, write: cm.Write, running: bool) -> None:
+    def write(self, link: Link, write: cm.Write) -> None:
         view = self._view
         if write.attempt not in self._saves:
             wanted = {each.id for each in write.snapshots}
@@ -149,17 +149,16 @@ class HelperManager:
                 sorted(key.partition for key in states if (key.pipeline, key.step) == s.id)
                 for s in write.snapshots
             ]
-            complete_in = view.epoch if running and view.run_state.complete else 0
             if not states:
-                self._machine.send(link, cm.Written(True, partitions, complete_in=complete_in))
+                self._machine.send(link, cm.Written(True, partitions, complete_in=view.complete_in))
                 return
             order = cm.Dump(write.snapshots, partitions, f"{view.workers[view.me].id}.npz")
-            self._saves[write.attempt] = _Saving(self._launch(order), order, states, complete_in)
+            self._saves[write.attempt] = _Saving(self._launch(order), order, states, view.complete_in)
         self._saves[write.attempt].asked_at = self._machine.ticks
         self._askers[link] = write.attempt
         self._answer_askers()
 
-    def receive(self, link: Link, message: Message, payload: Payload, running: bool) -> None:
+    def receive(self, link: Link, message: Message, payload: Payload) -> None:
         """Handles a message from a helper process."""
         helper = self._find(link)
         assert helper
@@ -168,7 +167,7 @@ class HelperManager:
                 self._machine.send(link, m.Fetched(name), self._documents.get(name, b""))
             case cm.AskState() as ask, _Saving(states=states):
                 self._machine.send(link, cm.GiveState(link), states[_key(ask)][ask.part])
-            case cm.AskState() as ask, _Resuming() if running:
+            case cm.AskState() as ask, _Resuming() if not self._view.is_sealed:
                 held_here = self._replicas.get(key := _key(ask)) or key.pipeline not in self._view.pipelines
                 holder = self._view.me if held_here else self._view.holders(key)[0]
                 self._tell(holder, replace(ask, asker=self._view.me, helper=link), b"")

@@ -59,13 +59,10 @@ class Programs:
         """The coordinator has yet to get these, so they are asked for again later."""
         self._asked.difference_update(keys)
 
-    def upload(self, upload: m.Upload, payload: Payload, running: bool) -> m.Uploaded:
+    def upload(self, upload: m.Upload, payload: Payload) -> m.Uploaded:
         analysis = self._view.analyses.get(upload.pipeline)
-        if not (
-            running
-            and analysis
-            and analysis.spec.manifest
-            and analysis.pipeline.coordinators[0] == self._view.me
+        if self._view.is_sealed or not (
+            analysis and analysis.spec.manifest and analysis.pipeline.coordinators[0] == self._view.me
         ):
             return m.Uploaded(None)
         if upload.number is not None and upload.number in range(analysis.spec.manifest.count) and payload:
