@@ -11,7 +11,9 @@ class Timeouts:
     """The fields are in ascending order, and each relies on being no shorter than those above it."""
 
     retry: int = 2
-    """Between two dials of a peer that did not answer, and between workers that join together."""
+    """Between two dials of a peer that did not answer."""
+    regroup: int = 2
+    """A new worker waits this long for others that join with it, so that one epoch serves them all."""
     suspect_report: int = 3
     """A seal waits this long for a worker that another has accused."""
     beat: int = 4
@@ -27,8 +29,9 @@ class Timeouts:
     suspect: int = 15
     """A peer that has been silent for this long is reported, and its work moves."""
     failover: int = 30
-    """A failover has normally ended by now, so a rank that has heard of none asks the scheduler.
-    It is also the silence after which the status names a rank."""
+    """A failover has normally ended by now, so a rank that has heard of none asks the scheduler."""
+    silent_rank: int = 30
+    """The status names a rank that has been silent for this long."""
     first_term: int = 30
     """The first time that a worker is benched, or that ranks are kept away from it, lasts this long."""
     reminder: int = 30

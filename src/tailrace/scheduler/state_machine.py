@@ -246,7 +246,7 @@ class Scheduler(Machine):
         elif stale:
             self.seal()
         elif self.phase.regroup_at is None:
-            self.phase.regroup_at = self.ticks + TIMEOUTS.retry
+            self.phase.regroup_at = self.ticks + TIMEOUTS.regroup
 
     def _handle_unfit(self, worker: Worker, pipeline: int, error: str) -> None:
         for job in self.placement.running():
@@ -286,7 +286,7 @@ class Scheduler(Machine):
             phase.deaf_ticks = 0
         phase.deaf_ticks += 1
         if (
-            max(phase.silent_ticks - TIMEOUTS.uneasy, phase.deaf_ticks)
+            max(phase.silent_ticks - TIMEOUTS.root_beat, phase.deaf_ticks)
             > TIMEOUTS.suspect * self.placement.timeout_factor
         ):
             self.membership.accuse("", [self.placement.members[self.placement.root].id])

@@ -212,7 +212,7 @@ class Ranks:
         return {
             rank: session.silent_ticks * TICK_S
             for rank, session in self._sessions.items()
-            if session.silent_ticks >= TIMEOUTS.failover and not session.has_left
+            if session.silent_ticks >= TIMEOUTS.silent_rank and not session.has_left
         }
 
     def progress(self) -> ProgressReport:
