@@ -250,7 +250,7 @@ class Links:
 
 def _is_urgent(message: Message) -> bool:
     if isinstance(message, m.TileCopy):
-        return bool(message.parts) and all(part.summary for part in message.parts)
+        return message.is_summary
     if isinstance(message, m.Copy):
         return message.key.kind in (m.Kind.TIMESTAMP, m.Kind.EMPTY)
     return isinstance(message, m.Replicate)

@@ -87,6 +87,11 @@ class TileCopy(Copy):
     counts: list[int]
     """For each of the tile's readers: how many of the piece's tiles it reads."""
 
+    @property
+    def is_summary(self) -> bool:
+        """Whether it has only summaries, which are tiny and must not wait behind elements."""
+        return bool(self.parts) and all(part.summary for part in self.parts)
+
 
 class TimestampCopy(Copy):
     time: float
@@ -305,12 +310,23 @@ class Replicated(Message):
 # Workers among themselves. A link lives for one epoch.
 
 
+class Channel(IntEnum):
+    """What a link between two workers carries. Each has a link of its own, so none waits behind another."""
+
+    CONTROL = 0
+    """Small messages."""
+    RESULTS = 1
+    """The large things that a commit waits for, such as partial results and states."""
+    TILES = 2
+    """The second copies of the simulation's elements."""
+
+
 class Hello(Message):
     """A worker's first message on a link to another worker."""
 
     epoch: int
     worker: int
-    bulk: bool
+    channel: Channel
 
 
 class LinkReport(Message):

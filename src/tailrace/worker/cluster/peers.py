@@ -1,15 +1,15 @@
 """A worker's links to other workers, and its suspicions of them.
 
 A link belongs to one epoch, and nothing is ever resent within an epoch: a link that breaks or a
-peer that goes silent is a suspicion, and the next epoch repeats whatever was lost. Large payloads use a
-second link, so that no heartbeat or small message waits behind one, or shares its TCP back-off.
+peer that goes silent is a suspicion, and the next epoch repeats whatever was lost. Each `Channel` has its own
+link, so that no heartbeat, small message or state waits behind a tile, or shares its TCP back-off.
 """
 
 from collections.abc import Iterator, Set
 
 from tailrace.protocol.state_machine import Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Beat, Hello
+from tailrace.protocol.wire.messages import Beat, Channel, Hello
 from tailrace.worker.view import View
 
 BULK_BYTES = 256 << 10
@@ -20,7 +20,7 @@ class Peers:
         self.workers: dict[Link, int] = {}
         self._machine = machine
         self._view: View | None = None
-        self._links: dict[tuple[int, bool], Link] = {}
+        self._links: dict[tuple[int, Channel], Link] = {}
         self._silent: dict[Link, int] = {}
         self._unheard: dict[str, int] = {}
         """By member: the ticks since it was last heard. A new epoch keeps the count, so that a cut shows."""
@@ -56,19 +56,23 @@ class Peers:
         return ((link, *each) for link, (_, held) in early.items() for each in held)
 
     def link(self, worker: int, payload: Payload = b"") -> Link:
-        """Returns the link to a worker, dialling it if need be. A large payload gets the bulk link."""
-        if (worker, bulk := len(payload) >= BULK_BYTES) not in self._links:
+        """Returns the link for a message with this payload, which is not a tile."""
+        return self.link_on(worker, Channel.RESULTS if len(payload) >= BULK_BYTES else Channel.CONTROL)
+
+    def link_on(self, worker: int, channel: Channel) -> Link:
+        """Returns the link to a worker on one channel, dialling it if need be."""
+        if (worker, channel) not in self._links:
             assert self._view
-            if bulk:
+            if channel is not Channel.CONTROL:
                 self.link(worker)
             link = self._machine.dial(self._view.workers[worker].address)
-            self._machine.send(link, Hello(self._view.epoch, self._view.me, bulk))
-            self._add(link, worker, bulk)
-        return self._links[worker, bulk]
+            self._machine.send(link, Hello(self._view.epoch, self._view.me, channel))
+            self._add(link, worker, channel)
+        return self._links[worker, channel]
 
     def greet(self, link: Link, hello: Hello, sealed: int) -> None:
         if self._view and hello.epoch == self._view.epoch:
-            self._add(link, hello.worker, hello.bulk)
+            self._add(link, hello.worker, hello.channel)
         elif hello.epoch >= sealed:
             self._early[link] = (self._machine.ticks, [(hello, b"")])
         else:
@@ -126,6 +130,6 @@ class Peers:
     def _serves(self, worker: int) -> bool:
         return self._view is not None and worker < len(self._view.placement.members)
 
-    def _add(self, link: Link, worker: int, bulk: bool) -> None:
-        self._links.setdefault((worker, bulk), link)
+    def _add(self, link: Link, worker: int, channel: Channel) -> None:
+        self._links.setdefault((worker, channel), link)
         self.workers[link], self._silent[link] = worker, 0

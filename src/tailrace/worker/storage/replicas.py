@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire.blobs import Blobs, messages
-from tailrace.protocol.wire.messages import Copy, Got, Have, Key, Kind, Lack, TileCopy, Want
+from tailrace.protocol.wire.messages import Channel, Copy, Got, Have, Key, Kind, Lack, TileCopy, Want
 from tailrace.worker.cluster.peers import Peers
 from tailrace.worker.view import View
 
@@ -31,11 +31,6 @@ class Item:
     @property
     def parts(self) -> list[Payload]:
         return [self.payload, *self.blobs.values()]
-
-    @property
-    def largest(self) -> Payload:
-        """Its largest part, by which a link is chosen."""
-        return max(self.parts, key=len)
 
 
 class Replicas:
@@ -153,7 +148,7 @@ class Replicas:
         if not item.waiting:
             self._replicated(key)
         elif not self._view.is_sealed:
-            link = self._peers.link(next(iter(item.waiting)), item.largest)
+            link = self._link_for(item, next(iter(item.waiting)))
             if fresh:
                 self._send(link, item, first_saved=key.step)
             else:
@@ -221,6 +216,11 @@ class Replicas:
         for link in self._sources.pop(key, ()):
             self._machine.send(link, Got([key]))
 
+    def _link_for(self, item: Item, worker: int) -> Link:
+        if isinstance(item.copy, TileCopy) and not item.copy.is_summary:
+            return self._peers.link_on(worker, Channel.TILES)
+        return self._peers.link(worker, max(item.parts, key=len))
+
     def _send(self, link: Link, item: Item, first_saved: int | None = None) -> None:
         for message, payload in (*messages(item.blobs, first_saved=first_saved), (item.copy, item.payload)):
             self._machine.send(link, message, payload)
@@ -232,7 +232,7 @@ class Replicas:
             item.waiting = set(self._view.holders(key)) - {self._view.me}
             for worker in sorted(item.waiting):
                 self._moving.add(key)
-                keys.setdefault(self._peers.link(worker, item.largest), []).append(key)
+                keys.setdefault(self._link_for(item, worker), []).append(key)
         for link, its_keys in keys.items():
             self._machine.send(link, Have(sorted(its_keys)))
 
