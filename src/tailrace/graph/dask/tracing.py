@@ -5,7 +5,7 @@ from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import contextmanager
 from copy import copy
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import cached_property, lru_cache, partial
 from itertools import accumulate, product
 from math import prod
 from threading import RLock
@@ -35,6 +35,7 @@ LAZY = (da.Array, Delayed)
 MIN_AUTO_CHUNK_BYTES = 4 << 20
 _CONFIG_LOCK = RLock()
 _PLAIN = {int, float, bool, str, tuple, slice, type(None)}
+_ENDS = operator.attrgetter("start", "stop", "step")
 
 
 @dataclass(frozen=True, eq=False)
@@ -103,14 +104,30 @@ def is_sized(collection: Any) -> bool:
     return isinstance(collection, da.Array) and bool(collection.size > 0)
 
 
+@dataclass(frozen=True, eq=False)
+class _Cut:
+    """Slices an array. All the halos on one side share an object, so it is measured and pickled once."""
+
+    getitem: Callable[[Any, Any], Any]
+    index: tuple[slice, ...]
+
+    def __call__(self, array: Any) -> Any:
+        return self.getitem(array, self.index)
+
+
+@lru_cache(1 << 10)
+def _cut_size(cut: _Cut, shape: tuple[int, ...]) -> int:
+    return prod(map(len, map(operator.getitem, map(range, shape), cut.index)))
+
+
 class _Call(NamedTuple):
     formula: Formula
     sources: list[Hashable]
     foreign: bool
     """Whether it runs code that could change its arguments, and so must get copies."""
     hint: Hinted | None = None
-    cut: tuple[slice, ...] | None = None
-    """The index, if all that the call does is to slice its one input."""
+    cut: _Cut | None = None
+    """Set if all that the call does is to slice its one input."""
 
     @property
     def evaluate(self) -> Callable[..., Any]:
@@ -126,6 +143,7 @@ class Trace:
             self.collections = [adapter.snapshot(c) if is_sized(c) else delayed(c) for c in collections]
         reader = _Reader()
         self._calls = {key: reader.read(node) for key, node in adapter.nodes_of(self.collections).items()}
+        self._constants: dict[Hashable, Any] = {}
 
     @cached_property
     def is_foreign(self) -> bool:
@@ -178,23 +196,27 @@ class Trace:
                 "several chunks: join the chunks first, as in x.map(lambda a: f(a.rechunk(-1)))"
             )
         call = self._calls[key]
-        if isinstance(call, _Call) and call.cut:
-            whole = self._call(call.sources[0])
-            while isinstance(whole, _Call) and whole.formula[0] == INPUT:
-                whole = self._call(whole.sources[0])
-            if (
-                isinstance(whole, _Call)
-                and whole.formula[0] == LITERAL
-                and type(whole.formula[1]) is np.ndarray
-            ):
-                return _Call((LITERAL, evaluate(call.formula, whole.formula[1])), [], foreign=False)
+        if isinstance(call, _Call) and call.cut and (whole := self._constant(call.sources[0])) is not None:
+            return _Call((LITERAL, call.cut(whole)), [], foreign=False)
         return call
+
+    def _constant(self, key: Hashable) -> Any:
+        """The NumPy array that a key stands for, or None if its value has to be computed."""
+        if key not in self._constants:
+            call = self._call(key)
+            while isinstance(call, _Call) and call.formula[0] == INPUT:
+                call = self._call(call.sources[0])
+            value = call.formula[1] if isinstance(call, _Call) and call.formula[0] == LITERAL else None
+            self._constants[key] = value if type(value) is np.ndarray else None
+        return self._constants[key]
 
     def _add(self, graph: Graph, key: Hashable, call: _Call, inputs: list[Task]) -> Task:
         if call.hint and call.hint.merges:
             merge = partial(_merge, call.evaluate, call.formula[1])
             return graph.add(CALL, (merge,), graph.narrow(merge, inputs, call.hint.nbytes), call.hint.nbytes)
         nbytes = call.hint.nbytes if call.hint else self._nbytes(key, call)
+        if call.cut:
+            return graph.add(CALL, (call.cut,), inputs, nbytes)
         turn = sum(n for n in key if isinstance(n, int)) if isinstance(key, tuple) else 0
         return graph.add(CALL, (call.evaluate, call.formula), inputs, nbytes, turn=turn)
 
@@ -207,9 +229,9 @@ class Trace:
         Halos and the first stage of a reduction are far smaller than the chunks that their Dask layers
         declare.
         """
+        if call.cut and (source := self._size_of(call.sources[0])):
+            return _cut_size(call.cut, source[0]) * source[1]
         size = self._size_of(key)
-        if (index := call.cut) and (source := self._size_of(call.sources[0])):
-            return prod(map(len, map(operator.getitem, map(range, source[0]), index))) * source[1]
         if call.formula[0] == APPLY and len(call.sources) == 1:
             _, function, _, keywords = call.formula
             options = getattr(function, "keywords", {}) | {name: arg[1] for name, arg in keywords.items()}
@@ -219,7 +241,7 @@ class Trace:
 
 
 def _cut_of(formula: Formula) -> tuple[slice, ...] | None:
-    if formula[0] != APPLY:
+    if formula[0] != APPLY or formula[3]:
         return None
     _, function, args, _ = formula
     if getattr(function, "__name__", "") != "getitem" or [arg[0] for arg in args] != [INPUT, LITERAL]:
@@ -237,21 +259,25 @@ class _Reader:
 
     def __init__(self) -> None:
         self._seen: dict[int, tuple[Any, bool]] = {}
+        self._cuts: dict[Hashable, _Cut] = {}
 
     def read(self, node: GraphNode | adapter.Slicing) -> _Call | _StandIn:
         if isinstance(node, DaskTask) and isinstance(node.func, _StandIn):
             return node.func
         if isinstance(node, adapter.Slicing):
-            source, index = node
-            return _Call(
-                (APPLY, operator.getitem, [(INPUT, 0), (LITERAL, index)], {}), [source], False, None, index
-            )
+            return self._slicing(operator.getitem, *node)
         self._sources: dict[Hashable, int] = {}
         self._foreign = False
         hint = node.func if isinstance(node, DaskTask) and isinstance(node.func, Hinted) else None
         formula = self._formula(node)
-        cut = None if self._foreign else _cut_of(formula)
-        return _Call(formula, list(self._sources), self._foreign, hint, cut)
+        if not (self._foreign or hint) and (index := _cut_of(formula)):
+            return self._slicing(formula[1], next(iter(self._sources)), index)
+        return _Call(formula, list(self._sources), self._foreign, hint)
+
+    def _slicing(self, getitem: Any, source: Hashable, index: tuple[slice, ...]) -> _Call:
+        key = (getitem, *map(_ENDS, index))
+        cut = self._cuts.get(key) or self._cuts.setdefault(key, _Cut(getitem, index))
+        return _Call((APPLY, cut, [(INPUT, 0)], {}), [source], False, None, cut)
 
     def _formula(self, node: Any) -> Formula:
         if type(node) in _PLAIN:
