@@ -8,8 +8,9 @@ throttle   The PCA sleeps on each piece, so that it runs at 30%, 70% or 95% of t
 pace       One run changes between steps of 2 ms, steps of 5 s and bursts, with no rest between.
            "recovers_after" counts a stretch's steps before the first accepted one.
 flood      32 ranks put 1 MiB each to two workers of one core. After a warm-up, the rate grows by a quarter
-           until the workers fall behind, and the capacity is the most steps a second that were analysed on
-           the way. Then three and ten times that is offered. The first third of each stretch is not counted.
+           until the workers fall behind. Then 1.25, 3 and 12 times the best rate of those rungs are offered
+           in turn, for several rounds, since a machine's speed drifts. The capacity is what was analysed at
+           1.25 times, which just keeps the workers busy. The first third of each stretch is not counted.
 endure     100,000 tiny steps, with a subscriber that reads one result and then no more. Memory,
            descriptors and the alert's median delay are given for each tenth of the run.
 """
@@ -33,6 +34,8 @@ from benchmarks.workload import Field, main_job
 WINDOW = 50
 WARM_UP_FACTOR = 3
 """A flood begins with an overload, so that no rate is measured while the workers fault in fresh memory."""
+FLOOD_FACTORS = (1.25, 3, 12)
+"""The ranks never make up lost time, so they aim at twelve times the capacity to reach ten."""
 TINY = (4, 4, 16)
 STRETCHES = {
     "2 ms": [0.002] * 1000,
@@ -106,7 +109,7 @@ def pace(stretches: dict[str, list[float]], seed: int) -> dict[str, Any]:
     return figures | {"reasons": dict(Counter(phase.reasons).most_common(3)), "answers": answers}
 
 
-def flood(rate: float, seconds: float, seed: int) -> dict[str, Any]:
+def flood(rate: float, seconds: float, rounds: int, seed: int) -> dict[str, Any]:
     allowed = sorted(os.sched_getaffinity(0))
     cores = Cores([allowed[:1], allowed[1:2]], *[allowed[2:]] * 3)
     field = Field(32, (64, 64, 64), seed)
@@ -120,18 +123,30 @@ def flood(rate: float, seconds: float, seed: int) -> dict[str, Any]:
             return {
                 "offered": round(len(puts) / phase.played.elapsed_s, 1),
                 "analysed": round(float(analysed / (stop - start)), 1),
-                "skipped": len(phase.reasons),
             }
 
         offer(WARM_UP_FACTOR * rate)
         rungs = [offer(rate)]
         while rungs[-1]["analysed"] > 0.9 * rate:
             rungs.append(offer(rate := 1.25 * rate))
-        capacity = max(rung["analysed"] for rung in rungs)
-        figures = {f"times_{factor}": offer(factor * capacity) for factor in (3, 10)}
-        for each in figures.values():
-            each["of_capacity"] = round(each["analysed"] / capacity, 2)
-        return {"capacity": capacity, "rungs": rungs, **figures, "answers": run.answers()}
+        best = max(rung["analysed"] for rung in rungs)
+        played = [[offer(factor * best) for factor in FLOOD_FACTORS] for _ in range(rounds)]
+        capacity = float(np.mean([stretches[0]["analysed"] for stretches in played]))
+        figures = {
+            f"times_{factor}": {
+                "offered": round(np.mean([each["offered"] for each in stretches])),
+                "analysed": (analysed := [each["analysed"] for each in stretches]),
+                "of_capacity": round(float(np.mean(analysed)) / capacity, 2),
+            }
+            for factor, stretches in zip(FLOOD_FACTORS, zip(*played, strict=True), strict=True)
+        }
+        return {
+            "rungs": [rung["analysed"] for rung in rungs],
+            "capacity": round(capacity, 1),
+            **figures,
+            "ranks_by_worker": [worker.ranks for worker in run.client.status().workers],
+            "answers": run.answers(),
+        }
 
 
 def endure(steps: int, period_s: float, seed: int) -> dict[str, Any]:
@@ -166,14 +181,15 @@ def main() -> None:
     add("--steps", type=int, help="throttle: 1,000; endure: 100,000")
     add("--period", type=float, help="seconds a step; throttle: 0.1; endure: 0.002")
     add("--rate", type=float, default=30, help="flood: the steps a second to begin with")
-    add("--seconds", type=float, default=6, help="flood: of each stretch")
+    add("--seconds", type=float, default=2.5, help="flood: of each stretch")
+    add("--rounds", type=int, default=3, help="flood: of the three rates")
     options = parser.parse_args()
     if options.steps is not None and options.steps < 10:
         parser.error("--steps must be 10 or more")
     if options.scenario == "pace":
         rig.report(pace(STRETCHES, options.seed), options.json)
     elif options.scenario == "flood":
-        rig.report(flood(options.rate, options.seconds, options.seed), options.json)
+        rig.report(flood(options.rate, options.seconds, options.rounds, options.seed), options.json)
     elif options.scenario == "endure":
         rig.report(endure(options.steps or 100_000, options.period or 0.002, options.seed), options.json)
     else:
