@@ -33,3 +33,10 @@ def lacking(what: str) -> None:
 def need(*programs: str) -> None:
     if missing := [program for program in programs if not shutil.which(program, path=SYSTEM_PATH)]:
         lacking(f"{' and '.join(missing)} on PATH")
+
+
+def wait_to_join(*bridges) -> None:
+    """A run whose ranks close before they have reached a worker stays open until the next one joins."""
+    eventually(
+        lambda: all(bridge._machine.connected for bridge in bridges), "the ranks to reach their workers"
+    )

@@ -14,7 +14,7 @@ import numpy as np
 from dask.delayed import delayed
 
 import tailrace
-from tests.system import ROOT
+from tests.system import ROOT, wait_to_join
 from tests.unit.harness import grid
 
 SHAPE, STEPS, CHECKPOINT_EVERY = (36, 20), 30, 5
@@ -96,6 +96,7 @@ class Simulation:
             )
             for rank, box in self._boxes.items()
         ]
+        wait_to_join(*self.bridges)
 
     def put_until(self, stop, wait=True):
         """The step before each multiple of `CHECKPOINT_EVERY` is a checkpoint."""

@@ -11,7 +11,7 @@ import numpy as np
 import psutil
 
 import tailrace
-from tests.system import eventually
+from tests.system import eventually, wait_to_join
 
 MARK = "TAILRACE_TEST_MARK"
 
@@ -71,6 +71,7 @@ def one_rank(address, shape=(8, 16)):
     """Yields a function that puts `phi` until that step is accepted, and returns its number."""
     block = tailrace.Block(shape, (0,) * len(shape), shape, "float64")
     with tailrace.Bridge(address, rank=0, size=1, arrays={"phi": block}) as bridge:
+        wait_to_join(bridge)
 
         def put(values):
             while True:

@@ -5,6 +5,7 @@ from contextlib import contextmanager
 import numpy as np
 
 import tailrace
+from tests.system import wait_to_join
 from tests.unit.harness import grid
 
 GHOST = 77
@@ -24,6 +25,7 @@ class Ranks:
             tailrace.Bridge(address, rank=rank, size=size, arrays=self._blocks(rank)) for rank in range(size)
         ]
         self.step = 0
+        wait_to_join(*self.bridges)
 
     def put(self, steps=1, times=None, *, admitted=True):
         """Odd ranks store in Fortran order, and all among ghost cells. Returns each step's bytes."""

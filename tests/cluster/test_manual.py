@@ -40,7 +40,7 @@ from tailrace.executor import nested
 from tailrace.graph.api.reactions import Reaction
 from tests.cluster.commands import Command
 from tests.cluster.test_docs import blocks
-from tests.system import PATIENCE_S, ROOT
+from tests.system import PATIENCE_S, ROOT, wait_to_join
 from tests.unit.harness import Simulation
 
 WHOLE_PROGRAMS = ("README.md", "docs/tutorial.md")
@@ -107,6 +107,7 @@ def simulation(address, ending, steps=STEPS):
         bridge.close()
 
     bridge = tailrace.Bridge(address, rank=0, size=1, arrays=declared)
+    wait_to_join(bridge)
     with ThreadPoolExecutor(1) as thread:
         try:
             yield lambda: thread.submit(put_steps), bridge

@@ -12,13 +12,32 @@ from tailrace.cli.text import duration, note, say
 from tailrace.client import Client
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.server import link, serving
+from tailrace.dashboard.views.snapshots import BoardSnapshot
 from tailrace.demo import analyses
 from tailrace.demo.simulation import Simulation
 from tailrace.local import LocalCluster
 
 REFRESH_S = 0.2
-FAREWELL_S = 1.0
-"""How long the server outlives the run, so that an open page learns that the run has ended."""
+FAREWELL_S = 5.0
+"""The longest that the server outlives the run, so that an open page learns that the run has ended."""
+
+
+class Pages:
+    """The source of the dashboard's pages, which counts how often they ask."""
+
+    def __init__(self, monitor: Monitor) -> None:
+        self._monitor, self._requests = monitor, 0
+        self.sheet = monitor.sheet
+
+    def snapshot(self) -> BoardSnapshot:
+        self._requests += 1
+        return self._monitor.snapshot()
+
+    def wait_until_shown(self) -> None:
+        """If a page has been open, waits until it has had the time to fetch and draw the present state."""
+        enough, give_up_at = self._requests + 3, time.monotonic() + FAREWELL_S
+        while 0 < self._requests < enough and time.monotonic() < give_up_at:
+            time.sleep(REFRESH_S / 4)
 
 
 def run(ranks: int, workers: int, steps: int, port: int) -> None:
@@ -26,8 +45,7 @@ def run(ranks: int, workers: int, steps: int, port: int) -> None:
         cluster = stack.enter_context(LocalCluster(workers=workers))
         client = stack.enter_context(Client(cluster.address))
         monitor = stack.enter_context(Monitor(client))
-        url = stack.enter_context(serving(monitor, cluster.token, "127.0.0.1", port))
-        stack.callback(time.sleep, FAREWELL_S)
+        url = stack.enter_context(serving(pages := Pages(monitor), cluster.token, "127.0.0.1", port))
         say(f"Cluster: {cluster.address}")
         say(f"Dashboard: {link(url, cluster.token)}")
         note(f"Waiting for {ranks} rank{'s' * (ranks > 1)} of a Hasegawa-Wakatani turbulence solver")
@@ -49,6 +67,7 @@ def run(ranks: int, workers: int, steps: int, port: int) -> None:
             f"Done: {reports[0].accepted} steps accepted, {reports[0].skipped} skipped. "
             f"The slowest rank's put took a median of {duration(median_s)}, and {duration(worst_s)} at worst."
         )
+        pages.wait_until_shown()
 
 
 @contextmanager

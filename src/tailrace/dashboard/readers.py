@@ -48,6 +48,8 @@ class PanelReader:
                 for job in (each for each in self._runs if each.run not in read):
                     self._read_run(job)
                     read.add(job.run)
+                if self._lists_captures:  # The panel must be complete once it has ended.
+                    self._list_captures()
                 panel.finished_run = latest
             except TROUBLE as error:
                 log.debug("Cannot open job %r: %s", panel.job, error)
@@ -83,11 +85,14 @@ class PanelReader:
     def _poll_captures(self) -> None:
         """No result says that a capture has grown, or has made room for another job, so it asks."""
         while self._is_wanted():
-            try:
-                self._panel.captures = [held for job in self._runs for held in self._captures_of(job)]
-            except TROUBLE as error:
-                log.debug("Cannot list the captures of job %r: %s", self._panel.job, error)
+            self._list_captures()
             self._closed.wait(CAPTURES_POLL_S)
+
+    def _list_captures(self) -> None:
+        try:
+            self._panel.captures = [held for job in self._runs for held in self._captures_of(job)]
+        except TROUBLE as error:
+            log.debug("Cannot list the captures of job %r: %s", self._panel.job, error)
 
     def _captures_of(self, job: Job) -> list[HeldCapture]:
         found = []
