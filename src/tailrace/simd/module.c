@@ -59,7 +59,9 @@ typedef struct {
 #define BAND 4
 #include "variant.h"
 
-static const Loops *loops;
+/* With few features, most lanes of the widest vectors would be empty, so their moments take narrower ones. */
+#define FEW_FEATURES 8
+static const Loops *loops, *narrow_loops;
 
 static const Loops *widest_loops(long lanes) {
 #ifdef __x86_64__
@@ -69,6 +71,11 @@ static const Loops *widest_loops(long lanes) {
         return &loops_avx2;
 #endif
     return &loops_baseline;
+}
+
+static void choose_loops(long lanes) {
+    loops = widest_loops(lanes);
+    narrow_loops = widest_loops(Py_MIN(lanes, FEW_FEATURES));
 }
 
 static int is_runnable(const Chain *chain) {
@@ -197,7 +204,8 @@ static PyObject *fill_moments(const Py_buffer *view, int sample_axes, Py_ssize_t
     _mm_setcsr(mode | _MM_FLUSH_ZERO_ON);
 #endif
     double *table = out->buf;
-    int trusted = single ? loops->moments32(&samples, table) : 0;
+    const Loops *fitting = samples.features <= FEW_FEATURES ? narrow_loops : loops;
+    int trusted = single ? fitting->moments32(&samples, table) : 0;
     if (trusted > 0)
         trusted = resolves(table + samples.features, samples.features, Py_MAX(0, Py_MIN(rank, samples.features)));
     if (!trusted)
@@ -344,7 +352,7 @@ static PyObject *limit_lanes(PyObject *module, PyObject *args) {
     long lanes;
     if (!PyArg_ParseTuple(args, "l", &lanes))
         return NULL;
-    loops = widest_loops(lanes);
+    choose_loops(lanes);
     Py_RETURN_NONE;
 }
 
@@ -363,7 +371,7 @@ static PyMethodDef methods[] = {
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__native(void) {
-    loops = widest_loops(LONG_MAX);
+    choose_loops(LONG_MAX);
     draw_signs();
     return PyModule_Create(&definition);
 }
