@@ -132,12 +132,12 @@ TARGET INLINE void TYPED(place_squares)(const double *squares, double *block, Py
         }
 }
 
-/* Multiplies DEPTH features by `across` panels. Meanwhile one line of each row in `ahead` is fetched. */
+/* Multiplies DEPTH features by `across` panels. Meanwhile it fetches from `ahead` on, `pace` bytes for each row. */
 TARGET INLINE void TYPED(multiply)(const REAL *band, const Vector *panels, int across, int count,
-                                   double *totals, Py_ssize_t pitch, const char **ahead, Py_ssize_t line) {
+                                   double *totals, Py_ssize_t pitch, const char *ahead, Py_ssize_t pace) {
     Vector sums[DEPTH][3] = {{{0}}};
     for (Py_ssize_t r = 0; r < count; r++) {
-        __builtin_prefetch(ahead[r] + line, 0, 2);
+        __builtin_prefetch(ahead + r * pace, 0, 2);
 #pragma GCC unroll 8
         for (Py_ssize_t i = 0; i < DEPTH; i++)
 #pragma GCC unroll 3
@@ -151,24 +151,32 @@ TARGET INLINE void TYPED(multiply)(const REAL *band, const Vector *panels, int a
             TYPED(add_to)(totals + i * pitch + j * WIDTH, sums[i][j]);
 }
 
+/* How fast `multiply` fetches the next tile, so that it is done a little early. A burst would stall the loop. */
+static Py_ssize_t TYPED(fetching_pace)(const Samples *samples) {
+    Py_ssize_t calls = 0, row_bytes = samples->view->strides[samples->axes - 1];
+    for (Py_ssize_t f = WIDTH; f < samples->features; f += DEPTH)
+        calls += (f / WIDTH + 2) / 3;
+    Py_ssize_t pace = 1 + row_bytes * 9 / 8 / Py_MAX(1, calls);
+    return Py_MAX(-CACHE_LINE_BYTES, Py_MIN(CACHE_LINE_BYTES, pace));
+}
+
 /* Adds the products between different panels. */
 TARGET INLINE void TYPED(add_gram)(const Vector *tile, int count, Py_ssize_t features, double *gram,
-                                   const char **ahead, const Py_ssize_t *offsets) {
-    Py_ssize_t pitch = (features + WIDTH - 1) / WIDTH * WIDTH, fetched = 0;
+                                   const char *ahead, Py_ssize_t pace) {
+    Py_ssize_t pitch = (features + WIDTH - 1) / WIDTH * WIDTH;
     for (Py_ssize_t f = WIDTH; f < features; f += DEPTH) {
         const REAL *band = (const REAL *)(tile + f / WIDTH * PANEL) + f % WIDTH;
         for (Py_ssize_t p = 0, left = f / WIDTH; left;) {
             /* Four panels go as two and two: one alone leaves the multipliers waiting. */
             int across = left == 4 ? 2 : (int)Py_MIN(left, 3);
-            Py_ssize_t line = offsets[Py_MIN(features - 1, fetched)];
             double *totals = gram + f * pitch + p * WIDTH;
             if (across == 3)
-                TYPED(multiply)(band, tile + p * PANEL, 3, count, totals, pitch, ahead, line);
+                TYPED(multiply)(band, tile + p * PANEL, 3, count, totals, pitch, ahead, pace);
             else if (across == 2)
-                TYPED(multiply)(band, tile + p * PANEL, 2, count, totals, pitch, ahead, line);
+                TYPED(multiply)(band, tile + p * PANEL, 2, count, totals, pitch, ahead, pace);
             else
-                TYPED(multiply)(band, tile + p * PANEL, 1, count, totals, pitch, ahead, line);
-            p += across, left -= across, fetched += WIDTH;
+                TYPED(multiply)(band, tile + p * PANEL, 1, count, totals, pitch, ahead, pace);
+            p += across, left -= across, ahead += count * pace;
         }
     }
 }
@@ -193,14 +201,13 @@ TARGET static int TYPED(moments)(const Samples *samples, double *out) {
     Py_ssize_t bytes = sizeof(REAL) == sizeof(float) ? (Py_ssize_t)sizeof(float) : samples->view->itemsize;
 
     const char *rows[TILE_ROWS];
-    int count = locate_tile(samples, 0, rows);
-    for (Py_ssize_t done = 0; count;) {
+    for (Py_ssize_t done = 0, pace = TYPED(fetching_pace)(samples); done < samples->rows;) {
+        int count = locate_tile(samples, done, rows);
         for (Py_ssize_t p = 0; p < panels; p++)
             TYPED(pack)(rows, count, offsets + p * WIDTH, bytes, features - p * WIDTH, scale, shift[p],
                         tile + p * PANEL, sums + p * WIDTH, squares + p * WIDTH * DISTANCES);
-        int packed = count;
-        count = locate_tile(samples, done += packed, rows);
-        TYPED(add_gram)(tile, packed, features, gram, rows, offsets);
+        done += count;
+        TYPED(add_gram)(tile, count, features, gram, row_at(samples, done), pace);
     }
 
     for (Py_ssize_t f = 0; f < width; f += WIDTH)
