@@ -6,6 +6,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | Entry | Question |
 |---|---|
 | [names.md](names.md) | What are things called, and what were they called in the older entries? |
+| [fewer-mechanisms.md](fewer-mechanisms.md) | Which mechanisms could be deleted or merged, and why do the others stay? |
 | [takeover.md](takeover.md) | What may a scheduler believe after it has been out of touch? |
 | [verdicts.md](verdicts.md) | Who gets a step, and what is its rank told? |
 | [lean-budget.md](lean-budget.md) | How does the main job fit into half the memory? |

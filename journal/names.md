@@ -18,6 +18,7 @@ Entries of this journal from before then use the old words:
 | head, base, track | watermark, state version, cursor |
 | ledger, notice, tally | run state, schedule, progress report |
 | standing, seat, enrolment | rank status, rank session, run session |
+| a standing campaign | an active campaign |
 | catalogue, desk, lobby, roster | job registry, request handler, rendezvous, membership |
 | lifeline, uplink, adrift, farewell | control link, scheduler link, stale, end marker |
 | stamp or time label, secure, spent | timestamp, replicated, expired |
