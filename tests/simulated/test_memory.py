@@ -1,7 +1,9 @@
 """Stories on workers that have no room for a second copy of each step."""
 
+import copy
 import dataclasses
 from contextlib import contextmanager
+from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
@@ -146,6 +148,42 @@ def test_the_next_run_has_room_beside_the_steps_of_a_hung_analysis(hung_for_s, s
         assert world.run(20, lambda: hung.done)
         # A step that stayed pending has one copy, which does not follow its rank to another worker.
         assert set(used(hung)) >= (set(kept) if size == SIZE else accepted.intersection(kept))
+
+
+@pytest.mark.parametrize("hung_for_s", [4, 2 * STUCK_S])
+@pytest.mark.parametrize("steps", [5.2, 6.27])
+def test_a_hung_analysis_gives_up_pending_steps_if_the_next_run_needs_their_room(
+    monkeypatch, steps, hung_for_s
+):
+    def always_covered(loads, sizes, copies, of_ranks=memory_plan._Loads.of_ranks):
+        """On many workers, giving up cover frees next to nothing."""
+        loads = copy.copy(loads)
+        loads.with_cover = True
+        return of_ranks(loads, sizes, copies)
+
+    monkeypatch.setattr(memory_plan._Loads, "of_ranks", always_covered)
+    with tight_story(steps) as story:
+        world, hung = story.world, story.submit(200, "climb")
+        world.run(10)
+        world.hung.add(200)
+        world.run(hung_for_s)
+        story.simulation.last_step = story.simulation.position + 1
+        assert world.run(STUCK_S + 5, lambda: all(story.simulation.closed))
+        held, pending = story.cursors[200].uncommitted(), story.simulation.closed[0].undelivered
+        simulation = Simulation(world, SIZE, 1.0, 4 * PIECE_BYTES, name="next")
+        assert world.run(STUCK_S, lambda: all(node.machine.session for node in simulation.nodes))
+        following = story.submit(300, "climb")
+        simulation.start()
+        world.run(10)
+        assert statuses(following, 1) == {"ok"}
+        world.hung.clear()
+        assert world.run(20, lambda: hung.done)
+        given_up = [got.step for got in hung.reading.results if "next run" in got.reason]
+        assert given_up and set(given_up) <= set(pending)
+        assert set(held) - set(given_up) <= set(used(hung))
+        assert {got.value for got in hung.reading.results if got.status == "ok"} == {
+            users.cell(SIZE - 1, step) - users.cell(SIZE - 1, before) for before, step in pairwise(used(hung))
+        }
 
 
 def test_the_last_two_workers_copy_no_more_of_a_hung_analysis_steps_than_they_have_room_for():

@@ -9,9 +9,14 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Draining, JobEntry
 from tailrace.protocol.control.progress_report import ProgressReport
-from tailrace.protocol.control.run_state import Cursor, RunState
+from tailrace.protocol.control.run_state import Cursor, RunState, Skip
 from tailrace.protocol.wire.messages import Report
 from tailrace.scheduler.placement.demand import Demand
+from tailrace.scheduler.placement.memory_plan import Budget
+
+NEXT_RUN_STEPS = 2
+"""The room that the next run needs, to receive one step while it analyses another."""
+GIVEN_UP = "suspended: the step was still pending when its run ended, and the next run needed its memory"
 
 
 def are_all_stuck(jobs: Iterable[JobEntry], run_state: RunState, progress: ProgressReport | None) -> bool:
@@ -31,6 +36,28 @@ def are_all_stuck(jobs: Iterable[JobEntry], run_state: RunState, progress: Progr
     return bool(behind) and behind <= progress.pipelines.stuck
 
 
+def with_room_for_next_run(run_state: RunState, budget: Budget) -> RunState:
+    """Ends the leases on the latest pending steps, until jobs like these would fit beside the rest.
+
+    No rank was told `accepted` for a step that has neither been committed nor had room for a second copy.
+    Only a pipeline's last steps go, so no result can depend on them.
+    """
+    budget, unreplicated = budget.without_cover or budget, run_state.schedule.unreplicated
+    cursors = {pipeline: cursor for pipeline, cursor in run_state.cursors.items() if not cursor.is_draining}
+    held = sum(
+        budget.cost([pipeline]) * (1 + budget.copy_cost * (step not in unreplicated))
+        for pipeline, cursor in cursors.items()
+        for step in cursor.leased
+    )
+    for step in sorted(unreplicated, reverse=True):
+        for pipeline, cursor in cursors.items():
+            if held + NEXT_RUN_STEPS > budget.room and cursor.uncommitted()[-1:] == [step]:
+                skips = [*cursor.skips, Skip(step, step + 1, GIVEN_UP)]
+                cursors[pipeline] = replace(cursor, leased=cursor.leased[:-1], skips=skips)
+                held -= budget.cost([pipeline])
+    return replace(run_state, cursors=run_state.cursors | cursors)
+
+
 def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[JobEntry, dict[int, Cursor]]:
     """The job and its cursors, with all that they need to know of a run that is about to be forgotten."""
     states = {pipeline: sum(spec.state_bytes.values()) for pipeline, _, spec in demand.claims}
@@ -44,7 +71,7 @@ def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[
         size_bytes = int(copies / 2 * demand.pinned[pipeline.id].sum() + versions * states[pipeline.id])
         draining = Draining(run_state.end_of(pipeline), run_state.schedule.unknown_before, size_bytes)
         pipelines.append(replace(pipeline, phase=draining))
-        cursors[pipeline.id] = replace(cursor, skips=[*cursor.skips, *run_state.skips], is_draining=True)
+        cursors[pipeline.id] = replace(cursor, skips=[*run_state.skips, *cursor.skips], is_draining=True)
     return replace(job, pipelines=pipelines, aborted=run_state.schedule.aborted), cursors
 
 
