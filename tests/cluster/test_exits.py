@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 import tailrace
+from tests.cluster.playing import run
 
 START = """
 import os, sys, time, numpy as np, tailrace
@@ -88,6 +89,17 @@ def test_an_analyst_is_not_given_the_arrays_of_a_simulation_that_has_just_been_k
         for _ in range(200):  # Until the scheduler has heard of it, long before the run times out.
             client.array("x", timeout=1)
             time.sleep(0.05)
+
+
+def test_an_analyst_is_not_given_the_arrays_of_a_simulation_that_has_just_closed(cluster):
+    with (
+        tailrace.Client(cluster.address) as client,
+        run(cluster, {"x": np.ones((1, 2))}, {"x": (2,)}) as ranks,
+    ):
+        client.array("x")
+        ranks.bridges[0].close()  # The scheduler takes the run to be open until the other has closed too.
+        with pytest.raises(TimeoutError, match="the next run"):
+            client.array("x", timeout=0)
 
 
 def test_a_rank_that_never_closes_does_not_wait_out_a_cluster_that_is_gone():

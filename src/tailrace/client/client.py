@@ -57,7 +57,7 @@ class Client:
         from tailrace.graph import source  # Watching a cluster needs no Dask.
 
         began, waiting = time.monotonic(), Waiting()
-        while not (overview := loops.call(self._directory.describe())).open_run:
+        while not (overview := loops.call(self._directory.describe_run())).open_run:
             if overview.rejected:
                 raise ValueError(overview.rejected)
             if timeout is not None and time.monotonic() - began >= timeout:

@@ -2,7 +2,10 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from tailrace.errors import ClusterError
 from tailrace.net.calls import PATIENCE_S, Caller
@@ -49,6 +52,20 @@ class Directory:
 
     async def describe_once(self) -> m.Overview:
         return self._remember((await self.caller.ask(SCHEDULER, self._question, m.Overview))[0])
+
+    async def describe_run(self) -> m.Overview:
+        """Like `describe`, but a run that its first rank has left is never open.
+
+        That rank's primary knows of it before `Bridge.close` returns, and the scheduler only afterwards.
+        """
+        overview, placement = await self.describe(), self.placement
+        if overview.open_run and overview.open_run == placement.run:
+            with suppress(ClusterError):
+                primary = placement.members[placement.primaries[0]]
+                stats, _ = await self.caller.ask(primary.address, m.Probe(), m.WorkerStats)
+                if stats.ending_run == overview.open_run:
+                    return replace(overview, open_run="", waiting_for="the next run")
+        return overview
 
     async def fetch(self, name: str, kind: type[Document]) -> Document:
         _, packed = await self.ask(m.Fetch(name), m.Fetched)

@@ -312,6 +312,7 @@ class Store(Machine):
             stale=self._scheduler_link.stale_ticks > TIMEOUTS.retry,
             silent_ranks=self._ranks.silent(),
             checkpoint=self._timestamps.latest_checkpoint,
+            ending_run=self.view.placement.run if self._ranks.has_any_left else "",
         )
 
     def _tell(self, worker: int, message: Message, payload: Payload) -> None:

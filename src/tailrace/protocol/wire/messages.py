@@ -683,6 +683,8 @@ class WorkerStats(Message):
     """For each of its ranks that it has not heard lately: for how many seconds."""
     checkpoint: int | None = None
     """The latest step of this run that is known to be a checkpoint."""
+    ending_run: str = ""
+    """Its run, once one of its own ranks has left that."""
 
 
 class Stuck(Message):

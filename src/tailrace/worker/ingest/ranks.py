@@ -208,6 +208,10 @@ class Ranks:
     def cannot_supply(self, rank: int, step: int) -> bool:
         return self._sessions[rank].cannot_supply(step)
 
+    @property
+    def has_any_left(self) -> bool:
+        return any(session.has_left for session in self._sessions.values())
+
     def silent(self) -> dict[int, float]:
         return {
             rank: session.silent_ticks * TICK_S
