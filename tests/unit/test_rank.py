@@ -122,6 +122,17 @@ def test_a_step_that_needs_more_than_sending_does_not_go_ahead_of_the_report(hin
     assert not driven.rank.session.send_ahead(0)
 
 
+@pytest.mark.parametrize(("priority", "has_summary"), [(0, False), (1, True)])
+def test_the_first_lent_step_is_cut_like_the_later_ones(priority, has_summary):
+    driven = Driven(terms=(WHOLE, replace(PEAK, priority=priority)))
+    driven.hear("old", admitted(0))
+    np.frombuffer(driven.rank.lend("x"), "float32", 4)[:] = VALUES
+    driven.put()
+    tiles = [sent.message for sent in driven.flush()]
+    assert any(part.summary for tile in tiles for part in tile.parts) == has_summary
+    assert {reader for tile in tiles for reader in tile.key.readers} == {1, 3}
+
+
 def test_a_timestamp_names_the_last_two_checkpoints_up_to_its_step_whether_skipped_or_not():
     driven = Driven(offers=[2, 3])
     driven.rank.join.rank = 0

@@ -140,7 +140,7 @@ class Rank(Machine):
         """Returns the next step's piece from the block's offset on, if the block lies there as one part."""
         if self.session is None:
             return None
-        self.session.buffers.lent |= {array_name(key)}
+        self.session.buffers.note_loan(array_name(key), self.position, self.promise)
         reservation = self.session.buffers.reserved.get(self.position)
         if reservation is None or key not in reservation.cut.whole_blocks:
             return None

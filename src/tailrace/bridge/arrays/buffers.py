@@ -105,6 +105,18 @@ class Buffers:
         self.reserved[step] = Reservation(cut, piece, withheld, entry)
         return True
 
+    def note_loan(self, name: str, step: int, promise: Promise) -> None:
+        """Notes that the simulation computes the array into the bridge's buffers, from this step on.
+
+        The step was reserved before that was known. It is cut anew, since its summaries may now take a pass
+        of their own, and the first `put` would wait for that.
+        """
+        if name not in self.lent:
+            self.lent |= {name}
+            if self.is_current and (held := self.reserved.get(step)) and held.cut.has_summaries:
+                self.contract.at(step, held.withheld, self.lent)
+                self.reserve(step, held.withheld, promise, has_slot=held.entry.takes_slot)
+
     def may_take_slot(self, step: int, withheld: Collection[int]) -> bool:
         """Whether the step sends elements, or its cut has yet to be worked out."""
         cut = self.contract.known(step, withheld, self.lent) if self.is_current else None
