@@ -50,6 +50,34 @@ def test_a_lag_of_a_lower_priority_does_not_keep_the_buffers_from_the_summaries(
     assert story.finish() == []
 
 
+@pytest.mark.parametrize("holds_gil", [False, True])
+def test_a_time_window_of_a_lower_priority_does_not_keep_the_buffers_from_the_summaries(holds_gil):
+    story = Story(analysis="peak", period_s=PERIOD_S, buffer_bytes=FOUR_PIECES_BYTES, holds_gil=holds_gil)
+    window = story.submit(200, "recent", priority=-1).reading
+    story.submit(300, "change", priority=-2)
+    story.world.run(20 * PERIOD_S)
+    assert "skipped" not in {got.status for got in window.results}, "quick links leave it every step"
+    story.world.bulk_s, slowed_at = 10 * PERIOD_S, len(story.results)
+    story.world.run(50 * PERIOD_S)
+    story.world.bulk_s = 0
+    story.world.run(70 * PERIOD_S)
+    assert {got.status for got in story.results[slowed_at:]} == {"ok"}
+    statuses = [got.status for got in window.results]
+    assert statuses.count("skipped") > 30 and set(statuses[-10:]) == {"ok"}
+    assert story.finish() == []
+
+
+def test_a_time_window_below_summaries_still_fills_beside_a_slow_analysis():
+    story = Story(analysis="peak", period_s=PERIOD_S, buffer_bytes=FOUR_PIECES_BYTES)
+    window = story.submit(200, "recent", priority=-1).reading
+    story.submit(300, "total", priority=-1)
+    story.world.pipeline_task_s[300] = PERIOD_S
+    story.world.run(150 * PERIOD_S)
+    statuses = [got.status for got in window.results]
+    assert "ok" in statuses[statuses.index("skipped") + 20 :]
+    assert {got.status for got in story.results} == {"ok"}
+
+
 def models(story):
     return users.models(SIZE, [got.step for got in story.results if got.status in USED])
 

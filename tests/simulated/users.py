@@ -100,6 +100,7 @@ def job_spec(size, names):
         "change": (x - x.lag(2)).sum(axis=1),
         "rare": (x[1::3] * mesh).sum(axis=1),
         "corner": x[:, :1].sum(axis=1),
+        "recent": abs(x.window(8)).sum(axis=(1, 2)),
         "salted": x.map_blocks(_salted, dtype="int64").sum(axis=1),
     }
     peak = x.max(axis=1)

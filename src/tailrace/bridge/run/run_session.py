@@ -144,6 +144,7 @@ class RunSession:
                 buffers.may_take_slot(step, self.schedule.withheld.get(step, ())) for step in unvoted
             )
             self._make_room(outbox.in_slots(), self._free_slots() - needed)
+            self._keep_slots_free()
 
     def send_ahead(self, step: int) -> bool:
         """Sends the step without the rank's report, and returns whether it did.
@@ -190,6 +191,16 @@ class RunSession:
                 [step for step in candidates if self._may_hand_over(step)][: max(1, -spare)]
             )
 
+    def _keep_slots_free(self) -> None:
+        """Frees half of the guarded slots early, since the scheduler offers elements only for free ones.
+
+        The latest step stays unless slots are very few, as it may well expire without a second copy.
+        """
+        if slots := self.schedule.guarded_slots:
+            held, used = self._outbox.in_slots(), self.buffers.slots - self._free_slots()
+            if used > slots // 2 or slots <= 2:
+                self._make_room(held[:-1] if slots > 2 else held, min(-1, slots // 2 - used))
+
     def _free_steps(self) -> int:
         return MOST_STEPS - len(self._outbox.held()) - len(self.buffers.reserved)
 
@@ -235,6 +246,7 @@ class RunSession:
             solver.failure,
             solver.stall_s,
             self._admitted_before,
+            frozenset(self._outbox.in_slots() if schedule.guarded_slots else ()),
         )
         is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
         self.owes_report = is_early and told is not None and status.only_skips_after(told)

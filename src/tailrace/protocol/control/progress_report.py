@@ -133,6 +133,8 @@ class ProgressReport(Message):
     pipelines: PipelineSummary = PipelineSummary()
     timings: TimingSummary = TimingSummary()
     """The workers' measured step times. The root leaves them out while they are unchanged."""
+    in_slots: frozenset[int] = frozenset()
+    """The steps that take up a slot on some rank. They are reported only under `Schedule.guarded_slots`."""
 
     @property
     def present(self) -> bool:
@@ -153,6 +155,7 @@ class ProgressReport(Message):
             contracts=self.contracts.merge(other.contracts),
             pipelines=self.pipelines.merge(other.pipelines),
             timings=self.timings.merge(other.timings),
+            in_slots=self.in_slots | other.in_slots,
         )
 
     def adds_to(self, sent: "ProgressReport") -> bool:
@@ -160,6 +163,7 @@ class ProgressReport(Message):
         return (
             (self.revision, self.settled, self.reached) != (sent.revision, sent.settled, sent.reached)
             or self.ranks != sent.ranks
+            or (bool(sent.in_slots) and (self.in_slots, self.low) != (sent.in_slots, sent.low))
             or self.votes.adds_to(sent.votes)
             or self.contracts.adds_to(sent.contracts)
             or self.pipelines.adds_to(sent.pipelines)

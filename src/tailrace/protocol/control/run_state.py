@@ -98,6 +98,11 @@ class Schedule(Message):
     """The run's latest steering values. Of the ranks, only the first is sent them."""
     preparing: bool = False
     """A recipe is not ready for the first step yet, so `wait_for_analysis` waits a moment longer."""
+    guarded_slots: int = 0
+    """The tightest rank's slots, if a time window could fill them all below a priority of summaries alone.
+
+    A rank without a free slot cannot vote. So steps with elements are then offered only for free slots.
+    """
 
     @property
     def version(self) -> tuple[int, int]:

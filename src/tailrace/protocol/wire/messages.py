@@ -275,6 +275,7 @@ class RankStatus(Message):
     failure: str = ""
     stall_s: float = 0.0
     admitted: frozenset[int] = frozenset()
+    in_slots: frozenset[int] = frozenset()
 
     def is_news_after(self, told: "RankStatus") -> bool:
         """Whether this status is worth sending after `told`.
@@ -284,7 +285,8 @@ class RankStatus(Message):
         if self.yes - told.yes or self.no - told.no or self.admitted - told.admitted:
             return True
         return any(
-            getattr(self, name) != getattr(told, name) for name in ("position", "low", "adopted", "phase")
+            getattr(self, name) != getattr(told, name)
+            for name in ("position", "low", "adopted", "phase", "in_slots")
         )
 
     def only_skips_after(self, told: "RankStatus") -> bool:

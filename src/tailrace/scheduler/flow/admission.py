@@ -26,6 +26,8 @@ MIN_AHEAD = 8
 
 Offering more would delay a large new job, which has to wait for the steps already promised.
 """
+REPORTING_S = 0.2
+"""About the longest that a rank's report takes to reach the scheduler."""
 BACKLOG_S = 30.0
 MIN_BACKLOG = 8
 """A slow analysis falls no further behind than this, though memory may allow it: results should be live."""
@@ -328,8 +330,13 @@ class Admission:
         most_steps = ahead + max(MIN_BACKLOG, int(rate * BACKLOG_S))
         credit = Credit(self.run_state, running, self.budget, most_steps, self._budgets)
         for step in candidates:
-            if room > 0:
-                room -= self._record(step, credit.grant(step, progress.low if progress.present else None))
+            has_slot = credit.has_slot(progress)
+            # Ranks that have yet to report the latest step may have freed a slot since their last report.
+            may_wait = progress.low < schedule.reached and step > start + rate * REPORTING_S
+            if room <= 0 or (may_wait and not has_slot):
+                break
+            slowest_rank = progress.low if progress.present else None
+            room -= self._record(step, credit.grant(step, slowest_rank, has_slot=has_slot))
         if not progress.pipelines.stuck:
             self._use(self._planned)
         elif credit.is_top_starved():  # Their steps were admitted when there was more room, as before a loss.

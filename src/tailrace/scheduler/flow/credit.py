@@ -6,7 +6,8 @@ of one priority share their verdicts, and a lower level can hold only the memory
 spare.
 
 Ranks keep the steps of the top level, so their slots are its window. Levels that are sent only summaries take
-no slots, and so the top level is the first that is sent elements.
+no slots, and so the top level is the first that is sent elements. With a time window it may have more steps
+than there are slots. Below a level of summaries, each of those then needs a slot that is known to be free.
 
 Under a lean budget the top level's steps are charged for one copy. A lower level's are charged for two, since
 the ranks must be rid of them as soon as the top level is done.
@@ -18,6 +19,7 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from tailrace.protocol.control.placement import JobEntry, Pipeline
+from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.wire.documents import LEAST_SLOTS
 from tailrace.scheduler.placement.memory_plan import MAX_CREDITS, Budget
@@ -48,6 +50,7 @@ UNREADY = Refusal(
     "late offer: the simulation began before the recipe was ready. "
     "wait_for_analysis waits for the recipes of the highest priority.",
 )
+NO_SLOT = Refusal(Cause.SLOW_ANALYSIS, "overload: earlier steps still take up the ranks' buffers")
 ROUNDING = 1e-9
 RESTART_WINDOWS, RESTART_SHARE = 2, 3 / 4
 """After a skip, a level with a time window waits for the credits to fill that window this many times.
@@ -157,7 +160,19 @@ class Credit:
             self._levels.append(Level(priority, pipelines, window, limit, room - reserve))
             room -= (budget.ahead + 1) * self._step_cost(pipelines) + (0 if budget.is_lean else 1)
 
-    def grant(self, step: int, slowest_rank: int | None) -> Grant:
+    def has_slot(self, progress: ProgressReport) -> bool:
+        """Whether every rank has a slot for one more step. Only a level of summaries makes that matter."""
+        run_state, budget = self._run_state, self._budget
+        if not run_state.schedule.guarded_slots:
+            return True
+        needed: set[int] = set()
+        for pipeline in self._held.keys() - budget.summarised:
+            needed.update(self._held[pipeline])
+            if cursor := run_state.cursors.get(pipeline):
+                needed.update(cursor.leased)
+        return sum(step >= progress.low or step in progress.in_slots for step in needed) < budget.slots
+
+    def grant(self, step: int, slowest_rank: int | None, *, has_slot: bool = True) -> Grant:
         """Takes the credits of the pipelines that get the step.
 
         `slowest_rank` is that rank's next step, or None while some rank has yet to say where it is.
@@ -176,9 +191,13 @@ class Credit:
                 for pipeline in level.pipelines
                 if pipeline.id in asking and pipeline.id not in withheld
             ]
-            if pipelines and refusal is None and not self._has_room(level, pipelines, step):
-                self.full.add(level.priority)
-                refused, refusal = level.priority, self._explain(level, slowest_rank)
+            if pipelines and refusal is None:
+                if not self._has_room(level, pipelines, step):
+                    refusal = self._explain(level, slowest_rank)
+                elif not has_slot and any(each.id not in self._budget.summarised for each in pipelines):
+                    refusal = NO_SLOT
+                if refusal:
+                    self.full.add(refused := level.priority)
             for pipeline in pipelines:
                 if refusal:
                     withheld[pipeline.id] = refusal

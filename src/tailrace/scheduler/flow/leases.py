@@ -127,6 +127,7 @@ def summarise(run_state: RunState, running: Sequence[JobEntry], budget: Budget, 
         stalled=sorted(uncommitted - in_progress),
         unreplicated=[step for step in schedule.unreplicated if step in leased or step in schedule.offers],
         kept=_kept(run_state, running, budget),
+        guarded_slots=_guarded_slots(run_state, running, budget),
     )
     skips = [skip for skip in run_state.skips if skip.stop > low]
     return replace(run_state, schedule=schedule, refused=refused, skips=skips)
@@ -177,6 +178,13 @@ def _lease(pipeline: Pipeline, run_state: RunState, admitted: Sequence[int]) -> 
         [step for step in admitted if run_state.gives(pipeline, step)],
     )
     return replace(cursor, leased=sorted(cursor.leased + fresh)) if fresh else cursor
+
+
+def _guarded_slots(run_state: RunState, running: Sequence[JobEntry], budget: Budget) -> int:
+    active = active_pipelines(run_state, running)
+    top = top_pipelines(active, budget)
+    has_time_window = any(pipeline.stretch > 1 for pipeline in top)
+    return budget.slots if has_time_window and top != next(iter(active.values())) else 0
 
 
 def _kept(run_state: RunState, running: Sequence[JobEntry], budget: Budget) -> list[int]:

@@ -74,7 +74,7 @@ def count_votes(
     A worker without ranks votes too, so that every worker knows of each step that may be admitted. `admitted`
     has the steps that the worker itself knows an earlier scheduler to have admitted.
     """
-    yes, no = offers, frozenset[int]()
+    yes, no, in_slots = offers, frozenset[int](), frozenset[int]()
     reached, low, since, stall_s, answered, adopted = 0, FOREVER, 0, 0.0, FOREVER, FOREVER
     putting = active = left = False
     failure = ""
@@ -98,7 +98,7 @@ def count_votes(
             answered = min(answered, own)
         if status:
             yes, no, low = yes & status.yes, no | status.no, min(low, status.low)
-            since = max(since, status.since)
+            since, in_slots = max(since, status.since), in_slots | status.in_slots
             putting = putting or status.phase is m.RankPhase.PUTTING
             left = left or status.phase is m.RankPhase.OVERDUE
         else:
@@ -113,4 +113,5 @@ def count_votes(
         contracts=ContractSummary(answered, adopted, since),
         ranks=RankSummary(putting, active, left, disconnected, gone, failure),
         stall_s=stall_s,
+        in_slots=in_slots,
     )
