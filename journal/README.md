@@ -12,6 +12,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [lean-budget.md](lean-budget.md) | How does the main job fit into half the memory? |
 | [sketch.md](sketch.md) | How does the POD of a whole field run without state of its size? |
 | [summaries.md](summaries.md) | What may a rank reduce, and how does an alert pass the transfer? |
+| [full-links.md](full-links.md) | How do small messages and commits get past bulk data on a full link? |
 | [state-identity.md](state-identity.md) | When is a saved state the same analysis' state? |
 | [alignment.md](alignment.md) | How do two labelled arrays meet? |
 | [broadcasts.md](broadcasts.md) | How does a placement reach every worker without the scheduler sending it to each? |

@@ -156,8 +156,7 @@ We expected the killed machine to be the worst moment, and it was not: in all fo
 copied to the standbys. The POD's state and partial results travel between the same workers, and we think that they wait behind those tiles, since the PCA and
 the derivative were far less late. At full size the copies also silenced links, and all 11 evictions came in the half minute after the last `put`.
 
-The copies are needed only if the analyses do not finish soon, and here they were about to. We would next have a closing rank wait for the commit while the
-analyses keep up, or give tiles a link of their own.
+The copies are needed only if the analyses do not finish soon, and here they were about to. [full-links.md](full-links.md) has what we did about it.
 
 ## Choice
 

@@ -16,7 +16,9 @@ QUEUE_S = 0.02
 """How long the bytes of a link with a limited window may keep other packets waiting in the network."""
 LEAST_WINDOW_SEGMENTS = 4
 """With fewer packets under way, TCP would notice a loss only by a timeout."""
-LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES = 32 << 10, 1 << 30
+LEAST_WINDOW_BYTES = 128 << 10
+"""With less, other programs' traffic, which does fill the queue, would crowd the link out."""
+MOST_WINDOW_BYTES = 1 << 30
 
 # These are Linux's numbers, which the `socket` module does not name.
 TCP_THIN_LINEAR_TIMEOUTS = 16
