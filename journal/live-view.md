@@ -79,6 +79,22 @@ A profile then showed that replay built a summary and a curve for each row, only
 over time. In one pair of runs, reading all fell from 5.8 s to 4.0 s, of which 1.7 s come before the first page. A full waterfall
 took 11.5 ms to draw, much of it in sorting groups of five and in copying its table. It takes 6 ms with neither.
 
+A second profile found no single cause, but much that was repeated for each of the 51,840 rows. A curve's axis was worked out on every step, each row made a frame and a
+verdict that were then dropped, and Zarr was asked for lists of rows where a slice would do. The largest item was no row's: making one blank column had xarray import Dask.
+
+| The same day, in CPU s | Columns, at cf99cc8 | Replay, at e9c3403 | Replay, from ffe0054 |
+|---|---|---|---|
+| Until the first page | 0.6 to 0.8 | 2.6 to 3.2 | 0.6 |
+| Until all is read and drawn once | 0.8 to 1.1 | 5.1 to 6.1 | 1.8 to 1.9 |
+
+These are three runs of each in turn, on a busy machine that kept no compiled bytecode, which makes the import dearer. What is left is about 20 µs of Python for each row.
+Only a second path for whole columns would remove that, and such a path is what drifted before.
+
+## The cluster remembers its lost workers
+
+The board counted the most workers that it had seen, so a page that was opened after a loss showed a green "2 of 2". The placement now lists those that have gone, which
+costs no message and outlives the scheduler. A new worker takes one off the list. A new run empties it, or a cluster that was made smaller on purpose would stay amber for ever.
+
 ## Alerts are listed as stretches
 
 The demo's alert fires on 43 steps in a row, so a row for each step would push every other alert off the list. The first
