@@ -79,7 +79,7 @@ class Survey:
     async def _probe(self, placement: Placement) -> list[m.WorkerStats | None]:
         async def probe(member: Member) -> m.WorkerStats | None:
             with suppress(ClusterError):
-                return (await self._directory.caller.ask(member.address, m.Probe(), m.WorkerStats))[0]
+                return await self._directory.probe(member.address)
             return None
 
         return await asyncio.gather(*map(probe, placement.members + placement.benched))

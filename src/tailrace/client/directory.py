@@ -58,14 +58,19 @@ class Directory:
 
         That rank's primary knows of it before `Bridge.close` returns, and the scheduler only afterwards.
         """
-        overview, placement = await self.describe(), self.placement
-        if overview.open_run and overview.open_run == placement.run:
+        overview = await self.describe()
+        if overview.open_run and overview.open_run == self.placement.run:
             with suppress(ClusterError):
-                primary = placement.members[placement.primaries[0]]
-                stats, _ = await self.caller.ask(primary.address, m.Probe(), m.WorkerStats)
-                if stats.ending_run == overview.open_run:
+                if (await self.probe_root()).ending_run == overview.open_run:
                     return replace(overview, open_run="", waiting_for="the next run")
         return overview
+
+    async def probe(self, address: str) -> m.WorkerStats:
+        return (await self.caller.ask(address, m.Probe(), m.WorkerStats))[0]
+
+    async def probe_root(self) -> m.WorkerStats:
+        """Asks the first rank's primary, which is the first to get each run state."""
+        return await self.probe(self.placement.members[self.placement.root].address)
 
     async def fetch(self, name: str, kind: type[Document]) -> Document:
         _, packed = await self.ask(m.Fetch(name), m.Fetched)

@@ -160,8 +160,7 @@ class RecipeJob(Job):
         placement = self._directory.placement
         job = next((each for each in placement.fed() if each.id == job_id), None)
         try:
-            root = placement.members[placement.root].address
-            run_state = (await self._directory.caller.ask(root, m.Probe(), m.WorkerStats))[0].run_state
+            run_state = (await self._directory.probe_root()).run_state
         except ClusterError:
             return True
         return job is not None and job.pipelines[0].id not in run_state.cursors and not run_state.has_ended

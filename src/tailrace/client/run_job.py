@@ -96,7 +96,7 @@ class RunJob(Job):
         Its results would otherwise look like those of a complete run.
         """
         with suppress(ClusterError):
-            run_state = (await self._directory.caller.ask(coordinator, m.Probe(), m.WorkerStats))[0].run_state
+            run_state = (await self._directory.probe(coordinator)).run_state
             await self._directory.describe_once()
             placement = self._directory.placement
             aborted = next((job.aborted for job in placement.jobs if job.id == self.id), "")

@@ -20,7 +20,6 @@ from tailrace.protocol.state import snapshots
 from tailrace.protocol.state.snapshots import History, Snapshot
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire.campaign_messages import Pin, Pinned, Write, Written
-from tailrace.protocol.wire.messages import Probe, WorkerStats
 from tailrace.storage import WriterLock
 
 LOCK = "states.lease"
@@ -65,7 +64,7 @@ async def progress(directory: Directory, job_id: int) -> tuple[int | None, int]:
     """The run's latest checkpoint, and the step before which the job's states have taken in every step."""
     placement = directory.placement
     try:
-        stats, _ = await directory.caller.ask(placement.members[placement.root].address, Probe(), WorkerStats)
+        stats = await directory.probe_root()
     except ClusterError:
         await directory.describe_once()
         raise
