@@ -230,6 +230,16 @@ def test_a_replacement_starts_after_every_step_that_the_old_job_was_offered():
     assert (old.leased, old.end, new.first, new.leased[0]) == ([0, 1], 2, 2, 2)
 
 
+@pytest.mark.parametrize(("offers", "end"), [([], 5), ([5], 6), ([5, 8], 6), ([7, 8], 5)])
+def test_a_cancelled_job_is_left_out_of_every_step_that_may_yet_be_offered(offers, end):
+    jobs = [replace(job(1), state="cancelling"), job(2)]
+    cursors = dict.fromkeys((1, 2), Cursor(0, Watermark(5)))
+    run_state = leases.end_cancelled(RunState(Schedule(reached=5, offers=offers), cursors=cursors), jobs)
+    assert run_state.cursors[1].end == end
+    for step in range(5, 12):
+        assert leases.ended_before(run_state, jobs, step) == ([1] if step >= end else [])
+
+
 def test_no_step_is_offered_for_the_sake_of_a_job_that_is_still_loading():
     driven = Driven(job(1))
     driven.step(8)
