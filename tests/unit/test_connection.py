@@ -73,6 +73,8 @@ def test_a_thread_gives_the_socket_back_whatever_the_sender_does(fate):
         for expected in [payload, *([payload, b""] if fate == "pauses" else []), Ending.CLOSED]:
             assert await asyncio.wait_for(heard.get(), 30) == expected
         assert receiver.fillers.fill.called
+        if fate == "pauses":
+            assert receiver.traffic.bytes_in == 2 * len(frame) + len(frames.head(Beat(), 0))
         server.close()
 
     uvloop.run(exchange())

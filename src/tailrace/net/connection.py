@@ -26,8 +26,6 @@ JOIN_BYTES = 16 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
 WRITE_BYTES = 256 << 20
 """The most in one write, and about the most that waits in the transport. At 2 GiB uvloop closes the link."""
-FILL_BYTES = 8 << 20
-"""The most that a thread receives at a time, so that the count of bytes stays fresh enough to give a rate."""
 BEHIND_BYTES = 64 << 10
 """With more than this waiting in the transport, a message that a later one may replace is held back."""
 
@@ -211,15 +209,23 @@ class Connection(asyncio.BufferedProtocol):
         return self._reader.room()
 
     def buffer_updated(self, nbytes: int) -> None:
-        assert self._reader
+        self._count(nbytes)
+        self._digest(nbytes)
+
+    def _count(self, size_bytes: int) -> None:
+        """Notes bytes that have come. Whoever reads the socket calls it: the event loop, or else a thread."""
         self.heard = self.proven
-        self.traffic.bytes_in += nbytes
+        self.traffic.bytes_in += size_bytes
+
+    def _digest(self, size_bytes: int) -> None:
+        """Parses what has come, and has a thread receive the rest if that is a large payload."""
+        assert self._reader
         try:
-            self._reader.filled(nbytes)
+            self._reader.filled(size_bytes)
         except ClusterError as error:
             self.fail(str(error))
         if self.fillers and not (self._held or self._is_closing()):
-            self._filling = self.fillers.fill(self._fd, self._reader.room()[:FILL_BYTES], self._filled)
+            self._filling = self.fillers.fill(self._fd, self._reader.room(), self._count, self._filled)
             if self._filling:
                 self._pause_or_resume()
 
@@ -233,7 +239,7 @@ class Connection(asyncio.BufferedProtocol):
             return
         self._pause_or_resume()
         if filled.size_bytes:
-            self.buffer_updated(filled.size_bytes)
+            self._digest(filled.size_bytes)
 
     def _pause_or_resume(self) -> None:
         if self._transport and not self._transport.is_closing():

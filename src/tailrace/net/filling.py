@@ -16,7 +16,7 @@ WAKE_BYTES = 1 << 20
 POLL_TIMEOUT_MS = 10
 """A thread gives the socket back to the event loop if `WAKE_BYTES` take longer than this to come."""
 LONGEST_HOLD_S = 0.05
-"""The longest that a thread keeps a socket, so that the loop sees on each tick that the peer is sending."""
+"""The longest that a thread keeps a socket, so that the loop can soon pause or close the link."""
 
 
 class Filled(NamedTuple):
@@ -30,8 +30,13 @@ class Fillers:
         self._threads = ThreadPoolExecutor(THREADS, "tailrace-intake")
         self._busy = 0
 
-    def fill(self, fd: int, buffer: memoryview, done: Callable[[Filled], None]) -> bool:
-        """Starts to fill the buffer, if it is large and a thread is free. It may stop short."""
+    def fill(
+        self, fd: int, buffer: memoryview, count: Callable[[int], None], done: Callable[[Filled], None]
+    ) -> bool:
+        """Starts to fill the buffer, if it is large and a thread is free. It may stop short.
+
+        The thread calls `count` with the size of each read, so that rates can be measured meanwhile.
+        """
         if len(buffer) < LEAST_BYTES or self._busy == THREADS:
             return False
         try:
@@ -45,11 +50,11 @@ class Fillers:
 
         self._busy += 1
         loop = asyncio.get_running_loop()
-        loop.run_in_executor(self._threads, _receive, own, buffer).add_done_callback(finish)
+        loop.run_in_executor(self._threads, _receive, own, buffer, count).add_done_callback(finish)
         return True
 
 
-def _receive(own: socket.socket, buffer: memoryview) -> Filled:
+def _receive(own: socket.socket, buffer: memoryview, count: Callable[[int], None]) -> Filled:
     filled, poll, deadline = 0, select.poll(), time.monotonic() + LONGEST_HOLD_S
     with own:
         poll.register(own, select.POLLIN)
@@ -60,9 +65,10 @@ def _receive(own: socket.socket, buffer: memoryview) -> Filled:
                 and time.monotonic() < deadline
                 and poll.poll(POLL_TIMEOUT_MS)
             ):
-                if not (count := own.recv_into(buffer[filled:])):
+                if not (size_bytes := own.recv_into(buffer[filled:])):
                     break
-                filled += count
+                filled += size_bytes
+                count(size_bytes)
         except BlockingIOError:
             pass
         except OSError as error:
