@@ -2,7 +2,7 @@
 
 Links behave like TCP: ordered, delayed at random, stalled by a cut and resumed when it heals. A link that
 is reset or whose process dies drops whatever was still on its way. After a long cut each end gives the link
-up, unless it is a control link. A worker is told when one of those has gone unanswered for as long.
+up, unless it is a control link. A worker is soon told when one of those goes unanswered.
 """
 
 import heapq
@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from tailrace.bridge.state_machine import Rank
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
+from tailrace.net.sockets import PROBE_S
 from tailrace.protocol.state_machine import (
     EXECUTOR,
     SCHEDULER,
@@ -271,10 +272,10 @@ class World:
     def _probe_control_links(self, node):
         """A paused rank's kernel still answers."""
         for end in [end for end in node.ends.values() if end.use is Use.CONTROL_LINK]:
-            rank, was_unanswered = end.other.node, end.quiet_s > KEEPALIVE_S
+            rank, was_unanswered = end.other.node, end.quiet_s > 2 * PROBE_S
             answers = rank.powered and self.cuts.isdisjoint([(node, rank), (rank, node)])
             end.quiet_s = 0 if answers else end.quiet_s + 1
-            if was_unanswered != (end.quiet_s > KEEPALIVE_S):
+            if was_unanswered != (end.quiet_s > 2 * PROBE_S):
                 node.machine.deliver(end.link, Unanswered(not was_unanswered), b"")
 
     def _dial(self, node, link, address, use):

@@ -136,6 +136,7 @@ class Connection(asyncio.BufferedProtocol):
     def make_control_link(self) -> None:
         """Gives the socket a control link's options, once the accepting side knows the link's use."""
         sockets.make_control_link(self._socket)
+        sockets.keep_probing(self._socket)
 
     @property
     def is_in_transfer(self) -> bool:
@@ -149,7 +150,7 @@ class Connection(asyncio.BufferedProtocol):
 
     @property
     def is_unanswered(self) -> bool:
-        """Whether the peer's machine has been silent for so long that only a control link is still open."""
+        """Whether the machine at the other end of an accepted control link has stopped answering."""
         return not self._is_closing() and sockets.is_unanswered(self._socket)
 
     def hold(self, held: bool) -> None:

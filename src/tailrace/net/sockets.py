@@ -12,6 +12,7 @@ DEAD_PEER_S = 30
 CONTROL_LINK_TIMEOUT_MS = 2**31 - 1
 """The longest that the kernel takes, which is 24 days."""
 CONTROL_LINK_RETRY_MS = 2000
+PROBE_S = 1
 QUEUE_S = 0.02
 """How long the bytes of a link with a limited window may keep other packets waiting in the network."""
 LEAST_WINDOW_SEGMENTS = 4
@@ -24,8 +25,8 @@ MOST_WINDOW_BYTES = 1 << 30
 TCP_THIN_LINEAR_TIMEOUTS = 16
 TCP_RTO_MAX_MS = 44
 TCP_CLOSE_WAIT = 8
-LAST_ACK_MS = struct.Struct("56xI")
-"""The start of `tcp_info`, up to the time since the last acknowledgement."""
+SINCE_HEARD_MS = struct.Struct("52xII")
+"""The start of `tcp_info`, which ends with the times since the last data and the last acknowledgement."""
 TCP_INFO_MIN_RTT_US = slice(148, 152)
 
 
@@ -78,10 +79,15 @@ def limit_window(sock: socket.socket, bytes_per_s: float) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, min(window_bytes, MOST_WINDOW_BYTES))
 
 
+def keep_probing(sock: socket.socket) -> None:
+    """Has the kernel probe an idle peer often. The peer's kernel answers, even if its process cannot."""
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, PROBE_S)
+
+
 def is_unanswered(sock: socket.socket) -> bool:
-    """Whether the peer's kernel has acknowledged nothing for `DEAD_PEER_S`, not even a keepalive probe."""
-    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, LAST_ACK_MS.size)
-    return bool(LAST_ACK_MS.unpack(info)[0] > 1000 * DEAD_PEER_S)
+    """Whether the peer's machine has missed a probe of `keep_probing`, and sent nothing since."""
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, SINCE_HEARD_MS.size)
+    return bool(min(SINCE_HEARD_MS.unpack(info)) > 2000 * PROBE_S)
 
 
 def ending_of_error(number: int | None) -> Ending:

@@ -332,10 +332,12 @@ class Hello(Message):
 
 
 class LinkReport(Message):
-    """To a primary: its ranks whose machines answer the sender on a control link, or have closed one."""
+    """To a primary: its ranks that have a control link to the sender, and those whose machines closed one."""
 
     open: frozenset[int]
     closed: frozenset[int]
+    unanswered: frozenset[int] = frozenset()
+    """Those of `open` whose machines have stopped answering."""
 
 
 class Padding(Message):

@@ -22,7 +22,7 @@ class ControlLinks:
         """By run and rank, the rank's latest control link."""
         self._closed: set[tuple[str, int]] = set()
         self._unanswered: set[Link] = set()
-        """The links whose machines have been silent for long, though a kernel answers for a busy rank."""
+        """The links whose machines have stopped answering, which a busy rank's does not."""
         self._complaints: dict[int, tuple[int, m.Complaint]] = {}
         """By rank: its latest complaint, and the tick at which that came."""
         self._told: dict[int, m.LinkReport] = {}
@@ -144,9 +144,9 @@ class ControlLinks:
             return
         self._changed, view = False, self._view
         run, primaries = view.placement.run, view.placement.primaries
-        seen: dict[int, tuple[set[int], set[int]]] = defaultdict(lambda: (set(), set()))
-        answering = {who for who, link in self._latest.items() if link not in self._unanswered}
-        for side, found in enumerate((answering, self._closed)):
+        seen: dict[int, tuple[set[int], ...]] = defaultdict(lambda: (set(), set(), set()))
+        unanswered = {who for who, link in self._latest.items() if link in self._unanswered}
+        for side, found in enumerate((self._latest, self._closed, unanswered)):
             for rank in (rank for its_run, rank in found if its_run == run and rank < len(primaries)):
                 seen[primaries[rank]][side].add(rank)
         stands_by_for = {primary for primary in primaries if view.placement.standbys[primary] == view.me}

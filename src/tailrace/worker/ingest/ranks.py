@@ -194,8 +194,7 @@ class Ranks:
         if not (self._view.is_sealed or stale):
             given_up = self._view.run_state.ranks_given_up
             for rank, session in self._sessions.items():
-                seems_dead = (session.disconnected or given_up) and self._is_unreachable(rank)
-                session.dead_ticks = session.dead_ticks + 1 if seems_dead else 0
+                session.dead_ticks = session.dead_ticks + 1 if self._seems_dead(rank, session) else 0
                 silent_ticks = session.silent_ticks if given_up is GivenUp.SILENT else 0
                 is_overdue = max(session.dead_ticks, silent_ticks) > self._view.placement.rank_timeout_ticks
                 if is_overdue and not session.has_left:
@@ -237,13 +236,19 @@ class Ranks:
                 self._tell(session, m.Beat(stale))
         self._heard.clear()
 
-    def _is_unreachable(self, rank: int) -> bool:
-        """Whether no worker has a control link on which the rank's machine answers."""
-        view = self._view
+    def _seems_dead(self, rank: int, session: RankSession) -> bool:
+        """Whether the rank's machine has closed a control link, and no worker has another.
+
+        Where unreachable ranks are given up, it is enough that its machine answers no worker.
+        """
+        view, reports = self._view, self._link_reports.values()
         standby = view.placement.standbys[view.me]
-        reported = standby == view.me or standby in self._link_reports
-        borne_out = reported and not any(rank in each.open for each in self._link_reports.values())
-        return borne_out and not self._control_links.reaches(rank)
+        if standby != view.me and standby not in self._link_reports:
+            return False
+        if view.run_state.ranks_given_up is GivenUp.NONE:
+            return session.disconnected and not any(rank in each.open for each in reports)
+        is_reached = any(rank in each.open and rank not in each.unanswered for each in reports)
+        return not (is_reached or self._control_links.reaches(rank))
 
     def _find_disconnected(self) -> None:
         for rank, session in self._sessions.items():
