@@ -15,7 +15,7 @@ import tailrace
 from tailrace.analyses.pca import api
 from tests.cluster.playing import published, run, values
 from tests.cluster.saved_states import RESTART, simulate
-from tests.system import ROOT
+from tests.system import ROOT, eventually
 from tests.unit.harness import grid
 
 STEPS, SHAPE = 24, (80, 1000)
@@ -119,6 +119,7 @@ def test_a_sketch_outlives_a_worker_and_lends_only_the_points_that_it_keeps():
                     client.peek(tailrace.incremental_pca(phi, 3, **others)["components"][:, 0])
             with ThreadPoolExecutor(1) as threads:
                 peek = threads.submit(client.peek, sketch)
+                eventually(lambda: [each.state for each in client.status().jobs] == ["running"] * 2)
                 for _ in range(STEPS - 18):
                     wait([peek], timeout=0.7)
                     ranks.put(1)

@@ -17,7 +17,22 @@ PRELUDE = (
 SCHEDULER = (
     "from tailrace.scheduler import serve; serve(host=sys.argv[2], contact_file=pathlib.Path(sys.argv[1]))"
 )
-WORKER = "from tailrace.worker import serve; serve(sys.argv[1], **json.loads(sys.argv[2]))"
+WORKER = """
+import os, select, threading
+from tailrace.worker import serve
+
+def end_with_parent(parent):
+    select.select([parent], [], [])
+    os._exit(1)
+
+os.setsid()
+threading.Thread(target=end_with_parent, args=[os.pidfd_open(os.getppid())], daemon=True).start()
+serve(sys.argv[1], **json.loads(sys.argv[2]))
+"""
+"""A worker has a session of its own, like those of a `LocalCluster`, and so a kill of the group misses it.
+
+Linux shares the cores between sessions first. Otherwise any busy process would starve a demoted executor.
+"""
 
 
 class Site(ExitStack):

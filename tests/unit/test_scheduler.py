@@ -222,6 +222,16 @@ def test_cancel_is_answered_once_the_coordinator_has_stopped_and_the_ranks_have_
     assert cluster.take("analyst", m.Answer) == [m.Answer(last_step=4)]
 
 
+def test_cancel_does_not_name_a_step_that_was_offered_to_others_while_the_job_was_stopping(cluster):
+    cluster.start_job(2)
+    cluster.hear("analyst", m.Cancel(1))
+    cluster.progress(reached=3)
+    assert [1] in cluster.machine.registry.admission.run_state.schedule.withheld.values()
+    cluster.progress(reached=3, stopped=frozenset([1]), watermarks={1: Watermark(2)})
+    cluster.progress(reached=3, since=3)
+    assert cluster.take("analyst", m.Answer) == [m.Answer(last_step=2)]
+
+
 def test_cancelling_an_unknown_job_does_no_harm(cluster):
     cluster.hear("analyst", m.Cancel(77))
     assert (cluster.take("analyst", m.Answer), cluster.actions) == ([m.Answer()], [])

@@ -126,7 +126,11 @@ class RequestHandler:
         # A silent rank keeps the old contract for the steps that it has voted for. And a verdict is final,
         # so a step that was withheld from other jobs may count as accepted for this one's sake alone.
         promised = (
-            list(schedule.withheld)
+            [
+                step
+                for step, left_out in schedule.withheld.items()
+                if any(step in each.steps and each.id not in left_out for each in job.pipelines)
+            ]
             if progress.contracts.adopted >= job.revision
             else schedule.offers + schedule.admitted
         )
