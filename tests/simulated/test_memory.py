@@ -60,6 +60,21 @@ def test_a_job_that_only_just_fits_goes_on_after_a_loss_and_has_its_cover_back_w
         assert story.world.run(10, lambda: story.scheduler.registry.admission.run_state.is_covered)
 
 
+def test_ranks_that_hold_the_gil_skip_nothing_with_room_for_one_step():
+    with tight_story(1.05, holds_gil=True) as story:
+        story.world.run(20)
+        assert story.finish() == []
+        assert statuses(story.reader) == {"ok"}
+
+
+@pytest.mark.usefixtures("as_if_large")
+def test_ranks_that_hold_the_gil_skip_nothing_beside_a_suspended_analysis():
+    with tight_story(5.2, holds_gil=True) as story:
+        story.world.hung.add(200)
+        story.submit(200, "total")
+        assert goes_on(story, story.reader)
+
+
 @pytest.mark.parametrize("waits", [False, True])
 def test_a_hung_lower_job_gets_a_step_and_costs_the_higher_one_none(waits):
     with tight_story(5.2, waits=waits) as story:

@@ -253,6 +253,26 @@ def test_a_verdict_that_no_surviving_worker_has_heard_outlives_a_rank_that_voted
     assert judge(record, users.models(size, admitted, lost=lost)) == []
 
 
+@pytest.mark.parametrize("dies", [False, True])
+def test_a_piece_that_was_sent_before_its_verdict_does_not_get_its_step_admitted(dies):
+    story = Story()
+    world, cluster, simulation = story.world, story.cluster, story.simulation
+    root = story.primary(0)
+    sender = next(node for rank, node in enumerate(simulation.nodes) if story.primary(rank) is not root)
+    story.cut_off(simulation.nodes[0])
+    for _ in range(25):
+        world.run(0.1)
+        sender.machine.prepare_for_pause()
+    assert any(entry.sent and not entry.admitted for entry in sender.machine.outbox.entries.values())
+    for node in [cluster.scheduler, root, *[sender] * dies]:
+        world.kill(node)
+    world.heal(set(world.cuts))
+    cluster.restart_scheduler()
+    simulation.last_step = simulation.position + 20
+    assert world.run(LONG_S, lambda: story.reader.done)
+    assert judge(Record(simulation.logs(), [story.reader.reading]), {}) == []
+
+
 @pytest.mark.parametrize("lost_workers", [0, 1])
 def test_results_outlive_the_schedulers_machine_between_two_runs(lost_workers):
     """A new worker and the next simulation reach the new scheduler long before the idle old workers."""

@@ -234,7 +234,7 @@ class Simulation:
                 node.machine.outbox.awaited = step
         if self.holds_gil and node.alive:
             self.world.give_turn(node)
-            node.machine.redial()
+            node.machine.prepare_for_pause()
             self.world.flush(node)
             self.world.after(2 * self.world.delay_s, self._end_turn, rank, due, TURN_ROUNDS)
         else:

@@ -419,7 +419,7 @@ def test_a_turn_waits_for_a_handshake_that_was_given_up_but_not_again_for_a_sile
     assert rank.is_reaching_holders
     (dial,) = (action for action in rank.flush(0.0) if isinstance(action, Dial))
     rank.lose(dial.link, ending)
-    rank.redial()
+    rank.prepare_for_pause()
     assert rank.is_reaching_holders == waits
 
 

@@ -57,6 +57,11 @@ class Outbox:
         """Steps that were still pending when their run ended."""
         self.awaited = -1
         """The latest step whose verdict somebody is waiting for."""
+        self.due_before = 0
+        """Steps before this one are sent without their verdicts, which the rank might read a step late.
+
+        The offer has reserved their room on the workers.
+        """
         self._ship = ship
 
     @property
@@ -125,9 +130,9 @@ class Outbox:
                 self._finish(step, "accepted")
 
     def push(self) -> None:
-        """Sends the admitted steps in order, and has those replicated that need it."""
+        """Sends the admitted and the due steps in order, and has those replicated that need it."""
         for step, entry in sorted(self.entries.items()):
-            if not entry.is_empty:
+            if (entry.admitted or step < self.due_before) and not entry.is_empty:
                 self._send(entry)
             if step <= self.awaited or entry.receipt is None or entry.kinds == {Kind.TIMESTAMP}:
                 self.replicate([step])
@@ -157,9 +162,10 @@ class Outbox:
                 entry.unconfirmed.discard(key)
 
     def replicate(self, steps: Iterable[int]) -> None:
+        """Only admitted steps are replicated, so a second copy proves the verdict to a new scheduler."""
         for entry in map(self.entries.__getitem__, steps):
-            self._send(entry)
-            if entry.copies and entry.sent and not entry.replicating:
+            if entry.copies and entry.admitted and not entry.replicating:
+                self._send(entry)
                 entry.replicating = True
                 self._ship(Replicate(list(entry.copies)), b"")
 
@@ -188,7 +194,7 @@ class Outbox:
                 self._finish(step, None)
 
     def _send(self, entry: OutboxEntry) -> None:
-        if entry.copies and entry.admitted and not entry.sent:
+        if entry.copies and not entry.sent:
             entry.sent = True
             self.supply(list(entry.copies))
 

@@ -269,7 +269,7 @@ class RankShell(Shell[Rank]):
         if not polled:
             self._alarm_set = False  # A report that was to follow its summaries cannot wait now.
             with self._lock:
-                self.machine.redial()
+                self.machine.prepare_for_pause()
             self.flush()
         if self._flush_due or not polled:
             self._loop.call_soon(self._finish_catch_up, number, True)

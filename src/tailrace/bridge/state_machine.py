@@ -180,8 +180,9 @@ class Rank(Machine):
         if self.session and step not in self.session.schedule.uncommitted:
             self.outbox.judge(self.session.schedule)
 
-    def redial(self) -> None:
-        """Dials the missing links now, for a rank whose next heartbeat may be several steps away."""
+    def prepare_for_pause(self) -> None:
+        """Does now what would else wait for a tick or a verdict, as the thread may not run for a step."""
+        self.outbox.due_before = self.position
         if self.session:
             self.session.links.dial_missing()
 

@@ -120,6 +120,11 @@ class View:
             return self._revisions.get(key.pipeline, 0) <= self.run_state.revision
         return key.step >= 0 or self._static_revisions.get(key.step, 0) <= self.run_state.revision
 
+    def lacks_verdict(self, key: Key) -> bool:
+        """Whether a rank has sent the item for a step that is not known to be admitted."""
+        is_of_step = key.kind in (Kind.PIECE, Kind.TIMESTAMP) and key.step >= 0 and not self.is_draining(key)
+        return is_of_step and key.step not in self.run_state.schedule.admitted
+
     def obsolete(self, keys: list[Key]) -> list[Key]:
         """Returns the keys that no lease covers.
 

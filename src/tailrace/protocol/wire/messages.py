@@ -419,7 +419,7 @@ class Report(Message):
     timestamps: list[Timestamp] = []
     """The timestamps that it holds, once the run's ranks have left."""
     delivered: frozenset[int] = frozenset()
-    """The steps of which it holds a rank's copy. A worker that is then benched can say so only here."""
+    """The steps of which it holds a replicated copy. A worker that is then benched can say so only here."""
 
 
 class CheckEpoch(Message):

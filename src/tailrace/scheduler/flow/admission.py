@@ -99,7 +99,7 @@ class Admission:
 
         The earlier scheduler may have admitted them, and told only workers that are now gone. A rank that has
         died or left cannot vote again. So such a step is also admitted if some rank has heard that verdict,
-        or if a worker holds one of its copies, as is true of every step that a rank has called accepted.
+        or if a worker holds a replicated copy, as is true of every step that a rank has called accepted.
         `delivered` has the steps of which the workers reported copies, even workers that no longer serve.
         """
         self._inherited_offers = set(self.run_state.schedule.offers)

@@ -44,7 +44,7 @@ class Ranks:
         self._heard: set[int] = set()
         """The ranks that were heard since the last heartbeat."""
         self._delivered = frozenset[int]()
-        """The steps of which it held a rank's copy when the epoch began. Ranks send only admitted steps."""
+        """The `delivered_steps` when the epoch began."""
 
     def owns(self, link: Link) -> bool:
         return link in self._bulk or link in self._control_links.attached
@@ -70,11 +70,12 @@ class Ranks:
         self._find_disconnected()
 
     def delivered_steps(self) -> frozenset[int]:
-        """The steps of this run of which the worker holds a rank's copy."""
+        """The steps of this run of which the worker holds a replicated copy. Only admitted ones have one."""
         return frozenset(
             key.step
-            for key in self._replicas.items
-            if key.kind in (m.Kind.PIECE, m.Kind.TIMESTAMP, m.Kind.EMPTY) and not self._view.is_draining(key)
+            for key, item in self._replicas.items.items()
+            if item.shared and key.kind in (m.Kind.PIECE, m.Kind.TIMESTAMP, m.Kind.EMPTY)
+            if not self._view.is_draining(key)
         )
 
     def amend(self) -> None:
@@ -141,7 +142,8 @@ class Ranks:
         self._control_links.closed(link, ending)
         if self._detach_session(link, rank):  # It may have died, and its pending steps may yet be saved.
             for key in [key for key in self._replicas.items if key.partition == rank]:
-                self._replicas.share(key)
+                if not self._view.lacks_verdict(key):
+                    self._replicas.share(key)
 
     def take_link_report(self, worker: int, report: m.LinkReport) -> None:
         self._link_reports[worker] = report

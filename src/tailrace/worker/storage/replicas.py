@@ -101,7 +101,8 @@ class Replicas:
         for key, item in list(self.items.items()):
             if not item.shared and view.holders(key)[0] != view.me:
                 item.shared = True
-                if key.kind is Kind.PIECE:  # Its rank sends it to the new primary, and this link may be full.
+                # Its rank sends it to the new primary, and this link may be full.
+                if key.kind is Kind.PIECE or view.lacks_verdict(key):
                     self.drop(key)
         unconfirmed = [item for item in self.results.values() if item.waiting]
         self._backlog = [key for key, item in self.results.items() if not item.waiting]
