@@ -17,7 +17,7 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.step_timings import StepTiming, TimingSummary
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire import blobs, campaign_messages, documents
+from tailrace.protocol.wire import blobs, campaign_messages, documents, tasks
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
 from tailrace.worker.cluster.downloads import Downloads
@@ -38,7 +38,7 @@ from tailrace.worker.storage.programs import Programs
 from tailrace.worker.storage.replicas import Item, Replicas
 from tailrace.worker.view import View
 
-_ROUTINE = (m.Copy, m.RankStatus, m.Beat, m.Take)
+_ROUTINE = (m.Copy, m.RankStatus, m.Beat, m.Take, m.Routed, tasks.Value, tasks.Finished)
 """These messages come often, and do not by themselves call for a new progress report."""
 
 
