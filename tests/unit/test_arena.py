@@ -50,6 +50,19 @@ def test_a_job_keeps_its_reserve_through_a_rest_and_gives_back_the_rest(arena):
     assert arena.resident_bytes == 0
 
 
+def test_a_growing_backlog_finds_its_buffers_ready_until_the_budget_is_used_up(arena):
+    asyncio.run(arena.prepare([PIECE_BYTES] * 3, 2, PLENTY_BYTES))
+    backlog = []
+    while arena.has_idle(PIECE_BYTES):
+        assert arena.resident_bytes <= max(3 * (2 + RESERVE_STEPS), len(backlog) + 2 * 3) * PIECE_BYTES
+        backlog.append(arena.take(PIECE_BYTES))
+        asyncio.run(arena.refill(PIECE_BYTES, 100 * PIECE_BYTES))
+    assert (len(backlog), arena.resident_bytes) == (100, 100 * PIECE_BYTES)
+    backlog.clear()
+    rest(arena)
+    assert arena.resident_bytes == 3 * (2 + RESERVE_STEPS) * PIECE_BYTES
+
+
 def test_the_reserve_gives_way_to_the_budget(arena):
     asyncio.run(arena.prepare([PIECE_BYTES], 1, 3 * PIECE_BYTES))
     assert arena.resident_bytes == 3 * PIECE_BYTES
