@@ -84,6 +84,14 @@ and the windows followed it down.
 | **128 KiB** | 4.1 to 8.1 | 0.01 to 0.08 |
 | 256 KiB | 7.5 to 8.6 | 0.01 to 0.05 |
 
+The larger floor has its price on links this slow. With every step copied, the POD now takes 13.8 to 20.2 s, still with no eviction. With a worker killed (`--kill --steps 6 --processes 1`)
+it takes 7.0 to 8.9 s, where it took 7.8 to 9.9 s and 17.6 s for the last step.
+
 Tailrace still gives way to traffic that keeps far more than that queued. A link with a long round trip was not tried, since this kernel cannot delay packets.
 
 Over loopback, with 12 ranks of 48 MB, five runs' results took 123 to 154 ms with the limit and 119 to 135 ms without. That is within the noise of this machine.
+
+## Still open
+
+`submit` took 12 s at full size, and 2 s at 1/16. Compiling that job takes 1.2 CPU s here, and the workers' usage shows their executors loaded after about 3 s, and idle from then on.
+We think that the rest went to the ranks' first buffers, which 16 ranks faulted in on one thread and 64 on one machine. That was not measured.
