@@ -76,7 +76,7 @@ class Driver:
         self.machine, self.actions, self.silent = machine, [], set()
         self.links = defaultdict(count(1).__next__)
         self.dialled = {}
-        """The address of each link that the machine has dialled and not hung up. A peer may have several."""
+        """The address of each dialled link that is still open. A peer may have several."""
 
     def hear(self, name, *messages, payload=b""):
         for message in messages:
@@ -84,6 +84,7 @@ class Driver:
         self.flush()
 
     def lose(self, name, ending):
+        self.dialled.pop(self.links[name], None)
         self.machine.lose(self.links.pop(name), ending)
         self.flush()
 
