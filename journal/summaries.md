@@ -60,8 +60,7 @@ Summaries cannot pass the network's own queue: with 256 kB queued on a link of 1
 
 **The buffer.** A rank with no free slot cannot vote, and then the step is skipped for everybody. A vote "for summaries only" would
 solve that in general, but changes tallies, verdicts and takeovers. Instead a step of summaries takes no slot, and the first priority
-that is sent elements gets the slots as its window, as the top one always did. The price: a second priority with elements, or a time window, can
-still fill the slots on a slow link.
+that is sent elements gets the slots as its window, as the top one always did. The price: a second priority with elements can still fill the slots on a slow link. A time window could too, until it was [guarded](#beside-a-time-window).
 
 **The cores.** On shape S the alert first went only from 18 to 17 ms, since pieces of 1 MiB left together with their summaries. So the
 elements now wait for longer, though never for more than a sixteenth of a step. Each cell is the range of three runs' medians, in ms.
@@ -71,7 +70,7 @@ elements now wait for longer, though never for more than a sixteenth of a step. 
 | Before summaries | 17 to 20 | 27 to 31 |
 | 2 ms, with the summaries (5f3b25c) | 16 to 18 | 26 to 31 |
 | 8 ms (3137c03) | 15 | 28 to 30 |
-| 14 ms, which stays | 8.4 to 9.0 | 34 to 36 |
+| 14 ms, until [the report waited too](#the-report-waits-too) | 8.4 to 9.0 | 34 to 36 |
 | A job of the alert alone | 8.3 to 9.4 | |
 
 ## With `buffer`
@@ -141,3 +140,48 @@ The target of 1.8 GB/s a core on L is missed.
 
 With 4,096 ranks in 64 processes and `--no-wait`, none of 98,304 timed puts overran the bound of 200 ms (53dfe84), and the stall's median and worst were 132 and 172 ms.
 On 0.4.0 one process overran it in one step, with 120 and 218 ms. These are single runs on two machines. An earlier run of 0.4.0 had 1,208 overruns, which did not recur and stay unexplained.
+
+## The report waits too
+
+A trace of every message on S showed what the alert's 9 ms were. The first rank's report of its new position made the scheduler offer another step.
+So 64 schedules and 64 votes passed through the stores, and woke the ranks, among the summaries. A rank now sends its summaries alone, and
+its report when the elements leave. That takes one more waking, which did not show in its threads' CPU time.
+
+We changed the options from step to step within each run, so that all of them met the same machine. These are three runs' medians on an idle Zen 3, in ms,
+with a step every 0.25 s. In turn with them, 0.4.0 had its last result after 27 to 30 ms.
+
+| The report leaves with | The summaries after | The elements after | Executors' batches | Alert | Last of the three results |
+|---|---|---|---|---|---|
+| The summaries | 2 | 14 | 16 MiB | 8.7 to 8.9 | 34 to 35 |
+| The elements | 2 | 14 | 16 MiB | 7.2 to 8.0 | 35 |
+| The elements | 2 | 12 | 16 MiB | 7.4 to 7.7 | 32 to 34 |
+| The elements | 2 | 10 | 16 MiB | 7.2 to 8.1 | 31 to 32 |
+| The elements | 2 | 12 | 4 MiB | 7.1 to 7.5 | 31 to 32 |
+| The elements | 3 | 12 | 4 MiB | 7.9 to 8.6 | 31 to 34 |
+| The elements | 4 | 14 | 4 MiB | 8.9 to 9.6 | 33 to 34 |
+
+There is a cliff. On a busy machine a pause of 10 ms was too short, and the alert took 17 ms in place of 8: each of its last hops then waits while a store
+reads sixteen pieces. A pause of 8 ms gained the other results nothing over 10. The summaries leave after 3 ms for [the stall's sake](stall.md#a-tenth-of-a-millisecond-found).
+
+## Beside a time window
+
+A priority with a time window may have more steps under way than a rank has slots, or the window could not fill behind a slow analysis. On a slow link those
+steps stayed in the slots and no rank could vote. In the simulator, on links that carry a tenth, the alert got 13 steps of 100 beside a window of 8.
+
+| Option | Outcome |
+|---|---|
+| Limit that priority to the slots, like any other | Not built. A long window would never fill behind a slow analysis, which is the commoner overload. |
+| Offer the step again without the elements, when its votes are late | Not built. A takeover relies on every worker knowing which pipelines an admitted step went to. |
+| Ranks report their slots, and any job below an alert gets a step only for a free one | The alert got every step. But a lag of 2 on quick links lost 14 steps of 40 when the solver held the GIL, since the other ranks' reports were a step old. |
+| The same, only beside a time window, and the scheduler waits for a slot until the step is next | Such a solver's alert lost a step to a late offer. |
+| **The same, and it waits only until every rank has reported the latest put** | Every step, with steps of 0.1, 0.5 and 5 s, with and without the GIL. |
+
+Ranks then free their slots early, and not when a vote needs one. They go by the tightest rank's number, or a rank with small pieces would hold so many steps that none was offered.
+With real processes on links that carry a tenth, the alert got 30 steps of 30 beside a window of the whole field, after 0.4 s.
+
+The price is paid at steps of 0.1 s with four slots, where there is no time to wait for the reports. With a lag beside the window, that priority lost 1 step of 40 on quick links, and 12 if the solver held the GIL.
+
+## An alert alone
+
+In a step of 5 s a rank writes 660 bytes: 134 for its summary, 81 for its reports and 446 for 12 heartbeats, and rank 0 adds 52 for the time. On the wire that is 1.85 kB. Even
+if a rank sent no heartbeats, TCP's answers to the primary's would take 0.8 kB. So 1 kB on the wire needs fewer heartbeats in both directions, and with them a later failover. We left it.
