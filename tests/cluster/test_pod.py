@@ -123,10 +123,12 @@ def test_a_sketch_outlives_a_worker_and_lends_only_the_points_that_it_keeps():
                 for _ in range(STEPS - 18):
                     wait([peek], timeout=0.7)
                     ranks.put(1)
-                assert_sketch(peek.result(60), np.s_[:, ::10])
+                peeked = peek.result(60)
         results = values(published(job)["pod"])
     assert [result.n_samples for result in results] == list(range(1, STEPS + 1))
     assert_sketch(results[-1], np.s_[:, ::10])
+    for name in "explained_variance", "scores", "components", "mean":
+        assert_allclose(getattr(peeked, name), getattr(results[peeked.n_samples - 1], name), rtol=1e-6)
 
 
 def last_value(job):

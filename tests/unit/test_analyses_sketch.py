@@ -32,10 +32,14 @@ def fold_by_definition(shape, start, piece):
     first, *middle, last = np.indices(piece.shape, np.uint64).reshape(len(shape), -1) + np.c_[
         list(start)
     ].astype("u8")
-    patches = (math.ceil(shape[0] / 192), *shape[1:-1], math.ceil(shape[-1] / 192))
-    numbers = np.ravel_multi_index(np.int64([first // 192, *middle, last // 192]), patches)
+    planes = np.ravel_multi_index(np.int64([0 * first, *middle]), (1, *shape[1:-1])).astype("u8")
+    places = first // 192 * math.ceil(shape[-1] / 192) + last // 192
+    numbers = places * 192 * math.ceil(math.prod(shape[1:-1]) / 192) + planes
     axes = (scramble(2 * numbers), first), (scramble(2 * numbers + 1), last)
-    rows, columns = ((hashes % 2**32 + index) % 192 for hashes, index in axes)
+    rows, columns = (
+        (scramble(2 * (numbers // 192 * 192) + axis) % 2**32 + planes * step + index) % 192
+        for axis, (step, index) in enumerate([(35, first), (91, last)])
+    )
     sums = np.zeros((192, 2, 192))
     for which in 0, 1:
         negative = 0
@@ -85,9 +89,14 @@ def test_the_fold_of_a_short_last_axis_follows_its_definition(size, components):
             np.testing.assert_array_equal(folded(*place, own), fold_by_definition(*place, own))
 
 
+def test_no_cells_of_a_thin_block_share_a_bucket():
+    sums = folded((600, 600, 600), (30, 192, 400), np.ones((13, 192, 13)))
+    assert np.count_nonzero(sums) == 2 * 13 * 192 * 13
+
+
 def test_the_fold_and_the_tiles_that_saved_states_rest_on_are_unchanged():
     sums = folded((600, 9, 700), (200, 2, 100), np.arange(300 * 4 * 500.0).reshape(300, 4, 500))
-    assert hashlib.sha256((sums + 0.0).astype("<f8").tobytes()).hexdigest()[:16] == "e9a45016e4a5c3a6"
+    assert hashlib.sha256((sums + 0.0).astype("<f8").tobytes()).hexdigest()[:16] == "6dff171788d61406"
     tiles = [
         folding.tile_edges(shape, np.dtype("f4")) for shape in [(1, 99), (400,) * 3, (13856,) * 2, HALDEN]
     ]
@@ -196,18 +205,17 @@ def test_error_follows_the_fold_of_modes_that_are_spread_or_lie_in_one_place():
 
 
 def test_error_shows_whether_the_cells_of_a_small_mode_share_buckets():
-    """Modes on a line in one tile are exact, unless the fold lays two of its stretches together."""
-    rng, shape = np.random.default_rng(0), (17, 40, 1536)
-    lines = [folded(shape, (0, row, 0), np.ones((1, 1, 768))) ** 2 for row in range(40)]
-    is_shared = [set(line) != {0, 1} for line in lines]
-    modes, amplitudes = rng.normal(size=(4, 768)), rng.normal(size=(8, 4)) * 0.5 ** np.arange(4)
-    for row in is_shared.index(False), is_shared.index(True):
+    rng, shape = np.random.default_rng(0), (80, 80, 80)
+    steps = (rng.normal(size=(8, 4)) * 0.5 ** np.arange(4)) @ rng.normal(size=(4, 12**3))
+    block = np.ravel_multi_index(np.indices((12, 12, 12)).reshape(3, -1) + 20, shape)
+    scattered = rng.choice(math.prod(shape), len(block), replace=False)
+    for cells in block, scattered:
         phi = np.ones((8, *shape))
-        phi[:, 0, row, :768] += amplitudes @ modes
+        phi.reshape(8, -1)[:, cells] += steps
         sim = Simulation({"phi": phi}, (2, 2))
         value = sim.values(incremental_pca(sim["phi"], 4, method="sketch", components=False))[-1]
         worst = abs(value.explained_variance / np.linalg.eigvalsh(gram(phi))[:-5:-1] - 1).max()
-        assert worst / 5 < value.error < worst * 5 if is_shared[row] else max(worst, value.error) < ROUNDING
+        assert max(worst, value.error) < ROUNDING if cells is block else worst / 5 < value.error < worst * 5
 
 
 def gram(steps):

@@ -1,11 +1,14 @@
 /* The fold of a sketched POD: it adds each element of a field to one of SIDE x SIDE buckets. A bucket has two
  * sums, to which the element goes with independent signs.
  *
- * The field is cut into patches of SIDE x SIDE elements, in the planes of its first and its last axis. The
- * hashes of a patch's number give it a cyclic shift along each of the two, and signs for its rows and columns.
- * So a run of elements along either axis goes to a run of buckets, which suits both C and Fortran order.
+ * The field is cut into patches of SIDE x SIDE elements, in the planes of its first and its last axis. A patch
+ * has a cyclic shift along each of the two, and signs for its rows and columns. So a run of elements along
+ * either axis goes to a run of buckets, which suits both C and Fortran order.
  *
- * Saved states depend on the hashes, SIDE and SIGN_STARTS. */
+ * The signs come from hashes of the patch's number. SIDE patches in a row, which lie behind each other, share a
+ * random shift, and each adds its own point of a lattice. So the cells of a small block seldom share a bucket.
+ *
+ * Saved states depend on the hashes, SIDE, SIGN_STARTS and the lattice. */
 
 #ifndef SIDE
 #define SIDE 192
@@ -45,9 +48,14 @@ typedef struct {
     float flips[2]; /* A further sign for the whole patch. */
 } Target;
 
-/* The hash's lower half gives the shift. Each sum then takes 16 bits: 12 choose its signs, and the last flips them. */
-INLINE Target aim(uint64_t hash, uint64_t index) {
-    Target to = {((uint32_t)hash + index) % SIDE};
+/* The lattice's step along the field's first and last axis. Any two of its points are 13 apart along one of them. */
+static const int lattice[] = {35, 91};
+
+/* A hash's lower half gives the shift. Each sum takes 16 more bits: 12 choose its signs, and the last flips them. */
+INLINE Target aim(uint64_t patch, int is_last_axis, uint64_t index) {
+    uint64_t hash = scramble(2 * patch + is_last_axis), depth = patch % SIDE;
+    uint32_t shift = scramble(2 * (patch - depth) + is_last_axis);
+    Target to = {(shift + depth * lattice[is_last_axis] + index) % SIDE};
     for (int sum = 0; sum < 2; sum++) {
         uint16_t bits = hash >> (32 + 16 * sum);
         to.signs[sum] = signs + bits % SIGN_STARTS + index % SIDE, to.flips[sum] = 1 - 2 * (bits >> 15);
@@ -110,8 +118,8 @@ TARGET INLINE void TYPED(add_run)(double *restrict sums, const float *restrict f
 /* The strides are those along a row, in elements. Meanwhile it fetches the rows of the `next` block. */
 TARGET INLINE void TYPED(fold_block)(const Fold *fold, Block block, Block next, Py_ssize_t stride,
                                      Py_ssize_t scale_stride) {
-    Target down = aim(scramble(2 * block.patch + fold->transposed), block.row);
-    Target across = aim(scramble(2 * block.patch + !fold->transposed), block.column);
+    Target down = aim(block.patch, fold->transposed, block.row);
+    Target across = aim(block.patch, !fold->transposed, block.column);
     Py_ssize_t head = Py_MIN(block.columns, SIDE - across.first);
     for (Py_ssize_t row = 0; row < block.rows; row++) {
         const REAL *values = (const REAL *)(block.values + row * fold->values->strides[0]);

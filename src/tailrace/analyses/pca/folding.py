@@ -99,9 +99,14 @@ def _cost_of_runs(piece: NDArray[Any], axis: int) -> tuple[bool, int]:
 
 @cache
 def _patch_steps(shape: tuple[int, ...]) -> tuple[int, ...]:
-    """For each axis, how much the number of a patch grows from one to the next."""
-    patches = (math.ceil(shape[0] / SIDE), *shape[1:-1], math.ceil(shape[-1] / SIDE))
-    return tuple(math.prod(patches[axis + 1 :]) for axis in range(len(shape)))
+    """For each axis, how much the number of a patch grows from one to the next.
+
+    The middle axes count fastest, and each new place on the outer two begins at a multiple of SIDE.
+    """
+    middle = shape[1:-1]
+    depth = SIDE * math.ceil(math.prod(middle) / SIDE)
+    inner = (math.prod(middle[axis + 1 :]) for axis in range(len(middle)))
+    return depth * math.ceil(shape[-1] / SIDE), *inner, depth
 
 
 def _fold_along_last_axis(
