@@ -61,6 +61,12 @@ def scrape(live):
     return {(sample.name, *sample.labels.values()): sample.value for f in families for sample in f.samples}
 
 
+def forget_token(page, url):
+    """It leaves the dashboard first, where an answer that is on its way would store the token again."""
+    page.goto(f"{url}static/style.css")
+    page.evaluate("sessionStorage.clear()")
+
+
 def put_until_green(page, put):
     """The banner is green only while steps come, and once the latest few have all had a value."""
 
@@ -77,14 +83,13 @@ def test_the_page_through_a_reload_failures_a_cancel_and_a_new_run(live, page):
     page.goto(f"{live.url}#token=abc%")
     expect(page.locator("#refusal")).to_be_visible()
     for token in ("wrong", "wröng✓", link(live.url, live.cluster.token), live.cluster.token):
-        page.evaluate("sessionStorage.clear()")
+        forget_token(page, live.url)
         page.goto(live.url)
         page.fill("#token", token)
         page.click("#login button")
         expect(page.locator("#refusal" if token.startswith("wr") else "#room")).to_be_visible()
     assert page.evaluate("Object.values(sessionStorage)") == [viewing_token(live.cluster.token)]
-    page.evaluate("sessionStorage.clear()")
-    page.goto("about:blank")
+    forget_token(page, live.url)
     page.goto(f"{live.url}#token={live.cluster.token}")
     expect(page.locator("#serving")).to_have_text("2 of 2 serving")
     assert page.evaluate("Object.values(sessionStorage)") == [viewing_token(live.cluster.token)]
