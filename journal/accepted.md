@@ -44,3 +44,19 @@ normally analysed all the same, because a primary forwards all that it holds of 
 | A lower job's backlog can be forwarded once the rank is short of buffers | A rank that holds the GIL acts only inside `put`, so that was a step too late. The higher job skipped 6 steps of 60. | Forwarding starts when the last buffer is taken, and leaves out the two newest steps. |
 | A step whose keepers are both gone is `lost` | A reader had seen it as `ok`. | Such a step raises `ResultsMissed` (`ce1a0e2`). |
 | A lone worker's one copy is enough | It went on saying so while sealed, when a second worker had already come (seed 315). | A lone worker secures nothing during a seal. |
+
+## A step with nothing to send
+
+Such a step used to be `accepted` as soon as its rank knew the verdict, since there is no data to lose. But the verdict itself, and the fact that the step
+was put, could die with the rank. Scripted runs showed both: an accepted step with no result, and a step that one rank had as `accepted` and another as `skipped`.
+The simulator had been taught to excuse the first.
+
+| Option | Outcome |
+|---|---|
+| Keep the relay tree's root off the scheduler's machine, so that two machines know every verdict | Not built. It constrains where rank 0 goes, and does nothing for the step that nobody knows was put. |
+| Report every admitted step of an aborted run as `lost` | Not built. It invents up to 32 steps that no rank may have reached. |
+| Always replicate an empty copy, as rank 0 does with its timestamp | Not built. By count it more than doubles the messages of every rank outside the contract, in every step. |
+| **An empty copy that is sent only if somebody waits, or the rank leaves** (`905fe61`) | The special case is gone: a step is accepted by its commit, or by two copies. A large run sends nothing more. |
+
+A step that no analysis asks for has no commit. It is accepted once the schedule no longer lists it, which shows that every rank has heard the verdict.
+The price is that such a `put` returns `pending` in a large run, like every other. In a small run it waits for one round trip to the standby, as rank 0 always did.

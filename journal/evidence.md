@@ -25,6 +25,22 @@ We first asked only the rank's two present holders. A review broke that with one
 standby had never had a lifeline, and the old standby's open one was not heard. Now every worker with a lifeline reports it, and a
 primary that hears the rank tells the witnesses to forget the reset (`9eaf075`).
 
+### Where there is no lifeline to close
+
+Two cases were left to silence. A rank that died between the scheduler and its first worker was never missed, and its readers hung. And a waiting simulation ended any run
+with a rank that had been silent for 5 s, which a solver that holds the GIL is in every long step.
+
+| Option | Outcome |
+|---|---|
+| Give up a rank that has not attached after some time | Not built. A solver may take the GIL just after it has made its bridge. |
+| Heartbeats from the native sender | Not built. They would wake a thread beside the solver, to say what its kernel says anyway. |
+| Ask whether the bulk link is open, which TCP's keepalive ends | Not built. After a failover, a rank that holds the GIL has none for a whole step. |
+| Ask the kernel whether the lifeline has been unanswered for 30 s (`905fe61`) | The next simulation waited 35 s after a loss of power, where it used to wait 5 s. An old test caught that. |
+| **Probe an idle lifeline every second, and ask whether a probe was missed** (`60af953`) | With real processes in network namespaces, the next run began 8 s after the loss. |
+
+A rank now also keeps its link to the scheduler until a worker has taken it on, so a living rank always has some link. Both cases are then one rule: while a run forms,
+or another waits, a rank whose machine answers nobody is given up. A paused rank is no longer replaced by the next simulation, unless its run is aborted already or an operator says so.
+
 ## Telling that a copy is lost
 
 The placement lists each pair of workers that may hold the only two copies of something. While both of a pair are silent, nothing is

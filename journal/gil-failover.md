@@ -41,3 +41,23 @@ A turn now waits for a holder only until one dial has timed out. All ranks try w
 
 That still left four ranks with 0.3 s steps at 4.9 and 7.3 ms, against 3.8 and 2.3 in 0.4.0, where one late step ends the waiting for good. The wait only spares
 a lost piece the delay of one step, so short steps now keep the old rule. With steps of 4 s or more, a small run may still pay up to 9 ms where 0.4.0 did not.
+
+## A window of one step
+
+Such a rank reads an offer in one `put`, and used to read its verdict only in the next. The piece then left a step late, and with room for one step the next could not be offered.
+We had listed that as a limit of the least memory. But the window is also one step for two analyses with room for two, and beside a suspended analysis, where it broke the sixth promise.
+
+| Option | Outcome |
+|---|---|
+| Wait in `put` for the verdict | Not built. It takes the slowest rank's vote, so every rank would stall for the spread between them. |
+| Refuse a job without room for two steps | Not built. The scheduler cannot know whether a solver will hold the GIL, and a suspension would still shrink the window. |
+| Let every rank send before the verdict | Not built. Under a flood, the links would carry steps that are then skipped. |
+| **Let a rank that is about to lose its thread send before the verdict** (`407c7a2`) | The offer has already reserved the room. |
+
+| Steps analysed | Before | After |
+|---|---|---|
+| Real processes: 4 ranks of 16 MB each second, room for one step, one run each on a busy machine | 5 of 24 | 23 of 24 |
+| Simulated, room for one step | 10 of 33 | All |
+
+The one that is still skipped is the second, probably because a run's first `put` waits only briefly for the thread.
+A piece on a worker used to prove to a new scheduler that its step was admitted. Now only a replicated one does, and nothing is replicated before its verdict.

@@ -79,7 +79,18 @@ A third stalled with no hang at all. The spare step was kept back although only 
 
 Covering a lag of any length was not built. It would double the memory for two long lags, and refuse jobs that run well today.
 Halden's main job has one lag, and keeps its four credits in 6.3 GB. A second lagging analysis of its priority cuts the window there from three steps to two.
-If the lagging one is hung when the run ends, it may hold five steps' room, and the plan then takes the next run's job only from 6.9 GB.
+
+If the lagging one is hung when the run ends, it may hold five steps' room, and the plan then took the next run's job only from 6.9 GB. But three of those steps
+are `pending`, so the first promise does not cover them.
+
+| Option | Outcome |
+|---|---|
+| A window of two steps, so that a hang holds less | Not built. Every healthy run would pay for it. |
+| Cancel the hung analysis | Not built. It loses accepted steps, and the analysis may only be slow. |
+| Always drop its pending steps at the run's end | Not built. A slow analysis would lose them even where they are in nobody's way. |
+| **Drop its latest pending steps, until two steps fit beside the rest** (`b9e6f6e`) | In the simulator, with Halden's ratio of room to step, the next run's job is taken and skips nothing. |
+
+The same cannot be done during a run. The step is admitted, so its ranks would be told `accepted`, even where no other analysis was given it.
 
 The simulator's check of the stores' memory cannot hold when a partition cuts off three of six workers that have the least memory (seed 2100205), since an offered step cannot be taken back.
 Only the seeds with the least memory allow for that, and only until a store holds a step that was offered after the losses.

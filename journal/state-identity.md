@@ -74,9 +74,20 @@ checkpoint. So each state carries the time of its first and last step. Merely be
 counter for a new phase has a later clock too. It must follow within a few time steps. Where the clock says nothing, as when `put` is
 given no time, the later run wins and the first result says that there is doubt.
 
+We looked again for a rule that needs no clock, and there is none. A run from 0 to 150, a second from 0 to 150 and a restart at 100 send the very same messages,
+whether the second run forgot `first_step` or was meant to start over. Preferring the first run would give a wrong average to a user who has made no mistake, in order to
+spare one who has. So the later run wins. The earlier one's saved states and recorded results stay in the directory, but a state that was only in memory makes way, since the room
+for five checkpoints is all that a recipe reserves.
+
 Seed 7053, one of about 600 more, gave a wrong number. A resumed run skipped its first steps and marked checkpoints among them. Its
 state there was still the earlier run's, and was booked to that run. So the next restart followed the earlier run, and took up steps that
 had been superseded. Such a checkpoint now belongs to the run that marked it.
+
+## Our own names in an analyst's pickle
+
+A scan's state may be any object, so 0.4.0 could save one that holds a `Block` or refers to `tailrace.scan`, and pickle stores the module that each lay in.
+A list of moved modules would have to grow with every move. Instead, any public name is looked up in `tailrace` itself (`cb53c55`), and a sample from 0.4.0 has all 27.
+An instance of `Capture` or `Client` is a handle on a cluster, and no state that could be resumed.
 
 ## A damaged file
 

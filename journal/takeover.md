@@ -92,7 +92,7 @@ The new scheduler had it as an open offer, and a dead rank cannot vote again.
 At first only serving workers gave that evidence, in their progress reports. If the one survivor with a copy was being retired, an accepted step
 was skipped, in 8 of 8 scripted runs. So every worker now also names its copies' steps when it answers the seal.
 
-What is left is a dead rank that had nothing to send. It was told `accepted` for no data, and nobody else knows. To be exact there, such a `put` would have to wait for a second worker.
+A rank that holds the GIL now sends a piece before its verdict ([gil-failover.md](gil-failover.md)), so only a replicated copy counts as proof. A rank with nothing to send leaves an empty one ([accepted.md](accepted.md)).
 
 ## Between two runs
 
@@ -108,6 +108,21 @@ A new worker and the next simulation formed a run after 3 s, and the job with it
 
 The same runs showed that the workers beside a scheduler that was merely cut off stayed with it for good, since it still answered at the address that they remembered. A worker that
 hangs up on its scheduler now reads the contact file again. With two and with three machines, results were back 20 to 26 s after the silent loss, and none of 640 accepted steps was missing.
+
+### Workers that are later still
+
+Each of these waits has an end, and old workers that came after it had their jobs erased by a run that had none. We first wrote that down as a limit.
+But the waits were never the fault. The rule that the latest epoch wins was, since it let an empty placement beat a full one.
+
+| Option | Outcome |
+|---|---|
+| Longer waits | Not built. They only move the border, and delay every new cluster that finds a leftover contact file. |
+| A cluster's id in the placement, and a merge of two clusters' jobs | Not built. Both may have a campaign of one name, and a job's states lie where its own placement says. |
+| **A placement that has never had a job gives way to any that has** (`f5ff82a`) | One more term in a sort key. The revision already counts the changes of the jobs. Nothing is offered without a job, so the run that is dropped has nothing to lose, and its ranks form another. |
+
+With real processes, two old workers came back 12 s after a new worker had formed the next run. The first step was admitted 0.7 s later, and the campaign's sum went on from its checkpoint.
+The waits stay, because they keep a client from being told that its job is gone, and from submitting it anew. If it does so while all old workers are silent, there are two clusters, and the later one wins.
+That takes the loss of the scheduler and of every worker.
 
 ## A dead worker's last words
 

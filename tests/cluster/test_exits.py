@@ -13,6 +13,7 @@ import pytest
 
 import tailrace
 from tests.cluster.playing import run
+from tests.system import eventually
 
 START = """
 import os, sys, time, numpy as np, tailrace
@@ -100,6 +101,35 @@ def test_an_analyst_is_not_given_the_arrays_of_a_simulation_that_has_just_closed
         ranks.bridges[0].close()  # The scheduler takes the run to be open until the other has closed too.
         with pytest.raises(TimeoutError, match="the next run"):
             client.array("x", timeout=0)
+
+
+def test_a_rank_that_dies_before_it_has_reached_a_worker_ends_its_run():
+    dies = "import os, tailrace.bridge.run.links as links; links.Links.follow = lambda *_: os._exit(9)"
+    with tailrace.LocalCluster(1, rank_timeout=0.5) as cluster, tailrace.Client(cluster.address) as client:
+        assert subprocess.run([sys.executable, "-c", dies + START, cluster.address, "5"]).returncode == 9
+        eventually(lambda: (run := client.status().run) and run.state == "aborted", "the run to be aborted")
+        assert client.status().run.reason == "rank 0 vanished"
+
+
+def test_a_waiting_simulation_does_not_end_a_rank_that_holds_the_gil():
+    script = f"""{START}
+import ctypes
+libc = ctypes.PyDLL(None)  # Its calls hold the GIL.
+libc.write(1, b"ready\\n", 6)
+libc.getchar()
+bridge.put({{"x": np.ones(size)}}).wait()
+"""
+    with tailrace.LocalCluster(2, rank_timeout=0.5) as cluster, tailrace.Client(cluster.address) as client:
+        command = [sys.executable, "-c", script, cluster.address, "5"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as rank:
+            results = client.submit({"sum": client.array("x").sum(axis=1)}).results("sum", timeout=40)
+            assert rank.stdout.readline()
+            arrays = {"y": tailrace.Block((1,), (0,), (1,), "f8")}
+            with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays) as second:
+                eventually(lambda: "run before it" in second.statistics().waiting_for, "the second to wait")
+                eventually(lambda: any(each.seconds > 5 for each in client.status().silent), "a long silence")
+            rank.stdin.close()
+            assert [result.value for result in results] == [5]
 
 
 def test_a_rank_that_never_closes_does_not_wait_out_a_cluster_that_is_gone():
