@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tailrace.bridge.arrays.buffers import Buffers, Promise
 from tailrace.bridge.state_machine import Rank
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.summaries import LEVELS, SummarySpec
@@ -131,6 +132,20 @@ def test_the_first_lent_step_is_cut_like_the_later_ones(priority, has_summary):
     tiles = [sent.message for sent in driven.flush()]
     assert any(part.summary for tile in tiles for part in tile.parts) == has_summary
     assert {reader for tile in tiles for reader in tile.key.readers} == {1, 3}
+
+
+@pytest.mark.parametrize("slots", [1, 3, 6])
+def test_buffers_that_share_huge_pages_are_apart_and_within_the_budget(slots):
+    length = (1 << 18) + 3
+    buffers = Buffers({"x": Block((length,), (0,), (length,), "float32")}, slots * 4 * length)
+    buffers.terms = [Term(1, -1, Steps(), [Read("x", ((0, length, 1),))])]
+    for step in range(slots):
+        while buffers.renew(0, Promise()) is None or not buffers.reserve(step, ()):
+            task, buffers.deferred_task = buffers.deferred_task, None
+            task()
+        np.asarray(buffers.reserved[step].piece).fill(step + 1)
+    assert len(buffers.pool) == slots
+    assert all((np.asarray(each.piece) == step + 1).all() for step, each in buffers.reserved.items())
 
 
 def test_a_timestamp_names_the_last_two_checkpoints_up_to_its_step_whether_skipped_or_not():

@@ -150,7 +150,10 @@ class Buffers:
 
     def _grow(self) -> None:
         if self._is_understocked() or not self.pool.idle:  # A buffer may have come back meanwhile.
-            self.pool.grow()
+            most = min(LEAST_SLOTS, self.slots - len(self.pool))
+            for buffer in pages.allocate_some(self.pool.size_bytes, most):
+                buffer.fill(0)
+                self.pool.add(buffer)
 
     def _work_out(self) -> None:
         self.contract = RankContract(self.terms, self._blocks)

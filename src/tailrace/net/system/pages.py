@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 BORROW_BYTES = 4 << 20
 """For a smaller payload, the copy costs less than the peer's answer."""
+HUGE_PAGE_BYTES = 2 << 20
 
 
 class Pages(mmap.mmap):
@@ -24,10 +25,27 @@ class Pages(mmap.mmap):
 def allocate(size_bytes: int) -> NDArray[np.uint8]:
     if size_bytes < BORROW_BYTES:
         return np.empty(size_bytes, np.uint8)
-    pages = Pages(-1, size_bytes, mmap.MAP_PRIVATE)
+    return _in_huge_pages(Pages(-1, size_bytes, mmap.MAP_PRIVATE), 0, size_bytes)
+
+
+def allocate_some(size_bytes: int, most: int) -> list[NDArray[np.uint8]]:
+    """Allocates `most` buffers side by side if that gets them huge pages, and otherwise one.
+
+    Looking up small pages takes a quarter of the time of a copy with cold caches.
+    """
+    stride = size_bytes + -size_bytes % mmap.PAGESIZE
+    if size_bytes >= BORROW_BYTES or most * stride < HUGE_PAGE_BYTES:
+        return [allocate(size_bytes)]
+    # The spare page lets the buffers begin at a huge page. It is never touched, and so takes no memory.
+    mapping = mmap.mmap(-1, most * stride + HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)
+    start = -np.frombuffer(mapping, np.uint8).ctypes.data % HUGE_PAGE_BYTES
+    return [row[:size_bytes] for row in _in_huge_pages(mapping, start, most * stride).reshape(most, stride)]
+
+
+def _in_huge_pages(mapping: mmap.mmap, start: int, size_bytes: int) -> NDArray[np.uint8]:
     with suppress(OSError):  # Some kernels have no huge pages.
-        pages.madvise(mmap.MADV_HUGEPAGE)
-    return np.ndarray(size_bytes, np.uint8, pages)
+        mapping.madvise(mmap.MADV_HUGEPAGE, start, size_bytes)
+    return np.ndarray(size_bytes, np.uint8, mapping, start)
 
 
 def behind(view: object) -> Pages | None:

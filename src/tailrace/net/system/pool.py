@@ -25,8 +25,8 @@ class Pool:
     def __len__(self) -> int:
         return len(self.idle) + len(self._lent)
 
-    def grow(self) -> None:
-        self.idle.appendleft(self._make(self.size_bytes))
+    def add(self, buffer: Buffer) -> None:
+        self.idle.appendleft(buffer)
 
     def take(self, size_bytes: int) -> memoryview:
         buffer = self.idle.pop() if self.idle else self._make(self.size_bytes)
