@@ -127,3 +127,35 @@ Three runs in turn with 0.3.0 and SST on the same cores, all on default settings
 
 On S the transfer has left the stall, and now counts towards the alert: the two together took 18 ms, and take 19 to 21.
 The target of half of SST's stall on S was met in one run of the three. SST's own was within twice a bare copy in the other two.
+
+## A tenth of a millisecond, found
+
+After ranks began to [summarise](summaries.md), S stalled 1.1 to 1.2 times as long as in 0.4.0. We had suspected the eight more Python calls in `put`.
+Timing each rank's put showed 88 µs of Python against 86, and 128 µs in the pass against 113. So it was the survey after all, though turning it off had not shown that.
+The slowest rank had lost its core in half of the steps, which makes its median jump between 0.4 and 0.8 ms from run to run.
+
+One thread copying and surveying a MiB that is in no cache, on a busy Zen 4, in µs. A plain copy into small pages takes 89 to 99.
+
+| Option | Time |
+|---|---|
+| The survey prefetches each stretch in one burst, as before | 109 to 117 |
+| **It leaves that to the copy, which prefetches line by line** | 99 to 112 |
+| The copy's stores inside the survey's loop | 125 to 139. Dropped. |
+| One more prefetch far ahead, to have the page looked up early | 102 to 115. Dropped. |
+| **The piece in huge pages** | 80 to 88 |
+
+We had expected the single loop to hide the arithmetic behind the memory. And we had [dropped huge pages](#the-slowest-of-64-ranks) once, judging by the slowest
+rank, which is too noisy to show 20 µs. Four buffers now lie side by side, so that none is rounded up to 2 MiB.
+
+With the caches swept before each put, and both versions in one run, the prefetching and less Python took a put from 315 to 262 µs. Huge pages took off another 12%.
+What is left around the copy is spread thinly: 27 µs to set the timer, 21 to check the arguments, and 10 to 14 for each of five other things.
+
+The background thread now wakes after 3 ms and not 2, when most of a node's small puts are over. That left the slowest rank's median about the same, and took its upper quartile
+from 0.68 to 0.71 ms to 0.60 to 0.75. On a busy machine it went from 0.66 to 0.47. It costs the alert 1 ms.
+
+Runs in turn cannot settle a difference of a tenth, since even the bare copies differ by half between runs. So we ran both versions at once, on the same cores,
+with their steps half a period apart.
+
+**The first step.** With `buffer` it had been reserved before the bridge knew of the loan. So it had a summary, whose pass the first `put` waited for. The first loan now cuts it anew.
+That `put` still gives the thread up to 5 ms. We did not have it send by itself: only the loop may write to the control link, and static arrays need the thread anyway. Not waiting
+would make the first result a whole step late for a solver that holds the GIL.
