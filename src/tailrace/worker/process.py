@@ -28,12 +28,10 @@ from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.blobs import Blob
 from tailrace.protocol.wire.campaign_messages import HELPER
 from tailrace.protocol.wire.messages import (
-    Amend,
     Assignment,
     Attach,
     Beat,
     Copy,
-    Install,
     Padding,
     ShardCopy,
     StateCopy,
@@ -187,10 +185,10 @@ class _StoreShell(Shell[Store]):
         if isinstance(message, Padding):
             self.connections[link].send(message, PADDING)
             self.connections[link].drain()
-        serving = self.machine.view.serving
+        placement, serving = self.machine.view.placement, self.machine.view.serving
         super().received(link, message, payload)
-        if isinstance(message, Install | Amend):
-            view = self.machine.view
+        # Any message may bring a new placement into force, since that can wait for a download from a peer.
+        if (view := self.machine.view).placement is not placement:
             if serving != view.serving:
                 logger.info("benched" if serving else "serving")
             self._intake.expect(sizes := view.piece_sizes())
