@@ -9,8 +9,8 @@ pace       One run changes between steps of 2 ms, steps of 5 s and bursts, with 
            "recovers_after" counts a stretch's steps before the first accepted one.
 flood      32 ranks put 1 MiB each to two workers of one core. After a warm-up, the rate grows by a quarter
            until the workers fall behind. Then 1.25, 3 and 12 times the best rate of those rungs are offered
-           in turn, for several rounds, since a machine's speed drifts. The capacity is what was analysed at
-           1.25 times, which just keeps the workers busy. The first third of each stretch is not counted.
+           in turn, for several rounds, since a machine's speed drifts. The capacity is the most that was
+           analysed at one of them, on average. The first third of each stretch is not counted.
 endure     100,000 tiny steps, with a subscriber that reads one result and then no more. Memory,
            descriptors and the alert's median delay are given for each tenth of the run.
 """
@@ -131,14 +131,15 @@ def flood(rate: float, seconds: float, rounds: int, seed: int) -> dict[str, Any]
             rungs.append(offer(rate := 1.25 * rate))
         best = max(rung["analysed"] for rung in rungs)
         played = [[offer(factor * best) for factor in FLOOD_FACTORS] for _ in range(rounds)]
-        capacity = float(np.mean([stretches[0]["analysed"] for stretches in played]))
+        by_factor = list(zip(*played, strict=True))
+        capacity = max(float(np.mean([each["analysed"] for each in stretches])) for stretches in by_factor)
         figures = {
             f"times_{factor}": {
                 "offered": round(np.mean([each["offered"] for each in stretches])),
                 "analysed": (analysed := [each["analysed"] for each in stretches]),
                 "of_capacity": round(float(np.mean(analysed)) / capacity, 2),
             }
-            for factor, stretches in zip(FLOOD_FACTORS, zip(*played, strict=True), strict=True)
+            for factor, stretches in zip(FLOOD_FACTORS, by_factor, strict=True)
         }
         return {
             "rungs": [rung["analysed"] for rung in rungs],

@@ -259,7 +259,7 @@ class _Reader:
 
     def __init__(self) -> None:
         self._seen: dict[int, tuple[Any, bool]] = {}
-        self._cuts: dict[Hashable, _Cut] = {}
+        self._cuts: dict[Hashable, Formula] = {}
 
     def read(self, node: GraphNode | adapter.Slicing) -> _Call | _StandIn:
         if isinstance(node, DaskTask) and isinstance(node.func, _StandIn):
@@ -276,8 +276,9 @@ class _Reader:
 
     def _slicing(self, getitem: Any, source: Hashable, index: tuple[slice, ...]) -> _Call:
         key = (getitem, *map(_ENDS, index))
-        cut = self._cuts.get(key) or self._cuts.setdefault(key, _Cut(getitem, index))
-        return _Call((APPLY, cut, [(INPUT, 0)], {}), [source], False, None, cut)
+        if (formula := self._cuts.get(key)) is None:
+            formula = self._cuts[key] = APPLY, _Cut(getitem, index), [(INPUT, 0)], {}
+        return _Call(formula, [source], False, None, formula[1])
 
     def _formula(self, node: Any) -> Formula:
         if type(node) in _PLAIN:
