@@ -108,6 +108,8 @@ class Outbox:
                 continue
             if not entry.admitted:
                 self._finish(step, None if step < schedule.unknown_before else "skipped")
+            elif step in schedule.abandoned:
+                self._finish(step, None)
             elif step not in schedule.uncommitted and _has_lasting_verdict(step, entry, schedule):
                 # An aborted run may have given up on this very piece, and committed the step as lost.
                 status: PutStatus | None = None if schedule.aborted and entry.unconfirmed else "accepted"

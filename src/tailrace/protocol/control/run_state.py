@@ -87,6 +87,8 @@ class Schedule(Message):
     """The leased steps that will soon expire. A rank keeps their second copy, to save the traffic."""
     unreplicated: list[int] = []
     """The offered and leased steps whose second copy must stay on the ranks, for want of workers' memory."""
+    abandoned: list[int] = []
+    """The latest admitted steps that every pipeline has given up. They stay pending for good."""
     aborted: str = ""
     """Which rank failed first, and how."""
     unknown_before: int = 0

@@ -9,14 +9,13 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Draining, JobEntry
 from tailrace.protocol.control.progress_report import ProgressReport
-from tailrace.protocol.control.run_state import Cursor, RunState, Skip
+from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.wire.messages import Report
 from tailrace.scheduler.placement.demand import Demand
 from tailrace.scheduler.placement.memory_plan import Budget
 
 NEXT_RUN_STEPS = 2
 """The room that the next run needs, to receive one step while it analyses another."""
-GIVEN_UP = "suspended: the step was still pending when its run ended, and the next run needed its memory"
 
 
 def are_all_stuck(jobs: Iterable[JobEntry], run_state: RunState, progress: ProgressReport | None) -> bool:
@@ -36,26 +35,15 @@ def are_all_stuck(jobs: Iterable[JobEntry], run_state: RunState, progress: Progr
     return bool(behind) and behind <= progress.pipelines.stuck
 
 
-def with_room_for_next_run(run_state: RunState, budget: Budget) -> RunState:
-    """Ends the leases on the latest pending steps, until jobs like these would fit beside the rest.
-
-    No rank was told `accepted` for a step that has neither been committed nor had room for a second copy.
-    Only a pipeline's last steps go, so no result can depend on them.
-    """
+def has_room_for_next_run(budget: Budget, run_state: RunState) -> bool:
+    """Whether jobs like those of the budget would fit beside the steps that this run's pipelines lease."""
     budget, unreplicated = budget.without_cover or budget, run_state.schedule.unreplicated
-    cursors = {pipeline: cursor for pipeline, cursor in run_state.cursors.items() if not cursor.is_draining}
     held = sum(
         budget.cost([pipeline]) * (1 + budget.copy_cost * (step not in unreplicated))
-        for pipeline, cursor in cursors.items()
+        for pipeline, cursor in run_state.cursors.items()
         for step in cursor.leased
     )
-    for step in sorted(unreplicated, reverse=True):
-        for pipeline, cursor in cursors.items():
-            if held + NEXT_RUN_STEPS > budget.room and cursor.uncommitted()[-1:] == [step]:
-                skips = [*cursor.skips, Skip(step, step + 1, GIVEN_UP)]
-                cursors[pipeline] = replace(cursor, leased=cursor.leased[:-1], skips=skips)
-                held -= budget.cost([pipeline])
-    return replace(run_state, cursors=run_state.cursors | cursors)
+    return held + NEXT_RUN_STEPS <= budget.room
 
 
 def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[JobEntry, dict[int, Cursor]]:
