@@ -9,12 +9,17 @@ from msgspec.structs import replace
 import tailrace
 from tailrace.graph import Contract, compile_job, source
 from tailrace.graph.functions import lists
+from tailrace.net.frames import MAX_MESSAGE_BYTES
 from tailrace.protocol.arrays import index_lists
 from tailrace.protocol.arrays.declaration import assemble
+from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.wire import documents
+from tailrace.protocol.wire.messages import Submit
 from tailrace.scheduler.jobs import validation
+from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.placement.demand import Claim, Demand
 from tests.unit.harness import Simulation
+from tests.unit.machines import member
 from tests.unit.test_pushdown import LAYOUTS, SHAPE, Ranks
 
 ROWS, CELLS = [0, 1, 3, 4, 7, 9, 10], [2, 3, 5, 11, 12, 13, 30, 31, 47, 60, 69]
@@ -121,7 +126,7 @@ def test_a_list_may_be_read_across_neighbouring_blocks_of_one_rank():
     np.testing.assert_array_equal([each.value for each in results], FIELDS[..., CELLS])
 
 
-def test_the_scheduler_refuses_lists_that_a_rank_could_not_take(monkeypatch):
+def test_the_scheduler_refuses_lists_that_a_rank_could_not_take():
     ranks = Ranks("float64", random.Random(0))
     job = job_of(ranks, {"y": lambda x: x[..., CELLS]})
     run = documents.Run("", ranks.layouts, [""] * 3, [None] * 3, 1.0)
@@ -137,5 +142,31 @@ def test_the_scheduler_refuses_lists_that_a_rank_could_not_take(monkeypatch):
     assert not isinstance(answer(CELLS), str)
     for wrong in CELLS[:-1], [*CELLS[:-1], 70], [*CELLS[:-2], 69, 60], []:
         assert "does not fit" in answer(wrong)
-    monkeypatch.setattr(validation, "MAX_LISTED", len(CELLS) - 1)
-    assert "pick 11 indices of one rank" in answer(CELLS)
+
+
+def test_the_lists_of_all_jobs_together_must_fit_in_a_ranks_contract(monkeypatch):
+    assert validation.MAX_LISTED * index_lists.DTYPE.itemsize <= MAX_MESSAGE_BYTES // 2
+    monkeypatch.setattr(validation, "MAX_LISTED", 2 * len(CELLS) - 2)
+    ranks, registry = Ranks("float64", random.Random(0)), JobRegistry()
+    registry.open(documents.Run("", ranks.layouts, [""] * 3, [None] * 3, 1.0))
+    placement = registry.place(Placement(run="earlier"), 1, ([member("a"), member("b")], []), {}, {})
+
+    def submit(number, cells):
+        job = compile_job(f"job {number}", {"y": ranks.x[..., cells]}, None)
+        return registry.submit(Submit(number), documents.pack(job), placement)
+
+    assert submit(1, CELLS) == submit(2, CELLS) == ""
+    assert "pick 21 indices of one rank" in submit(3, CELLS[1:])
+    registry.cancel(1)
+    registry.cancel(2)
+    assert submit(3, CELLS[1:]) == ""
+
+
+@pytest.mark.parametrize("seed", range(len(LAYOUTS)))
+def test_the_plan_has_room_for_lists_beside_each_other_and_beside_the_field(seed):
+    rng = random.Random(seed)
+    ranks, analyses = Ranks("float64", rng), ANALYSES | ON_WHOLE_LINES
+    specs = job_of(ranks, dict(rng.sample(sorted(analyses.items()), 4)) | {"field": lambda x: x}).analyses
+    run = documents.Run("", ranks.layouts, [""] * 3, [None] * 3, 1.0)
+    planned = Demand(run, [Claim(n, 0, spec) for n, spec in enumerate(specs)]).whole
+    assert all(planned >= [ranks.cut(specs, rank).bulk_bytes for rank in range(3)])

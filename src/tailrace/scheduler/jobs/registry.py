@@ -153,7 +153,11 @@ class JobRegistry:
             return NUMBER_TAKEN
         if (self.running(spec.name) or self.table.active_campaign(spec.name)) and not request.replace:
             return NAME_TAKEN
-        return self.why_not_steer([each.steers for each in spec.analyses]) or spec
+        return (
+            self.why_not_steer([each.steers for each in spec.analyses])
+            or validation.why_too_many_listed([*self._specs.values(), spec])
+            or spec
+        )
 
     def _plan(self, request: Submit, spec: JobSpec, placement: Placement, campaign: int) -> _Plan | str:
         """Finds room and a first step for a job, or returns why there is none. It changes no job."""

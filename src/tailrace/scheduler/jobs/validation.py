@@ -1,6 +1,8 @@
 """Checking a submitted job against the run, so that no document can upset the scheduler or a store."""
 
 import zlib
+from collections import defaultdict
+from collections.abc import Iterable
 
 import msgspec
 import numpy as np
@@ -17,8 +19,8 @@ from tailrace.protocol.wire.documents import Run
 MAX_ANALYSES = 1024
 MAX_FRAGMENTS = 1 << 17
 MAX_FIGURE = 1 << 60
-MAX_LISTED = 1 << 23
-"""The most indices in a job's lists for one rank, which is sent all of them in one message."""
+MAX_LISTED = 1 << 24
+"""The most indices in all jobs' lists for one rank. They fill half of the one message that brings them."""
 
 
 def open_job(packed: Payload, run: Run | None) -> JobSpec | str:
@@ -38,21 +40,22 @@ def open_job(packed: Payload, run: Run | None) -> JobSpec | str:
         return f"it has {len(names):,} analyses, and a job takes from 1 to {MAX_ANALYSES:,}."
     if not 0 <= spec.read_bytes < MAX_FIGURE or not all(_fits(each, run) for each in spec.analyses):
         return "its document does not fit the run's arrays."
-    if (listed := _most_listed(spec)) > MAX_LISTED:
-        return (
-            f"its lists pick {listed:,} indices of one rank, and {MAX_LISTED:,} is the most: "
-            "take a slice, and mask that with np.where."
-        )
     return spec
 
 
-def _most_listed(spec: JobSpec) -> int:
-    sizes: dict[int, dict[str, int]] = {}
-    for analysis in filter(lambda each: each.index_lists, spec.analyses):
+def why_too_many_listed(jobs: Iterable[JobSpec]) -> str:
+    """Why some rank could not be sent the lists of all these jobs. Empty if each can."""
+    sizes: defaultdict[int, dict[str, int]] = defaultdict(dict)
+    for analysis in (each for job in jobs for each in job.analyses if each.index_lists):
         for rank, reads in analysis.reads.items():
-            own = {digest: len(analysis.index_lists[digest]) for digest in documents.lists_of(reads)}
-            sizes.setdefault(rank, {}).update(own)
-    return max((sum(own.values()) for own in sizes.values()), default=0) // index_lists.DTYPE.itemsize
+            sizes[rank] |= {digest: len(analysis.index_lists[digest]) for digest in documents.lists_of(reads)}
+    listed = max((sum(own.values()) for own in sizes.values()), default=0) // index_lists.DTYPE.itemsize
+    if listed <= MAX_LISTED:
+        return ""
+    return (
+        f"its lists and those of the running jobs would pick {listed:,} indices of one rank, and "
+        f"{MAX_LISTED:,} is the most: take a slice, and mask that with np.where."
+    )
 
 
 def _fits(analysis: AnalysisSpec, run: Run) -> bool:
