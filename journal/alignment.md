@@ -140,6 +140,11 @@ The step is still published as `failed`, though the next value covers it. As `ok
 would be published as false, and might steer the simulation. A state of format 1 has no times, so the scan's own refusal tells the watermark, and one step is lost.
 A new clock that passes the old one within one used step is still taken for a stray.
 
+We first reserved nothing for the second state. With an average that just fitted two workers of 700 MB, a stray time raised a worker's peak from 557 to 696 MB.
+Always reserving it would take half as much again for every average, which is 3 GB a worker for a whole field of the target run, to save one step at a rare event.
+So only a small state keeps it, and has it reserved. "Small" is the test that already lets an analysis run several steps at once. A large state's new clock counts from its
+second step, as it does when a restart falls between the two, and `since` says so. The same run then peaked at 576 MB.
+
 ## Not done: the 3-D FFT's compile time
 
 For 4,096 ranks it makes 619,000 tasks, of which 524,000 cut one part for each pair of cells in two exchanges of 64 by 64. No function takes

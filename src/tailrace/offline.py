@@ -204,7 +204,7 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         elif outcome.status != "failed":
             versions[step] = saved_states(emitted, states)
             if is_behind:
-                watermark, failure = clocks.after_step_behind(watermark, None, step, time)
+                watermark, failure = clocks.after_step_behind(watermark, None, step, time, keep=True)
                 if failure:
                     outcome, value = tasks.Outcome(0, step, "failed", failure), b""
             else:

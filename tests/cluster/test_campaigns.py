@@ -330,3 +330,25 @@ def test_an_average_begins_afresh_when_a_restart_has_a_new_clock(fault):
     assert [each.since for each in good] == [0] * 3 + [4] * 6
     np.testing.assert_allclose([each.value for each in good], [(each.since + each.step) / 2 for each in good])
     assert [each.step for each in good if "time went back" in each.reason] == [5]
+
+
+@pytest.mark.parametrize(("clock", "since"), [(13, 0), (1, 3)])
+def test_a_checkpoint_and_a_save_at_a_step_that_went_back_hold_the_old_state(tmp_path, clock, since):
+    """Step 2 goes back and ends the run. The next run shows that it was a stray, or began a new clock."""
+
+    def play(first, times, **options):
+        arrays = {"x": tailrace.Block((3,), (0,), (3,), "float64")}
+        with tailrace.LocalCluster(workers=1) as cluster, tailrace.Client(cluster.address) as client:
+            job = client.submit(lambda arrays: {"mean": tailrace.time_average(arrays["x"])[:, 0]}, **options)
+            bridge = tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays, first_step=first)
+            for step, time in enumerate(times, first):
+                assert bridge.wait_for_analysis(60)
+                bridge.put({"x": np.full(3, float(step))}, time=time, checkpoint=step == 2)
+            bridge.close()
+            results = list(job.latest().results("mean", timeout=60))
+            job.save(tmp_path)
+        return results[-1]
+
+    assert play(0, [10, 11, 0], name="edge").status == "failed"
+    last = play(3, [clock, clock + 1], name="edge", resume=tmp_path)
+    assert (last.value, last.since) == (pytest.approx((since + 4) / 2), since)

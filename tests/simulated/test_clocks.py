@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import tailrace
+from tailrace.scheduler.placement import memory_plan
 from tests.simulated import campaign
 from tests.simulated.campaign import Campaign, HeadReader, Run
 
@@ -45,9 +46,12 @@ def results_of(played, seed):
         first_step, clock = run.position, run.clock
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_an_average_covers_every_step_of_its_clock_and_no_stray_one(seed, monkeypatch):
+@pytest.mark.parametrize(("seed", "is_large"), [(0, False), (1, False), (2, False), (3, True), (4, True)])
+def test_an_average_covers_every_step_of_its_clock_and_no_stray_one(seed, is_large, monkeypatch):
+    """A large state has no room for a second one beside it, so its new clock counts from the second step."""
     monkeypatch.setattr(campaign, "recipe", recipe)
+    if is_large:
+        monkeypatch.setattr(memory_plan, "RUN_AHEAD_SHARE", 0)
     covered, restarts = [], 0
     for results in results_of(Campaign(seed), seed):
         behind = []
@@ -55,6 +59,8 @@ def test_an_average_covers_every_step_of_its_clock_and_no_stray_one(seed, monkey
             now, is_afresh = (got.step, got.time, weight), False
             if not covered or got.time >= covered[-1][1]:
                 covered, behind = [*covered, now], []
+            elif behind and is_large:
+                covered, behind, is_afresh = [now], [], True
             elif behind and got.time >= behind[0][1]:
                 covered, behind, is_afresh = [*behind, now], [], True
             else:

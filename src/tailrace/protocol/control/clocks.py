@@ -4,6 +4,9 @@ One such step may have a stray time, or be the first of a new clock, and only th
 runs from the initial state, and its state is kept beside the old one. The step fails, as no value is known to
 be right. If the next step is behind too, it goes on from the new state, and otherwise from the old one.
 
+That takes memory for one more version of the state. A large state has none, so its new clock counts from the
+second step. It would otherwise need half as much memory again, for the sake of one step.
+
 The task drivers and the coordinator all ask these functions, so they agree on a step's starting state.
 """
 
@@ -34,6 +37,11 @@ def went_back(time: float, latest: float) -> str:
     return f"a time average needs times that do not go back, but {time:g} follows {latest:g}"
 
 
+def keeps_second_state(steps_at_once: int) -> bool:
+    """Whether a new clock's first state is kept. Only an analysis with a small state runs steps at once."""
+    return steps_at_once > 1
+
+
 def _latest_time(watermark: Watermark, past: RestoreSource | None) -> float | None:
     if watermark.times.last is None and watermark.state_version == RESUMED and past and past.origin:
         return past.origin.times.last
@@ -49,21 +57,22 @@ def starting_version(watermark: Watermark, past: RestoreSource | None, time: flo
     """The version of the state that a step at this time starts from, or None for the initial state."""
     if not is_behind(watermark, past, time):
         return watermark.state_version
-    return watermark.new_clock.step if watermark.new_clock else None
+    return watermark.new_clock.state_version if watermark.new_clock else None
 
 
 def after_step_behind(
-    watermark: Watermark, past: RestoreSource | None, step: int, time: float
+    watermark: Watermark, past: RestoreSource | None, step: int, time: float, *, keep: bool
 ) -> tuple[Watermark, str]:
     """The watermark once such a step has made its state, and why the step fails all the same, if it does."""
     if (first := watermark.new_clock) is None:
         latest = _latest_time(watermark, past)
         assert latest is not None
-        failure = f"{went_back(time, latest)}. If the next step is behind too, the analysis begins again here"
-        return replace(watermark, new_clock=NewClock(step, time)), failure
-    times = Times(first.time, time)
+        failure = f"{went_back(time, latest)}. If the next step is behind too, the analysis begins again"
+        return replace(watermark, new_clock=NewClock(time, step if keep else None)), failure
+    since, first_time = (step, time) if first.state_version is None else (first.state_version, first.time)
+    times = Times(first_time, time)
     return replace(
-        watermark, state_version=step, since=first.step, remark=AFTER_NEW_CLOCK, times=times, new_clock=None
+        watermark, state_version=step, since=since, remark=AFTER_NEW_CLOCK, times=times, new_clock=None
     ), ""
 
 

@@ -59,10 +59,11 @@ class Checkpoint(NamedTuple):
 
 
 class NewClock(NamedTuple):
-    """A step whose time went back, and whose state holds that step alone. See `clocks`."""
+    """A step whose time went back, and which may be the first of a new clock. See `clocks`."""
 
-    step: int
     time: float
+    state_version: int | None
+    """That of the state which holds this step alone, or None if there is no room to keep it."""
 
 
 class Watermark(Struct, frozen=True, array_like=True):
@@ -93,7 +94,8 @@ class Watermark(Struct, frozen=True, array_like=True):
     def state_versions(self) -> set[int]:
         """The versions of the states that the analysis still needs."""
         versions = [self.state_version, *(each.state_version for each in self.checkpoints)]
-        return {each for each in (*versions, self.new_clock and self.new_clock.step) if each is not None}
+        versions += [self.new_clock.state_version] if self.new_clock else []
+        return {each for each in versions if each is not None}
 
 
 class Live(Struct, frozen=True, tag=True, array_like=True):

@@ -14,7 +14,7 @@ from statistics import median_high
 
 import numpy as np
 
-from tailrace.protocol.control import memory
+from tailrace.protocol.control import clocks, memory
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.wire.documents import COPY_BYTES_PER_S, LEAST_SLOTS, MOST_STEPS, buffer_slots
@@ -157,8 +157,10 @@ class _Loads:
         """What the analyses take whatever their backlog: as state in the store, and in the executors."""
         state, tasks, scratch = (np.zeros(self._count) for _ in range(3))
         for _, _, spec in self._demand.claims:
-            state += (1 + spec.snapshots) * self.of_partitions(spec.state_bytes, copies=2)
-            state += self.steps_at_once(spec) * self.renewed(spec, copies=2)
+            at_once = self.steps_at_once(spec)
+            for_new_clock = spec.states.follows_clock and clocks.keeps_second_state(at_once)
+            state += (1 + spec.snapshots + for_new_clock) * self.of_partitions(spec.state_bytes, copies=2)
+            state += at_once * self.renewed(spec, copies=2)
             # An executor keeps what it renews, and has two more versions of the state that it is updating.
             tasks += memory.EXECUTOR_BASE_BYTES + 2 * max(spec.state_bytes.values(), default=0)
             tasks += self.renewed(spec, copies=1)

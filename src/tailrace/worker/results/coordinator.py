@@ -150,7 +150,8 @@ class Coordinator:
             watermark = clocks.after_refusal(watermark, ended.state_time)
         elif self._follows_clock and state_version == step and clocks.is_behind(watermark, self._past, time):
             assert time is not None
-            watermark, failure = clocks.after_step_behind(watermark, self._past, step, time)
+            keep = clocks.keeps_second_state(self._view.pipelines[self._pipeline.id].at_once)
+            watermark, failure = clocks.after_step_behind(watermark, self._past, step, time, keep=keep)
             if failure:
                 ended, payload = m.Ended(self._pipeline.id, step, "failed", failure), b""
         else:
