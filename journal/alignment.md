@@ -145,12 +145,6 @@ Always reserving it would take half as much again for every average, which is 3 
 So only a small state keeps it, and has it reserved. "Small" is the test that already lets an analysis run several steps at once. A large state's new clock counts from its
 second step, as it does when a restart falls between the two, and `since` says so. The same run then peaked at 576 MB.
 
-## Not done: the 3-D FFT's compile time
-
-For 4,096 ranks it makes 619,000 tasks, of which 524,000 cut one part for each pair of cells in two exchanges of 64 by 64. No function takes
-more than an eighth of the time, so halving it takes fewer tasks. Going through the ranks' own blocks between the two would need three exchanges of 16, so 197,000 parts,
-but would move the field once more on every step. We did not try it.
-
 ## A test that failed once
 
 One run of an old test failed, and no rerun did. Python's ranges of one element are equal whatever their strides, so a cache gave back

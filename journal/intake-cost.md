@@ -68,3 +68,27 @@ a Zen 3 at `4fbf32b`, with all answers right:
 
 The target was over 90% in each, and the second run misses it. The host kept the last two runs waiting, so their capacities are too low, and
 their shares say little.
+
+The rungs and the flood were measured half a minute apart, and the machine's speed drifts: at one offered rate, stretches of one run gave 23 to 35 steps a second. So the benchmark now
+offers 1.25, 3 and 12 times the best rung in turn, three times over. Five runs in a row on an idle Zen 3 at `94d3bbb`, in analysed steps a second:
+
+| Run | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| At 1.25 times | 33.3 | 34.7 | 28.1 | 30.1 | 27.9 |
+| At 3 times | 34.9 | 35.3 | 31.5 | 34.0 | 31.4 |
+| At 12 times, which came to 10.6 to 12.8 times the row above | 29.7 | 31.2 | 26.7 | 32.6 | 30.0 |
+| That as a share of the first row | 89% | 90% | 95% | 108% | 108% |
+| And of the second | 85% | 88% | 85% | 96% | 96% |
+
+I had meant the first row for the capacity, but it is the lower one in every run. At 1.25 times the backlog grows throughout the stretch, so the workers also take in pieces that they have
+yet to analyse. The old rungs had the same bias, which with the drift explains shares over 100%. The capacity is now the best of the three rates, and **by that the target is missed**.
+
+The loss is real: 14 of the 15 floods were slower than the stretch before, by 3.4 steps a second on average. We looked for it on a busy Zen 5, where the ranks could not always reach the rate.
+
+| Guess | Trial | Result |
+|---|---|---|
+| Offers come too late, and workers idle | An analysis that sleeps, at 44, 105 and 420 steps a second | No. It analysed 33 to 36 at each, and never paused for over 41 ms. |
+| Ranks move between the workers | The five runs | No. Each ended with 16 and 16. |
+| The stores do more | Their CPU time at 105 and 420 steps a second, with four ranks and equally many analysed | About 2% of a core more, spread over sending and the records of skipped steps. With 32 ranks at 250 a second, nothing showed. |
+
+That accounts for a fifth of the loss. Untried: that the 16 busy rank processes slow the workers' cores through shared caches, which ranks on another machine would not.

@@ -9,6 +9,8 @@ state could not survive another decomposition, and with 64 kB pieces it would be
 global sketch (252 MB a step into one worker), subsampling (misses lines and points), float32 sums (1.8% noise on a large mean), and bases
 of 8 bits or bfloat16 (34° and more).
 
+The sections up to [A smaller sketch](#a-smaller-sketch-that-measures-its-error) describe the first version, as of `e9c3403`. That section has what has changed since.
+
 ## Which elements share a bucket
 
 Only the last of these was built. The figures of the others are worked out, not measured.
@@ -163,3 +165,70 @@ Both passed the check against the batch PCA. The run is short, which flatters th
 | Largest worker | 30 GB | 1.1 GB |
 | Delay: median, worst | 12 s, 22 s | 0.25 s, 0.38 s |
 | Worst variance, and angle | 3e-8, 0.003° | 0.19%, 0.45° |
+
+## A smaller sketch that measures its error
+
+The first version had three misses: a state of 62% of a 256 MB field, an `error` that was far too high for small modes, and a slow fold for short runs.
+
+### The state
+
+| Change | Bytes for each sum | Sums for 256 MB | State |
+|---|---|---|---|
+| At first | 301 | 524,288 | 158 MB |
+| The basis in the bits that float32 data gets | 225 | | |
+| A batch of 7 steps in place of 17 | 145 | | |
+| Tiles that double at five times the size | 145 | 294,912 | 43 MB, of which 35 are held on average |
+
+The basis had float64's bits only because the sums are float64, but the fold's own errors are a hundred times those of 16 bits. The long batch saves traffic
+that a sketch hardly has. The fewer tiles are a real price: on the 768 MB cube, the worst variance of a spread field went from about 0.28% to 0.32%, and `error` from 0.38% to 0.44%.
+Snapshots in float32 would have saved 28 bytes more, but need an origin against a large static background, and fail for float64 fields beyond float32's range. We did not build that.
+
+### `error`
+
+A second, independent fold would double the state or halve the accuracy. But it need not have buckets of its own. Each element now goes to two sums of one bucket,
+with independent signs, and both count towards every inner product. That is as accurate as a fold with twice the buckets, so the square shrank from 256 to 192.
+If an element is alone in its bucket, the two squares are equal. If several meet, the difference of the squares has the distribution of their error. So the
+variance of a mode's error is the sum of those squared differences, and it is zero where the mode is exact. It needs every bucket, since a sample misses small overlaps, and took 8 ms a tile in a profile.
+
+That left two faults (`a2190a7`). A line along a middle axis has one or two collisions, which the two sums either both hide or both show, so `error` was within a factor of five in
+only 49% of its places. And a smooth mode in a block of 12³ was once 5.9% off. So 192 patches that lie behind each other now share one random shift, and each adds a point of a
+lattice, whose points are at least 13 apart (`59c3576`). A search gave the step (35, 91), which also keeps the first few points furthest apart.
+
+These are the errors of the squared lengths of four random modes at each of 1,000 places. The lattice gives neighbouring places the same luck, so its figures are over 1,000 random shapes.
+
+| Mode | Exact: random shifts, lattice | Over 2.5% off | Worst | `error` within five times |
+|---|---|---|---|---|
+| 4³ cells | 99%, 100% | 0.5%, never | 10%, 0 | 100%, 100% |
+| 12³ cells | 40%, 97% | 0.13%, 0.03% | 3.2%, 3.9% | 96%, 99.6% |
+| 30³ cells | never, 1% | never, never | 1.9%, 1.6% | 99%, 98% |
+| A line along a middle axis | 18%, 100% | 0.05%, never | 2.6%, 0 | 49%, 100% |
+| A line along the first or the last axis | 98 to 99%, 97 to 98% | 0.2 to 0.4%, 0.6 to 0.8% | 6.8%, 6.7% | 99%, 100% |
+
+On the cube of 577³ itself the lattice is unlucky with the last row: 11% of its lines collide, and 3% are over 2.5% off. `error` showed them. Putting all patches on
+one lattice would make those lines exact too, but then a comb with a period of 4,096 in a flat field would fall into nine buckets.
+
+### The loop
+
+The fold now takes blocks of 16 rows of one patch, in the order of memory. A block has one hash, and its loops all have the same length, so their branches are predicted.
+A field with one long axis runs along that axis, whatever its stride, which replaced the loops for short lines. Milliseconds for 48 MB, in turn on a busy Zen 5:
+
+| Piece | One sum, line by line | Two sums, in blocks |
+|---|---|---|
+| A square, and a block | 3.8, 4.2 | 6.1, 6.8 |
+| One axis | 3.6 | 9.6 |
+| A slab, and one across the fastest axis | 8.0, 14.1 | 9.7, 11.0 |
+| A pencil in Fortran order | 10.8 | 9.8 |
+| Runs of 8, and of 14 | 35, 22 | 25, 27 |
+| (N, 3), (N, 3, 3), (3, N, 3) | 13, 51, 44 | 10.5, 11.5, 10.5 |
+
+So the second sum costs long runs 0.04 to 0.1 s a step, which the smaller state has to give back. Signs held as float64 were no faster. In turn with the first version on a machine with a load of 30 to 45, a step on a
+cluster took 0.93 CPU s against 1.16 for slabs across the fastest axis, and 0.87 against 0.94 for Fortran pencils. Later runs of the new one took 0.6 to 0.73 s, so the machine moves these more than the change does.
+
+With 4,096 pieces of 64 kB, a step took 5.5 CPU s against 6.7. I had taken that for the sketch's cost, but its tasks are only 0.35 s of it, and were 0.45 s before the tiles' overlaps were cached.
+The rest is spent outside the tasks, on taking in 4,096 pieces.
+
+### A fault that fewer bits brought out
+
+With the 16-bit basis, modes at newly published points came out as noise. A weak direction is a sum of steps that nearly cancel. Points that have missed some
+of those steps have only a part of the sum, which is as long as any row. Scaled by the direction's tiny length, it set the unit that a feature's rows share, and the others were rounded away.
+The first version had this fault too: with amplitudes of 0.5^i, it failed the test that allows 3%. Such points now store all their rows on the scale of the longest.

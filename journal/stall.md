@@ -159,3 +159,35 @@ with their steps half a period apart.
 **The first step.** With `buffer` it had been reserved before the bridge knew of the loan. So it had a summary, whose pass the first `put` waited for. The first loan now cuts it anew.
 That `put` still gives the thread up to 5 ms. We did not have it send by itself: only the loop may write to the control link, and static arrays need the thread anyway. Not waiting
 would make the first result a whole step late for a solver that holds the GIL.
+
+## What a `put` that does not wait waits for
+
+One run of 0.4.0, with 4,096 ranks and 256 workers on 32 cores, had 1,208 of 98,304 puts over the bound of 200 ms. With `wait=False`, `put` can wait for these, in 0.4.0 as today:
+
+| For | When | Bounded |
+|---|---|---|
+| A core | Whenever the kernel takes it away. | No |
+| The GIL | The background thread gets it after asking for 5 ms. It is a batch thread, and keeps the GIL while it waits for a core. | No |
+| The bridge's lock | That thread holds it while it handles a message. | Only as the GIL is |
+| The garbage collector | Either thread can start it. | No |
+| The background thread, on purpose | If that thread was late for over half of the step, `put` takes the solver for one that holds the GIL, and lets the thread catch up. | 25 ms and then 50 ms, but waking needs the lock, the GIL and a core |
+
+Since 0.4.0 such a starved `put` may also wait for a failover, up to 150 ms in all. Nothing else is new, and the ordinary hand-over only sets a timer.
+
+We ran a sixteenth of that case (`benchmarks.live --ranks 256 --workers 16 --processes 4 --chunk 4 4 64 --no-wait`), and read each thread's CPU time, its
+time in the kernel's run queue and the collector's time around every `put`. These are single runs of 6,144 puts on a busy machine. The times are means over the puts of over 20 ms.
+
+| Version, cores | Slowest rank, median step | Puts over 20 ms | Of those, caught up | `put` | Its own CPU | Waiting for a core: it, and the thread | Collector |
+|---|---|---|---|---|---|---|---|
+| Today, all 32 | 1.1 ms | 0 | | | | | |
+| 0.4.0, all 32, at a busier time | 18 ms | 10 | 0 | 46 ms | 0.2 ms | 25 and 3 ms | 0.02 ms |
+| 0.4.0, two, as in that run | 65 ms | 20 | 0 | 54 ms | 0.2 ms | 32 and 13 ms | 0.03 ms |
+| Today, two | 94 ms | 35 | 0 | 61 ms | 0.4 ms | 34 and 20 ms | 0 |
+| 0.4.0, one | 164 ms | 179 | 148 | 87 ms | 0.3 ms | 27 and 71 ms | 0.4 ms |
+| Today, one | 131 ms | 53 | 20 | 90 ms | 0.2 ms | 34 and 42 ms | 0 |
+
+So `put` waits for a core: for its own, or for that of the background thread, which has the GIL. The lock was taken at the start of only 7 puts in a run at most. The longest collection within a put took
+49 ms, on one core, and under 1 ms in the other runs. On one core the thread is late enough to look starved, and the catching up makes more puts slow.
+
+The 1,208 are 0.8 for each process and step. That fits a machine on which the one slow put of each process took over 200 ms, where later runs had 120 to 130 ms for the slowest. We have no trace of that run, so this is an inference.
+We changed nothing. Telling a thread that lacks a core from one that lacks the GIL would spare the catching up, but only ranks that have no core of their own would gain.

@@ -139,7 +139,7 @@ The alert takes a fiftieth of SST's 929 ms on L, for a target of a fortieth. On 
 The target of 1.8 GB/s a core on L is missed.
 
 With 4,096 ranks in 64 processes and `--no-wait`, none of 98,304 timed puts overran the bound of 200 ms (53dfe84), and the stall's median and worst were 132 and 172 ms.
-On 0.4.0 one process overran it in one step, with 120 and 218 ms. These are single runs on two machines. An earlier run of 0.4.0 had 1,208 overruns, which did not recur and stay unexplained.
+On 0.4.0 one process overran it in one step, with 120 and 218 ms. These are single runs on two machines. An earlier run of 0.4.0 had 1,208 overruns, which did not recur. [stall.md](stall.md#what-a-put-that-does-not-wait-waits-for) explains them.
 
 ## The report waits too
 
