@@ -37,11 +37,11 @@ def _hindrances() -> tuple[float, int]:
 
     The bridges' thread counts because it may lose its core while it holds the GIL.
     """
-    threads = [each for each in threading.enumerate() if each.name == "tailrace"]
-    paths = (
-        Path(f"/proc/self/task/{each.native_id}/schedstat") for each in (threading.current_thread(), *threads)
-    )
-    queued_ns = sum(int(path.read_bytes().split()[1]) for path in paths)
+    queued_ns = 0
+    for thread in threading.enumerate():
+        if thread.name == "tailrace" or thread is threading.current_thread():
+            with open(f"/proc/self/task/{thread.native_id}/schedstat", "rb", buffering=0) as file:
+                queued_ns += int(file.read(100).split()[1])
     return queued_ns / 1e9, resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
 
 
