@@ -48,7 +48,7 @@ from tailrace.protocol.wire.tasks import (
 )
 
 BATCH_TASKS = 128
-BATCH_BYTES = 16 << 20
+BATCH_BYTES = 4 << 20
 """One call of `work` stops at either limit, so that its caller soon hears of earlier steps' inputs."""
 
 Emitted: TypeAlias = list[tuple[Output, Payload]]
