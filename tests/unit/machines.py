@@ -43,10 +43,10 @@ def job(number, priority=0, *, state="running", revision=1, replaces=None, **pip
     return JobEntry(number, f"job{number}", RUN.id, state, 32, 1.0, pipelines, priority, revision, replaces)
 
 
-def job_document(name, run=RUN.id, *, stateful=False, depth=0):
-    """Its one analysis reads all of both ranks. A stateful one carries state at rank 0's partition."""
+def job_document(name, run=RUN.id, *, stateful=False, state_at=0, depth=0):
+    """Its one analysis reads all of both ranks. A stateful one carries state at the partition `state_at`."""
     reads = {rank: [Read("x", blocks["x"].box)] for rank, blocks in enumerate(BLOCKS)}
-    state_bytes = {0: 8} if stateful else {}
+    state_bytes = {state_at: 8} if stateful else {}
     analysis = AnalysisSpec(
         name, Steps(), depth, reads, [0, 1, COORDINATOR], state_bytes, {}, Program({}, {}, {})
     )
@@ -125,7 +125,7 @@ class DrivenStore(Driver):
     Its standby is "b".
     """
 
-    def __init__(self, *, stateful=False, depth=0, at_once=4):
+    def __init__(self, *, stateful=False, state_at=0, depth=0, at_once=4):
         super().__init__(Store(member("a")))
         self.serial = 0
         self.placement = Placement(
@@ -140,7 +140,8 @@ class DrivenStore(Driver):
         )
         self.flush()
         self.hear(SCHEDULER, m.Fetched(RUN.id), payload=documents.pack(RUN))
-        self.hear(SCHEDULER, m.Fetched("1"), payload=job_document("job1", stateful=stateful, depth=depth))
+        document = job_document("job1", stateful=stateful, state_at=state_at, depth=depth)
+        self.hear(SCHEDULER, m.Fetched("1"), payload=document)
         self.install(self.placement, RunState())
         for rank in range(2):
             self.hear(f"rank{rank}", m.Attach(RUN.id, 1, rank))

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from tailrace.protocol.control.jobs import COORDINATOR
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.run_state import GivenUp, RunState, Schedule
@@ -10,6 +11,7 @@ from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire import tasks
+from tailrace.worker.cluster.peers import BULK_BYTES
 from tests.unit.machines import RANK_TIMEOUT_TICKS, RUN, DrivenStore, job, job_document, member, piece
 
 NOBODY = frozenset()
@@ -65,6 +67,34 @@ def test_the_messages_of_an_earlier_epoch_change_nothing(store):
     store.hear("prober", m.Probe())
     (stats,) = store.take("prober", m.WorkerStats)
     assert (stats.running, stats.version, stats.run_state.schedule.reached) == (True, (2, 1), 0)
+
+
+def finish_step_0(state_at, state_bytes, value_bytes):
+    store = DrivenStore(stateful=True, state_at=state_at)
+    store.follow([0, 1], reached=2)
+    store.put(0)
+    store.confirm()
+    store.fed(tasks.Carry)
+    store.hear(EXECUTOR, tasks.Carried(1, 0, state_at), payload=bytes(state_bytes))
+    store.hear(EXECUTOR, tasks.Outcome(1, 0, "ok"), payload=bytes(value_bytes))
+    return store
+
+
+def test_a_result_follows_a_small_state_to_the_standby_and_the_next_step_waits_for_neither():
+    store = finish_step_0(COORDINATOR, BULK_BYTES - 1, BULK_BYTES - 1)
+    assert [carry.step for carry in store.fed(tasks.Carry)] == [1]
+    assert store.records() == []
+    assert [key.kind for key in store.confirm()] == [m.Kind.STATE, m.Kind.RESULT]
+    assert store.records() == [(0, 1, "ok")]
+
+
+@pytest.mark.parametrize("sizes", [(COORDINATOR, BULK_BYTES, 8), (COORDINATOR, 8, BULK_BYTES), (0, 8, 8)])
+def test_a_result_that_could_overtake_its_state_waits_until_the_standby_has_that(sizes):
+    store = finish_step_0(*sizes)
+    assert store.fed(tasks.Carry) == []
+    assert [key.kind for key in store.confirm()] == [m.Kind.STATE]
+    assert [carry.step for carry in store.fed(tasks.Carry)] == [1]
+    assert [key.kind for key in store.confirm()] == [m.Kind.RESULT]
 
 
 def test_a_new_epoch_voids_the_state_past_its_fence_and_keeps_the_pieces():

@@ -1,7 +1,7 @@
 """The worker that settles an analysis' steps, one after the other, and writes their records.
 
-A step's record is written once its carried state is on two workers. It is committed, and visible, once
-the record is on two workers as well.
+A step's record is written once its carried state is on two workers, or is sure to reach the standby before
+the record does. It is committed, and visible, once the record is on two workers as well.
 """
 
 from math import isfinite
@@ -128,7 +128,7 @@ class Coordinator:
         unsure = False
         if ended and time is not None and ended.status == "failed":
             pass
-        elif ended and time is not None and self._is_replicated(ended):
+        elif ended and time is not None and self._is_safe(ended, payload):
             if self._past and self._past.awaits:  # Only its origin can say which steps the state covers.
                 return False
             state_version = step if self._state_partitions else None
@@ -190,10 +190,17 @@ class Coordinator:
             watermark, state_version=state_version, since=since, remark=remark, times=Times(first_time, time)
         )
 
-    def _is_replicated(self, ended: m.Ended) -> bool:
-        """Whether all that the step has made is on two workers. A step in warm-up has no shards."""
+    def _is_safe(self, ended: m.Ended, value: Payload) -> bool:
+        """Whether all that the step has made will be on two workers by the time that its record is.
+
+        The coordinator's own state goes to the same standby as the record. Waiting for it to be confirmed
+        would add a round trip to every step, and steps with state cannot overlap. Warm-up has no shards.
+        """
         sharding = self._shards.size_bytes.keys() if self._shards and ended.status == "ok" else set[int]()
         saved, sharded = self._saved.get(ended.step, set()), self._sharded.get(ended.step, set())
+        own = m.Key(m.Kind.STATE, ended.step, COORDINATOR, self._pipeline.id)
+        if self._services.replicas.goes_ahead_of(own, value):
+            saved = saved | {COORDINATOR}
         return saved >= self._state_partitions and sharded >= sharding
 
     def _index_capture(self, ended: m.Ended) -> tuple[CaptureIndex | None, str]:

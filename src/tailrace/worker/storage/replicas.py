@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire.blobs import Blobs, messages
 from tailrace.protocol.wire.messages import Channel, Copy, Got, Have, Key, Kind, Lack, TileCopy, Want
-from tailrace.worker.cluster.peers import Peers
+from tailrace.worker.cluster.peers import BULK_BYTES, Peers
 from tailrace.worker.view import View
 
 BATCH_KEYS = 128
@@ -86,6 +86,16 @@ class Replicas:
         """Whether both of its workers hold it."""
         item = self.get(key)
         return item is not None and item.shared and not item.waiting
+
+    def goes_ahead_of(self, key: Key, payload: Payload) -> bool:
+        """Whether a fresh item is sure to reach the standby before a later one with this payload does.
+
+        Small items share one link, which delivers in order. One with blobs may have to be sent again in full.
+        """
+        item = self.get(key)
+        if item is None or not item.shared or item.blobs:
+            return False
+        return max(len(item.payload), len(payload)) < BULK_BYTES
 
     def seal(self) -> None:
         self._sources.clear()
