@@ -97,6 +97,15 @@ def test_a_window_holds_a_moment_of_the_rate_and_never_less_than_a_few_packets()
         assert window_bytes(1e15) == sockets.MOST_WINDOW_BYTES
 
 
+def test_a_window_lets_the_rate_double_on_a_link_with_a_long_round_trip():
+    info, receiver = bytearray(sockets.TCP_INFO_MIN_RTT_US.stop), mock.Mock()
+    info[sockets.TCP_INFO_MIN_RTT_US] = struct.pack("I", 200_000)
+    receiver.getsockopt = lambda level, option, *_: info if option == socket.TCP_INFO else 1448
+    sockets.limit_window(receiver, 1e8)
+    _, _, window_bytes = receiver.setsockopt.call_args.args
+    assert window_bytes / 0.2 >= 2e8
+
+
 def test_a_batch_of_pieces_ends_when_it_is_full_or_when_no_more_come():
     async def hand_over():
         batches, executor, drained = Batches(), mock.Mock(), asyncio.Event()

@@ -15,6 +15,8 @@ CONTROL_LINK_RETRY_MS = 2000
 PROBE_S = 1
 QUEUE_S = 0.02
 """How long the bytes of a link with a limited window may keep other packets waiting in the network."""
+ROUND_TRIPS = 2
+"""A window holds this many round trips of the rate. With one, the rate could barely grow on a long link."""
 LEAST_WINDOW_SEGMENTS = 4
 """With fewer packets under way, TCP would notice a loss only by a timeout."""
 LEAST_WINDOW_BYTES = 128 << 10
@@ -63,7 +65,7 @@ def make_control_link(sock: socket.socket) -> None:
 
 
 def limit_window(sock: socket.socket, bytes_per_s: float) -> None:
-    """Lets the peer have only as much under way as this rate needs, and `QUEUE_S` more.
+    """Lets the peer have only as much under way as this rate needs to double, and `QUEUE_S` more.
 
     Left alone, TCP sends more until the slowest hop's queue overflows. Every other packet on that hop then
     waits behind the whole queue, or is dropped. The kernel may widen the window again, so repeat the call.
@@ -72,7 +74,7 @@ def limit_window(sock: socket.socket, bytes_per_s: float) -> None:
     round_trip_s = int.from_bytes(info[TCP_INFO_MIN_RTT_US], sys.byteorder) / 1e6
     segment_bytes = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
     window_bytes = max(
-        round(bytes_per_s * (round_trip_s + QUEUE_S)),
+        round(bytes_per_s * (ROUND_TRIPS * round_trip_s + QUEUE_S)),
         LEAST_WINDOW_SEGMENTS * segment_bytes,
         LEAST_WINDOW_BYTES,
     )
