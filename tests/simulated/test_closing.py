@@ -78,6 +78,37 @@ def test_a_rank_in_a_hurry_does_not_wait_that_long(options):
     assert close_with_the_next_put(story, **options) < 3.0
 
 
+def test_the_wait_leaves_time_to_copy_a_backlog():
+    story = on_slow_links(spread=0)
+    story.world.hung.add(100)
+    story.world.run(2 * PERIOD_S)
+    story.world.copy_s = TRANSFER_S / 2
+    assert close_with_the_next_put(story, timeout_s=6.0) < 6.0
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_step_is_made_safe_though_its_primary_fails_during_the_wait(fault):
+    story = on_slow_links(spread=0)
+    world, primary = story.world, story.primary(0)
+    copies = copies_between_workers(story)
+    world.hung.add(100)
+    step = story.simulation.position
+    assert world.run(2 * PERIOD_S, lambda: all(len(each) > step for each in story.simulation.receipts))
+    story.simulation.halted = set(range(SIZE))
+    world.run(0.01)
+    ranks = [node.machine for node in story.simulation.nodes]
+    for rank in ranks:
+        rank.close()
+    world.run(TRANSFER_S + COMMIT_WAIT_S / 2)
+    assert copies == [] and all(rank.outbox.pending() for rank in ranks)
+    if fault == "kill":
+        world.kill(primary)
+    else:
+        primary.paused = True
+    assert world.run(COMMIT_WAIT_S + 3 * TRANSFER_S, lambda: all(rank.is_closed(firm=True) for rank in ranks))
+    assert not any(rank.outbox.undelivered() for rank in ranks)
+
+
 def test_a_closing_rank_waits_for_no_commit_of_a_suspended_analysis():
     story = on_slow_links(spread=0)
     story.world.hung.add(200)

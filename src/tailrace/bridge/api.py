@@ -255,7 +255,7 @@ class Bridge:
             )
 
     def close(self, timeout: float | Literal["auto"] | None = "auto", *, failure: str = "") -> Summary:
-        """Hands over the pending steps. Waits for the cluster, and never for another rank.
+        """Hands over the pending steps. Waits for the cluster, and needs no other rank to close.
 
         A `failure` says why the simulation is ending early, and has the run shown as aborted.
         """

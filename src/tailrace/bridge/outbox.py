@@ -67,7 +67,7 @@ class Outbox:
     @property
     def is_confirmed(self) -> bool:
         """Whether the primary is known to hold all that was sent."""
-        return not any(entry.sent and entry.unconfirmed for entry in self.entries.values())
+        return not any(entry.sent and entry.copies and entry.unconfirmed for entry in self.entries.values())
 
     def held(self) -> list[int]:
         """The steps that it still holds copies of, oldest first."""

@@ -255,16 +255,16 @@ class Rank(Machine):
     def _awaits_commit(self) -> bool:
         """Whether it is closing, and may still expect a commit to make second copies needless.
 
-        At least half of the timeout is left for those copies. A simulation that has failed is about to be
-        killed, so it does not wait.
+        It leaves half of the timeout for those copies, or more if the slowest link may need that for its
+        pieces. A simulation that has failed is about to be killed, so it does not wait.
         """
         closing = self.closing
-        return (
-            closing is not None
-            and not closing.failure
-            and self._commit_wait_ticks * TICK_S < COMMIT_WAIT_FACTOR * self.intake_s
-            and (self.ticks - closing.began_at) * TICK_S < closing.timeout_s / 2
-        )
+        if closing is None or closing.failure or not (pieces := len(self.outbox.in_slots())):
+            return False
+        slowest_s = COMMIT_WAIT_FACTOR * self.intake_s
+        left_s = closing.timeout_s - (self.ticks - closing.began_at) * TICK_S
+        has_time = left_s > max(closing.timeout_s / 2, pieces * slowest_s)
+        return has_time and self._commit_wait_ticks * TICK_S < slowest_s
 
     def _note_intake(self, intake_s: float) -> None:
         """A closing rank keeps the longest time, since its primary measures afresh in a new epoch."""
