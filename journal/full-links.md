@@ -54,7 +54,14 @@ waits for the slowest worker, whose link was up to four times slower than others
 | Wait for as long as a commit usually takes | An analysis that needs five minutes would hold the whole simulation for that long, where a copy takes a second. |
 | Wait while the scheduler says that the analyses keep up | The scheduler may be gone, or another rank may not have put the step, so it needs a time limit as well. |
 
-A rank does not wait if a suspended analysis needs one of its pending steps, if it closes with a failure, or beyond half of its timeout.
+A rank does not wait if it has no elements to copy, if a suspended analysis needs one of its pending steps, or if it closes with a failure.
+
+At first it waited for up to half of its timeout. In the simulator, a rank with three pending steps then overran a timeout of 6 s, where copying at once took 4.1 s.
+So it now also leaves four transfer times for each piece that it holds.
+
+**Beyond 16 workers the wait was off.** A worker's shell set up its timing when it saw an `Amend`. All but the first 16 workers download the job from a peer, and apply the `Amend` only after that,
+so they expected no pieces and reported a transfer time of 0. They faulted in no buffers ahead either, which is how we saw it: in the records of the full-size run, only about 16 workers' memory grew
+before the first step. The shell now looks at the placement itself. The simulator has no shell, and could not have found this.
 
 ## The alert
 
@@ -87,11 +94,24 @@ and the windows followed it down.
 The larger floor has its price on links this slow. With every step copied, the POD now takes 13.8 to 20.2 s, still with no eviction. With a worker killed (`--kill --steps 6 --processes 1`)
 it takes 7.0 to 8.9 s, where it took 7.8 to 9.9 s and 17.6 s for the last step.
 
-Tailrace still gives way to traffic that keeps far more than that queued. A link with a long round trip was not tried, since this kernel cannot delay packets.
+Tailrace still gives way to traffic that keeps far more than that queued.
 
-Over loopback, with 12 ranks of 48 MB, five runs' results took 123 to 154 ms with the limit and 119 to 135 ms without. That is within the noise of this machine.
+**A window of one round trip was too small for long links.** The rate could then grow by only 20 ms' worth in each round trip, after it had halved in every tick of TCP's slow start.
+We measured it through a delay line between two TUN devices, which delays acknowledgements too, with 16 pieces of 12 MB. The times are those of a step after the first, in seconds.
 
-## Still open
+| Round trips in the window | 20 ms, 1 Gbit/s | 100 ms, 1 Gbit/s | 200 ms, 400 Mbit/s |
+|---|---|---|---|
+| No limit | 1.6 | 1.7 | 4.1 |
+| One | 1.6 | 1.9 to 2.0 | 5.6 to 7.0 |
+| **Two** | | 1.7 to 1.8 | 4.1 |
+| Three | | 1.7 | 4.1 |
 
-`submit` took 12 s at full size, and 2 s at 1/16. Compiling that job takes 1.2 CPU s here, and the workers' usage shows their executors loaded after about 3 s, and idle from then on.
-We think that the rest went to the ranks' first buffers, which 16 ranks faulted in on one thread and 64 on one machine. That was not measured.
+Over loopback, with 12 ranks of 48 MB, seven runs took 319 to 420 ms of a worker's CPU time a step with the limit, and seven took 311 to 406 ms without. The results' delays overlapped likewise.
+
+## Why `submit` took 12 s
+
+It took 12 s at full size, and 2 s at 1/16. The cause was the benchmark's 16 ranks in one process. `submit` waits until every rank has its contract, and a rank says so before it faults in its buffers.
+But the bridges of one process share a thread, so the last one's answer waits for the others' buffers. On those virtual machines the workers needed about 0.2 s for 48 MB of fresh pages.
+
+With that delay added to each buffer here, `submit` took 4.7 s for 16 ranks in one process, and 0.04 s for 16 processes. At full size the contracts also came at different times,
+so we think that the late ones waited for more rounds of buffers. A simulation has one rank in each process, so we changed nothing.
