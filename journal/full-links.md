@@ -59,7 +59,7 @@ A rank does not wait if it has no elements to copy, if a suspended analysis need
 At first it waited for up to half of its timeout. In the simulator, a rank with three pending steps then overran a timeout of 6 s, where copying at once took 4.1 s.
 So it now also leaves four transfer times for each piece that it holds.
 
-**Beyond 16 workers the wait was off.** A worker's shell set up its timing when it saw an `Amend`. All but the first 16 workers download the job from a peer, and apply the `Amend` only after that,
+**Beyond 16 workers the wait was off until the next epoch.** A worker's shell set up its timing when it saw an `Amend`. All but the first 16 workers download the job from a peer, and apply the `Amend` only after that,
 so they expected no pieces and reported a transfer time of 0. They faulted in no buffers ahead either, which is how we saw it: in the records of the full-size run, only about 16 workers' memory grew
 before the first step. The shell now looks at the placement itself. The simulator has no shell, and could not have found this.
 
