@@ -90,18 +90,25 @@ are `pending`, so the first promise does not cover them.
 | Always drop its pending steps at the run's end | Not built. A slow analysis would lose them even where they are in nobody's way. |
 | **Drop its latest pending steps, until two steps fit beside the rest** (`b9e6f6e`) | In the simulator, with Halden's ratio of room to step, the next run's job is taken and skips nothing. |
 
+Those steps were first reported as `skipped`. But they had been admitted, and a rank with nothing to send may have had them `accepted`, which breaks the third promise with no fault.
+They are now `lost`, like any admitted step that some rank never delivers. The pipeline keeps its leases and only the pieces go, so no verdict is ever taken back.
+
+### During a run
+
 We first thought that a run in progress had no need of this, with only 2 of 360 stories starving. But those had five workers, where giving up cover doubles the room.
 On 256 it frees next to nothing. With that gain taken away, the others skipped steps in 20 of 93 new stories, mostly because a job came in the 20 s before a hang is known.
-So the same rule now holds during a run, and 4 of 96 still skip. (More jobs are admitted, so the stories differ.)
 
-| Question | Answer |
-|---|---|
-| What if the analysis wakes just then, and commits a step that it has lost? | A later lag would reach back to the wrong step. So steps are given up only with a new epoch, which fixes where it resumes. The others are starving anyway. |
-| What are the ranks told? | `accepted` if another analysis got the step. Otherwise it stays `pending` for good. `skipped` would be nicer, but a rank with nothing to send may have had it accepted. |
-| Why not leave the pieces on the ranks, and fetch them when it wakes? | Not built. They would pin the buffers that the others need. |
+So we built the same for a run in progress (`ff76b23`), and then 4 of 96 stories skipped. In one, two analyses hung. In three, the other analysis lagged by two steps and its ranks held the GIL.
+We took it out again:
 
-In one of the four, two analyses hang. In three, the other analysis lags by two steps and its ranks hold the GIL. Such a rank must have a lag taken off it before it
-has a buffer to vote with, which costs it a step each time. What a hung analysis keeps beyond its pending steps cannot be given up: that would break the first promise to keep the sixth.
+- It took a verdict back while ranks were still acting on it. Some could have the step `accepted`, while the others had it `pending` for good in the middle of a run, and the result said `skipped`.
+- Ranks dropped their pieces on one scheduler's word. A takeover just then could have brought the leases back without them. (We saw this by reading, and did not script it.)
+- It needed an epoch of its own, in case the analysis woke just then, and a list of such steps in every schedule.
+- An analysis that was slow for 30 s lost steps that it would have finished. The simulator's seed 2050182 found that within 200 seeds.
+- The limit stayed in the manual all the same.
+
+Without it, the others skip whole steps, with a reason, until somebody cancels the hung analysis. Nothing is lost that way.
+Leaving the pieces on the ranks until the analysis wakes was not built, since they would pin the buffers that the others need.
 
 The simulator's check of the stores' memory cannot hold when a partition cuts off three of six workers that have the least memory (seed 2100205), since an offered step cannot be taken back.
 Only the seeds with the least memory allow for that, and only until a store holds a step that was offered after the losses.

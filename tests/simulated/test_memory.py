@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.run_state import Schedule
-from tailrace.scheduler.flow import leases
 from tailrace.scheduler.flow.credit import Credit
 from tailrace.scheduler.jobs import drain
 from tailrace.scheduler.placement import memory_plan
+from tailrace.worker.execution.task_driver import DROPPED
 from tests.checker.judge import judge
 from tests.checker.records import Excuses, Record
 from tests.simulated import users
@@ -180,49 +180,10 @@ def without_spare_cover(monkeypatch):
     monkeypatch.setattr(memory_plan._Loads, "of_ranks", always_covered)
 
 
-@pytest.mark.parametrize("holds_gil", [False, True])
-@pytest.mark.parametrize(
-    ("steps", "first", "second", "priority", "gap_s"),
-    [
-        (3.0, "total", "total", 0, 1),
-        (3.0, "total", "total", 0, 2 * STUCK_S),
-        (6.1, "total", "climb", 1, 5),
-        (5.2, "climb", "climb", 0, 5),
-    ],
-)
-@pytest.mark.usefixtures("without_spare_cover")
-def test_a_hung_analysis_gives_up_pending_steps_for_a_later_job(
-    steps, first, second, priority, gap_s, holds_gil
-):
-    with tight_story(steps, analysis=first, holds_gil=holds_gil) as story:
-        world, simulation = story.world, story.simulation
-        story.cancel(100)
-        story.reader = story.submit(200, first)
-        world.run(25)
-        world.hung.add(200)
-        world.run(gap_s)
-        later = story.submit(300, second, priority=priority)
-        later.reading.priority = priority
-        assert goes_on(story, later)
-        world.hung.clear()
-        world.run(10)
-        simulation.last_step = simulation.position + 3
-        assert world.run(60, lambda: story.reader.done and later.done and all(simulation.closed))
-        given_up = {got.step for got in story.results if got.reason == leases.GIVEN_UP}
-        assert given_up
-        assert {*simulation.closed[0].undelivered} == given_up - {*used(later)}
-        readers = {"first": (story.reader, first), "later": (later, second)}
-        models = {name: users.models(SIZE, used(reader))[kind] for name, (reader, kind) in readers.items()}
-        for name, (reader, _) in readers.items():
-            reader.reading.analysis = name
-        record = Record(simulation.logs(), [story.reader.reading, later.reading])
-        assert judge(record, models, Excuses(undelivered=True, suspended=frozenset(["first"]))) == []
-
-
 @pytest.mark.parametrize("hung_for_s", [4, 2 * STUCK_S])
 @pytest.mark.parametrize("steps", [5.2, 6.27])
 @pytest.mark.usefixtures("without_spare_cover")
-def test_a_hung_analysis_gives_up_pending_steps_if_the_next_run_needs_their_room(steps, hung_for_s):
+def test_a_hung_analysis_loses_pending_steps_if_the_next_run_needs_their_room(steps, hung_for_s):
     with tight_story(steps) as story:
         world, hung = story.world, story.submit(200, "climb")
         world.run(10)
@@ -239,12 +200,34 @@ def test_a_hung_analysis_gives_up_pending_steps_if_the_next_run_needs_their_room
         assert statuses(following, 1) == {"ok"}
         world.hung.clear()
         assert world.run(20, lambda: hung.done)
-        given_up = [got.step for got in hung.reading.results if got.reason == leases.GIVEN_UP]
+        given_up = [got.step for got in hung.reading.results if got.status == "lost"]
         assert given_up and set(given_up) <= set(pending)
+        assert {got.reason for got in hung.reading.results if got.step in given_up} == {DROPPED}
         assert set(held) - set(given_up) <= set(used(hung))
         assert {got.value for got in hung.reading.results if got.status == "ok"} == {
             users.cell(SIZE - 1, step) - users.cell(SIZE - 1, before) for before, step in pairwise(used(hung))
         }
+
+
+@pytest.mark.parametrize("holds_gil", [False, True])
+@pytest.mark.usefixtures("without_spare_cover")
+def test_a_step_that_makes_way_is_not_called_skipped_after_a_rank_with_nothing_to_send_had_it_accepted(
+    holds_gil,
+):
+    with tight_story(3.2, analysis="tail", waits=True, holds_gil=holds_gil) as story:
+        world, first = story.world, story.simulation
+        world.hung.add(100)
+        world.run(10)
+        first.last_step = first.position + 1
+        assert world.run(STUCK_S + 15, lambda: all(first.closed))
+        following = Simulation(world, SIZE, 1.0, 4 * PIECE_BYTES, name="next")
+        assert world.run(STUCK_S, lambda: all(node.machine.session for node in following.nodes))
+        world.hung.clear()
+        assert world.run(20, lambda: story.reader.done)
+        dropped = [got.step for got in story.results if "next run" in got.reason]
+        assert dropped and {first.receipts[0][step][0].status for step in dropped} == {"accepted"}
+        record = Record(first.logs(), [story.reader.reading])
+        assert judge(record, users.models(SIZE, used(story.reader)), Excuses(undelivered=True)) == []
 
 
 def test_the_last_two_workers_copy_no_more_of_a_hung_analysis_steps_than_they_have_room_for():
@@ -329,26 +312,15 @@ def test_a_second_analysis_is_refused_if_a_hang_of_the_first_would_leave_it_no_r
 
 
 @pytest.mark.usefixtures("as_if_large")
-def test_a_job_with_a_lag_and_the_others_go_on_beside_a_suspended_analysis():
+def test_a_job_is_refused_if_its_lag_would_stop_the_others_beside_a_suspended_analysis():
     with tight_story(6.2, analysis="climb") as story:
         other = story.submit(200, "total")
         story.world.hung.add(100)
         assert goes_on(story, other)
-        assert goes_on(story, story.submit(300, "climb"))
-        assert goes_on(story, other)
-
-
-@pytest.mark.usefixtures("as_if_large")
-def test_a_job_is_refused_if_its_lag_would_stop_the_others_beside_a_suspended_analysis_accepted_steps():
-    with users.rows_by_rank(PIECE_BYTES // 8), data_room(8.2 * STEP_BYTES):
-        story = Story(5, period_s=1.0, buffer_bytes=4 * PIECE_BYTES + 100)
-        other = story.submit(200, "corner")
-        story.world.hung.add(100)
-        assert goes_on(story, other)
-        assert refusal_of(story, 300, "change").endswith("Cancel '100'.")
+        assert refusal_of(story, 300, "climb").endswith("Cancel '100'.")
         assert goes_on(story, other)
         story.cancel(100)
-        assert not refusal_of(story, 400, "change")
+        assert not refusal_of(story, 400, "climb")
 
 
 @pytest.mark.usefixtures("as_if_large")

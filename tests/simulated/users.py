@@ -109,6 +109,8 @@ def job_spec(size, names):
         "climb": peak - peak.lag(1),
         "peaks": tailrace.scan(_accumulate, np.int64(0), peak),
     }
+    if "tail" in names:  # It needs a second rank.
+        analyses["tail"] = x[:, length(0) :].sum(axis=1)
     if "even" in names:  # Only "even" reads rank 0, so on odd steps that rank sends just the time.
         analyses["even"] = source("", layouts["sparse"]).sum(axis=1)
         analyses["slope"] = tailrace.derivative(x[:, -1:]).sum(axis=1)
@@ -155,6 +157,7 @@ def models(size, accepted, lossy=False, lost=()):
         "peaks": RunningSum(peak),
         "rare": OfStep(lambda step: 3 * whole(step)),
         "corner": OfStep(lambda step: cell(0, step)),
+        "tail": OfStep(lambda step: whole(step) - length(0) * cell(0, step)),
     }
 
 

@@ -377,6 +377,18 @@ def test_a_closing_rank_hands_over_large_steps_one_at_a_time_and_no_expired_one(
     assert [each.key.kind for each in driven.sent(m.Copy)] == [m.Kind.END_MARKER]
 
 
+def test_a_step_that_was_sent_before_its_verdict_does_not_hold_up_the_handover(monkeypatch):
+    monkeypatch.setattr("tailrace.bridge.outbox.HANDOVER_BYTES", VALUES.nbytes)
+    driven = Driven(offers=[0, 1])
+    driven.hear("old", admitted(0, offers=[1]))
+    for _ in range(2):
+        driven.put()
+    driven.rank.prepare_for_pause()
+    assert [each.key for each in driven.sent(m.Copy)] == [piece(0), piece(1)]
+    driven.rank.close()
+    assert [each.keys for each in driven.sent(m.Replicate)] == [[piece(0)]]
+
+
 @pytest.mark.parametrize(
     ("cluster", "ticks"),
     [("takes its steps", TIMEOUTS.drain), ("is silent", TIMEOUTS.abandon), ("refuses", TIMEOUTS.failover)],

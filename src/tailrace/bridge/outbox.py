@@ -108,8 +108,6 @@ class Outbox:
                 continue
             if not entry.admitted:
                 self._finish(step, None if step < schedule.unknown_before else "skipped")
-            elif step in schedule.abandoned:
-                self._finish(step, None)
             elif step not in schedule.uncommitted and _has_lasting_verdict(step, entry, schedule):
                 # An aborted run may have given up on this very piece, and committed the step as lost.
                 status: PutStatus | None = None if schedule.aborted and entry.unconfirmed else "accepted"
@@ -178,8 +176,8 @@ class Outbox:
         """
         moving_bytes = 0
         for step, entry in sorted(self.entries.items(), reverse=True):
-            has_room = entry.sent and step not in schedule.unreplicated
-            if entry.is_empty or (has_room and moving_bytes < HANDOVER_BYTES):
+            may_go = entry.sent and entry.admitted and step not in schedule.unreplicated
+            if entry.is_empty or (may_go and moving_bytes < HANDOVER_BYTES):
                 self.replicate([step])
                 moving_bytes += sum(len(payload) for _, payload in (entry.copies or {}).values())
 

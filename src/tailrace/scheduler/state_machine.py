@@ -295,8 +295,7 @@ class Scheduler(Machine):
     def _should_regroup(self, phase: Running) -> bool:
         """Whether to start a new epoch now. A planned change normally waits for a boundary between steps."""
         is_sealed = self.phase is not phase  # The root's silence may just have caused that.
-        is_blocked = self.registry.admission.needs_new_epoch
-        if is_sealed or is_blocked or self.membership.blocklist.has_detour_begun(self.ticks):
+        if is_sealed or self.membership.blocklist.has_detour_begun(self.ticks):
             return True
         moving = self._balance.wants_move
         planned = (

@@ -58,6 +58,13 @@ class Cursor(Struct, frozen=True, array_like=True):
     """Its steps are those of an earlier run."""
     since: int = 0
     """The first step that it can be given, where that is later than `first`."""
+    dropped_from: int = FOREVER
+    """For a draining pipeline: the step from which its pending pieces have made way for the next run."""
+
+    @property
+    def kept(self) -> list[int]:
+        """The leased steps whose pieces the workers keep."""
+        return [step for step in self.leased if step < self.dropped_from]
 
     def uncommitted(self, watermark: Watermark | None = None) -> list[int]:
         """The leased steps from the cursor's watermark on, or from a newer `watermark`."""
@@ -87,8 +94,6 @@ class Schedule(Message):
     """The leased steps that will soon expire. A rank keeps their second copy, to save the traffic."""
     unreplicated: list[int] = []
     """The offered and leased steps whose second copy must stay on the ranks, for want of workers' memory."""
-    abandoned: list[int] = []
-    """The latest admitted steps that every pipeline has given up. They stay pending for good."""
     aborted: str = ""
     """Which rank failed first, and how."""
     unknown_before: int = 0

@@ -55,8 +55,6 @@ class Admission:
         """The workers without which the cluster may be unable to go on, in words."""
         self.bottleneck = ""
         """The link or the cores that have been measured to have no headroom, in words."""
-        self.needs_new_epoch = False
-        """Whether hung pipelines have to give up steps, for the others to get any."""
         self._awaited_priority: int | None = None
         """The highest priority among the recipes that are still being made ready for the run's first step."""
         self._first_offer_at: float | None = None
@@ -140,9 +138,6 @@ class Admission:
     def install(self, placement: Placement, budget: Budget) -> RunState:
         """Starts a new epoch, and returns its first run state."""
         self.amend(placement, budget)
-        if self.needs_new_epoch:
-            self._run_state = self._making_room(self._running, budget) or self.run_state
-        self.needs_new_epoch = False
         before, running = (
             self.run_state,
             {pipeline.id for job in placement.running() for pipeline in job.pipelines},
@@ -172,23 +167,10 @@ class Admission:
         hung = [each for each in self._running if any(n.id in stuck for n in each.pipelines)]
         if not hung:
             return []
-        return [] if self._making_room([*self._running, job], budget) else hung
-
-    def _making_room(self, running: Sequence[JobEntry], budget: Budget) -> RunState | None:
-        """The run state once the hung pipelines are suspended, and have left the others room for a step.
-
-        It is None if even giving up their pending steps would not do that.
-        """
-        stuck = self.progress.pipelines.stuck if self.progress else frozenset()
-        budget = budget.without_cover or budget
-        earlier = {step: self._budgets.get(step, self.budget) for step in self.run_state.schedule.leased}
-
-        def has_room(run_state: RunState) -> bool:
-            run_state = leases.suspend(run_state, stuck, running, budget)
-            return Credit(run_state, running, budget, MAX_CREDITS, earlier).catch_up()
-
-        run_state = leases.give_up_pending(self.run_state, stuck, running, has_room)
-        return leases.suspend(run_state, stuck, running, budget) if has_room(run_state) else None
+        running, budget = [*self._running, job], budget.without_cover or budget
+        run_state = leases.suspend(self.run_state, stuck, running, budget)
+        earlier = {step: self._budgets.get(step, self.budget) for step in run_state.schedule.leased}
+        return [] if Credit(run_state, running, budget, MAX_CREDITS, earlier).catch_up() else hung
 
     def absorb(self, progress: ProgressReport, now: float) -> None:
         """Applies a progress report: admits the offers that all ranks voted for, and moves the leases on."""
@@ -359,10 +341,6 @@ class Admission:
             self._use(self._planned)
         elif credit.is_top_starved():  # Their steps were admitted when there was more room, as before a loss.
             self._use(self._planned.without_cover or self._planned)
-            relieved = self._making_room(running, self._planned) or self.run_state
-            self.needs_new_epoch = any(
-                cursor.leased != self.run_state.cursors[n].leased for n, cursor in relieved.cursors.items()
-            )
         self._suspend(self._in_the_way(credit.full, progress))
 
     def _admit_copies(self) -> None:

@@ -1,6 +1,6 @@
 """Each pipeline's cursor: when it starts, how far it has come, and which steps' pieces it still needs."""
 
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from itertools import count
 
 from msgspec.structs import replace
@@ -9,10 +9,9 @@ from tailrace.protocol.control.placement import JobEntry, Pipeline, Watermark
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import Cursor, RunState, Skip
 from tailrace.scheduler.flow.credit import UNREADY, active_pipelines, kept_lags, top_pipelines
-from tailrace.scheduler.placement.memory_plan import MAX_CREDITS, Budget
+from tailrace.scheduler.placement.memory_plan import Budget
 
 EARLIER_OVERLOAD = "overload: other analyses were behind when the job started"
-GIVEN_UP = "suspended: the step was still pending, and other analyses needed its memory"
 
 
 def start_jobs(run_state: RunState, jobs: Sequence[JobEntry], progress: ProgressReport) -> RunState:
@@ -142,38 +141,6 @@ def suspend(
     if not cursors:
         return run_state
     return summarise(replace(run_state, cursors=run_state.cursors | cursors), running, budget, heard=0)
-
-
-def give_up_pending(
-    run_state: RunState,
-    hung: Collection[int],
-    jobs: Sequence[JobEntry],
-    has_room: Callable[[RunState], bool],
-) -> RunState:
-    """Takes the latest pending steps from the hung pipelines, until there is room or none is left.
-
-    No rank was told `accepted` for a piece that has neither been committed nor had room for a second copy.
-    The result must go out with a new epoch, which voids any work on those steps.
-    """
-    pipelines = [pipeline for job in jobs for pipeline in job.pipelines]
-    for step in sorted(run_state.schedule.unreplicated, reverse=True):
-        for pipeline in (each for each in pipelines if each.id in hung and each.id in run_state.cursors):
-            cursor, schedule = run_state.cursors[pipeline.id], run_state.schedule
-            is_last = cursor.uncommitted()[-1:] == [step] and step >= pipeline.resume.step
-            if not is_last or has_room(run_state):
-                continue
-            skips = [*cursor.skips, Skip(step, step + 1, GIVEN_UP)]
-            cursor = replace(cursor, leased=cursor.leased[:-1], skips=skips)
-            is_used = any(run_state.gives(other, step) for other in pipelines if other is not pipeline)
-            schedule = replace(
-                schedule,
-                withheld=schedule.withheld | {step: sorted([*schedule.withheld.get(step, ()), pipeline.id])},
-                abandoned=schedule.abandoned if is_used else [*schedule.abandoned, step][-MAX_CREDITS:],
-            )
-            run_state = replace(
-                run_state, schedule=schedule, cursors=run_state.cursors | {pipeline.id: cursor}
-            )
-    return run_state
 
 
 def with_skip(skips: Sequence[Skip], new: Skip, most: int) -> list[Skip]:

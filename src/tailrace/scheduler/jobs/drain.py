@@ -35,15 +35,30 @@ def are_all_stuck(jobs: Iterable[JobEntry], run_state: RunState, progress: Progr
     return bool(behind) and behind <= progress.pipelines.stuck
 
 
-def has_room_for_next_run(budget: Budget, run_state: RunState) -> bool:
-    """Whether jobs like those of the budget would fit beside the steps that this run's pipelines lease."""
+def with_room_for_next_run(run_state: RunState, budget: Budget) -> RunState:
+    """Drops the pieces of the latest pending steps, until jobs like these would fit beside the rest.
+
+    Those pieces were neither committed nor had room for a second copy, so their ranks left them undelivered.
+    The steps are `lost` and not skipped, because a rank with nothing to send may have had them accepted.
+    Only a pipeline's last steps go, so no other result can depend on them.
+    """
     budget, unreplicated = budget.without_cover or budget, run_state.schedule.unreplicated
+    cursors = {pipeline: cursor for pipeline, cursor in run_state.cursors.items() if not cursor.is_draining}
     held = sum(
         budget.cost([pipeline]) * (1 + budget.copy_cost * (step not in unreplicated))
-        for pipeline, cursor in run_state.cursors.items()
+        for pipeline, cursor in cursors.items()
         for step in cursor.leased
     )
-    return held + NEXT_RUN_STEPS <= budget.room
+    for step in sorted(unreplicated, reverse=True):
+        for pipeline, cursor in cursors.items():
+            if (
+                held + NEXT_RUN_STEPS > budget.room
+                and cursor.kept[-1:] == [step]
+                and step in cursor.uncommitted()
+            ):
+                cursors[pipeline] = replace(cursor, dropped_from=step)
+                held -= budget.cost([pipeline])
+    return replace(run_state, cursors=run_state.cursors | cursors)
 
 
 def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[JobEntry, dict[int, Cursor]]:
@@ -52,7 +67,7 @@ def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[
     pipelines, cursors = [], {}
     for pipeline in job.pipelines:
         cursor = run_state.cursors[pipeline.id]
-        copies = sum(1 if step in run_state.schedule.unreplicated else 2 for step in cursor.leased)
+        copies = sum(1 if step in run_state.schedule.unreplicated else 2 for step in cursor.kept)
         # A finished pipeline has only its final state, and a recipe's next job reserves the room for that.
         is_finished = cursor.watermark.step >= run_state.end_of(pipeline)
         versions = 2 if not is_finished else 0 if job.campaign else 1

@@ -1,7 +1,6 @@
 """The run and its jobs: taking jobs on, ending them, and the placement that they call for."""
 
 from collections.abc import Iterable, Mapping, Sequence, Set
-from functools import partial
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -24,7 +23,6 @@ from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Report, Submit
-from tailrace.scheduler.flow import leases
 from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.jobs import drain, resumption, validation
 from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
@@ -110,11 +108,7 @@ class JobRegistry:
 
     def open(self, run: Run) -> None:
         """Starts a new run. The old one's unfinished jobs drain, or end if they are peeks or cancelled."""
-        run_state, has_room = (
-            self.admission.run_state,
-            partial(drain.has_room_for_next_run, self.admission.budget),
-        )
-        run_state = leases.give_up_pending(run_state, run_state.cursors.keys(), self._own(), has_room)
+        run_state = drain.with_room_for_next_run(self.admission.run_state, self.admission.budget)
         cursors = {pipeline: cursor for pipeline, cursor in run_state.cursors.items() if cursor.is_draining}
         for job in self._own():
             if job.is_peek or job.state == "cancelling":

@@ -26,6 +26,7 @@ from tailrace.worker.storage.replicas import Item, Replicas
 from tailrace.worker.view import Analysis, View
 
 TRIES = 2
+DROPPED = "the step was still pending when its run ended, and the next run needed its memory"
 
 
 class Services(NamedTuple):
@@ -131,7 +132,9 @@ class TaskDriver:
         for place, step in enumerate(used[done : done + pipeline.at_once], done):
             if step < decided and step not in self._windows:
                 self._windows[step] = used[max(0, place - pipeline.depth) : place][::-1]
-                if self.error and self.loaded:
+                if step >= cursor.dropped_from:
+                    self._end(step, "lost", DROPPED)
+                elif self.error and self.loaded:
                     self._end(step, "failed", self.error)
                 elif step not in self._finished:
                     self._machine.send(self.link, tasks.Begin(step, self._windows[step]))
