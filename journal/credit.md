@@ -37,7 +37,7 @@ workers grew by 38 and 32 MB, with the executor. Tiles are divided by reader onl
 ## What we got wrong
 
 The seeded simulator passed throughout. It judges values and verdicts, and nearly all of these are about who gets *served*. A review that
-wrote a story for each suspicion found them, and `tests/simulated/test_neighbours.py` has the stories.
+wrote a story for each suspicion found them, and `tests/simulated/jobs/test_neighbours.py` has the stories.
 
 | Guess | What happened | Now |
 |---|---|---|

@@ -22,7 +22,7 @@ the same number of steps after Ctrl-C. And it needs no named semaphore, with a t
 The first version limited the step by the flow's speed, and to 0.1. It looked turbulent, but the density's peak went
 from 2.7 to 20 within 1.6 time units, where the drift waves grow at a rate near 0.1. The parallel coupling damps the
 longest wave at a rate of 34, so that step was beyond the scheme's stability limit, and the "turbulence" was the scheme's
-own. With a limit of 0.05 the peak stays between 8 and 12. `tests/unit/test_solver.py` compares a small wave's growth
+own. With a limit of 0.05 the peak stays between 8 and 12. `tests/unit/analyses/test_solver.py` compares a small wave's growth
 and frequency with the dispersion relation, which a picture cannot do.
 
 The run starts from smooth waves at the saturated amplitude, so that nobody waits through the linear phase. The alert's

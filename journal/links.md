@@ -30,7 +30,7 @@ eventfd. That changed nothing measurable, and pinning removed most of the gap, s
 
 ## Endings
 
-Three things make a local failure look like the peer's close. `tests/unit/test_links.py` has a real timeout on a plain link,
+Three things make a local failure look like the peer's close. `tests/unit/net/test_links.py` has a real timeout on a plain link,
 on a bulk link, and behind unread bytes.
 
 - The kernel reports a socket's error once. If the native sender gets it, the event loop reads only the end of the stream.

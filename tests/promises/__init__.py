@@ -1,1 +1,1 @@
-"""The promises, one file each, tried on real processes and judged by `tests.checker`."""
+"""The promises, tried on real processes and judged by `tests.checker`. The suite runs those in `short`."""

@@ -16,7 +16,7 @@ from tailrace import storage
 from tailrace.campaign import files
 from tailrace.protocol.state.snapshots import History
 
-STATES = Path(__file__).parent / "samples" / "states-1"
+STATES = Path(__file__).parents[1] / "samples" / "states-1"
 HOLDER = """import sys, pathlib
 from tailrace import storage
 storage.LEASE_S, storage.RENEWAL_S = 1.0, 0.1

@@ -79,7 +79,7 @@ def test_uncontracted_and_ghost_cells_stay_on_the_ranks(stack, tmp_path):
     ]
     cluster = stack.enter_context(tailrace.LocalCluster(workers=2))
     ranks = stack.enter_context(
-        Python("-m", "tests.promises.test_contracted", cluster.address, prefix=strace)
+        Python("-m", "tests.promises.short.test_contracted", cluster.address, prefix=strace)
     )
     with tailrace.Client(cluster.address) as client:
         phi = client.array("phi", timeout=PATIENCE_S)

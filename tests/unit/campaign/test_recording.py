@@ -1,4 +1,4 @@
-"""Recordings, written from made-up jobs. `tests/cluster/test_submit.py` records real ones."""
+"""Recordings, written from made-up jobs. `tests/cluster/cli/test_submit.py` records real ones."""
 
 import errno
 import shutil
@@ -21,7 +21,7 @@ from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.recording import archive, shards
 from tailrace.recording.recorder import LOCK, Recorder
 
-SAMPLES = Path(__file__).parent / "samples"
+SAMPLES = Path(__file__).parents[1] / "samples"
 RADIUS = Labels(("r",), {"r": (0.5, 1.0)}, "V", {"r": "m"})
 
 

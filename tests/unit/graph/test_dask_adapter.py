@@ -54,7 +54,7 @@ def check_everything_that_is_traced():
 def test_either_setting_of_query_planning_works(setting):
     """Dask reads the setting once, so each needs a process of its own."""
     code = (
-        "from tests.unit import test_dask_adapter as tests; tests.check_everything_that_is_traced(); "
+        "from tests.unit.graph import test_dask_adapter as tests; tests.check_everything_that_is_traced(); "
         f"assert tests.adapter.QUERY_PLANNING is {setting}"
     )
     environment = os.environ | {"DASK_ARRAY__QUERY_PLANNING": str(setting), "OMP_NUM_THREADS": "1"}

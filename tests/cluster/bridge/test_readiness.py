@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from numpy.testing import assert_array_equal
 
+from tests.cluster.bridge.test_handover import field, put_lent, two_ranks
 from tests.cluster.playing import published, values
-from tests.cluster.test_handover import field, put_lent, two_ranks
 from tests.system import PATIENCE_S
 
 

@@ -39,7 +39,7 @@ from tailrace.client.tables import to_pandas
 from tailrace.executor import nested
 from tailrace.graph.api.reactions import Reaction
 from tests.cluster.commands import Command
-from tests.cluster.test_docs import blocks
+from tests.cluster.manual.test_docs import blocks
 from tests.system import PATIENCE_S, ROOT, wait_to_join
 from tests.unit.harness import Simulation
 

@@ -9,8 +9,8 @@ from tailrace.protocol.wire.messages import Kind
 from tests.checker.judge import USED, judge
 from tests.checker.records import Record
 from tests.simulated import users
+from tests.simulated.jobs.test_jobs import STUCK_S, used
 from tests.simulated.story import SIZE, Story
-from tests.simulated.test_jobs import STUCK_S, used
 from tests.simulated.users import Simulation
 
 FAULTS = [None, "scheduler", 0, 1, 2]

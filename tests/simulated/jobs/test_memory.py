@@ -18,9 +18,9 @@ from tests.checker.judge import judge
 from tests.checker.records import Excuses, Record
 from tests.simulated import users
 from tests.simulated.invariants import Invariants
+from tests.simulated.jobs.test_jobs import STUCK_S, statuses, sums_are_right, used
+from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.story import SIZE, Story
-from tests.simulated.test_jobs import STUCK_S, statuses, sums_are_right, used
-from tests.simulated.test_neighbours import data_room
 from tests.simulated.users import Simulation
 
 PIECE_BYTES = 8000

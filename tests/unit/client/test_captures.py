@@ -13,7 +13,7 @@ from tailrace.client.captures.files import FORMAT
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.state.captures import CaptureIndex, ShardPlan
 
-SAMPLE = Path(__file__).parent / "samples" / f"capture-{FORMAT}"
+SAMPLE = Path(__file__).parents[1] / "samples" / f"capture-{FORMAT}"
 PHI = xr.DataArray(
     np.arange(48, dtype=np.float32).reshape(8, 3, 2),
     {"time": np.arange(8) / 2, "r": ("r", [0.1, 0.2, 0.3], {"units": "m"})},

@@ -8,9 +8,9 @@ import pytest
 from tailrace.protocol.control import memory
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.storage.replicas import Replicas
+from tests.simulated.jobs.test_jobs import STUCK_S, used
 from tests.simulated.scenario import MACHINE_BYTES, Cluster
 from tests.simulated.story import SIZE, Story
-from tests.simulated.test_jobs import STUCK_S, used
 from tests.simulated.users import Simulation
 from tests.simulated.world import World
 

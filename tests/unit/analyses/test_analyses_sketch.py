@@ -13,8 +13,8 @@ from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.simd import _native
+from tests.unit.analyses.test_analyses_pca import as_rows, field, weighted_batch
 from tests.unit.harness import Simulation, grid
-from tests.unit.test_analyses_pca import as_rows, field, weighted_batch
 
 HALDEN = (4096, 3456, 3456)
 ROUNDING = 1e-6

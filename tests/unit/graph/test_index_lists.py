@@ -20,7 +20,7 @@ from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.placement.demand import Claim, Demand
 from tests.unit.harness import Simulation
 from tests.unit.machines import member
-from tests.unit.test_pushdown import LAYOUTS, SHAPE, Ranks
+from tests.unit.protocol.test_pushdown import LAYOUTS, SHAPE, Ranks
 
 ROWS, CELLS = [0, 1, 3, 4, 7, 9, 10], [2, 3, 5, 11, 12, 13, 30, 31, 47, 60, 69]
 FIELDS = np.random.default_rng(0).random((4, *SHAPE))

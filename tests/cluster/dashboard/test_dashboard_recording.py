@@ -25,7 +25,7 @@ from tailrace.recording.recorder import Recorder
 from tests.cluster.browser import PHONE, card, hover, open_page, point, saved_table
 from tests.cluster.commands import Command, run
 from tests.system import eventually
-from tests.unit.test_recording import SAMPLES, Job, ok
+from tests.unit.campaign.test_recording import SAMPLES, Job, ok
 
 PLANE = Labels(("r", "z"), {"r": (0.5, 1.0, 1.5, 2.0), "z": (3.0, 2.0, 1.0)}, "V", {"r": "m", "z": "m"})
 

@@ -13,7 +13,7 @@ from tailrace.cli.json_lines import to_json
 from tailrace.native import build
 from tailrace.protocol.control.memory import parse_limit
 from tests.cluster.commands import Command, one_rank, run
-from tests.cluster.test_docs import blocks
+from tests.cluster.manual.test_docs import blocks
 from tests.system import eventually
 
 ODD_NAME = "[bold]é\x1b[2J\n[/red]"

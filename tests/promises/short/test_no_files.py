@@ -74,7 +74,7 @@ def test_no_process_writes_simulation_data(tmp_path):
         f"trace=mmap,{WRITES}",
     ]
     prefix = ["prlimit", f"--core={1 << 20}:", *strace, "env", "PYTHONDONTWRITEBYTECODE=1"]
-    with Python("-m", "tests.promises.test_no_files", prefix=prefix, cwd=home) as everything:
+    with Python("-m", "tests.promises.short.test_no_files", prefix=prefix, cwd=home) as everything:
         assert everything.wait() == 0
     written = bytes_by_file(traces)
     on_purpose = [written.pop(str(path)) for path in (home / "written", home / "mapped")]

@@ -9,8 +9,8 @@ from contextlib import suppress
 
 import pytest
 
+from tests.cluster.manual.test_docs import blocks
 from tests.cluster.native import EXAMPLES, need_to_link
-from tests.cluster.test_docs import blocks
 from tests.system import BIN, SYSTEM_PATH
 
 

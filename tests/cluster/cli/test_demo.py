@@ -14,7 +14,7 @@ from tailrace.demo import analyses, solver
 from tests.cluster.browser import open_page
 from tests.cluster.commands import Command, run
 from tests.system import eventually
-from tests.unit.test_solver import run as solve
+from tests.unit.analyses.test_solver import run as solve
 
 
 def test_the_demo_analyses_a_real_run_and_leaves_nothing_behind():

@@ -13,8 +13,8 @@ import pytest
 import xarray as xr
 
 import tailrace
+from tests.cluster.manual.test_docs import example
 from tests.cluster.playing import published, run
-from tests.cluster.test_docs import example
 from tests.system import eventually
 
 SPLITS = {"phi": (3, 2)}

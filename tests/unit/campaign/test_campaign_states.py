@@ -25,7 +25,7 @@ from tests.system import ROOT
 from tests.unit.harness import grid
 
 SHAPE = (36, 20)
-SAMPLE = Path(__file__).parent / "samples" / "states-1"
+SAMPLE = Path(__file__).parents[1] / "samples" / "states-1"
 
 
 def compiled(analysis, split=(2, 2), shape=SHAPE, room_bytes=1 << 30, cluster=1):

@@ -4,8 +4,8 @@ import numpy as np
 from numpy.testing import assert_allclose
 
 import tailrace
+from tests.cluster.manual.test_docs import example
 from tests.cluster.playing import published, run, values
-from tests.cluster.test_docs import example
 
 
 def test_lags_windows_and_averages_outlive_a_worker():

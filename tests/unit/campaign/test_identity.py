@@ -19,7 +19,7 @@ from tailrace.protocol.state.snapshots import PADDED, History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.jobs import restore_sources
-from tests.unit.test_campaign_states import compiled
+from tests.unit.campaign.test_campaign_states import compiled
 
 RECIPE = """import dataclasses, functools, typing
 import dask.array as da, numpy as np, tailrace

@@ -8,9 +8,9 @@ from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays import declaration
 from tailrace.protocol.control import memory
 from tests.simulated import users
+from tests.simulated.jobs.test_jobs import used
 from tests.simulated.scenario import MACHINE_BYTES
 from tests.simulated.story import Story
-from tests.simulated.test_jobs import used
 
 ROOM_BYTES = 1000
 
