@@ -124,6 +124,9 @@ With real processes, two old workers came back 12 s after a new worker had forme
 The waits stay, because they keep a client from being told that its job is gone, and from submitting it anew. If it does so while all old workers are silent, there are two clusters, and the later one wins.
 That takes the loss of the scheduler and of every worker.
 
+The simulator (seed 1050596) then showed something that we had not planned. If the new run is made of the old run's own ranks, they go back to the old run with its workers, and its state goes on.
+The steps that were pending when they left stay so, and are `lost` unless the workers have them. We kept that, since the alternative is to abort a run that can go on.
+
 ## A dead worker's last words
 
 With two machines, the scheduler's was cut off, went on alone, and had its processes killed. Then the cut healed, and the states were forfeited, although no rank had ever

@@ -14,6 +14,8 @@ class Invariants:
     def __init__(self, cluster, simulation, storm, is_memory_least=False):
         """`is_memory_least` says that the workers may have no more than `submit` demands."""
         self.violations = []
+        self.runs = set()
+        """The runs that the simulation's ranks have been in."""
         self._is_memory_least, self._workers_at_offer = is_memory_least, {}
         self._cluster, self._simulation, self._storm = cluster, simulation, storm
         self._holders = defaultdict(set)
@@ -36,6 +38,7 @@ class Invariants:
     def _check_rank(self, machine):
         rank = machine.join.rank
         if session := machine.session:
+            self.runs.add(session.run)
             buffers = session.buffers
             self._require(
                 min(buffers.reserved, default=machine.position) >= machine.position,

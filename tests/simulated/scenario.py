@@ -315,7 +315,10 @@ class _Scenario:
             for closed, unknown_before in zip(simulation.closed, simulation.unknown_before, strict=True)
             for step in (closed.undelivered if closed else ())
         )
-        if self.cut_short or unknown:  # `close` gave up, or nobody is left who knows those steps' verdicts.
+        # With the scheduler and all workers away, ranks leave their pending steps for a run on new workers.
+        has_left_run = self.storm and len(self.invariants.runs) > 1
+        # Otherwise `close` gave up, or nobody is left who knows those steps' verdicts.
+        if has_left_run or self.cut_short or unknown:
             excuses = replace(excuses, undelivered=True)
         return judge(record, users.models(self.size, sorted(accepted | lost), self.storm, lost), excuses)
 

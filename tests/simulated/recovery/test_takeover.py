@@ -7,7 +7,7 @@ import pytest
 
 from tailrace.protocol.wire import messages as m
 from tests.checker.judge import judge
-from tests.checker.records import Record
+from tests.checker.records import Excuses, Record
 from tests.simulated import users
 from tests.simulated.outages import kill_behind_a_cut
 from tests.simulated.scenario import LONG_S, Cluster
@@ -315,6 +315,28 @@ def test_old_workers_bring_their_results_back_after_new_ones_have_formed_a_run(a
     story.simulation, story.reader = following, story.submit(200, "corner")
     world.run(2)
     assert flows(story, 5)
+
+
+@pytest.mark.parametrize("waits", [False, True])
+def test_ranks_return_to_their_run_and_its_state_when_its_workers_come_back(waits):
+    """Meanwhile they have formed a run on a new cluster, and so have given up their pending steps."""
+    story = Story(workers=3, waits=waits)
+    world, cluster, simulation = story.world, story.cluster, story.simulation
+    old, first_run = list(cluster.workers), story.scheduler.placement.run
+    for node in old:
+        node.paused = True
+    world.kill(cluster.scheduler)
+    cluster.restart_scheduler()
+    cluster.add_worker()
+    assert world.run(LONG_S, lambda: all(each.machine.session.run != first_run for each in simulation.nodes))
+    for node in old:
+        world.resume(node)
+    assert flows(story, LONG_S)
+    simulation.last_step = simulation.position + 3
+    assert world.run(LONG_S, lambda: story.reader.done and all(simulation.closed))
+    used = [got.step for got in story.results if got.status == "ok"]
+    assert story.results[-1].value == sum(users.total(SIZE, step) for step in used)
+    assert judge(Record(simulation.logs(), [story.reader.reading]), {}, Excuses(undelivered=True)) == []
 
 
 def test_a_new_cluster_starts_in_the_end_if_the_earlier_one_stays_silent():
