@@ -154,9 +154,21 @@ The background thread now wakes after 3 ms and not 2, when most of a node's smal
 from 0.68 to 0.71 ms to 0.60 to 0.75. On a busy machine it went from 0.66 to 0.47. It costs the alert 1 ms.
 
 Runs in turn cannot settle a difference of a tenth, since even the bare copies differ by half between runs. So we ran both versions at once, on the same cores,
-with their steps half a period apart.
+with their steps half a period apart. These are the runs' medians on an idle Zen 3, in ms.
 
-**The first step.** With `buffer` it had been reserved before the bridge knew of the loan. So it had a summary, whose pass the first `put` waited for. The first loan now cuts it anew.
+| | 0.4.0 | Without huge pages (5c64c54), six runs | 0.4.0 | With them (237cd60), four runs |
+|---|---|---|---|---|
+| Slowest rank | 0.53 (0.50-0.59) | 0.55 (0.53-0.60) | 0.51 (0.49-0.55) | 0.54 (0.50-0.57) |
+| Typical rank | 0.25 (0.24-0.26) | 0.30 (0.28-0.32) | 0.25 (0.23-0.28) | 0.29 (0.26-0.34) |
+| Alert | 19 | 8.9 (8.5-9.6) | 19 | 8.4 (8.3-9.1) |
+| Last of the three results | 30 | 32 | 29 | 32 |
+
+So the stall is 1.04 to 1.06 times that of 0.4.0. A typical rank still takes 1.17 times as long. On the Zen 3 one thread's survey adds 13 to 16 µs to a copy of 80, and huge pages
+gain only 1 to 7 µs, so that does not explain all of the 40.
+
+On L the alert took 25, 25, 28 and 17 ms at 237cd60, against 16, 15 and a disturbed 42 at e9c3403. The workers' intake changed between the two as well, and we have not found the cause.
+
+**The first step.** With `buffer` it had been reserved before the bridge knew of the loan. So it had a summary, whose pass the first `put` waited for. The first loan now cuts it anew, which took that stall on L from 15 ms to 2.1 in one run.
 That `put` still gives the thread up to 5 ms. We did not have it send by itself: only the loop may write to the control link, and static arrays need the thread anyway. Not waiting
 would make the first result a whole step late for a solver that holds the GIL.
 
