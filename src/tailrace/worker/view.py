@@ -151,7 +151,7 @@ class View:
                     for pipeline in key.readers
                     if pipeline in self.analyses
                 )
-                return not any(cursor and key.step in cursor.kept for cursor in cursors)
+                return not any(cursor and key.step in cursor.stored for cursor in cursors)
             case Kind.PIECE if key.step >= 0:
                 return not self.run_state.is_needed(key.step, key.readers)
             case Kind.PIECE:

@@ -62,8 +62,8 @@ class Cursor(Struct, frozen=True, array_like=True):
     """For a draining pipeline: the step from which its pending pieces have made way for the next run."""
 
     @property
-    def kept(self) -> list[int]:
-        """The leased steps whose pieces the workers keep."""
+    def stored(self) -> list[int]:
+        """The leased steps whose pieces the workers still store."""
         return [step for step in self.leased if step < self.dropped_from]
 
     def uncommitted(self, watermark: Watermark | None = None) -> list[int]:

@@ -53,7 +53,7 @@ def with_room_for_next_run(run_state: RunState, budget: Budget) -> RunState:
         for pipeline, cursor in cursors.items():
             if (
                 held + NEXT_RUN_STEPS > budget.room
-                and cursor.kept[-1:] == [step]
+                and cursor.stored[-1:] == [step]
                 and step in cursor.uncommitted()
             ):
                 cursors[pipeline] = replace(cursor, dropped_from=step)
@@ -67,7 +67,7 @@ def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[
     pipelines, cursors = [], {}
     for pipeline in job.pipelines:
         cursor = run_state.cursors[pipeline.id]
-        copies = sum(1 if step in run_state.schedule.unreplicated else 2 for step in cursor.kept)
+        copies = sum(1 if step in run_state.schedule.unreplicated else 2 for step in cursor.stored)
         # A finished pipeline has only its final state, and a recipe's next job reserves the room for that.
         is_finished = cursor.watermark.step >= run_state.end_of(pipeline)
         versions = 2 if not is_finished else 0 if job.campaign else 1
