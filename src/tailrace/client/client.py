@@ -19,7 +19,7 @@ from tailrace.client.recipe_job import RecipeJob, propose
 from tailrace.client.run_job import RunJob
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import contact, loops
-from tailrace.net.waiting import Waiting
+from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.arrays.declaration import check_name
 from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import JobSpec
@@ -130,15 +130,19 @@ class Client:
             spec = peeks.with_state_of_job(self._directory, self._placement(), compiled, lender)
         else:
             spec = compiled()
+        began = None
         while True:  # The scheduler drops a peek whose client it has not heard for a while.
             with peeks.holding(self._directory, job_id := _new_id()):
-                peek, began = self._start(m.Submit(job_id, PEEK_PRIORITY), spec), time.monotonic()
+                peek = self._start(m.Submit(job_id, PEEK_PRIORITY), spec)
+                began = began or time.monotonic()
                 try:
-                    value = peeks.first_value(peek, timeout)
+                    value = peeks.first_value(peek, timeout, began)
                 except ClusterError:
                     if not peeks.was_dropped(self._placement(), peek):
                         raise
-                    timeout = timeout and max(0.0, timeout - (time.monotonic() - began))
+                    logger.warning(
+                        "The scheduler lost touch with this client, so the peek is submitted again"
+                    )
                 else:
                     return peeks.read_out(peek, value)
 

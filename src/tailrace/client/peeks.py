@@ -118,11 +118,14 @@ def read_out(peek: Job, value: Any) -> Any:
     return value.read()[0]
 
 
-def first_value(job: Job, timeout_s: float | None) -> Any:
-    """Returns the job's first value, passing over the steps that are skipped, lost or in warm-up."""
-    began, reason = time.monotonic(), "no step has come"
+def first_value(job: Job, timeout_s: float | None, began: float) -> Any:
+    """Returns the job's first value, passing over the steps that are skipped, lost or in warm-up.
+
+    The timeout counts from the monotonic time `began`, when the peek was first submitted.
+    """
+    reason, left_s = "no step has come", timeout_s and max(0.0, began + timeout_s - time.monotonic())
     with suppress(TimeoutError):
-        for result in job.results(job.analyses[0], timeout=timeout_s):
+        for result in job.results(job.analyses[0], timeout=left_s):
             if result.status == "failed":
                 raise ClusterError(f"the peek failed on step {result.step}: {result.reason}")
             if result.status == "ok":

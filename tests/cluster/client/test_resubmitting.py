@@ -2,7 +2,10 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from tailrace.client import peeks, submission
+from tailrace.errors import ClusterError
 from tailrace.protocol.wire import messages as m
 from tests.cluster.commands import one_rank
 from tests.system import eventually
@@ -36,3 +39,16 @@ def test_a_peek_outlasts_a_cut_between_its_client_and_the_scheduler(cluster, cli
         assert not peek.done()
         eventually(lambda: put(7) and peek.done())  # The first steps may come before the new job starts.
         assert peek.result() == 7
+
+
+def test_a_dropped_peek_says_so_and_keeps_the_timeout_that_it_was_given(cluster, client, monkeypatch, caplog):
+    def dropped(*_):
+        monkeypatch.setattr(peeks, "first_value", first_value)
+        raise ClusterError("the cluster no longer retains the job")
+
+    first_value = peeks.first_value
+    monkeypatch.setattr(peeks, "first_value", dropped)
+    monkeypatch.setattr(peeks, "was_dropped", lambda *_: True)
+    with one_rank(cluster.address), pytest.raises(TimeoutError, match=r"no value within 0\.5 s"):
+        client.peek(client.array("phi").max(axis=(1, 2)), 0.5)
+    assert "the peek is submitted again" in caplog.text
