@@ -27,7 +27,7 @@ from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.jobs import drain, resumption, validation
 from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
 from tailrace.scheduler.placement import assignment, memory_plan, quotas
-from tailrace.scheduler.placement.demand import Bytes, Claim
+from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
 
 RETAINED_JOBS = 32
 RETAINED_FENCES = 16
@@ -59,7 +59,7 @@ class JobRegistry:
         self._specs: dict[int, JobSpec] = {}
         """By job id, the specification of each running job that receives this run's steps."""
         self._barred: Mapping[str, Set[int]] = {}
-        self._latest_demand: quotas.DemandWithCaptures | None = None
+        self._latest_demand: Demand | None = None
         self._quotas = quotas.Quotas()
 
     @property
@@ -397,8 +397,7 @@ class JobRegistry:
             reserved = self._reserved(run, jobs)
 
             def plan_with(more: Bytes) -> memory_plan.Budget:
-                demand.captured = reserved + more
-                return memory_plan.plan(placement, demand)
+                return memory_plan.plan(placement, demand.with_reserved(reserved + more))
 
             return quotas.grant(claims, run, plan_with)
 
@@ -421,15 +420,11 @@ class JobRegistry:
         if min(plan.slots, plan.credits) >= documents.LEAST_SLOTS:
             return ""
         demand = self._demand(claims)
-        demand.captured = self._reserved(
-            self.run, ({**self.jobs} | {job.id: job for job in emptied}).values()
-        )
+        reserved = self._reserved(self.run, ({**self.jobs} | {job.id: job for job in emptied}).values())
         levels = sorted({claim.priority for claim in demand.claims})
         for level in (each for each in levels[1:] if each >= claims[0].priority):
-            higher = quotas.DemandWithCaptures(
-                self.run, [c for c in demand.claims if c.priority >= level], demand
-            )
-            higher.captured = demand.captured
+            higher_claims = [claim for claim in demand.claims if claim.priority >= level]
+            higher = Demand(self.run, higher_claims, demand).with_reserved(reserved)
             arranged = assignment.arrange(placement, placement.members, higher, self._barred)
             if refusal := memory_plan.why_too_tight(plan, memory_plan.plan(arranged, higher)):
                 return refusal + self._or_cancel(level)
@@ -448,7 +443,7 @@ class JobRegistry:
         lower = ", ".join(repr(job.name) for job in self._own() if job.priority < priority)
         return f" Or cancel {lower}." if lower else ""
 
-    def _demand(self, more: Sequence[Claim] = ()) -> quotas.DemandWithCaptures:
+    def _demand(self, more: Sequence[Claim] = ()) -> Demand:
         """Returns the memory demand of the running pipelines and of `more`.
 
         It is cached, because adding it up for thousands of ranks would delay a failover.
@@ -461,9 +456,8 @@ class JobRegistry:
         ]
         claims, latest = [*claims, *more], self._latest_demand
         if latest is None or latest.run is not self.run or not latest.is_of(claims):
-            latest = self._latest_demand = quotas.DemandWithCaptures(self.run, claims, latest)
-        latest.captured = self._reserved(self.run, self.jobs.values())
-        return latest
+            latest = self._latest_demand = Demand(self.run, claims, latest)
+        return latest.with_reserved(self._reserved(self.run, self.jobs.values()))
 
     def _reserved(self, run: Run, jobs: Iterable[JobEntry]) -> Bytes:
         """By rank: the room of these jobs' captures, and of what draining jobs hold."""

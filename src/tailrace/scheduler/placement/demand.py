@@ -1,8 +1,9 @@
 """What the running pipelines ask of memory, by rank. It does not depend on the placement."""
 
 from collections.abc import Hashable, Mapping, Sequence
+from copy import copy
 from itertools import pairwise
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple, Self, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,6 +26,8 @@ class Demand:
     def __init__(self, run: Run, claims: Sequence[Claim], earlier: "Demand | None" = None) -> None:
         """An `earlier` demand in the same run saves working out again which ranks are alike."""
         self.run, self.claims = run, claims
+        self.reserved: Bytes = np.zeros(run.size)
+        """By rank: the room that is set aside for captures, and for the steps that draining jobs hold."""
         known = earlier._kinds if earlier and earlier.run is run else {}
         self._kinds: dict[int, list[int]] = {
             id(spec): known.get(id(spec)) or _kinds_of_rank(spec, run) for _, _, spec in claims
@@ -56,6 +59,11 @@ class Demand:
             self.pinned[pipeline] = np.where(apart, own, np.minimum(self.piece, shared))
             self.whole += np.where(apart, own, 0)
 
+    def with_reserved(self, reserved: Bytes) -> Self:
+        other = copy(self)
+        other.reserved = reserved
+        return other
+
     def is_of(self, claims: Sequence[Claim]) -> bool:
         return [(n, p, id(spec)) for n, p, spec in claims] == [(n, p, id(spec)) for n, p, spec in self.claims]
 
@@ -68,7 +76,10 @@ class Demand:
         return sizes
 
     def lagged(self) -> Bytes:
-        """The earlier steps that lags keep. Pipelines with the same priority and steps share theirs."""
+        """The earlier steps that lags keep, and the reserved room.
+
+        Pipelines with the same priority and steps share their earlier steps.
+        """
         groups: dict[tuple[int, Steps], list[Claim]] = {}
         for claim in self.claims:
             groups.setdefault((claim.priority, claim.spec.steps), []).append(claim)
@@ -77,7 +88,7 @@ class Demand:
             depths = sorted({0, *(claim.spec.depth for claim in group)})
             for shallower, depth in pairwise(depths):
                 total += (depth - shallower) * self.pinned_by([c for c in group if c.spec.depth >= depth])
-        return total
+        return total + self.reserved
 
     def top(self) -> list[Claim]:
         """The claims of the highest priority at which ranks send more than summaries."""

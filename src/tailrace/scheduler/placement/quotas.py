@@ -15,7 +15,7 @@ from tailrace.protocol.state.captures import MAX_EVENTS, MAX_STEPS, Room, ShardP
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.documents import Run
-from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
+from tailrace.scheduler.placement.demand import Bytes, Claim
 from tailrace.scheduler.placement.memory_plan import AMPLE_CREDITS, Budget
 
 SPARED_SHARE = 1 / 3
@@ -24,14 +24,6 @@ RUN_AHEAD_BYTES = 8 << 20
 """Several steps may be under way while their shards take no more than this together."""
 NEEDED_CREDITS = 3
 """With room for fewer steps than this, a job skips although the workers keep up."""
-
-
-class DemandWithCaptures(Demand):
-    captured: Bytes
-    """By rank."""
-
-    def lagged(self) -> Bytes:
-        return super().lagged() + self.captured
 
 
 class Quotas:
