@@ -10,7 +10,7 @@ from tailrace.client import Client, Job, Result
 from tailrace.client.recipe_job import RecipeJob
 from tailrace.client.streams import merged, with_gaps
 from tailrace.dashboard.views.figures import latest_jobs
-from tailrace.dashboard.views.plots import summary
+from tailrace.dashboard.views.values import summary
 from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.status import JobStatus

@@ -18,8 +18,8 @@ from tailrace.dashboard.model.history import Span
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.recorded import Recording
 from tailrace.dashboard.server import link, serving
-from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.sheets import Viewpoint
+from tailrace.dashboard.views.values import summary
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.recording.recorder import Recorder
 from tests.cluster.browser import PHONE, card, hover, open_page, point, saved_table
@@ -67,7 +67,7 @@ def test_a_recording_is_drawn_as_its_results_were(tmp_path):
     for panel in snapshot.panels:
         sheet, value = recording.sheet(panel.key, Viewpoint(3)), results[panel.analysis][3].value
         assert (sheet.step, panel.problem) == (3, "Step 8 failed: oops")
-        assert sheet.summary == plots.summary(value)
+        assert sheet.summary == summary(value)
     top = recording.sheet("recorded numbers", Viewpoint()).plots[0]
     assert (top.title, top.x.values.tolist()) == ("top", list(range(9)))
     np.testing.assert_array_equal(top.lines[0].values, [*data[:7].max(axis=(1, 2)), np.nan, np.nan])
@@ -175,7 +175,7 @@ def test_a_recorded_value_may_be_empty_or_lack_members_and_an_alert_may_be_none(
     assert [stretch.first_step for stretch in recording.snapshot().alerts] == [1]
     for name in "found", "members":
         for step, value in enumerate(analyses[name]):
-            assert recording.sheet(f"recorded {name}", Viewpoint(step)).summary == plots.summary(value)
+            assert recording.sheet(f"recorded {name}", Viewpoint(step)).summary == summary(value)
 
 
 def test_a_long_recording_is_read_in_batches_and_a_value_may_change_its_shape(tmp_path):

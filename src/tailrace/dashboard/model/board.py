@@ -164,7 +164,10 @@ class Board:
         return added
 
     def _make_room(self, grown: Panel) -> None:
-        """The largest reel gives way, and keeps the steps that the alerts' table leads to."""
+        """Thins the earlier frames of the panel that has too many, or else of the one that takes most memory.
+
+        The steps that the table of alerts links to are kept.
+        """
         reels = [panel.reel for panel in self._panels()]
         if len(grown.reel.frames) > MOST_FRAMES:
             full = grown.reel

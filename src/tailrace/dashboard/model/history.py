@@ -94,7 +94,7 @@ class Series(_Table):
         return plots.Lines("series", title, x, [plots.Line("", rows["value"])], fired=fired)
 
     def _thinned(self, rows: NDArray[np.void], most_rows: int) -> NDArray[np.void]:
-        """A stretch keeps five rows at most: the extremes of two columns, and a NaN."""
+        """Keeps up to five rows of each stretch: the extremes of `value` and `fired`, and the first NaN."""
         return rows[thinning.extremes(rows["step"], [rows["value"], rows["fired"]], most_rows // 6)]
 
 

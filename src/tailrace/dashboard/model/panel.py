@@ -45,7 +45,7 @@ class Panel:
     """Results from a cluster and results from a recording both reach the page through `record`."""
 
     capacity = 1
-    """The multiple of the usual limits that its series and waterfalls may hold."""
+    """Its series and waterfalls hold this many times the rows that `history` allows by default."""
 
     def __init__(self, key: str, job: str, analysis: str) -> None:
         self.key, self.job, self.analysis = key, job, analysis
@@ -63,7 +63,7 @@ class Panel:
         self.delay_s = 0.0
         """How long after its step's put the latest result came."""
         self.failing = False
-        """No value has come since `problem`."""
+        """Whether no value has come since the failure in `problem`."""
         self.interrupted = False
         """No value has come since a step was missed or the run changed, as while a window fills again."""
         self._problem = Note(-1, "")
@@ -76,7 +76,7 @@ class Panel:
         self.alerts: AlertLog | None = None
         """None unless a value has shown that the analysis is an alert."""
         self.superseded_firings = 0
-        """How many of the steps on which the alert fired a later run has gone back over."""
+        """The number of steps on which the alert fired, and which a restart has since superseded."""
         self.series: dict[str, Series] = {}
         self.waterfalls: dict[str, Waterfall] = {}
         self.captures: list[HeldCapture] = []

@@ -10,8 +10,7 @@ from numpy.typing import NDArray
 from tailrace.analyses.values import PCA, Alert
 from tailrace.dashboard.views import thinning
 from tailrace.dashboard.views.axes import Legend, PlotAxis
-from tailrace.dashboard.views.values import counted, describe, members
-from tailrace.dashboard.views.values import summary as summary
+from tailrace.dashboard.views.values import counted, describe, members, summary
 
 CURVE_POINTS = 2048
 IMAGE_CELLS = 256 * 256
@@ -22,6 +21,7 @@ MOST_ARRAYS = 8
 MOST_BARS = 32
 MOST_MODES = 8
 LOG_DECADES = 3
+"""A curve with no negative value gets a logarithmic scale if it spans more decades than this."""
 NO_LEGEND = Legend()
 TRIGGERED = "triggered"
 """The series of an analysis that captures."""
@@ -101,6 +101,8 @@ class Band(NamedTuple):
 
 
 class Drawing(NamedTuple):
+    """All that the page shows of one step's value."""
+
     summary: str
     numbers: dict[str, float]
     """What to plot over the steps."""
@@ -123,7 +125,7 @@ class Drawing(NamedTuple):
 
 @np.errstate(all="ignore")
 def draw(value: object, legend: Legend = NO_LEGEND, whole: bool = True) -> Drawing:
-    """Unless `whole` is set, it may have only what is drawn over time: its numbers and its bands."""
+    """Draws one step's value. Without `whole`, only its numbers and bands are sure to be filled in."""
     if legend.captures:
         began = value is not None
         return Drawing(
@@ -137,7 +139,7 @@ def draw(value: object, legend: Legend = NO_LEGEND, whole: bool = True) -> Drawi
     others: list[tuple[str, object]] = []
     for name, part in members(value):
         if isinstance(part, np.ndarray) and part.size == 1:
-            title, number = real(name, part)
+            title, number = _drawable(name, part)
             numbers[title] = float(number.item())
         else:
             others.append((name, part))
@@ -147,7 +149,7 @@ def draw(value: object, legend: Legend = NO_LEGEND, whole: bool = True) -> Drawi
         if not isinstance(part, np.ndarray) or not part.size:
             plots.append(Words(name, describe(part)))
             continue
-        title, array = real(legend.title(name), part)
+        title, array = _drawable(legend.title(name), part)
         array, axes = legend.arrange(name, array)
         if whole:
             plots += _array(title, array, axes)
@@ -159,7 +161,7 @@ def draw(value: object, legend: Legend = NO_LEGEND, whole: bool = True) -> Drawi
     return Drawing(summary(value) if whole else "", numbers, plots, left_out, bands)
 
 
-def real(name: str, array: NDArray[Any]) -> tuple[str, NDArray[Any]]:
+def _drawable(name: str, array: NDArray[Any]) -> tuple[str, NDArray[Any]]:
     """A complex member is drawn as its magnitude, under a name that says so."""
     if array.dtype.kind != "c":
         return name, array

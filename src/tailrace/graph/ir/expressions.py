@@ -65,7 +65,11 @@ def as_slice(indices: range, origin: int = 0) -> slice:
 
 @lru_cache(1 << 12)
 def _within(indices: range, positions: range) -> range:
-    """One index always comes back with a stride of 1, since the cache cannot tell such ranges apart."""
+    """Returns the indices at these positions.
+
+    A single index gets a stride of 1. Ranges of one element are equal whatever their strides, so the cache
+    could otherwise return any of them.
+    """
     taken = indices[as_slice(positions)]
     return range(taken.start, taken.start + 1) if len(taken) == 1 else taken
 
@@ -101,6 +105,8 @@ def count(region: Region) -> int:
 
 
 class Field(ABC):
+    """An array on a grid of cells, which can make the task for any region of one cell."""
+
     edges: Edges
     dtype: np.dtype[Any]
     warmup = Warmup()
@@ -119,6 +125,7 @@ class Field(ABC):
     stage = 0
     """How many fields in a row it is computed from."""
     in_whole_cells = False
+    """Whether `build` takes only whole cells of its grid, from which smaller regions are then picked."""
     shifted = False
     """Whether the regions that it asks of other fields can be shifted against its own."""
     origin: Origin | None = None
@@ -215,6 +222,8 @@ class Field(ABC):
 
 
 class Expression(Leaf, ABC):
+    """A `Selection`, or a tree of `Elementwise` operations whose leaves are selections, its `views`."""
+
     shape: tuple[int, ...]
     dtype: np.dtype[Any]
     edges: Edges
@@ -297,6 +306,8 @@ class Expression(Leaf, ABC):
 
 @dataclass(unsafe_hash=True)
 class Selection(Expression):
+    """A view of a field: sliced, with its axes arranged, and from `lag` steps ago."""
+
     field: Field
     ranges: tuple[range, ...]
     """The indices taken, on each of the field's axes."""

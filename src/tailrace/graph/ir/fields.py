@@ -41,6 +41,7 @@ from tailrace.protocol.arrays.summaries import LEVELS, SUMMARISED, SUMMARY, Summ
 
 MOST_STAGES = 2000
 JOIN_BYTES = 32 << 20
+"""A join of chunks that would be larger than this is cut into parts, which several partitions share."""
 JOIN_CHUNKS = 64
 """The most chunks that are joined along several axes in one exchange.
 
@@ -48,9 +49,10 @@ Sharing out a join takes a task for each pair of its chunks.
 """
 MOST_PENCILS = 1024
 PENCIL_RATIO = 4
-"""A transform of several axes has no more pencils than that, unless each would exceed this many chunks.
+"""A transform of several axes works on pencils: cells that are whole along the axis whose turn it is.
 
-Its exchanges take a task for each pair of pencils that meet, and neighbouring ranks mostly share a worker.
+Each exchange takes a task for each pair of pencils that meet. So there are at most `MOST_PENCILS`, unless a
+pencil would then be larger than `PENCIL_RATIO` of the input's chunks.
 """
 OUTER_RATIO = 4
 """A product that is this much larger than its factors is summed by BLAS."""
@@ -186,7 +188,8 @@ class Derived(Field):
 class Shifting(Derived):
     """A field that reads its arguments at other places than its own.
 
-    After an earlier shift it computes whole cells, or each round of a loop would ask for regions of its own.
+    If its arguments are shifted too, it computes whole cells. Otherwise a loop of shifts would ask for more
+    distinct regions in each round.
     """
 
     def __init__(self, arguments: Sequence[Expression]) -> None:
@@ -381,7 +384,10 @@ class Along(Derived):
         return graph.add(CALL, (self._function,), [joined], self.nbytes(region))
 
     def _turn(self, region: Region) -> int:
-        """Cells that are joined from the same chunks go to evenly spaced ones, so that workers share them."""
+        """Returns the `Task.turn` of a cell's join: which of its input chunks it is computed beside.
+
+        Cells that need the same chunks choose evenly spaced ones, since neighbouring ranks share a worker.
+        """
         before, after = (prod(len(axis) - 1 for axis in grid) for grid in (self._argument.edges, self.edges))
         chunks = prod(len(self._argument.edges[n]) - 1 for n in self._axes)
         spacing = min(chunks, max(1, before // after))

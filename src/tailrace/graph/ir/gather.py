@@ -25,7 +25,8 @@ def whole(graph: Graph, x: Expression, lag: int) -> Task:
 class Applied(Derived):
     """A function of whole steps, which runs on one worker and gives one chunk.
 
-    Its first argument says which of the steps were joined for it alone, and so need no copy.
+    The function first gets a flag for each array, which says that it was joined for this call alone, and
+    so needs no copy.
     """
 
     in_whole_cells = True
@@ -38,12 +39,12 @@ class Applied(Derived):
         dtype: np.dtype[Any],
     ) -> None:
         super().__init__(arguments)
-        self._function, self._arguments = function, arguments
+        self._function = function
         self.edges, self.dtype = tuple((0, length) for length in shape), dtype
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        inputs = [gather(graph, x, tuple(map(range, x.shape)), lag) for x in self._arguments]
-        joined = tuple(any(len(edges) > 2 for edges in x.edges) for x in self._arguments)
+        inputs = [gather(graph, x, tuple(map(range, x.shape)), lag) for x in self.arguments]
+        joined = tuple(any(len(edges) > 2 for edges in x.edges) for x in self.arguments)
         return graph.add(CALL, (self._function, joined), inputs, self.nbytes(region))
 
 

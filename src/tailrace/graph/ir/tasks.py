@@ -14,11 +14,13 @@ from tailrace.protocol.control.jobs import COORDINATOR
 ANYWHERE = -2
 """The partition of a task with no inputs that every worker can run for itself: a time or a constant."""
 FAN_IN = 16
+"""The most partial results that one task of a reduction's tree merges."""
 SMALL_BYTES = 1 << 20
 """State in one chunk lives at the coordinator up to this size."""
 COORDINATOR_BYTES = 4 << 20
 """How much input the tasks that move to the coordinator may have in all."""
 NEAR_TIE = 0.75
+"""Partitions that pull with this share of the strongest pull take turns at the tasks that join chunks."""
 
 
 @contextmanager
@@ -63,6 +65,7 @@ class Task:
         return self.partition if self.pinned else None
 
     def follow_inputs(self) -> None:
+        """Moves the task to the partition whose inputs pull it most."""
         if len(self.inputs) == 1:  # Most tasks have one, so this is worth a shortcut.
             (source,) = self.inputs
             if source.partition is not None and source.partition != ANYWHERE:
@@ -84,6 +87,7 @@ class Task:
             self.pull = max(1e-9, min(pull, self.nbytes or pull) * pull / sum(pulls.values()))
 
     def _joins(self) -> bool:
+        """Whether its value is larger than any input, as when chunks are joined."""
         return (self.nbytes or 0) > max(task.nbytes or 0 for task in self.inputs)
 
     def merges_peers(self) -> bool:
