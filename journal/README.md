@@ -20,6 +20,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [full-windows.md](full-windows.md) | How does a window fill under overload, and stay cheap? |
 | [recording-files.md](recording-files.md) | What does a recording cost in files, and how does it survive its disk? |
 | [slurm.md](slurm.md) | How does a chain of batch jobs run unattended? |
+| [core-budget.md](core-budget.md) | Where does a worker's core go, and what limits the top rate? |
 | [huge-pages.md](huge-pages.md) | What else was tried to get more from each core? |
 | [large-runs.md](large-runs.md) | What did the runs on hundreds of machines teach? |
 | [capacity.md](capacity.md) | How do ranks leave a slow worker, and why is a failover not local? |
