@@ -20,11 +20,11 @@ from tests.checker.__main__ import WAITS
 from tests.checker.field import Field
 from tests.checker.judge import judge
 from tests.checker.models import models_of
+from tests.promises.harness.network import Network
+from tests.promises.harness.processes import Python
+from tests.promises.harness.run import TOLERANT, Run
+from tests.promises.harness.site import Site
 from tests.promises.main_job import sent_bytes
-from tests.promises.network import Network
-from tests.promises.processes import Python
-from tests.promises.run import TOLERANT, Run
-from tests.promises.site import Site
 
 
 def measure(options: argparse.Namespace, for_the_analyst: list[str], directory: Path) -> None:

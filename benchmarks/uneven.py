@@ -18,10 +18,10 @@ import psutil
 from benchmarks.machines.figures import delays_s, step_times
 from tests.checker import logs, report
 from tests.checker.field import Field
-from tests.promises.network import Network
-from tests.promises.processes import Python
-from tests.promises.run import Run
-from tests.promises.site import Site
+from tests.promises.harness.network import Network
+from tests.promises.harness.processes import Python
+from tests.promises.harness.run import Run
+from tests.promises.harness.site import Site
 from tests.system import eventually
 
 WORKERS, RANKS_A_WORKER = 6, 8

@@ -16,7 +16,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tests.promises import neighbours
-from tests.promises.run import TOLERANT
+from tests.promises.harness.run import TOLERANT
 from tests.system import ROOT
 
 LIMIT_S = 900

@@ -20,15 +20,15 @@ import numpy as np
 from msgspec import json
 
 import tailrace
-from tests.promises import chain
-from tests.promises.chain import Segment
 from tests.promises.endings import strike
-from tests.promises.faults import FAULTS, NETWORKED
-from tests.promises.network import Network
-from tests.promises.processes import Python, send
-from tests.promises.restarting import CHECKPOINT_EVERY, PROCESSES, Plan, field, weights
-from tests.promises.run import is_whole
-from tests.promises.site import Site
+from tests.promises.harness import chain
+from tests.promises.harness.chain import Segment
+from tests.promises.harness.faults import FAULTS, NETWORKED
+from tests.promises.harness.network import Network
+from tests.promises.harness.processes import Python, send
+from tests.promises.harness.restarting import CHECKPOINT_EVERY, PROCESSES, Plan, field, weights
+from tests.promises.harness.run import is_whole
+from tests.promises.harness.site import Site
 from tests.promises.soak import FAULT_S
 from tests.system import PATIENCE_S, eventually
 
@@ -87,7 +87,10 @@ class Campaign(ExitStack):
         segment.guard_priority = self.guard_priority
         segment.directory.mkdir()
         print(f"{time.time():.3f} {name}: {plan}")
-        start, packed = ("-m", "tests.promises.restarting", self.site.address), json.encode(plan).decode()
+        start, packed = (
+            ("-m", "tests.promises.harness.restarting", self.site.address),
+            json.encode(plan).decode(),
+        )
         self.simulation = [
             self.enter_context(
                 Python(*start, segment.directory / f"ranks-{n}", packed, n, prefix=self.site.on("ranks"))

@@ -16,10 +16,10 @@ import numpy as np
 
 import tailrace
 from tests.cluster.native import BARE, EXAMPLES, HERE, build, config, drifted, run, running
-from tests.promises.faults import FAULTS
+from tests.promises.harness.faults import FAULTS
+from tests.promises.harness.run import is_whole
+from tests.promises.harness.site import Site
 from tests.promises.neighbours import FAULTS_IN_TURN, strikes
-from tests.promises.run import is_whole
-from tests.promises.site import Site
 from tests.system import PATIENCE_S, eventually
 
 STEPS = 900

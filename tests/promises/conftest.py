@@ -4,9 +4,9 @@ from contextlib import ExitStack
 import pytest
 
 import tailrace
-from tests.promises.company import Company
-from tests.promises.network import Network
-from tests.promises.run import Run
+from tests.promises.harness.company import Company
+from tests.promises.harness.network import Network
+from tests.promises.harness.run import Run
 from tests.system import lacking, need
 
 

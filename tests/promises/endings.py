@@ -18,11 +18,11 @@ from pathlib import Path
 
 from tests.checker.__main__ import WAITS
 from tests.checker.field import Field
-from tests.promises.faults import FAULTS, NETWORKED, SPLITS
-from tests.promises.network import Network
-from tests.promises.processes import send
-from tests.promises.run import Run
-from tests.promises.site import Site
+from tests.promises.harness.faults import FAULTS, NETWORKED, SPLITS
+from tests.promises.harness.network import Network
+from tests.promises.harness.processes import send
+from tests.promises.harness.run import Run
+from tests.promises.harness.site import Site
 from tests.promises.soak import FAULT_S
 
 MACHINES = [socket.gethostname(), "b", "b", "c"]

@@ -16,15 +16,15 @@ from msgspec import json
 
 import tailrace
 from tests.promises.campaign import SPLITS
-from tests.promises.chain import Segment
-from tests.promises.faults import FAULTS
-from tests.promises.processes import Python, send
-from tests.promises.restarting import CHECKPOINT_EVERY, PROCESSES, Plan, weights
-from tests.promises.site import Site
+from tests.promises.harness.chain import Segment
+from tests.promises.harness.faults import FAULTS
+from tests.promises.harness.processes import Python, send
+from tests.promises.harness.restarting import CHECKPOINT_EVERY, PROCESSES, Plan, weights
+from tests.promises.harness.site import Site
 from tests.system import BIN, eventually
 
 RECIPE = """
-from tests.promises.chain import make_recipe
+from tests.promises.harness.chain import make_recipe
 
 def analyses(arrays):
     return make_recipe()(arrays)
@@ -65,7 +65,14 @@ def batch_job(segment: Segment, kind: str, chance: random.Random) -> None:
         submit = (BIN / "tailrace", "submit", site.address, top / "edge.py", "--keep", top / "kept")
         recorder, plan = start(*submit), json.encode(segment.plan).decode()
         simulation = [
-            start("-m", "tests.promises.restarting", site.address, segment.directory / f"ranks-{n}", plan, n)
+            start(
+                "-m",
+                "tests.promises.harness.restarting",
+                site.address,
+                segment.directory / f"ranks-{n}",
+                plan,
+                n,
+            )
             for n in range(PROCESSES)
         ]
         pass_steps(CHECKPOINT_EVERY)

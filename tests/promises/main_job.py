@@ -12,9 +12,9 @@ from pathlib import Path
 
 from tests.checker import report
 from tests.checker.field import Field
-from tests.promises.network import Network
-from tests.promises.run import Run
-from tests.promises.site import Site
+from tests.promises.harness.network import Network
+from tests.promises.harness.run import Run
+from tests.promises.harness.site import Site
 from tests.system import eventually
 
 MACHINES = ["a", "b", "c"]

@@ -24,11 +24,11 @@ import tailrace
 from tests.checker import logs, report
 from tests.checker.analyst import total
 from tests.checker.field import THRESHOLD, Field
-from tests.promises.company import SMALL, Company, dawdling, gated
-from tests.promises.faults import FAULTS
-from tests.promises.processes import Python
-from tests.promises.run import is_whole
-from tests.promises.site import Site
+from tests.promises.harness.company import SMALL, Company, dawdling, gated
+from tests.promises.harness.faults import FAULTS
+from tests.promises.harness.processes import Python
+from tests.promises.harness.run import is_whole
+from tests.promises.harness.site import Site
 from tests.system import eventually
 
 PERIOD_S = 0.1

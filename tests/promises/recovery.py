@@ -11,10 +11,10 @@ import time
 from pathlib import Path
 
 from tests.checker import report
-from tests.promises.faults import WORKER_FAULTS
-from tests.promises.network import Network
-from tests.promises.run import Run
-from tests.promises.site import Site
+from tests.promises.harness.faults import WORKER_FAULTS
+from tests.promises.harness.network import Network
+from tests.promises.harness.run import Run
+from tests.promises.harness.site import Site
 
 MACHINES = ["a", "b", "c", "d"]
 FAULT_S = 4

@@ -14,10 +14,10 @@ from pathlib import Path
 from tests.checker.__main__ import WAITS
 from tests.checker.__main__ import parser as checker_parser
 from tests.checker.field import Field
-from tests.promises.faults import FAULTS, NETWORKED
-from tests.promises.network import Network
-from tests.promises.run import Run
-from tests.promises.site import Site
+from tests.promises.harness.faults import FAULTS, NETWORKED
+from tests.promises.harness.network import Network
+from tests.promises.harness.run import Run
+from tests.promises.harness.site import Site
 
 MACHINES = "aabcd"
 FAULT_S = (0.2, 5.0)

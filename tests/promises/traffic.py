@@ -15,8 +15,8 @@ from pathlib import Path
 import tailrace
 from tests.checker.field import Field
 from tests.checker.judge import Load, Violation, judge_loads
-from tests.promises.company import Company
-from tests.promises.run import Run
+from tests.promises.harness.company import Company
+from tests.promises.harness.run import Run
 
 PERIOD_S = 0.25
 CALM = ("total", "alert")

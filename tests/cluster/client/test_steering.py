@@ -11,7 +11,7 @@ import pytest
 import tailrace
 from tailrace.protocol.control.steering import MAX_NAMES
 from tests.cluster.playing import published, run
-from tests.promises.company import gated
+from tests.promises.harness.company import gated
 from tests.system import PATIENCE_S, eventually
 
 FIELD = {"phi": np.arange(40.0)[:, None] * np.ones(6)}

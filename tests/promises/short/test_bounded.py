@@ -12,8 +12,8 @@ import pytest
 
 import tailrace
 from tests.checker import logs
-from tests.promises.processes import send
-from tests.promises.run import PERIOD_S, Run, assert_kept
+from tests.promises.harness.processes import send
+from tests.promises.harness.run import PERIOD_S, Run, assert_kept
 from tests.system import PATIENCE_S, eventually
 
 PR_SET_THP_DISABLE = 41

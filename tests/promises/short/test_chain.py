@@ -5,8 +5,8 @@ import pytest
 
 import tailrace
 from tests.checker.field import time_of
-from tests.promises import chain
-from tests.promises.restarting import arrays_of, field
+from tests.promises.harness import chain
+from tests.promises.harness.restarting import arrays_of, field
 
 STEPS = [(0, step) for step in range(6)]
 

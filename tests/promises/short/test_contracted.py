@@ -7,7 +7,7 @@ import time
 import numpy as np
 
 import tailrace
-from tests.promises.processes import Python
+from tests.promises.harness.processes import Python
 from tests.system import PATIENCE_S, need
 
 SHAPE = (23, 10, 6)

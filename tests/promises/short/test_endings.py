@@ -3,8 +3,8 @@
 from tests.checker import report
 from tests.checker.field import Field
 from tests.promises.endings import MACHINES, lose_the_machine
-from tests.promises.run import Run
-from tests.promises.site import Site
+from tests.promises.harness.run import Run
+from tests.promises.harness.site import Site
 from tests.system import eventually
 
 

@@ -1,6 +1,6 @@
 """`--interface` on machines that share a network, and have no default route."""
 
-from tests.promises.processes import Python
+from tests.promises.harness.processes import Python
 from tests.system import PATIENCE_S
 
 USER = f"""

@@ -10,7 +10,7 @@ import numpy as np
 
 import tailrace
 from tests.checker.field import Field
-from tests.promises.processes import Python
+from tests.promises.harness.processes import Python
 from tests.system import PATIENCE_S, need
 
 FIELD = Field(size=1, chunk_bytes=1 << 20)

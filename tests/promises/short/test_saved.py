@@ -9,11 +9,11 @@ import pytest
 
 import tailrace
 from tests.checker.field import Field
-from tests.promises.company import Company
-from tests.promises.faults import CUTS, SIGNALS
-from tests.promises.processes import paused, send
-from tests.promises.run import Run
-from tests.promises.site import Site
+from tests.promises.harness.company import Company
+from tests.promises.harness.faults import CUTS, SIGNALS
+from tests.promises.harness.processes import paused, send
+from tests.promises.harness.run import Run
+from tests.promises.harness.site import Site
 from tests.system import eventually
 
 

@@ -8,8 +8,8 @@ import pytest
 import tailrace
 from tailrace.protocol.control.run_state import RECENT_STEPS
 from tailrace.scheduler.placement.memory_plan import MAX_CREDITS
-from tests.promises.company import Company, dawdling, gated
-from tests.promises.site import Site
+from tests.promises.harness.company import Company, dawdling, gated
+from tests.promises.harness.site import Site
 from tests.system import PATIENCE_S, eventually
 
 PAST_ANY_WINDOW = 80

@@ -11,11 +11,11 @@ import pytest
 import tailrace
 from tests.checker import report
 from tests.cluster import commands
-from tests.promises.company import Company, gated
-from tests.promises.faults import FAULTS
-from tests.promises.processes import Python, paused, send
-from tests.promises.run import Run
-from tests.promises.site import Site
+from tests.promises.harness.company import Company, gated
+from tests.promises.harness.faults import FAULTS
+from tests.promises.harness.processes import Python, paused, send
+from tests.promises.harness.run import Run
+from tests.promises.harness.site import Site
 from tests.system import PATIENCE_S, eventually
 
 

@@ -1,8 +1,8 @@
 """The recorder's command, on a small load."""
 
 from tests.checker import logs
-from tests.promises.processes import Python
-from tests.promises.run import TOLERANT
+from tests.promises.harness.processes import Python
+from tests.promises.harness.run import TOLERANT
 
 
 def test_jobs_come_and_go_through_a_kill_and_a_restart(tmp_path):

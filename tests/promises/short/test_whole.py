@@ -14,8 +14,8 @@ from tests.checker.analyst import plain
 from tests.checker.field import Field
 from tests.checker.judge import RunningSum
 from tests.checker.records import Reading
-from tests.promises.processes import Python, send
-from tests.promises.run import FIELD, Run, assert_kept
+from tests.promises.harness.processes import Python, send
+from tests.promises.harness.run import FIELD, Run, assert_kept
 from tests.system import PATIENCE_S
 
 MEMORY_LIMIT_BYTES = 2 << 30
@@ -42,7 +42,7 @@ def test_the_simulation_is_killed_right_after_accepted(stack, tmp_path, ranks_th
     run = stack.enter_context(Run(cluster.address, tmp_path / "run"))
     run.start_analyst()
     simulation = stack.enter_context(
-        Python("-m", "tests.promises.dying", run.address, run.out, ranks_that_put)
+        Python("-m", "tests.promises.harness.dying", run.address, run.out, ranks_that_put)
     )
     assert simulation.wait() == -signal.SIGKILL
     record = run.finish()

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from tests.checker.ranks import Ranks
-from tests.promises.run import FIELD, PERIOD_S
+from tests.promises.harness.run import FIELD, PERIOD_S
 from tests.system import PATIENCE_S
 
 FULL_STEPS = 5

@@ -6,8 +6,8 @@ from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
-from tests.promises.network import Network
-from tests.promises.processes import Python
+from tests.promises.harness.network import Network
+from tests.promises.harness.processes import Python
 from tests.system import ROOT, eventually
 
 PRELUDE = (

@@ -13,7 +13,7 @@ from tests.checker.field import Field
 from tests.checker.models import models_of
 from tests.checker.ranks import Ranks
 from tests.checker.records import Reading, Record
-from tests.promises.run import assert_kept
+from tests.promises.harness.run import assert_kept
 from tests.system import PATIENCE_S, eventually
 
 SMALL = Field(size=4, heavy=1)

@@ -13,7 +13,7 @@ import tailrace
 from tests.checker.field import time_of
 from tests.checker.models import SKETCH_TOLERANCE
 from tests.checker.ranks import PUT_TIMEOUT_S
-from tests.promises.restarting import (
+from tests.promises.harness.restarting import (
     CHECKPOINT_EVERY,
     PATTERNS,
     PERIOD_S,
@@ -24,7 +24,7 @@ from tests.promises.restarting import (
     patterns,
     weights,
 )
-from tests.promises.run import TOLERANT
+from tests.promises.harness.run import TOLERANT
 
 THIN = 12
 BEFORE, AFTER = 2, 1

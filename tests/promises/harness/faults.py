@@ -6,8 +6,8 @@ from contextlib import contextmanager
 from functools import partial
 from itertools import product
 
-from tests.promises.processes import paused, send
-from tests.promises.site import Site
+from tests.promises.harness.processes import paused, send
+from tests.promises.harness.site import Site
 
 SLOW_MBIT_S = 100
 ALONE_S = (0, 1, 4)

@@ -15,7 +15,7 @@ from tests.checker.field import Field
 from tests.checker.judge import USED, judge
 from tests.checker.models import models_of
 from tests.checker.records import Excuses, Got, Reading, Record
-from tests.promises.processes import Python, send
+from tests.promises.harness.processes import Python, send
 from tests.system import eventually
 
 FIELD = Field(size=12, chunk_bytes=32 << 10)

@@ -1,0 +1,1 @@
+"""What the checks are built from: clusters, networks, faults, simulations and their records."""
