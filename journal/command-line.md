@@ -1,6 +1,6 @@
 # What the commands are built on
 
-`benchmarks.interfaces` showed two gaps. Every command paid a fixed start that was longer than most commands' work, and
+`benchmarks.features.interfaces` showed two gaps. Every command paid a fixed start that was longer than most commands' work, and
 `watch --json` took five times as long as `watch` on large pictures. The figures here are from 6 cores of a busy machine.
 
 ## Parsing

@@ -5,7 +5,7 @@ before its worker has scanned all of its pieces. So these three loops set both a
 
 ## Options
 
-All three are in `benchmarks/kernels.py` (commits f40bbe0 and 9f25784). Medians in ms, for one float32 piece on one core
+All three are in `benchmarks/micro/kernels.py` (commits f40bbe0 and 9f25784). Medians in ms, for one float32 piece on one core
 of a shared 2.3 GHz Xeon with AVX-512 and one BLAS thread.
 
 | Kernel | Piece | Whole NumPy | Tiled NumPy | Tiled NumPy over native |

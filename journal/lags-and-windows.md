@@ -8,7 +8,7 @@ stack of lags was also wrong after a skip, since a lag reaches across the gap.
 
 ## Lease or state
 
-Both are built, and the compiler chooses by size. These are from `python -m benchmarks.history` on an 81 MB field, in ms.
+Both are built, and the compiler chooses by size. These are from `python -m benchmarks.features.history` on an 81 MB field, in ms.
 
 | Analysis | Kept as | Delay | CPU | Kept |
 |---|---|---|---|---|

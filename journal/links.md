@@ -15,7 +15,7 @@ Every end of a link was also reported alike, so a local timeout could end a run.
 | A C thread for each link | Not built. Tests and benchmarks run thousands of ranks in one process. |
 | **One C thread that polls the links that have something due** | Chosen. An idle link costs it nothing, and a stalled one holds up no other. |
 
-The sender's CPU seconds for each GB, from `python -m benchmarks.links`: loopback, medians of seven, two runs on a busy
+The sender's CPU seconds for each GB, from `python -m benchmarks.micro.links`: loopback, medians of seven, two runs on a busy
 machine.
 
 | Piece | Event loop | Native sender |

@@ -33,7 +33,7 @@ Operators and ufuncs remain Dask's, so `@` of two boolean arrays inside `map` co
 ## Reshape, repeat, cumsum and argmax
 
 They went through Dask (`1bc91c9`), which lacks them under its query planning, and which let no slice through to the contract. They are now
-fields of our own. With `benchmarks.features`, against the same Dask calls inside `map`:
+fields of our own. With `benchmarks.features.analyses`, against the same Dask calls inside `map`:
 
 | | Delay on 81 MB, ms | CPU, ms | Compile for 4,096 ranks, s |
 |---|---|---|---|

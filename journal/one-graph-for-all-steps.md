@@ -120,7 +120,7 @@ for its mean square. On pieces of 16 MB the smallest was up to 15% slower than t
 A `roll` of anything but elementwise maths computes its argument once for each cell, where each of six rolls used to compute it anew.
 Lists, joins and gradients compute whole cells only after an earlier shift, or each round of a smoothing loop would ask for regions of its own.
 
-Three alternate runs of `benchmarks.features` at 0c71b9f and 6d4fe03, on a loaded EPYC (Zen 5):
+Three alternate runs of `benchmarks.features.analyses` at 0c71b9f and 6d4fe03, on a loaded EPYC (Zen 5):
 
 | | Before | After |
 |---|---|---|
@@ -140,7 +140,7 @@ And each shift now fetches its own border, so a stencil of radius r moves r(r + 
 NumPy would call it at once, on arrays that nothing else is reading. Here `[x.map_blocks(lambda a: a**k) for k in (1, 2)]`
 squared twice, and a function that wrote to its argument changed what other tasks read. So code from outside NumPy, Dask and
 Tailrace is copied when it is written, and gets copies of writable arguments. Read-only views would cost nothing, but
-would break state that is updated in place. The copies raise the CPU time of `dask_stencil` in `benchmarks.features` from
+would break state that is updated in place. The copies raise the CPU time of `dask_stencil` in `benchmarks.features.analyses` from
 102 to 127 ms on 81 MB.
 
 ## Trying a function that claims to be elementwise

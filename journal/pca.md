@@ -62,7 +62,7 @@ A component u lacks uᵀDu of its variance. A sum z of the dropped directions wi
 estimate of that, for any u, and rides along as one more row of the basis. With two such rows, over 56 runs in which
 truncation outweighed rounding (1/i, 1/√i and a change of modes halfway with 0 and 16 spare, and 0.7^i with none; 8
 fields each), the estimate lay between 0.06 and 5.1 times the true error, with the basis turned in float32.
-With the trials, 80 runs on the five slow spectra of `benchmarks.pod_accuracy` lay between 0.09 and 6.4.
+With the trials, 80 runs on the five slow spectra of `benchmarks.pca.pod_accuracy` lay between 0.09 and 6.4.
 
 ## How many bits
 
@@ -87,7 +87,7 @@ from 0.18° to 0.03° on 1/i. With trials, on 0.7^i, the gain was only from 0.04
 
 ## What a step costs
 
-The workers' CPU for one step of `python -m benchmarks.features pod`. The machine was shared: the small field's figures
+The workers' CPU for one step of `python -m benchmarks.features.analyses pod`. The machine was shared: the small field's figures
 are medians of three alternating runs, and the large field's are single runs.
 
 | Version | 8 MB field | 81 MB field |

@@ -10,7 +10,7 @@ buffer, about 1.3 kB in all. By that figure 30 analyses need 670 MB for a day, a
 Every item is also announced again after each failover, 128 to a round trip. So we did not build that option.
 
 The keeper instead packs 128 committed records into a page, which is an ordinary item. With
-`python -m benchmarks.results day`, three workers each held 345,600 records and grew by 55 MB, or 160 bytes a record.
+`python -m benchmarks.features.results day`, three workers each held 345,600 records and grew by 55 MB, or 160 bytes a record.
 One was then killed. The longest time between results was 0.19 s, and all 524,400 results could be read afterwards.
 
 A page cannot reuse its first record's key, since a worker that has only that record would confirm the whole page. Its key
@@ -36,7 +36,7 @@ up and down the relay tree. 1,500 seeds of the simulator pass with readers that 
 
 ## Slices, and two at a time
 
-`python -m benchmarks.results readers` has an alert at 20 steps a second beside a 62 MB result every 5 s, on two workers
+`python -m benchmarks.features.results readers` has an alert at 20 steps a second beside a 62 MB result every 5 s, on two workers
 with 2 GB. Each row is one run of 20 s, on a shared machine with 32 cores.
 
 | Readers | Answers | Alert's delay in ms: median, 99% | Alerts of 400 | Values read | Evictions | Largest store |

@@ -35,7 +35,7 @@ so a slow operation that several of them need is stored.
 
 ## Result
 
-`python -m benchmarks.sharing --steps 4` on a quiet Zen 3, in one run. The CPU of four workers for one step of 81 MB, in ms:
+`python -m benchmarks.features.sharing --steps 4` on a quiet Zen 3, in one run. The CPU of four workers for one step of 81 MB, in ms:
 
 | Ten analyses that each | One | Ten | Ratio |
 |---|---|---|---|

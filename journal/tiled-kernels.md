@@ -58,7 +58,7 @@ is NaN, the float32 value counts.
 
 ## Where tiles lose
 
-CPU milliseconds of all workers for one step of 81 MB, from `python -m benchmarks.features`: medians of three alternate
+CPU milliseconds of all workers for one step of 81 MB, from `python -m benchmarks.features.analyses`: medians of three alternate
 runs, against 9cfe2e6.
 
 | Case | Change | Before | After |

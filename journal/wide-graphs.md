@@ -12,7 +12,7 @@ It took 2.6 to 3.5 times NumPy's CPU, and at 640 pieces it was refused. We suspe
 | Block Lanczos | 5 ms a step, and we estimated 200 steps for noise | Not built. |
 | **Lanczos with one vector** | 1.35 ms a step | It can miss a repeated eigenvalue, as a travelling wave has. A Cholesky factorisation proves that it did not, and otherwise LAPACK takes over. |
 
-`python -m benchmarks.wide_pca --steps 1` on a quiet Zen 3, in CPU seconds for 10,240 samples. Errors were 5e-8 at most.
+`python -m benchmarks.pca.wide_pca --steps 1` on a quiet Zen 3, in CPU seconds for 10,240 samples. Errors were 5e-8 at most.
 
 | | 16 pieces | 640 pieces | NumPy |
 |---|---|---|---|

@@ -53,7 +53,7 @@ def test_pod_checks_its_modes():
 
 
 def test_the_benchmark_of_the_interfaces_checks_its_answers():
-    assert "to_xarray" in benchmark("interfaces pictures --small --repeats 1")
+    assert "to_xarray" in benchmark("features.interfaces pictures --small --repeats 1")
 
 
 def assemble(field, step, stale_rank=None):

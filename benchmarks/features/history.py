@@ -1,6 +1,6 @@
-"""Time lags, windows and time averages on a local cluster: `python -m benchmarks.history`.
+"""Time lags, windows and time averages on a local cluster: `python -m benchmarks.features.history`.
 
-The method is that of `benchmarks.features`. The medians include the steps on which a window is filling.
+The method is that of `analyses.py`. The medians include the steps on which a window is filling.
 """
 
 import argparse
@@ -9,7 +9,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 import tailrace
-from benchmarks.features import SHAPES, SPACE, Feature, compile_seconds, measure
+from benchmarks.features.analyses import SHAPES, SPACE, Feature, compile_seconds, measure
 from examples.analyses.dmd import dmd_rates, rates_from_overlaps
 from examples.analyses.growth import growth_rate
 from examples.analyses.spectrogram import spectrogram

@@ -1,4 +1,4 @@
-"""Time each feature of the language on a local cluster: `python -m benchmarks.features`.
+"""Time each feature of the language on a local cluster: `python -m benchmarks.features.analyses`.
 
 Twelve uneven blocks divide every axis of a float32 field. One analysis runs at a time, and a step is put
 only when the one before is published. Each answer is checked against NumPy on the whole field.

@@ -1,4 +1,4 @@
-"""What readers and retained results cost a cluster: `python -m benchmarks.results readers|day`.
+"""What readers and retained results cost a cluster: `python -m benchmarks.features.results readers|day`.
 
 `readers` puts an alert beside a 62 MB result with 0, 30 and 90 readers. `day` retains 17,280 numbers for
 each of 30 analyses, and then kills a coordinator. Both use a local cluster of workers with 2 GB each.

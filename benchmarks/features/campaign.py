@@ -1,4 +1,4 @@
-"""What a campaign costs with a large POD: `python -m benchmarks.campaign`.
+"""What a campaign costs with a large POD: `python -m benchmarks.features.campaign`.
 
 One cluster runs some steps with a checkpoint at every fourth, restarts under another decomposition, and saves
 its state. A cluster of another size then resumes from the files. The field is that of `benchmarks.pod`, and

@@ -1,4 +1,4 @@
-"""Time the kernels of the built-in analyses on one core: `python benchmarks/kernels.py`.
+"""Time the kernels of the built-in analyses on one core: `python benchmarks/micro/kernels.py`.
 
 Each kernel goes round many pieces, so that none waits in the core's own cache. Its answer for the first
 is checked against whole-piece NumPy.

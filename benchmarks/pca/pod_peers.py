@@ -1,4 +1,4 @@
-"""One core's time for a streaming POD, beside other libraries': `python benchmarks/pod_peers.py`.
+"""One core's time for a streaming POD, beside other libraries': `python benchmarks/pca/pod_peers.py`.
 
 It needs `pip install scikit-learn dask-ml extremeflow-pysemtools mpich`. All get one float32 field, whose
 mode i has the amplitude 1/i. It is centred beforehand, since pySEMTools does not centre. The others update

@@ -1,4 +1,4 @@
-"""The truncated PCA against a batch PCA, on several spectra: `python -m benchmarks.pod_accuracy`.
+"""The truncated PCA against a batch PCA, on several spectra: `python -m benchmarks.pca.pod_accuracy`.
 
 Each field has 4,096 float32 features, made of 400 orthogonal modes with Gaussian amplitudes. A row is the
 median, over 8 such fields, of the worst of 8 components. The last line compares `error` with the truth,

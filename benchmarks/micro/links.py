@@ -1,6 +1,6 @@
 """The sender's CPU time for each GB, through the event loop and through the native sender, over loopback.
 
-uv run python -m benchmarks.links
+uv run python -m benchmarks.micro.links
 """
 
 import asyncio

@@ -15,7 +15,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 import tailrace
-from benchmarks.features import SHAPES, SPACE, blocks
+from benchmarks.features.analyses import SHAPES, SPACE, blocks
 from benchmarks.usage import cpu_seconds
 
 WARMUP_STEPS = 3

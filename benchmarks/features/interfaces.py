@@ -1,4 +1,4 @@
-"""Time what a user waits for, through each interface: `python -m benchmarks.interfaces`.
+"""Time what a user waits for, through each interface: `python -m benchmarks.features.interfaces`.
 
 Each row is timed on a small case and on one at least ten times its size, on a local cluster and new random
 data. A figure is the median of --repeats, and a command's includes its start. Every answer is checked.

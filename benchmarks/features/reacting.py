@@ -1,6 +1,6 @@
-"""Time steering, captures and peeks on a local cluster: `python -m benchmarks.reacting`.
+"""Time steering, captures and peeks on a local cluster: `python -m benchmarks.features.reacting`.
 
-Twelve uneven blocks divide a float32 field, as in `benchmarks.features`, and every answer is checked.
+Twelve uneven blocks divide a float32 field, as in `analyses.py`, and every answer is checked.
 With --halt, a solver that holds the GIL through its 5 s steps blows up, and must stop itself.
 With --match, nothing runs: the time is that which a peek takes to find its state among 4,096 ranks' tasks.
 """
@@ -18,7 +18,7 @@ import numpy as np
 import xarray as xr
 
 import tailrace
-from benchmarks.features import RANKS, SHAPES, SPACE, blocks
+from benchmarks.features.analyses import RANKS, SHAPES, SPACE, blocks
 from benchmarks.usage import cpu_seconds
 from tailrace.graph import compile_job, source
 from tailrace.graph.api import reactions

@@ -1,0 +1,1 @@
+"""What each feature costs the analyst and the workers, on a local cluster."""

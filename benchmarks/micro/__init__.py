@@ -1,0 +1,1 @@
+"""Inner loops, timed alone and with no cluster."""

@@ -1,0 +1,1 @@
+"""The accuracy of the PCA methods, and their cost beside other libraries."""
