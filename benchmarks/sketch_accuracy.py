@@ -26,8 +26,6 @@ from tailrace.graph.api.tiling import _Adder
 from tests.unit.harness import Simulation
 
 SHAPE, MODES, COMPONENTS = (577,) * 3, 32, 8
-ROUNDING = 1e-6
-"""`error` leaves rounding out, so smaller errors count as this."""
 BOXES = {
     "spread": SHAPE,
     "block": (120, 120, 120),
@@ -60,7 +58,7 @@ def folded_modes(box, rng):
         first, second, third = np.ix_(*(np.float32(wave / np.linalg.norm(wave)) for wave in waves))
         for tile, sums in adder.add_up([cell], first * second * third).items():
             own[tile] = sums
-    return buckets * np.sqrt(0.5)
+    return buckets
 
 
 def misses(pca, samples):
@@ -121,7 +119,7 @@ def main():
             for name, trials in figures.items():
                 degrees, truth, error = np.transpose(trials)
                 ranges = "".join(f"{np.median(x):9.2g}{x.max():9.2g}" for x in (degrees, truth))
-                ratios = np.maximum(error, ROUNDING) / np.maximum(truth, ROUNDING)
+                ratios = error / np.maximum(truth, sketched.LEAST_ERROR)
                 near, low = np.sum((ratios >= 1 / 5) & (ratios <= 5)), np.sum(ratios < 1 / 5)
                 print(
                     f"{place:7}{name:6}{ranges}{np.median(error):9.2g}  {near} of {len(truth)}, {low}",

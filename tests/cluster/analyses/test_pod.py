@@ -126,7 +126,8 @@ def test_a_sketch_outlives_a_worker_and_lends_only_the_points_that_it_keeps():
                 peeked = peek.result(60)
         results = values(published(job)["pod"])
     assert [result.n_samples for result in results] == list(range(1, STEPS + 1))
-    assert_sketch(results[-1], np.s_[:, ::10])
+    for result in *results[17:], peeked:
+        assert_sketch(result, np.s_[:, ::10])
     for name in "explained_variance", "scores", "components", "mean":
         assert_allclose(getattr(peeked, name), getattr(results[peeked.n_samples - 1], name), rtol=1e-6)
 

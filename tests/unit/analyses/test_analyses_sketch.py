@@ -17,8 +17,6 @@ from tests.unit.analyses.test_analyses_pca import as_rows, field, weighted_batch
 from tests.unit.harness import Simulation, grid
 
 HALDEN = (4096, 3456, 3456)
-ROUNDING = 1e-6
-"""`error` leaves rounding out."""
 
 
 def scramble(number):
@@ -32,21 +30,25 @@ def fold_by_definition(shape, start, piece):
     first, *middle, last = np.indices(piece.shape, np.uint64).reshape(len(shape), -1) + np.c_[
         list(start)
     ].astype("u8")
-    planes = np.ravel_multi_index(np.int64([0 * first, *middle]), (1, *shape[1:-1])).astype("u8")
-    places = first // 192 * math.ceil(shape[-1] / 192) + last // 192
-    numbers = places * 192 * math.ceil(math.prod(shape[1:-1]) / 192) + planes
-    axes = (scramble(2 * numbers), first), (scramble(2 * numbers + 1), last)
-    rows, columns = (
-        (scramble(2 * (numbers // 192 * 192) + axis) % 2**32 + planes * step + index) % 192
-        for axis, (step, index) in enumerate([(35, first), (91, last)])
+    depth = np.ravel_multi_index(np.int64([0 * first, *middle]), (1, *shape[1:-1])).astype("u8")
+
+    def number(down, across, depth):
+        return (down * math.ceil(shape[-1] / 192) + across) * math.prod(shape[1:-1]) + depth
+
+    down, across, layer = first // 192, last // 192, depth // 192
+    hashes, point = scramble(number(down, across, depth)), depth + scramble(layer) % 2**32
+    groups = (
+        2 * number(down, across - across % 192, depth - depth % 192**2),
+        2 * number(down - down % 192, across, depth - depth % 192**2) + 1,
     )
+    rows = (scramble(groups[0]) % 2**32 + 35 * point + 59 * across + first) % 192
+    columns = (scramble(groups[1]) % 2**32 + 91 * point + 59 * (down + layer) + last) % 192
+    negative = which = 0
+    for bits, index, bucket in (hashes, first, rows), (hashes >> 32, last, columns):
+        negative ^= bits >> 12 & 1 ^ scramble(~(bits % 4096 + index % 192)) >> 63
+        which ^= bits >> 16 + bucket // 32 & 1
     sums = np.zeros((192, 2, 192))
-    for which in 0, 1:
-        negative = 0
-        for hashes, index in axes:
-            bits = (hashes >> 32 + 16 * which) % 2**16
-            negative ^= bits >> 15 ^ scramble(~(bits % 4096 + index % 192)) >> 63
-        np.add.at(sums, (rows, which, columns), np.where(negative, -1, 1) * piece.ravel())
+    np.add.at(sums, (rows, which, columns), np.where(negative, -1, 1) * piece.ravel())
     return sums.ravel()
 
 
@@ -89,14 +91,17 @@ def test_the_fold_of_a_short_last_axis_follows_its_definition(size, components):
             np.testing.assert_array_equal(folded(*place, own), fold_by_definition(*place, own))
 
 
-def test_no_cells_of_a_thin_block_share_a_bucket():
-    sums = folded((600, 600, 600), (30, 192, 400), np.ones((13, 192, 13)))
-    assert np.count_nonzero(sums) == 2 * 13 * 192 * 13
+@pytest.mark.parametrize(
+    "size", [(13, 192, 13), (3456, 1, 1), (1, 3456, 1), (1, 1, 3456), (1, 1, 192**2)], ids=str
+)
+def test_no_cells_of_a_line_or_a_thin_block_share_a_bucket(size):
+    sums = folded((4096, 4096, 10**5), (30, 192, 192**2), np.ones(size))
+    assert np.count_nonzero(abs(sums).reshape(folding.TILE_SHAPE).sum(axis=1)) == math.prod(size)
 
 
 def test_the_fold_and_the_tiles_that_saved_states_rest_on_are_unchanged():
     sums = folded((600, 9, 700), (200, 2, 100), np.arange(300 * 4 * 500.0).reshape(300, 4, 500))
-    assert hashlib.sha256((sums + 0.0).astype("<f8").tobytes()).hexdigest()[:16] == "6dff171788d61406"
+    assert hashlib.sha256((sums + 0.0).astype("<f8").tobytes()).hexdigest()[:16] == "7c7aa6c1ff38499c"
     tiles = [
         folding.tile_edges(shape, np.dtype("f4")) for shape in [(1, 99), (400,) * 3, (13856,) * 2, HALDEN]
     ]
@@ -115,7 +120,7 @@ def assert_near_batch(value, steps, cut=(), weights=1, forget=1):
     variances, mean, components = weighted_batch(rows, weights, forget, 1, count)
     worst = abs(value.explained_variance / variances[:count] - 1).max()
     assert (value.method, value.n_samples) == ("sketch", len(rows))
-    assert worst < min(0.015, 5 * value.error + ROUNDING)
+    assert worst < min(0.015, 5 * value.error)
     np.testing.assert_allclose(
         value.explained_variance_ratio, variances[:count] / variances.sum(), rtol=0.015
     )
@@ -188,6 +193,18 @@ def test_a_constant_field_has_no_directions():
     assert (value.mean == np.float32(1.1e19)).all()
 
 
+def error_by_definition(phi, count):
+    """From the batch PCA's modes, for a field of two tiles that lie above each other."""
+    mixes = np.linalg.eigh(gram(phi))[1].T[-count:]
+    variances = []
+    for mode in np.tensordot(mixes, phi - phi.mean(axis=0, dtype=float), 1):
+        tiles = zip((0, len(mode) // 2), np.split(mode, 2), strict=True)
+        sums = np.array([fold_by_definition(mode.shape, (row, 0), tile) for row, tile in tiles])
+        products = 2 * sums.reshape(-1, 2, 192).prod(axis=1) / np.sum(sums**2)
+        variances.append(np.sum(products**2))
+    return math.sqrt(2 * math.log(2 * count) * max(variances))
+
+
 def test_error_follows_the_fold_of_modes_that_are_spread_or_lie_in_one_place():
     rng, shape = np.random.default_rng(3), (1024, 512)
     down, across = (np.cos(np.pi * np.outer(range(1, 9), np.arange(512) + 0.5) / 512) for _ in range(2))
@@ -200,6 +217,7 @@ def test_error_follows_the_fold_of_modes_that_are_spread_or_lie_in_one_place():
         value = sim.values(incremental_pca(sim["phi"], 8, method="sketch", components=False))[-1]
         worst = abs(value.explained_variance / np.linalg.eigvalsh(gram(phi))[:-9:-1] - 1).max()
         assert worst / 5 < value.error < worst * 5
+        assert value.error == pytest.approx(error_by_definition(phi, 8), rel=0.002)
         errors.append(value.error)
     assert errors[0] / errors[1] == pytest.approx(2**0.5, rel=0.1)
 
@@ -215,7 +233,7 @@ def test_error_shows_whether_the_cells_of_a_small_mode_share_buckets():
         sim = Simulation({"phi": phi}, (2, 2))
         value = sim.values(incremental_pca(sim["phi"], 4, method="sketch", components=False))[-1]
         worst = abs(value.explained_variance / np.linalg.eigvalsh(gram(phi))[:-5:-1] - 1).max()
-        assert max(worst, value.error) < ROUNDING if cells is block else worst / 5 < value.error < worst * 5
+        assert worst < value.error < 2e-6 if cells is block else worst / 5 < value.error < worst * 5
 
 
 def gram(steps):

@@ -1,9 +1,9 @@
 """Folds a field into a few buckets, so that inner products between its steps stay nearly as they were.
 
-This is a count sketch. Each element goes to one bucket of its tile. A bucket has two sums, and the element is
-added to each with its own pseudo-random sign. Half of the sums' squared length estimates the field's without
-bias. Its relative variance is about 2 / SUMS if the field all lies in one tile, and less if it is spread over
-several. A bucket's two sums differ in size only if several elements meet there, which shows the error.
+This is a count sketch. Each element goes to one bucket of its tile, and is added to one of the bucket's two
+sums with a pseudo-random sign. The sums' squared length estimates the field's without bias. Its relative
+variance is about 2 / SUMS if the field all lies in one tile, and less if it is spread over several. Elements
+that meet in a bucket are as likely to be in different sums as in the same, so the sums also show the error.
 
 Tiles, buckets and signs follow from the field's shape and global indices alone, so the sums do not depend on
 how ranks divide the field. `simd/fold.h` has the arithmetic.
@@ -99,12 +99,9 @@ def _cost_of_runs(piece: NDArray[Any], axis: int) -> tuple[bool, int]:
 
 @cache
 def _patch_steps(shape: tuple[int, ...]) -> tuple[int, ...]:
-    """For each axis, how much the number of a patch grows from one to the next.
-
-    The middle axes count fastest, and each new place on the outer two begins at a multiple of SIDE.
-    """
+    """For each axis, how much a patch's number grows from one to the next. The middle axes count fastest."""
     middle = shape[1:-1]
-    depth = SIDE * math.ceil(math.prod(middle) / SIDE)
+    depth = math.prod(middle)
     inner = (math.prod(middle[axis + 1 :]) for axis in range(len(middle)))
     return depth * math.ceil(shape[-1] / SIDE), *inner, depth
 

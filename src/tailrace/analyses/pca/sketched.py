@@ -38,6 +38,8 @@ CHUNK_PIECES = 128
 """Chunks are smaller than CHUNK_POINTS if each would else take points from more pieces than this."""
 BATCH = 7
 """The steps for which a basis stays frozen. A sketch is small, so a long batch would save little traffic."""
+LEAST_ERROR = 1e-6
+"""Rounding can change a variance by this share, even if the fold is exact."""
 LEAST_NOISE = 1e-7
 """Rounding leaves this share of the variance unexplained in a fit, even if no direction was dropped."""
 
@@ -88,10 +90,7 @@ def _folded(x: VirtualArray, weights: Any) -> VirtualArray:
         length=folding.SUMS * (2 if is_complex else 1),
         dtype=np.float64,
     )
-    if is_complex:
-        sums = sums[..., : folding.SUMS] + 1j * sums[..., folding.SUMS :]
-    halved: VirtualArray = sums * math.sqrt(0.5)  # Each element is in two sums.
-    return halved
+    return sums[..., : folding.SUMS] + 1j * sums[..., folding.SUMS :] if is_complex else sums
 
 
 def _advance(request: Request, state: pod.State, buckets: da.Array) -> tuple[pod.State, dict[str, Any]]:
@@ -113,21 +112,24 @@ def _advance(request: Request, state: pod.State, buckets: da.Array) -> tuple[pod
 def _fold_variances(count: int, taken: pod.Taken, record: NDArray[np.void]) -> NDArray[np.float64]:
     """One tile's share of the variance of each component's relative error.
 
-    Elements that meet in a bucket add an error to the sum of its two squares. The difference of the squares
-    has the same distribution as that error.
+    Elements that meet in one sum add twice their product to its square, which is the error. Twice the
+    product of a bucket's two sums has the same distribution.
     """
     tally = Bookkeeping.from_record(record)
     rows = basis.present_rows(taken.stack, tally, slice(count), np.arange(folding.SUMS))
-    squares, scatters = abs(rows.reshape(count, *folding.TILE_SHAPE)) ** 2, tally.kept[:count, None]
-    gaps = (squares[:, :, 0] - squares[:, :, 1]).reshape(count, -1) / np.where(scatters, scatters, 1)
-    return np.asarray(np.vecdot(gaps, gaps)[None])
+    (first, second), scatters = (
+        np.moveaxis(rows.reshape(count, *folding.TILE_SHAPE), 2, 0),
+        tally.kept[:count, None],
+    )
+    products = 2 * (first * second.conj()).real.reshape(count, -1) / np.where(scatters, scatters, 1)
+    return np.asarray(np.vecdot(products, products)[None])
 
 
 def _describe(request: Request, record: NDArray[np.void], by_tile: NDArray[np.float64]) -> PCA:
     """`error` gains the fold's share: the largest of as many normal errors as there are components."""
     tally, count = Bookkeeping.from_record(record), request.n_components
-    deviations = np.sqrt(by_tile.sum(axis=0))
-    missing = tally.missing[:count] + math.sqrt(2 * math.log(2 * count)) * deviations * tally.kept[:count]
+    shares = math.sqrt(2 * math.log(2 * count)) * np.sqrt(by_tile.sum(axis=0)) + LEAST_ERROR
+    missing = tally.missing[:count] + shares * tally.kept[:count]
     return replace(tally._replace(missing=missing).describe(request), method="sketch")
 
 
