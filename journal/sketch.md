@@ -9,7 +9,7 @@ state could not survive another decomposition, and with 64 kB pieces it would be
 global sketch (252 MB a step into one worker), subsampling (misses lines and points), float32 sums (1.8% noise on a large mean), and bases
 of 8 bits or bfloat16 (34° and more).
 
-The sections up to [A smaller sketch](#a-smaller-sketch-that-measures-its-error) describe the first version, as of `e9c3403`. That section has what has changed since.
+The sections up to [A smaller sketch](#a-smaller-sketch-that-measures-its-error) describe the first version, as of `e9c3403`. That section and the next have what has changed since.
 
 ## Which elements share a bucket
 
@@ -232,3 +232,55 @@ The rest is spent outside the tasks, on taking in 4,096 pieces.
 With the 16-bit basis, modes at newly published points came out as noise. A weak direction is a sum of steps that nearly cancel. Points that have missed some
 of those steps have only a part of the sum, which is as long as any row. Scaled by the direction's tiny length, it set the unit that a feature's rows share, and the others were rounded away.
 The first version had this fault too: with amplitudes of 0.5^i, it failed the test that allows 3%. Such points now store all their rows on the scale of the longest.
+
+## One sum for each element, and lines that never collide
+
+The version above (`59c3576`) had two prices. The main job's long runs took half as long again to fold, and 0.7% of the modes on a line were over 2.5% off.
+
+### Two sums are one, rotated
+
+Half the sum of a bucket's two sums holds the elements whose two signs agree, and half their difference holds the others. So the same sketch results if each element goes
+to just one of two sums. The difference of the squares becomes twice the product of the sums, which still shows the error. One store for each element is then enough, provided that
+the choice of the sum is constant over a run. Milliseconds for 48 MB, the best of 40 in turn on a busy Zen 5:
+
+| The loop | 256 x 216 x 216 | 3,464 x 3,464 | Runs of 36 | One axis |
+|---|---|---|---|---|
+| Two sums | 6.2 | 5.7 | 8.5 | 9.2 |
+| Two sums, fetching four blocks ahead | 5.9 | 5.5 | 8.6 | 7.9 |
+| One sum, fetching one block ahead | 5.6 | 5.2 | 7.6 | 9.1 |
+| One sum, four blocks ahead, the choice changing where a run wraps | 4.1 | 3.8 | 6.0 | 6.5 |
+| The same, with a choice for each 48 x 48 buckets | 4.7 | 4.6 | 7.6 | 7.0 |
+| **For each 32 x 32** | 5.0 | 4.6 | 7.5 | 7.1 |
+| For each 16 x 16 | 7.9 | 7.4 | 9.6 | 9.8 |
+
+Neither change helps alone, so the first trial with one sum nearly made me give it up. Two sums are bound by the second-level cache, and a short fetch by memory's delay.
+The first version took 4.3, 3.6, 13 and 3.5 ms.
+
+The fastest row failed. Two patches wrap at the same bucket, so both change their sum there. Their overlap was then all in one sum, where it is an error that nothing shows, or all in two.
+For a strip of 100 x 300 cells in a plane, `error` was over five times too low in 10% of the places. With squares of 48 that fell to 1.3%, and with 32 to 0.3%. An overlap
+within one square is still all or nothing: for 80 x 80 cells in a plane, `error` is too low in 7% of the places, at true errors of up to 1.4%. A choice for each element had no such cases. That is the price of the speed.
+
+### Shifts
+
+Cells on a line along the last axis can meet only if two of its patches have the same shift along the first. So that shift now moves by a fixed step from one such patch to the next, while the other
+stays random. A comb in a flat field is therefore still spread over all columns, which was the objection to one lattice. Along the middle axes, each layer of 192 patches takes another coset of the lattice, from a random point on.
+A search over lines up to 12 x 12 cells thick gave the step 59.
+
+These are the squared lengths of one mode at 400 places in random shapes. Half of the modes were constant, and half noise.
+
+| Mode | Exact: `e9c3403`, now | Worst error |
+|---|---|---|
+| A line along the first or the last axis | 99%, 100% | 2.2%, 0 |
+| A line along a middle axis | 27%, 100% | 2.0%, 0 |
+| Lines of 2 x 2 to 3 x 3 cells | 2 to 76%, 99.5 to 100% | 2.4%, 1.0% |
+| 4³ cells | 99%, 100% | 15%, 0 |
+| 12³ cells | 62%, 97% | 2.8%, 4.6% |
+| 30 x 30 cells in a plane | 99%, 100% | 8.0%, 0 |
+| 100 x 300 cells in a plane | 17%, 2% | 13%, 1.3% |
+| 3,000 cells of a flat field | 76%, 99.5% | 2.8%, 1.1% |
+
+Of all these places one was over 2.5% off, a block of 12³ that lay across patches.
+
+### The fewer tiles stay
+
+At the main job's size there are 64 tiles either way, and each has an eighth more sums than at first. At 768 MB the worst variance of a spread field was 0.47%, for a target of 1%.
