@@ -67,3 +67,4 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [dashboard-states.md](dashboard-states.md) | When may the dashboard be green, and how does it hold a whole campaign? |
 | [command-line.md](command-line.md) | What parses the commands, and what writes their JSON? |
 | [demo-solver.md](demo-solver.md) | What stands in for the simulation? |
+| [steady-tests.md](steady-tests.md) | How are the tests that fail by chance found? |
