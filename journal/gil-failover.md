@@ -61,3 +61,12 @@ We had listed that as a limit of the least memory. But the window is also one st
 
 The one that is still skipped is the second, probably because a run's first `put` waits only briefly for the thread.
 A piece on a worker used to prove to a new scheduler that its step was admitted. Now only a replicated one does, and nothing is replicated before its verdict.
+
+A closing rank hands its steps over one at a time, newest first. A piece that was still without its verdict took that turn and could not use it, so with the scheduler away
+the admitted steps before it were never made safe. Only admitted steps now count.
+
+## Why the simulator's failover is sometimes a step late
+
+The story in which results resume with the next `put` misses that put for about one seed in eight. That comes from the simulator. Its turn lasts 20 ms where a real `put` waits up to 150 ms,
+and its rank can get two ticks within a millisecond, which ends the wait for a dial. With a turn of 150 ms and ticks 0.1 s apart, all of 60 seeds resumed in time, for each of four victims.
+We left the simulator as it is, since the harsher rank finds more.
