@@ -66,6 +66,10 @@ They came back for a reason that we had missed: a fresh huge page is far cheaper
 On the Zen 3 the loops gained 0 to 12%, and the whole job nothing that shows. Where a virtual machine's host has yet to back the
 memory, its first use is slow with either size.
 
+So we took them out for the second time. Commit `43e56be` has them. On a very busy Zen 4 they prepared 2 GB in 1.0 to 2.1 s of CPU time against 1.8 to 2.0,
+and made a tick that gives memory back last 6 ms at most against 44. Neither kind held the event loop up while preparing, and both gave every page back. Users see none
+of that, and we could try neither fragmented memory, where a waiting piece would sit through compaction, nor an older kernel.
+
 ## Receiving
 
 A thread gave the socket back every 8 MiB, only so that the loop could count the bytes. It now counts them itself. For eight pieces on the busy
@@ -92,10 +96,10 @@ A backlog also fed itself through fresh pages, once it had outgrown the [reserve
 
 | Who faults them in | CPU ms | Outcome |
 |---|---|---|
-| The event loop, as it receives | 15 to 18 | As it was. |
+| **The event loop, as it receives** | 15 to 18 | Kept. |
 | A thread for each piece, on huge pages | 17 to 77 | The threads fight over the pages that they share. |
 | The event loop, on huge pages | 3 to 8 | The kernel may compact memory meanwhile, and a silent store is taken for dead. |
-| **One thread, a step ahead, on huge pages** | Not timed apart | Chosen. By itself it did not move the top rate on the Zen 3. |
+| One thread, a step ahead, on huge pages | Not timed apart | Built in `d38fa2d`, and removed: by itself it did not move the top rate on the Zen 3. |
 
 What remains on S is flat. Of about 28 ms a step on the Zen 3, the store's Python has 8 to 9 and its system calls 4.6. The executors have the rest, and
 about half of that is in the native loops. No Python function has more than a few percent. Twice SST's rate would need 20 ms with both cores perfectly used, and so a native path
@@ -104,7 +108,8 @@ for small pieces through both the store and the executors.
 ## Result
 
 Three alternate runs on a quiet Zen 3, with every answer right. The second column also has the other changes between the two commits. The 0.78 was
-the machine's first use of its memory, and the host kept the first column's first two runs waiting somewhat longer.
+the machine's first use of its memory, and the host kept the first column's first two runs waiting somewhat longer. The second column still had
+the huge pages and the thread for spare buffers, and was not measured again without them.
 
 | | `e9c3403` | `d258f94` |
 |---|---|---|

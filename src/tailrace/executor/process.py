@@ -21,7 +21,6 @@ import psutil
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
 from tailrace.net.activity import IDLE, LOADING, Activity
-from tailrace.net.system import memfd
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire import tasks
 
@@ -41,7 +40,7 @@ JOIN_BYTES = 64 << 10
 
 def main(store: socket.socket, arena_fd: int, activity_fd: int, limit_bytes: int) -> None:
     set_up_after_fork()
-    arena = memfd.map_aligned(arena_fd, mmap.PROT_READ)
+    arena = memoryview(mmap.mmap(arena_fd, 0, prot=mmap.PROT_READ))
     allowed = psutil.Process().memory_info().data + limit_bytes + UNTOUCHED_BYTES
     if (site_limit := resource.getrlimit(resource.RLIMIT_DATA)[0]) != resource.RLIM_INFINITY:
         allowed = min(allowed, site_limit)

@@ -296,8 +296,6 @@ class _StoreShell(Shell[Store]):
         is_fresh, buffer = not self._arena.has_idle(size_bytes), self._arena.take(size_bytes)
         if is_fresh and size_bytes >= LARGE_BYTES:
             self._intake.hold_until(link, asyncio.ensure_future(fault_in(buffer)))
-        if self._arena.runs_low(size_bytes):
-            self.spawn(self._arena.refill(size_bytes, self._arena_room_bytes))
         return buffer
 
     def _measure(self) -> None:

@@ -4,7 +4,6 @@ import os
 import pytest
 
 from tailrace.net.frames import INLINE
-from tailrace.net.system.memfd import HUGE_PAGE_BYTES
 from tailrace.worker.storage.arena import (
     IDLE_TICKS,
     RELEASE_BYTES,
@@ -50,19 +49,6 @@ def test_a_job_keeps_its_reserve_through_a_rest_and_gives_back_the_rest(arena):
     assert arena.resident_bytes == 0
 
 
-def test_a_growing_backlog_finds_its_buffers_ready_until_the_budget_is_used_up(arena):
-    asyncio.run(arena.prepare([PIECE_BYTES] * 3, 2, PLENTY_BYTES))
-    backlog = []
-    while arena.has_idle(PIECE_BYTES):
-        assert arena.resident_bytes <= max(3 * (2 + RESERVE_STEPS), len(backlog) + 2 * 3) * PIECE_BYTES
-        backlog.append(arena.take(PIECE_BYTES))
-        asyncio.run(arena.refill(PIECE_BYTES, 100 * PIECE_BYTES))
-    assert (len(backlog), arena.resident_bytes) == (100, 100 * PIECE_BYTES)
-    backlog.clear()
-    rest(arena)
-    assert arena.resident_bytes == 3 * (2 + RESERVE_STEPS) * PIECE_BYTES
-
-
 def test_the_reserve_gives_way_to_the_budget(arena):
     asyncio.run(arena.prepare([PIECE_BYTES], 1, 3 * PIECE_BYTES))
     assert arena.resident_bytes == 3 * PIECE_BYTES
@@ -99,19 +85,3 @@ def test_a_full_span_overflows_to_the_heap_and_is_used_again_by_other_sizes():
     rest(arena)
     assert arena.offset(arena.take(4 * PIECE_BYTES)) == 0
     os.close(arena.fd)
-
-
-def test_buffers_that_share_huge_pages_keep_their_contents_and_leave_no_memory_behind(arena):
-    size_bytes = 3 * HUGE_PAGE_BYTES // 4
-    gap, *pieces = [arena.take(size_bytes) for _ in range(6)]
-    del gap
-    rest(arena)
-    for number in range(len(pieces)):
-        pieces[number][:] = bytes([number]) * size_bytes
-        asyncio.run(fault_in(pieces[number]))
-    pieces[2] = None
-    rest(arena)
-    assert [set(piece) for piece in pieces if piece] == [{0}, {1}, {3}, {4}]
-    pieces.clear()
-    rest(arena)
-    assert arena.resident_bytes == 0

@@ -11,10 +11,9 @@ from contextlib import suppress
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.net.system.memfd import HUGE_PAGE_BYTES
-
 BORROW_BYTES = 4 << 20
 """For a smaller payload, the copy costs less than the peer's answer."""
+HUGE_PAGE_BYTES = 2 << 20
 
 
 class Pages(mmap.mmap):

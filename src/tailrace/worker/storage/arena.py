@@ -6,13 +6,12 @@ import os
 from bisect import bisect_left
 from collections import Counter
 from ctypes import addressof, c_char
-from math import ceil
 
 import numpy as np
 
 from tailrace.errors import ClusterError
 from tailrace.net.frames import INLINE
-from tailrace.net.system import memfd
+from tailrace.net.system.memfd import memfd
 from tailrace.net.system.pool import Buffer, Pool
 
 IDLE_TICKS = 300
@@ -26,24 +25,11 @@ When steps are short, a piece stays for several steps after its analysis, until 
 store that had to fault in fresh pages meanwhile would fall behind, and then need still more. At least one
 step is kept in reserve, however large the pieces are.
 """
-BATCH_BYTES = 32 << 20
-"""About the most that a thread faults in at a time, and the most that is kept ready as a backlog grows."""
 
 
-async def fault_in(*buffers: memoryview) -> None:
-    """Makes buffers resident, on huge pages where it can. Those are quicker both to fault in and to read."""
-    await asyncio.to_thread(_touch, [np.frombuffer(buffer, np.uint8) for buffer in buffers])
-
-
-def _touch(buffers: list[Buffer]) -> None:
-    """Reading a page of shared memory makes it resident, and keeps what has been received into it.
-
-    The last buffer goes first, so that a huge page which it shares with those before it is still empty.
-    """
-    for buffer in reversed(buffers):
-        buffer[:: memfd.HUGE_PAGE_BYTES].max()
-        memfd.make_huge(buffer.ctypes.data, len(buffer))
-        buffer[:: mmap.PAGESIZE].max()
+async def fault_in(buffer: memoryview) -> None:
+    """Reading a page of shared memory makes it resident, and keeps what has been received into it."""
+    await asyncio.to_thread(np.frombuffer(buffer, np.uint8)[:: mmap.PAGESIZE].max)
 
 
 class Arena:
@@ -52,25 +38,23 @@ class Arena:
 
         Buffers that no longer fit in the span come from the heap, and executors are sent a copy of those.
         """
-        self.fd = memfd.memfd("tailrace-pieces")
+        self.fd = memfd("tailrace-pieces")
         try:
             os.ftruncate(self.fd, span_bytes)
-            self._all = np.frombuffer(memfd.map_aligned(self.fd, mmap.PROT_READ | mmap.PROT_WRITE), np.uint8)
-        except OSError:
+            self._map = mmap.mmap(self.fd, span_bytes)
+        except (OSError, ValueError):
             raise ClusterError(
                 f"a worker cannot reserve {span_bytes >> 20} MiB of address space for shared memory. "
                 "Raise `ulimit -v` and `ulimit -f`"
             ) from None
+        self._all = np.frombuffer(self._map, np.uint8)
         self._origin: int = self._all.ctypes.data
         self._unused = [(0, span_bytes)]
         """The stretches of the span that no buffer has, as sorted starts and ends."""
         self._pools: dict[int, Pool] = {}
         self._spare: dict[int, int] = {}
         """By buffer size, the lowest recent number of idle buffers. That many were never needed."""
-        self._per_step: Counter[Pool] = Counter()
-        """How many buffers one step takes."""
         self._wanted: Counter[Pool] = Counter()
-        self._growing = asyncio.Lock()
         self._needless: Counter[Pool] = Counter()
         """How many idle buffers are still to be given back."""
         self._ticks = 0
@@ -96,25 +80,12 @@ class Arena:
     async def prepare(self, sizes: list[int], steps: int, budget_bytes: int) -> None:
         """Faults in buffers for these steps and a reserve: a fresh page takes four times as long to fill."""
         steps += max(1, min(RESERVE_STEPS, RESERVE_BYTES // max(1, sum(sizes))))
-        self._per_step = Counter(map(self._pool, sizes))
-        self._wanted = Counter({pool: count * steps for pool, count in self._per_step.items()})
-        async with self._growing:
-            for pool in self._per_step:
-                while await self._grow(pool, self._wanted[pool] - len(pool), budget_bytes):
-                    pass
-
-    def runs_low(self, size_bytes: int) -> bool:
-        """Whether a backlog has nearly used up the reserve of these buffers, so that `refill` is due."""
-        pool = self._pool(size_bytes)
-        is_low = len(pool.idle) < min(self._per_step[pool], BATCH_BYTES // pool.size_bytes)
-        return is_low and not self._growing.locked()
-
-    async def refill(self, size_bytes: int, budget_bytes: int) -> None:
-        """Faults in another step's buffers before they are needed, so that a backlog does not feed itself."""
-        if self.runs_low(size_bytes):
-            async with self._growing:
-                pool = self._pool(size_bytes)
-                await self._grow(pool, self._per_step[pool], budget_bytes)
+        self._wanted = Counter([*map(self._pool, sizes)] * steps)
+        for pool in list(self._wanted):
+            while len(pool) < self._wanted[pool] and self._has_room(pool.size_bytes, budget_bytes):
+                buffer = self._make(pool.size_bytes)
+                await asyncio.to_thread(buffer.fill, 0)
+                pool.idle.appendleft(buffer)
 
     def offset(self, piece: memoryview) -> int:
         """Returns the piece's offset in the shared memory, or INLINE if it lies elsewhere."""
@@ -135,6 +106,7 @@ class Arena:
                 self._needless[pool] -= 1
                 released_bytes += size_bytes
                 if (offset := self.offset(pool.idle.popleft().data)) != INLINE:
+                    self._map.madvise(mmap.MADV_REMOVE, offset, size_bytes)
                     self._free(offset, size_bytes)
                 self._spare[size_bytes] = min(self._spare.get(size_bytes, 0), len(pool.idle))
             self._needless[pool] = min(self._needless[pool], len(pool.idle))
@@ -147,15 +119,8 @@ class Arena:
             self._pools[size_bytes] = Pool(size_bytes, self._make)
         return self._pools[size_bytes]
 
-    async def _grow(self, pool: Pool, most: int, budget_bytes: int) -> bool:
-        """Adds a batch of resident buffers, as far as there is room. Returns whether it has added any."""
-        size_bytes = pool.size_bytes
-        count = min(most, ceil(BATCH_BYTES / size_bytes), (budget_bytes - self.resident_bytes) // size_bytes)
-        buffers = [self._make(size_bytes) for _ in range(count) if self._find(size_bytes) is not None]
-        if buffers:
-            await fault_in(*(buffer.data for buffer in buffers))
-            pool.idle.extendleft(buffers)
-        return bool(buffers)
+    def _has_room(self, size_bytes: int, budget_bytes: int) -> bool:
+        return self.resident_bytes + size_bytes <= budget_bytes and self._find(size_bytes) is not None
 
     def _find(self, size_bytes: int) -> int | None:
         return next((n for n, (start, end) in enumerate(self._unused) if end - start >= size_bytes), None)
@@ -168,10 +133,7 @@ class Arena:
         return self._all[start : start + size_bytes]
 
     def _free(self, start: int, size_bytes: int) -> None:
-        """Joins the stretch to unused neighbours, so that buffers of any size can have it.
-
-        The pages of them all are given back, because a huge page may have reached into a neighbour.
-        """
+        """Joins the stretch to unused neighbours, so that buffers of any size can have it."""
         end, unused = start + size_bytes, self._unused
         place = bisect_left(unused, (start, end))
         if place < len(unused) and unused[place][0] == end:
@@ -179,4 +141,3 @@ class Arena:
         if place and unused[place - 1][1] == start:
             start = unused.pop(place := place - 1)[0]
         unused.insert(place, (start, end))
-        memfd.give_back(self._origin + start, end - start)
