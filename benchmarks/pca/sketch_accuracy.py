@@ -1,4 +1,4 @@
-"""The sketched POD against a batch PCA: `python -m benchmarks.sketch_accuracy`.
+"""The sketched POD against a batch PCA: `python -m benchmarks.pca.sketch_accuracy`.
 
 The field is a cube of 768 MB, made of 32 smooth orthonormal modes with Gaussian amplitudes. They fill the
 cube, or only a box of it. The fold is linear, so each mode is folded once, and the POD runs on mixes of those
