@@ -101,9 +101,13 @@ def parser() -> argparse.ArgumentParser:
     ranks.add_argument("--default-close", action="store_const", const=None, dest="close_timeout", default=30)
 
     analyst.add_argument("--job", default="checker", help="the job's name")
-    names = ["total", "carried", "rate", "alert", "modes", "pod", "slow", "whole"]
+    names = ["total", "carried", "rate", "alert", "modes", "pod", "slow", "whole", "listed", "edge"]
     analyst.add_argument(
-        "--only", nargs="+", default=[], choices=names, help="by default, all but the last two"
+        "--only",
+        nargs="+",
+        default=[],
+        choices=names,
+        help="by default, all but the last four. The last two go together, with --extras",
     )
     analyst.add_argument("--status-period", type=float, default=0, help="also log the status this often")
     analyst.add_argument(

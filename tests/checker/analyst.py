@@ -10,6 +10,7 @@ from pathlib import Path
 
 import dask.array as da
 import numpy as np
+from msgspec.structs import replace
 
 import tailrace
 from tests.checker import sums
@@ -39,7 +40,7 @@ def accumulate(values):
     return tailrace.scan(add, np.int64(0), values)
 
 
-def running_sum(spec: sums.Sum, arrays: dict):
+def running_sum(spec: sums.Sum, arrays: dict, prepare=lambda values: values):
     def weigh(x):
         weights = da.arange(x.shape[0], chunks=(x.chunks[0],)) % sums.WEIGHTS + 1
         return (x.sum(axis=1, dtype="int64") * weights).sum()
@@ -48,8 +49,8 @@ def running_sum(spec: sums.Sum, arrays: dict):
         state = state + x.astype("int64")
         return state, weigh(state)
 
-    rows = slice(*spec.rows)
-    values = arrays[spec.array][:: spec.every, rows]
+    rows = slice(*spec.rows) if spec.list_seed is None else spec.indices()
+    values = prepare(arrays[spec.array][:: spec.every, rows])
     if spec.meshed:
         values = values * (arrays["mesh"][PSI] if spec.array == "psi" else arrays["mesh"])[rows]
     if spec.chunked:
@@ -61,14 +62,14 @@ def total(phi):
     return accumulate(phi.map(lambda x: x.sum(dtype="float64").astype("int64")))
 
 
-def slow_total(phi):
-    """Falls behind a quick simulation, so that a fault finds accepted steps still unused."""
+def slowed(phi):
+    """An analysis of this falls behind a quick simulation, so a fault finds accepted steps still unused."""
 
     def dawdle(block):
         time.sleep(DAWDLE_S)
         return block
 
-    return total(phi.map_blocks(dawdle))
+    return phi.map_blocks(dawdle)
 
 
 def whole_pod(phi):
@@ -121,6 +122,7 @@ def pay_visits(
     out: Path,
     patience_s: float,
     over: threading.Event,
+    with_lists: bool,
 ) -> None:
     """Submits one job after another. Each is read, cancelled, and read again."""
     log, chance = Log(out / f"visitor-{number}.jsonl"), random.Random(number)
@@ -129,6 +131,8 @@ def pay_visits(
             return
         name = f"visit{number}_{count}"
         visit = Visit(name, sums.draw(chance, arrays["phi"].shape[1]), time.time())
+        if with_lists and chance.random() < 0.7:
+            visit.sum = replace(visit.sum, list_seed=chance.randrange(1000))
         visit.priority = chance.choice(priorities)
         try:
             job = client.submit({name: running_sum(visit.sum, arrays)}, name=name, priority=visit.priority)
@@ -180,14 +184,18 @@ def analyse(
             sample = phi[:, slice(*carried(phi.shape[1]).rows)]
             analyses["pod"] = tailrace.incremental_pca(sample, COMPONENTS, thin=(POD_THIN, 1))
         if "slow" in only:
-            analyses["slow"] = slow_total(phi)
+            analyses["slow"] = total(slowed(phi))
+        if "listed" in only:
+            sparse = sums.sparse(phi.shape[1])
+            analyses["listed"] = running_sum(sparse["listed"], arrays)
+            analyses["edge"] = running_sum(sparse["edge"], arrays, slowed)
         if "whole" in only:
             analyses["whole"] = whole_pod(phi)
         job = client.submit({key: analyses[key] for key in only or analyses}, name=name)
         lasting = pool.submit(follow_all, job, "live", out, patience_s)
         lasting.add_done_callback(lambda _: over.set())
         passing = [
-            pool.submit(pay_visits, client, arrays, *each, out, patience_s, over)
+            pool.submit(pay_visits, client, arrays, *each, out, patience_s, over, "listed" in only)
             for each in enumerate(visitors)
         ]
         for each in as_completed([lasting, *passing]):

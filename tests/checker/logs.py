@@ -9,6 +9,7 @@ from msgspec import Struct, json
 from tailrace.protocol.control.status import Status
 from tests.checker.field import ROW_BYTES, Field
 from tests.checker.records import Closed, Got, Put, RankLog, Reading, Record, Visit
+from tests.checker.sums import Sum, sparse
 
 EARLY_S = 0.5
 """By how much two machines' clocks may differ, with the time that a put takes to read its contract."""
@@ -109,10 +110,21 @@ def load(directories: Iterable[Path]) -> tuple[Field, Record]:
     if {reading.analysis for reading in readings if reading.priority == top} == {"alert"}:
         for log in record.ranks:
             log.may_send_summary_alone = True
+    sums = sparse(field.shape[0])
+    if {reading.analysis for reading in readings} == sums.keys():
+        due = sum(_bytes_read(field, spec) for spec in sums.values())
+        for log in record.ranks:
+            log.contracted_bytes = int(due[log.rank])
     for path in paths:
         for entry in entries(path) if path.name.startswith("visitor-") else ():
             _add_visit(record, field, entry.visit, sorted(path.parent.glob(f"read?-{entry.visit.name}.*")))
     return field, record
+
+
+def _bytes_read(field: Field, spec: Sum) -> np.ndarray:
+    """By rank."""
+    rows = np.bincount(field.locate(spec.indices())[0], minlength=field.size)
+    return rows * (ROW_BYTES // 2 if spec.array == "psi" else ROW_BYTES)
 
 
 def _add_visit(record: Record, field: Field, visit: Visit, paths: list[Path]) -> None:
@@ -126,13 +138,13 @@ def _add_visit(record: Record, field: Field, visit: Visit, paths: list[Path]) ->
         if visit.cancelled or not steps:
             reading.stop = max(steps, default=-1) + 1
     record.readings += readings
-    if visit.sum.array == "psi":  # The main job reads all of phi anyway.
-        rows = np.bincount(field.locate(np.arange(*visit.sum.rows))[0], minlength=field.size).tolist()
-        for log in record.ranks:
+    read = _bytes_read(field, visit.sum).tolist()
+    for log in record.ranks:
+        # A slice of phi adds nothing on a rank where the lasting job reads all of it.
+        if visit.sum.array == "psi" or log.contracted_bytes < field.nbytes(log.rank):
             for put in log.puts[: None if visit.last_step is None else visit.last_step + 1 : stride]:
                 named = visit.last_step is not None
                 if visit.began_at - EARLY_S < put.started_at and (
                     named or put.started_at < visit.ended_at + LINGER_S
                 ):
-                    added = rows[log.rank] * ROW_BYTES // 2
-                    log.visited_bytes[put.step] = log.visited_bytes.get(put.step, 0) + added
+                    log.visited_bytes[put.step] = log.visited_bytes.get(put.step, 0) + read[log.rank]

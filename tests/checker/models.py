@@ -8,7 +8,7 @@ import numpy as np
 from tests.checker.field import COLUMNS, LEVELS, PSI, THRESHOLD, Field, time_of
 from tests.checker.judge import Lagging, Model, RunningSum
 from tests.checker.records import Visit
-from tests.checker.sums import WEIGHTS, Sum
+from tests.checker.sums import WEIGHTS, Sum, sparse
 
 COMPONENTS = 3
 CARRIED_ROWS = 16384
@@ -33,6 +33,7 @@ def models_of(field: Field, visits: Iterable[Visit] = ()) -> dict[str, Model]:
     chunks = Chunks(field)
     extras = {visit.name: _running_sum(field, visit.sum) for visit in visits}
     if field.extras:
+        extras |= {name: _running_sum(field, spec) for name, spec in sparse(field.shape[0]).items()}
         extras["pod"] = Pod(field)
     total = RunningSum(cache(lambda step: int((chunks.levels(step) * chunks.counts).sum())))
     return extras | {
@@ -64,7 +65,7 @@ class Chunks:
 
 
 def _running_sum(field: Field, spec: Sum) -> RunningSum:
-    ranks, rows = field.locate(np.arange(*spec.rows))
+    ranks, rows = field.locate(spec.indices())
     weights = np.arange(len(rows)) % WEIGHTS + 1
     pattern = (field.pattern[PSI] if spec.array == "psi" else field.pattern).astype(np.int16)
     factors = pattern + 1 if spec.meshed else np.ones_like(pattern)

@@ -24,20 +24,30 @@ SOAK = f"soak {{out}} --seed {{seed}} --lateness {TOLERANT.lateness_s}"
 LIGHT = f"{SOAK} --ranks 6 --chunk-bytes 50000 --period 0.5"
 MINUTES = f"{LIGHT} --seconds 1 --lasting 100 130 --faults"
 TAKEOVERS = "scheduler-machine-killed scheduler-machine-silent scheduler-supplanted"
+SLOW_CLOSE = (
+    "--chunk-bytes 4500000 --heavy 1 --period 1 --mbit 100 --default-close"
+    " --endings close close-one-early close-beside-a-paused-rank"
+)
 CHECKS = {
     "soak": f"{SOAK} --seconds 240",
     "soak-gil": f"{SOAK} --seconds 240 --chunk-bytes 200000 --hold-gil --lend",
     "summaries": f"{SOAK} --seconds 240 --chunk-bytes 200000 --only alert --priorities -1 -2",
     # This is within 1% of the least memory with which the job is accepted.
     "tight-memory": f"{SOAK} --seconds 240 --only total rate alert --memory-limit 248000000",
+    "lists": f"{SOAK} --seconds 1 --chunk-bytes 200000 --heavy 4 --only listed edge",
+    "many-workers": f"{LIGHT} --seconds 1 --ranks 12 --period 1 --machines aabbccddeeffgghhij",
     "two-machines": f"{LIGHT} --seconds 300 --machines ab --lasting 2 30 --faults {TAKEOVERS} kill",
     "two-machines-gil": f"{LIGHT} --machines ab --hold-gil --faults scheduler-machine-cut-killed kill",
     "minutes-scheduler": f"{MINUTES} scheduler-cut scheduler-restarted cut-with-scheduler scheduler-paused",
     "minutes-takeover": f"{MINUTES} {TAKEOVERS} scheduler-machine-paused",
     "minutes-workers": f"{MINUTES} pause cut-full cut-with-ranks rank-paused --hold-gil",
     "endings": "endings {out} --seed {seed} --seconds 480",
+    "endings-lists": "endings {out} --seed {seed} --seconds 300 --only listed edge",
+    "endings-slow-links": f"endings {{out}} --seed {{seed}} --seconds 300 {SLOW_CLOSE}",
+    "hanging": "hanging {out} --seed {seed}",
     "campaign": "campaign {out} --seed {seed} --seconds 400",
     "campaign-long-faults": "campaign {out} --seed {seed} --seconds 300 --runs 2 --lasting 15 40",
+    "late-workers": "campaign {out} --seed {seed} --seconds 200 --late-workers",
     "kept": "kept {out} --seed {seed} --runs 16",
     "compiled": "compiled",
     **{f"neighbours-{n}": "neighbours --cases " + " ".join([*neighbours.CASES][n::3]) for n in range(3)},

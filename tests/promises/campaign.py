@@ -25,7 +25,7 @@ from tests.promises.harness import chain
 from tests.promises.harness.chain import Segment
 from tests.promises.harness.faults import FAULTS, NETWORKED
 from tests.promises.harness.network import Network
-from tests.promises.harness.processes import Python, send
+from tests.promises.harness.processes import Python, paused, send
 from tests.promises.harness.restarting import CHECKPOINT_EVERY, PROCESSES, Plan, field, weights
 from tests.promises.harness.run import is_whole
 from tests.promises.harness.site import Site
@@ -38,6 +38,7 @@ FALSE_START = 127
 """The number from which false starts draw their values."""
 KINDS = [kind for kind in FAULTS if not kind.startswith("executors-")]
 NOTEWORTHY_S = 8
+LATE_S = (3, 30)
 OFFSET_S = (-1.0, 2.5)
 """From a run's end to the fault, which may thus strike while the next run resumes."""
 
@@ -107,9 +108,9 @@ class Campaign(ExitStack):
         eventually(lambda: max(segment.positions()) >= stop, "the false start's steps")
         self.end_run(is_killed=True)
 
-    def start_run(self) -> None:
+    def start_run(self, may_be_false: bool = True) -> None:
         first_step = self.chance.choice(self.segments[-1].restarts()) if self.segments else 0
-        if self.segments and self.chance.random() < 0.4:
+        if self.segments and may_be_false and self.chance.random() < 0.4:
             self.false_start(first_step)
         self.segments.append(self.launch(len(self.segments), first_step, f"run{len(self.segments)}"))
 
@@ -143,6 +144,29 @@ class Campaign(ExitStack):
         send(signal.SIGKILL if is_killed else signal.SIGTERM, [each.process.pid for each in self.simulation])
         codes = [process.wait() for process in self.simulation]
         assert is_killed or not any(codes), "a rank raised"
+
+    def restart_without_workers(self) -> None:
+        """Between two runs the scheduler is started again, and its workers are late to answer.
+
+        Often a new worker is there before them, and the next run too.
+        """
+        site, late_s = self.site, self.chance.uniform(*LATE_S)
+        has_newcomer, is_run_early = (self.chance.random() < 0.7 for _ in range(2))
+        print(f"{time.time():.3f} workers {late_s:.0f} s late; {has_newcomer=}, {is_run_early=}")
+        with paused([pid for worker in site.workers for pid in worker.pids]):
+            site.scheduler.kill()
+            site.start_scheduler()
+            if has_newcomer:
+                site.add_worker("new")
+            if is_run_early:
+                self.start_run(may_be_false=False)
+            time.sleep(late_s)
+        if not is_run_early:
+            self.start_run()
+        if has_newcomer:
+            eventually(lambda: is_whole(self.client.status(), len(site.workers)), "a whole cluster")
+            site.machines.pop()
+            site.workers.pop().kill()
 
     def judge(self, segment: Segment) -> None:
         for recipe in self.jobs.values():
@@ -206,10 +230,13 @@ class Campaign(ExitStack):
                 striking = pool.submit(self.fault, max(0, offset_s))
                 time.sleep(max(0, -offset_s))
                 self.end_run(is_killed=self.chance.random() < 0.7)
-                if not is_last:
+                if not is_last and not self.options.late_workers:
                     self.start_run()
                 striking.result()
             self.judge(segment)
+            if not is_last and self.options.late_workers:
+                eventually(lambda: is_whole(self.client.status(), len(MACHINES)), "a whole cluster")
+                self.restart_without_workers()
         self.check_tables(first_segment)
         self.save()
 
@@ -225,6 +252,9 @@ def main() -> None:
     parser.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS)
     parser.add_argument(
         "--lasting", type=float, nargs=2, default=FAULT_S, help="a fault's least and most seconds"
+    )
+    parser.add_argument(
+        "--late-workers", action="store_true", help="after a scheduler's restart between runs"
     )
     options = parser.parse_args()
     options.directory.mkdir(parents=True)

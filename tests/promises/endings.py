@@ -34,6 +34,8 @@ KINDS = [kind for kind in FAULTS if not kind.startswith("executors-")]
 HARMLESS = {"scheduler-paused", "scheduler-restarted", "slow-link", "cut-analyst"}
 """These put no copy out of reach, so they leave one fault if a worker dies with the ranks."""
 STOP_VERDICTS = {*SPLITS, *(kind for kind in FAULTS if kind.startswith("scheduler-"))}
+UNCAPPING = {"slow-link", "scheduler-machine-silent"}
+"""These would replace a link's cap."""
 CLOSE_OUTLASTS_S = 25
 """If no verdict can come for longer, `close` may return, and name the steps that are still pending."""
 
@@ -97,23 +99,22 @@ def play(site: Site, directory: Path, options: argparse.Namespace) -> int:
     pairs = [
         (ending, fault)
         for ending, fault in itertools.product(options.endings, options.faults)
-        if ending != "lose-the-machine" or fault in HARMLESS
+        if (ending != "lose-the-machine" or fault in HARMLESS) and not (options.mbit and fault in UNCAPPING)
     ]
 
     def simulation(number: int) -> Run:
         run = site.enter_context(Run(site.address, directory / f"run{number}", site.on))
-        field = Field(8, chance.choice([4096, 1_000_000]), seed=number, extras=True)
+        field = Field(8, chance.choice(options.chunk_bytes), options.heavy, seed=number, extras=True)
         habits = [habit for habit in ("--hold-gil", "--lend") if chance.random() < 0.4]
-        run.start_ranks(
-            "--wait", chance.choice(list(WAITS)), *habits, field=field, period_s=0.08, processes=3
-        )
+        habits += ["--wait", chance.choice(list(WAITS)), *["--default-close"] * options.default_close]
+        run.start_ranks(*habits, field=field, period_s=options.period, processes=3)
         return run
 
     run = simulation(0)
     for number, (ending, fault) in enumerate(chance.sample(pairs, len(pairs))):
         if time.time() > until:
             break
-        run.start_analyst("--only", *ANALYSES, "--visitors", 1, "--priorities", -1, 0, 1)
+        run.start_analyst("--only", *options.only, "--visitors", 1, "--priorities", -1, 0, 1)
         run.repaired(len(MACHINES))
         victim, offset_s = chance.randrange(len(MACHINES)), chance.uniform(*OFFSET_S)
         print(f"{time.time():.3f} run {number}: {ending}; {fault}, worker {victim}, at {offset_s:+.2f} s")
@@ -143,12 +144,23 @@ def main() -> None:
     parser.add_argument(
         "--lasting", type=float, nargs=2, default=FAULT_S, help="a fault's least and most seconds"
     )
+    parser.add_argument("--only", nargs="+", default=ANALYSES, help="the lasting job's analyses")
+    parser.add_argument(
+        "--chunk-bytes", type=int, nargs="+", default=[4096, 1_000_000], help="each run's choice"
+    )
+    parser.add_argument("--heavy", type=int, default=8, help="rank 1 is this many times as big")
+    parser.add_argument("--period", type=float, default=0.08, help="seconds between steps")
+    parser.add_argument("--mbit", type=float, help="the link of each machine with workers, in Mbit/s")
+    parser.add_argument("--default-close", action="store_true", help="in place of a timeout of 30 s")
     options = parser.parse_args()
     directory = options.directory.absolute()
     directory.mkdir(parents=True)
     sys.stdout.reconfigure(line_buffering=True)
     with ExitStack() as stack:
-        network = stack.enter_context(Network()) if NETWORKED & {*options.faults} else None
+        network = stack.enter_context(Network()) if options.mbit or NETWORKED & {*options.faults} else None
+        for machine in set(MACHINES) if options.mbit else ():
+            network.on(machine)
+            stack.enter_context(network.capped(machine, options.mbit))
         broken = play(stack.enter_context(Site(directory, MACHINES, network)), directory, options)
     print(f"{broken} runs broke a promise")
     sys.exit(bool(broken))

@@ -8,7 +8,7 @@ from pathlib import Path
 import tailrace
 from tailrace.protocol.control.status import Status
 from tests.checker import logs
-from tests.checker.analyst import plain, total
+from tests.checker.analyst import analyses_of, plain, total
 from tests.checker.field import Field
 from tests.checker.models import models_of
 from tests.checker.ranks import Ranks
@@ -79,6 +79,11 @@ class Company(ExitStack):
         """Submits the running sum, whose every value is checked. `values` must equal those of `phi`."""
         self._models[label] = self._total
         self.submit(label, total(self.phi if values is None else values), **options)
+
+    def submit_rate(self, label: str, values=None, **options) -> None:
+        """The same for the derivative, which has a lag."""
+        self._models[label] = models_of(self.field)["rate"]
+        self.submit(label, analyses_of(self.phi if values is None else values)["rate"], **options)
 
     def cancel(self, label: str) -> int | None:
         reading = self.readings[label]
