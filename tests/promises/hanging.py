@@ -14,7 +14,9 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from tests.checker import logs
 from tests.checker.field import Field
+from tests.checker.judge import USED
 from tests.promises.endings import KINDS, strike
 from tests.promises.harness.company import Company, gated
 from tests.promises.harness.network import Network
@@ -69,6 +71,7 @@ def tell(directory: Path, network: Network, chance: random.Random) -> None:
             first.step("hung", "other")
         gate.touch()
         eventually(lambda: first.play(1, PERIOD_S) or is_suspended(first), "the suspension")
+        suspended_at = first.position
         goes_on(first, "other")
         play_through_a_fault(site, first, chance)
         goes_on(first, "other")
@@ -82,7 +85,12 @@ def tell(directory: Path, network: Network, chance: random.Random) -> None:
             goes_on(following, "total")
             following.finish()
         gate.unlink()
-        first.judge(suspended=frozenset({"hung"}))
+        # With no room for a second copy, the steps that only the hung analysis still needs stay `pending`.
+        first.judge(suspended=frozenset({"hung"}), undelivered=True)
+        left = {step for log in logs.load([first.out])[1].ranks for step in log.closed.undelivered}
+        assert left <= {got.step for got in first.readings["other"].results if got.status in USED}, left
+        assert all(step < suspended_at for step in left), f"{left} are not all the hung analysis' steps"
+        assert "lost" not in first.statuses("other"), first.statuses("other")
         print(f"close took {close_s:.1f} s;", {label: Counter(first.statuses(label)) for label in first.jobs})
         assert close_s < PROMPT_S, "the suspended analysis delayed close"
 
