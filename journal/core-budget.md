@@ -92,6 +92,12 @@ grows with the load. On the Zen 4 the trip to the standby took 1.2 ms at 25 step
 
 State on a rank's partition, and state or results of 256 kB and more, still wait for the standby's word.
 
+Asking what else could overtake what found an older fault. A result of 256 kB or more takes another link than the record of a skipped or failed step. If the
+coordinator died while the small record had arrived and the large one had not, the next epoch resumed after both, and the result was gone. The seeds
+missed it because all of their results are small. Now a record for the other link waits until those before it are committed. Having the standby report only
+its records up to the first gap would not have been enough, since a reader who starts after the gap may have seen a later one. One link for all records
+would put an alert behind other analyses' large results.
+
 A backlog also fed itself through fresh pages, once it had outgrown the [reserve](small-pieces.md#fresh-pages). For one step of 16 MiB on the Zen 4:
 
 | Who faults them in | CPU ms | Outcome |

@@ -97,6 +97,20 @@ def test_a_result_that_could_overtake_its_state_waits_until_the_standby_has_that
     assert [key.kind for key in store.confirm()] == [m.Kind.RESULT]
 
 
+@pytest.mark.parametrize("sizes", [(BULK_BYTES, BULK_BYTES, 8), (8, 8, BULK_BYTES)])
+def test_a_result_for_the_other_link_waits_until_the_standby_has_the_earlier_ones(sizes):
+    store = DrivenStore()
+    store.follow([0, 1, 2], reached=3)
+    for step in range(3):
+        store.put(step)
+    store.confirm()
+    for step, size_bytes in enumerate(sizes):
+        store.hear(EXECUTOR, tasks.Outcome(1, step, "ok"), payload=bytes(size_bytes))
+    assert [key.step for key in store.confirm()] == [0, 1]
+    assert [key.step for key in store.confirm()] == [2]
+    assert store.progress().pipelines.watermarks[1].step == 3
+
+
 def test_a_new_epoch_voids_the_state_past_its_fence_and_keeps_the_pieces():
     store = DrivenStore(stateful=True)
     store.follow([0, 1], reached=2)

@@ -15,6 +15,11 @@ from tailrace.worker.view import View
 BULK_BYTES = 256 << 10
 
 
+def channel_for(payload: Payload) -> Channel:
+    """Returns the channel of a message with this payload, which is not a tile."""
+    return Channel.RESULTS if len(payload) >= BULK_BYTES else Channel.CONTROL
+
+
 class Peers:
     def __init__(self, machine: Machine) -> None:
         self.workers: dict[Link, int] = {}
@@ -57,7 +62,7 @@ class Peers:
 
     def link(self, worker: int, payload: Payload = b"") -> Link:
         """Returns the link for a message with this payload, which is not a tile."""
-        return self.link_on(worker, Channel.RESULTS if len(payload) >= BULK_BYTES else Channel.CONTROL)
+        return self.link_on(worker, channel_for(payload))
 
     def link_on(self, worker: int, channel: Channel) -> Link:
         """Returns the link to a worker on one channel, dialling it if need be."""

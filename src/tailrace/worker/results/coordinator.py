@@ -2,8 +2,11 @@
 
 A step's record is written once its carried state is on two workers, or is sure to reach the standby before
 the record does. It is committed, and visible, once the record is on two workers as well.
+
+Records must reach the standby in order, because a new epoch resumes after the last one that it holds.
 """
 
+from collections import deque
 from math import isfinite
 
 from msgspec.structs import replace
@@ -17,6 +20,7 @@ from tailrace.protocol.state.captures import CaptureIndex, explain_drops
 from tailrace.protocol.state.snapshots import RestoreSource, Times
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import messages as m
+from tailrace.worker.cluster.peers import channel_for
 from tailrace.worker.execution.task_driver import Services
 from tailrace.worker.results.store import ResultStore
 from tailrace.worker.view import Analysis, View
@@ -44,6 +48,10 @@ class Coordinator:
             {view.primary(partition, self._pipeline) for partition in self._state_partitions}
         )
         self._written = self._pipeline.resume
+        self._unsent: deque[tuple[m.Record, Payload]] = deque()
+        """The records that are written, and that have yet to be stored and sent to the standby."""
+        self._channel = m.Channel.CONTROL
+        """The channel that the latest record was sent on."""
         self._outcomes: dict[int, tuple[m.Ended, Payload]] = {}
         self._losses: dict[int, m.Ended] = {}
         self._saved: dict[int, set[int]] = {}
@@ -79,6 +87,7 @@ class Coordinator:
             pass
         self.committed = self.committed or cursor.watermark
         while self.committed.step < self._written.step:
+            self._send_records(self.committed.step)
             if (found := self._results.visible(self._pipeline, self.committed.step)) is None:
                 break
             record = found[0]
@@ -246,5 +255,15 @@ class Coordinator:
         record = m.Record(
             start, watermark, status, reason, time, self._results.oldest_to_keep(self._pipeline), numbers
         )
-        copy = m.ResultCopy(m.Key(m.Kind.RESULT, start, COORDINATOR, self._pipeline.id), record)
-        self._services.replicas.add(copy, value, shared=True, fresh=True)
+        self._unsent.append((record, value))
+
+    def _send_records(self, committed: int) -> None:
+        """A record for another link could overtake those before it, so it waits until they are committed."""
+        while self._unsent:
+            record, value = self._unsent[0]
+            if channel_for(value) is not self._channel and committed < record.start:
+                return
+            self._unsent.popleft()
+            self._channel = channel_for(value)
+            key = m.Key(m.Kind.RESULT, record.start, COORDINATOR, self._pipeline.id)
+            self._services.replicas.add(m.ResultCopy(key, record), value, shared=True, fresh=True)

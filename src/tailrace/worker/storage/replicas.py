@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire.blobs import Blobs, messages
 from tailrace.protocol.wire.messages import Channel, Copy, Got, Have, Key, Kind, Lack, TileCopy, Want
-from tailrace.worker.cluster.peers import BULK_BYTES, Peers
+from tailrace.worker.cluster.peers import Peers, channel_for
 from tailrace.worker.view import View
 
 BATCH_KEYS = 128
@@ -95,7 +95,7 @@ class Replicas:
         item = self.get(key)
         if item is None or not item.shared or item.blobs:
             return False
-        return max(len(item.payload), len(payload)) < BULK_BYTES
+        return channel_for(item.payload) is channel_for(payload) is Channel.CONTROL
 
     def seal(self) -> None:
         self._sources.clear()
