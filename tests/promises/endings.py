@@ -27,6 +27,7 @@ from tests.promises.soak import FAULT_S
 
 MACHINES = [socket.gethostname(), "b", "b", "c"]
 ANALYSES = ("carried", "rate", "alert", "slow")
+PROCESSES = 3
 OFFSET_S = (-1.0, 0.6)
 """From the ending to the fault."""
 KINDS = [kind for kind in FAULTS if not kind.startswith("executors-")]
@@ -38,6 +39,11 @@ UNCAPPING = {"slow-link", "scheduler-machine-silent"}
 """These would replace a link's cap."""
 CLOSE_OUTLASTS_S = 25
 """If no verdict can come for longer, `close` may return, and name the steps that are still pending."""
+TAKEOVERS = {
+    *(f"scheduler-machine-{how}" for how in ("killed", "silent", "cut-killed")),
+    "scheduler-supplanted",
+}
+"""After these, a paused rank may be the only one to have heard a verdict, which must then wait for it."""
 
 
 def close(site: Site, run: Run) -> None:
@@ -92,6 +98,17 @@ def strike(site: Site, fault: str, victim: int, delay_s: float, length_s: float)
         time.sleep(length_s)
 
 
+def judge(run: Run, ending: str, fault: str, length_s: float) -> None:
+    is_outlasted = fault in STOP_VERDICTS and length_s > CLOSE_OUTLASTS_S
+    awaits_a_rank = ending == "close-beside-a-paused-rank" and fault in TAKEOVERS
+    record = run.judge(undelivered=is_outlasted or awaits_a_rank)
+    if awaits_a_rank and not is_outlasted:
+        awake = record.ranks[len(record.ranks) // PROCESSES :]
+        left = {step for log in record.ranks for step in log.closed.undelivered}
+        decided = {put.step for log in awake for put in log.puts if put.final == "accepted"}
+        assert left.isdisjoint(decided), f"admitted steps were left behind: {sorted(left & decided)}"
+
+
 def play(site: Site, directory: Path, options: argparse.Namespace) -> int:
     """Returns how many runs broke a promise."""
     chance, until, broken = random.Random(options.seed), time.time() + options.seconds, 0
@@ -107,7 +124,7 @@ def play(site: Site, directory: Path, options: argparse.Namespace) -> int:
         field = Field(8, chance.choice(options.chunk_bytes), options.heavy, seed=number, extras=True)
         habits = [habit for habit in ("--hold-gil", "--lend") if chance.random() < 0.4]
         habits += ["--wait", chance.choice(list(WAITS)), *["--default-close"] * options.default_close]
-        run.start_ranks(*habits, field=field, period_s=options.period, processes=3)
+        run.start_ranks(*habits, field=field, period_s=options.period, processes=PROCESSES)
         return run
 
     run = simulation(0)
@@ -127,7 +144,7 @@ def play(site: Site, directory: Path, options: argparse.Namespace) -> int:
             striking.result()
         assert ended.analyst.wait() == 0, "the analyst raised"
         try:
-            ended.judge(undelivered=fault in STOP_VERDICTS and length_s > CLOSE_OUTLASTS_S)
+            judge(ended, ending, fault, length_s)
         except AssertionError as verdict:
             print(f"run {number} is broken: {verdict}")
             broken += 1
