@@ -109,6 +109,10 @@ A new worker and the next simulation formed a run after 3 s, and the job with it
 The same runs showed that the workers beside a scheduler that was merely cut off stayed with it for good, since it still answered at the address that they remembered. A worker that
 hangs up on its scheduler now reads the contact file again. With two and with three machines, results were back 20 to 26 s after the silent loss, and none of 640 accepted steps was missing.
 
+Clients had the same fault, which a soak with long cuts found. A `cancel` that left just after the scheduler was cut off raised 300 s later, although the scheduler had been in reach
+for 4 s after 104 s, and another `cancel` had got through then. Such a request is answered only once it has taken effect, so the client waits patiently, and TCP's retries are soon minutes apart.
+A client's link now ends after 30 s without an acknowledgement, as a worker's does. After the silent loss of the scheduler's machine, `cancel` took 31 s, and before that the client's whole timeout of 60 s.
+
 ### Workers that are later still
 
 Each of these waits has an end, and old workers that came after it had their jobs erased by a run that had none. We first wrote that down as a limit.

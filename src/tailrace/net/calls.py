@@ -8,7 +8,7 @@ from typing import TypeVar
 from tailrace.errors import ClusterError
 from tailrace.net.connection import Connection
 from tailrace.net.locator import Locator
-from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Message, Payload
+from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 
 M = TypeVar("M", bound=Message)
@@ -20,8 +20,8 @@ class _UnreachedError(ClusterError):
 
 
 class _Channel:
-    def __init__(self, token: str) -> None:
-        self.connection = Connection(self, token, dialled=True)
+    def __init__(self, token: str, use: Use) -> None:
+        self.connection = Connection(self, token, dialled=True, use=use)
         self.answer: asyncio.Future[tuple[Message, Payload] | str] = (
             asyncio.get_running_loop().create_future()
         )
@@ -89,7 +89,7 @@ class Caller:
         """Uses an idle connection to `address`, or else dials `target`."""
         channel, opening = self._reuse(address), None
         if channel is None:
-            channel = _Channel(self._token)
+            channel = _Channel(self._token, Use.SCHEDULER_LINK if address == SCHEDULER else Use.PLAIN)
             opening = asyncio.create_task(channel.connection.open(target))
         try:
             channel.connection.send(question, payload)

@@ -34,7 +34,7 @@ class Use(Enum):
     CONTROL_LINK = auto()
     """The dialler never closes it once it is open, so a close proves that its process has ended."""
     SCHEDULER_LINK = auto()
-    """A worker's link to the scheduler. It ends during a long cut, so that a new one is dialled."""
+    """A worker's or a client's link to the scheduler. It ends in a long cut, so a new one is dialled."""
     BULK = auto()
     """It carries a rank's pieces, which go out even while the solver holds the GIL."""
 

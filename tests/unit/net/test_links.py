@@ -17,15 +17,17 @@ import pytest
 
 import tailrace
 from tailrace.errors import ClusterError
-from tailrace.net import connection, contact, frames, handshake, loops
+from tailrace.net import connection, contact, frames, handshake, loops, sockets
+from tailrace.net.calls import Caller
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
 from tailrace.protocol.state_machine import SCHEDULER, Ending, Use
-from tailrace.protocol.wire.messages import Beat, Wait
+from tailrace.protocol.wire.messages import Beat, Count, Counted, Wait
 from tailrace.scheduler.process import _find_predecessor
 from tailrace.scheduler.recovery.takeover import Predecessor
+from tests.promises.harness.processes import paused
 from tests.system import eventually
 
 WAIT_S = 20
@@ -148,6 +150,16 @@ def test_the_kernel_gives_a_silent_scheduler_up_within_a_minute():
     own = (link := Link(Use.SCHEDULER_LINK)).connection._socket
     assert 0 < own.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) < 60_000
     on_loop(link.connection.close)
+
+
+def test_a_patient_question_fails_once_the_scheduler_takes_no_bytes(monkeypatch):
+    """The client then dials again. A cancel or a submit would otherwise wait on a link that leads nowhere."""
+    with tailrace.LocalCluster(workers=1) as cluster:
+        monkeypatch.setattr(sockets, "DEAD_PEER_S", 2)
+        caller = Caller(cluster.address)
+        loops.call(caller.ask(SCHEDULER, Count(), Counted, patience_s=WAIT_S))
+        with paused(cluster.scheduler.pids), pytest.raises(ClusterError, match="the connection broke"):
+            loops.call(caller.ask(SCHEDULER, Count(), Counted, bytes(BIG_BYTES), patience_s=WAIT_S))
 
 
 def test_the_kernel_does_not_give_a_control_link_up():
