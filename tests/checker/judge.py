@@ -49,6 +49,8 @@ class RunningSum(NamedTuple):
 
     of_step: Any
     initial: int = 0
+    ranks: frozenset[int] | None = None
+    """The ranks that it reads, or None for all."""
 
     def advance(self, state, step):
         return state + self.of_step(step)
@@ -77,7 +79,7 @@ class Steps:
         self.times = {put.step: put.time for put in ranks[0].puts}
         self.put_by_all = min(len(log.puts) for log in ranks)
         self.put_by_any = max(len(log.puts) for log in ranks)
-        self.put_by_all_closed = min((len(log.puts) for log in ranks if log.closed), default=None)
+        self.put_by_closed = {log.rank: len(log.puts) for log in ranks if log.closed}
         self.all_closed = all(log.closed for log in ranks)
 
     def finished(self, step: int) -> bool:
@@ -119,10 +121,12 @@ def judge(record: Record, models: Mapping[str, Model], excuses: Excuses | None =
         found += _summary(log, excuses)
         found += _sizes(log, used, alert_alone)
     for reading in record.readings:
+        model = models.get(reading.analysis)
         about = [
             *_sequence(reading, steps),
             *_since(reading),
-            *_values(reading, models.get(reading.analysis)),
+            *_inputs(reading, steps, model),
+            *_values(reading, model),
         ]
         for got in reading.results:
             about += _form(got, steps)
@@ -242,6 +246,15 @@ def _sequence(reading: Reading, steps: Steps) -> Iterator[Violation]:
         yield Violation("whole", None, "the results never came to an end")
 
 
+def _inputs(reading: Reading, steps: Steps, model: Model | None) -> Iterator[Violation]:
+    """A step needs the ranks that its analysis reads, and rank 0 for its time."""
+    ranks = model.ranks if isinstance(model, RunningSum) else None
+    counts = [count for rank, count in steps.put_by_closed.items() if ranks is None or rank in {0, *ranks}]
+    for got in reading.results:
+        if got.status in USED and counts and got.step >= min(counts):
+            yield Violation("whole", got.step, "computed, but a rank that it needs never put it")
+
+
 def _form(got: Got, steps: Steps) -> Iterator[Violation]:
     if got.status not in STATUSES or (got.value is not None) != (got.status == "ok"):
         yield Violation("whole", got.step, f"status {got.status} with value {got.value}")
@@ -255,8 +268,6 @@ def _status(got: Got, steps: Steps, may_lose: bool, may_fail: bool) -> Iterator[
     step, told = got.step, steps.told[got.step]
     if steps.all_closed and step >= steps.put_by_any:
         yield Violation("whole", step, f"{got.status}, but no rank put it")
-    elif got.status in USED and steps.put_by_all_closed is not None and step >= steps.put_by_all_closed:
-        yield Violation("whole", step, "computed, but some rank never put it")
     if got.status != "skipped" and told["skipped"]:
         yield Violation("bounded", step, f"{got.status}, but {told['skipped']} ranks were told skipped")
     if got.status == "lost" and steps.finished(step) and not may_lose:

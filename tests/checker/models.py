@@ -76,7 +76,7 @@ def _running_sum(field: Field, spec: Sum) -> RunningSum:
         gains, offsets = field.draw(step)
         return int(gains @ of_gain + offsets @ of_offset)
 
-    return RunningSum(cache(of_step))
+    return RunningSum(cache(of_step), ranks=frozenset(ranks.tolist()))
 
 
 def _differs(name: str, got, expected, scale=None) -> str | None:

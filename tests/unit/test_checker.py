@@ -342,6 +342,15 @@ def test_a_passing_job_answers_for_its_own_steps(tmp_path, seed):
     assert broken_by_visit(tmp_path / "wrong", record_of(), visit, results) == {"saved"}
 
 
+@pytest.mark.parametrize(("early", "promises"), [(0, {"whole"}), (2, {"whole"}), (3, set())])
+def test_a_step_needs_rank_0_and_the_ranks_that_its_analysis_reads(tmp_path, early, promises):
+    record, first = record_of(), int(FIELD.starts[2])
+    record.ranks[early].puts.pop()
+    record.ranks[early].closed = Closed(STEPS - len(SKIPPED) - 1, len(SKIPPED), [])
+    spec = sums.Sum((first, first + 8, 1))
+    assert broken_by_visit(tmp_path, record, Visit("v", spec, 0), results_of(spec, range(STEPS))) == promises
+
+
 def test_only_a_cancelled_job_may_stop_early(tmp_path):
     spec = sums.Sum((0, 40, 1))
     results = results_of(spec, range(2, 8))
