@@ -34,10 +34,13 @@ MAX_QUIET_S = 0.05
 The pause lasts as long as the copy took, because sending would compete with the ranks that are still copying.
 """
 SUMMARY_QUIET_S = 0.012
+SUMMARY_QUIET_COPIES = 4
 SUMMARY_QUIET_SHARE = 1 / 16
-"""A step with summaries pauses for this long at least, so that the workers deal with those first.
+"""A step with summaries pauses for this long at least, and for this many times as long as its copy took.
 
-In a fast simulation it is only this share of a step, or the pause would lower the highest rate.
+The workers must deal with all the summaries before any elements take up their cores, and the slowest rank of
+a node may copy for three times as long as the quickest. In a fast simulation the pause is only this share of
+a step, or it would lower the highest rate.
 """
 NO_LINKS: frozenset[Link] = frozenset()
 
@@ -199,10 +202,12 @@ class RankShell(Shell[Rank]):
         with self._lock:
             self.machine.finish(step, time, tiles)
         (last_step, last_began), self._last_put = self._last_put, (step, began)
+        copy_s = copied_at - began
         if cut.has_summaries:
             step_s = (began - last_began) / max(1, step - last_step)
-            self._summaries_alone_until = copied_at + min(SUMMARY_QUIET_SHARE * step_s, SUMMARY_QUIET_S)
-        pause_s = min(max(copied_at - began, MIN_QUIET_S), MAX_QUIET_S)
+            alone_s = max(SUMMARY_QUIET_COPIES * copy_s, SUMMARY_QUIET_S)
+            self._summaries_alone_until = copied_at + min(alone_s, SUMMARY_QUIET_SHARE * step_s, MAX_QUIET_S)
+        pause_s = min(max(copy_s, MIN_QUIET_S), MAX_QUIET_S)
         self._quiet_until = max(copied_at + pause_s, self._summaries_alone_until)
 
     def _send_summaries_ahead(self) -> bool:
