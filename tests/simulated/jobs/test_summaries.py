@@ -67,6 +67,26 @@ def test_a_time_window_of_a_lower_priority_does_not_keep_the_buffers_from_the_su
     assert story.finish() == []
 
 
+@pytest.mark.parametrize("holds_gil", [False, True])
+def test_a_time_window_and_a_lag_below_summaries_lose_quick_steps_only_to_slow_links(holds_gil):
+    period_s = 0.1
+    story = Story(3, "peak", period_s=period_s, buffer_bytes=FOUR_PIECES_BYTES, holds_gil=holds_gil)
+    window = story.submit(200, "recent", priority=-1).reading
+    story.submit(300, "change", priority=-1)
+    story.world.run(20 * period_s)
+    settled_at = len(story.results)
+    story.world.run(50 * period_s)
+    assert [got.status for got in window.results[-45:]] == ["ok"] * 45
+    story.world.bulk_s = 10 * period_s
+    story.world.run(40 * period_s)
+    assert {got.status for got in story.results[settled_at:]} == {"ok"}
+    story.world.kill(story.primary(1))
+    story.world.bulk_s = 0
+    story.world.run(100 * period_s)
+    assert {got.status for got in window.results[-20:]} == {"ok"}
+    assert story.finish() == []
+
+
 def test_a_time_window_below_summaries_still_fills_beside_a_slow_analysis():
     story = Story(analysis="peak", period_s=PERIOD_S, buffer_bytes=FOUR_PIECES_BYTES)
     window = story.submit(200, "recent", priority=-1).reading

@@ -194,12 +194,12 @@ class RunSession:
     def _keep_slots_free(self) -> None:
         """Frees half of the guarded slots early, since the scheduler offers elements only for free ones.
 
-        The latest step stays unless slots are very few, as it may well expire without a second copy.
+        The latest step stays, as it may well expire without a second copy.
         """
         if slots := self.schedule.guarded_slots:
-            held, used = self._outbox.in_slots(), self.buffers.slots - self._free_slots()
-            if used > slots // 2 or slots <= 2:
-                self._make_room(held[:-1] if slots > 2 else held, min(-1, slots // 2 - used))
+            used = self.buffers.slots - self._free_slots()
+            if used > slots // 2:
+                self._make_room(self._outbox.in_slots()[:-1], slots // 2 - used)
 
     def _free_steps(self) -> int:
         return MOST_STEPS - len(self._outbox.held()) - len(self.buffers.reserved)

@@ -108,7 +108,7 @@ class Schedule(Message):
     guarded_slots: int = 0
     """The tightest rank's slots, if a time window could fill them all below a priority of summaries alone.
 
-    A rank without a free slot cannot vote. So steps with elements are then offered only for free slots.
+    A rank without a free slot cannot vote. So on slow links, elements are then offered only for free slots.
     """
 
     @property

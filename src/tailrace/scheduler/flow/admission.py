@@ -28,6 +28,8 @@ Offering more would delay a large new job, which has to wait for the steps alrea
 """
 REPORTING_S = 0.2
 """About the longest that a rank's report takes to reach the scheduler."""
+COMMITTING_S = 0.1
+"""About how long the scheduler takes to hear of a small step's commit, when the links keep up."""
 BACKLOG_S = 30.0
 MIN_BACKLOG = 8
 """A slow analysis falls no further behind than this, though memory may allow it: results should be live."""
@@ -329,8 +331,9 @@ class Admission:
             return
         most_steps = ahead + max(MIN_BACKLOG, int(rate * BACKLOG_S))
         credit = Credit(self.run_state, running, self.budget, most_steps, self._budgets)
+        late_before = progress.low - max(1, int(rate * COMMITTING_S))
         for step in candidates:
-            has_slot = credit.has_slot(progress)
+            has_slot = credit.has_slot(progress, late_before)
             # Ranks that have yet to report the latest step may have freed a slot since their last report.
             may_wait = progress.low < schedule.reached and step > start + rate * REPORTING_S
             if room <= 0 or (may_wait and not has_slot):

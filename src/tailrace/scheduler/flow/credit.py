@@ -7,7 +7,7 @@ spare.
 
 Ranks keep the steps of the top level, so their slots are its window. Levels that are sent only summaries take
 no slots, and so the top level is the first that is sent elements. With a time window it may have more steps
-than there are slots. Below a level of summaries, each of those then needs a slot that is known to be free.
+than there are slots. Below a level of summaries, a step then needs a free slot while the links are behind.
 
 Under a lean budget the top level's steps are charged for one copy. A lower level's are charged for two, since
 the ranks must be rid of them as soon as the top level is done.
@@ -160,16 +160,19 @@ class Credit:
             self._levels.append(Level(priority, pipelines, window, limit, room - reserve))
             room -= (budget.ahead + 1) * self._step_cost(pipelines) + (0 if budget.is_lean else 1)
 
-    def has_slot(self, progress: ProgressReport) -> bool:
-        """Whether every rank has a slot for one more step. Only a level of summaries makes that matter."""
+    def has_slot(self, progress: ProgressReport, late_before: int) -> bool:
+        """Whether every rank will have a slot for one more step. Only a level of summaries makes that matter.
+
+        Ranks whose links keep up free a slot in time, though their last reports may not show it. So slots are
+        counted only while a rank holds a step before `late_before` that has yet to be committed.
+        """
         run_state, budget = self._run_state, self._budget
-        if not run_state.schedule.guarded_slots:
+        bulky = self._held.keys() - budget.summarised
+        needed = {step for pipeline in bulky for step in self._held[pipeline]}
+        if not any(step < late_before for step in needed & progress.in_slots):
             return True
-        needed: set[int] = set()
-        for pipeline in self._held.keys() - budget.summarised:
-            needed.update(self._held[pipeline])
-            if cursor := run_state.cursors.get(pipeline):
-                needed.update(cursor.leased)
+        for pipeline in bulky & run_state.cursors.keys():
+            needed.update(run_state.cursors[pipeline].leased)
         return sum(step >= progress.low or step in progress.in_slots for step in needed) < budget.slots
 
     def grant(self, step: int, slowest_rank: int | None, *, has_slot: bool = True) -> Grant:
