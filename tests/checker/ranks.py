@@ -1,8 +1,8 @@
 """Plays ranks of the simulation, each with a bridge of its own, and logs what they are told."""
 
 import ctypes
+import operator
 import resource
-import threading
 import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -32,17 +32,36 @@ def hold_the_gil(seconds: float) -> None:
     ctypes.PyDLL(None).usleep(round(seconds * 1e6))
 
 
-def _hindrances() -> tuple[float, int]:
-    """How long this thread and the bridges' have waited for a core so far, and this thread's page faults.
+class Stopwatch:
+    """Times a call of the bridge, and finds the part of it in which other programs had the caller's core.
 
-    The bridges' thread counts because it may lose its core while it holds the GIL.
+    That part is never overstated, so that it cannot hide a call that sleeps or computes for too long.
     """
-    queued_ns = 0
-    for thread in threading.enumerate():
-        if thread.name == "tailrace" or thread is threading.current_thread():
-            with open(f"/proc/self/task/{thread.native_id}/schedstat", "rb", buffering=0) as file:
-                queued_ns += int(file.read(100).split()[1])
-    return queued_ns / 1e9, resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
+
+    def __enter__(self):
+        self._before = time.perf_counter(), self._other_threads_cpu_s(), self._queued_s(), self._faults()
+        self.started_at, self._began = time.time(), time.perf_counter()
+        return self
+
+    def __exit__(self, *_) -> None:
+        self.took_s = time.perf_counter() - self._began
+        after = self._faults(), self._queued_s(), self._other_threads_cpu_s(), time.perf_counter()
+        self.fresh_pages, queued_s, rivals_s, outer_s = map(operator.sub, after, reversed(self._before))
+        # The bridge's own threads may have had the core, and a wait may lie just outside the call.
+        self.queued_s = max(0.0, queued_s - max(0.0, rivals_s) - (outer_s - self.took_s))
+
+    @staticmethod
+    def _queued_s() -> float:
+        with open("/proc/thread-self/schedstat", "rb", buffering=0) as file:
+            return int(file.read(100).split()[1]) / 1e9
+
+    @staticmethod
+    def _other_threads_cpu_s() -> float:
+        return time.process_time() - time.thread_time()
+
+    @staticmethod
+    def _faults() -> int:
+        return resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
 
 
 class Ranks:
@@ -96,11 +115,10 @@ class Ranks:
             arrays = self._arrays(step, rank, gains[rank], offsets[rank])
             # Only rank 0's time may label the step.
             label = time_of(step) + rank
-            before, started_at, began = _hindrances(), time.time(), time.perf_counter()
-            receipt = self.bridges[rank].put(arrays, time=label, wait=wait)
-            stall_s, status = time.perf_counter() - began, receipt.status
-            queued_s, pages = (now - then for now, then in zip(_hindrances(), before, strict=True))
-            timing = stall_s, started_at, min(stall_s, queued_s), pages
+            with Stopwatch() as watch:
+                receipt = self.bridges[rank].put(arrays, time=label, wait=wait)
+                status = receipt.status
+            timing = watch.took_s, watch.started_at, watch.queued_s, watch.fresh_pages
             for name in arrays.keys() - ({"phi"} if self._lend else set()):
                 arrays[name].fill(SCRIBBLE)
             made.append((rank, Put(receipt.step, label, status, status, receipt.nbytes, *timing), receipt))
@@ -138,10 +156,9 @@ class Ranks:
         limit_s = 600 if timeout_s is None else timeout_s
 
         def close_one(rank: int) -> Ended:
-            (queued_before_s, _), began = _hindrances(), time.perf_counter()
-            summary = self.bridges[rank].close(*[] if timeout_s is None else [timeout_s])
-            took_s = time.perf_counter() - began
-            timing = took_s, limit_s, min(took_s, _hindrances()[0] - queued_before_s)
+            with Stopwatch() as watch:
+                summary = self.bridges[rank].close(*[] if timeout_s is None else [timeout_s])
+            timing = watch.took_s, limit_s, watch.queued_s
             return Ended(rank, Closed(summary.accepted, summary.skipped, summary.undelivered, *timing))
 
         with ThreadPoolExecutor(len(self.bridges)) as pool:

@@ -19,7 +19,7 @@ class Put(Struct, array_like=True, gc=False):
     stall_s: float = 0.0
     started_at: float = 0.0
     queued_s: float = 0.0
-    """The part of the stall in which the caller or the bridge's thread was ready to run, and had no core."""
+    """The part of the stall in which the caller was ready to run, and other programs had its core."""
     fresh_pages: int = 0
     """The caller's page faults."""
 

@@ -23,7 +23,7 @@ def client(cluster):
 def patient_bridges(monkeypatch):
     """A bridge that decides to wait for its thread waits until that is done, however late it gets a core.
 
-    The bridge also needs a long `put_timeout`.
+    The bridge also needs a long `put_timeout`. The real limits are tested in `unit/bridge/test_catch_up.py`.
     """
     for limit in ("CATCH_UP_S", "FIRST_CATCH_UP_S", "STEERING_CATCH_UP_S"):
         monkeypatch.setattr(api, limit, PATIENCE_S)

@@ -20,6 +20,7 @@ api.CATCH_UP_S = api.FIRST_CATCH_UP_S = 5  # And the thread may wait this long f
 block = tailrace.Block((4,), (0,), (4,), "int64")
 bridge = tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"u": block}, put_timeout=10)
 assert bridge.wait_for_analysis()
+type(bridge._machine).is_connecting = False  # As on a slow link, the ordinary turn ends amid the handshake.
 libc = ctypes.PyDLL(None)  # Its calls hold the GIL.
 for step in range(100):
     libc.write(1, b"ready\\n", 6)

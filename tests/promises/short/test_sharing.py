@@ -18,6 +18,7 @@ PAST_ANY_WINDOW = 80
 
 def fill_the_window(company):
     """Puts until a job that hangs has every step that it may have waiting, however many offers came late."""
+    assert MAX_CREDITS < PAST_ANY_WINDOW
     eventually(
         lambda: company.play(16, 0.002) or company.status().run.accepted == MAX_CREDITS, "a full window"
     )
