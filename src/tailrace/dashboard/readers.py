@@ -32,6 +32,8 @@ class PanelReader:
         self._runs: list[Job] = []
         """The job of each retained run that has this analysis, oldest first."""
         self._lists_captures = False
+        self._listing = threading.Lock()
+        """Two threads list the captures, and an older list must not replace a newer one."""
 
     def follow(self) -> None:
         """Between runs it waits for the status to name a new one, and so asks the scheduler nothing."""
@@ -90,7 +92,8 @@ class PanelReader:
 
     def _list_captures(self) -> None:
         try:
-            self._panel.captures = [held for job in self._runs for held in self._captures_of(job)]
+            with self._listing:
+                self._panel.captures = [held for job in self._runs for held in self._captures_of(job)]
         except TROUBLE as error:
             log.debug("Cannot list the captures of job %r: %s", self._panel.job, error)
 
