@@ -19,5 +19,24 @@ The random sleep is a patch of ten lines, and is not in the source. It is the me
 ## Decisions
 
 - A rank decides a skip alone, so the status can only follow. Tests wait for a status that covers their latest put.
-- The tests' judge leaves out the time that the kernel says a rank waited for a core. A longer allowance would have hidden real waits too.
+- The tests' judge leaves out the time in which the kernel says that other programs had a rank's core. A longer allowance would have hidden real waits too.
 - Linux shares cores between sessions first. Each worker of a test has its own, so its niceness counts only among its own executors.
+
+## Checking the changed tests with planted bugs
+
+The first rule for the judge subtracted every wait for a core, of the caller and of the bridge's thread. That hid two kinds of fault.
+These calls ran on one crowded core, and a `put` may take 0.45 s in a test.
+
+| The call | It took | Judged by the first rule (5bf70bf) | Judged now |
+|---|---|---|---|
+| It sleeps, while the bridge's thread waits for the core | 0.50 s | 0.24 to 0.27 s | 0.50 s |
+| The process's own threads crowd it out | 0.70 to 0.83 s | 0 s | 0.70 to 0.76 s |
+| It computes for 0.08 s among other programs | 0.52 to 0.57 s | 0 s | 0.13 to 0.15 s |
+
+Now only the caller's wait counts, less the CPU time of the process's other threads.
+
+The tests of solvers that hold the GIL lift the limits on the catch-up. So they cannot notice a limit that is too small, or a catch-up that waits for a timer.
+`tests/unit/bridge/test_catch_up.py` catches both, without real time.
+
+The test of a failover under the GIL passed without `finish_failover`, because a handshake over loopback fits into the ordinary turn.
+Its rank now ends that turn amid the handshake, as a slow link would, and the test fails without the longer wait.
