@@ -92,3 +92,22 @@ The loss is real: 14 of the 15 floods were slower than the stretch before, by 3.
 | The stores do more | Their CPU time at 105 and 420 steps a second, with four ranks and equally many analysed | About 2% of a core more, spread over sending and the records of skipped steps. With 32 ranks at 250 a second, nothing showed. |
 
 That accounts for a fifth of the loss. Untried: that the 16 busy rank processes slow the workers' cores through shared caches, which ranks on another machine would not.
+
+### It is the offers, not the skipped steps
+
+Counting a store's messages showed that a skipped step costs almost nothing by now. A stretch of them has one record, and at 400 steps a second there were about as many records, polls and
+statuses for each analysed step as at 100. What overload does add is run states: 38 a second, where a run that keeps up has 16. Each freed credit was offered within 25 ms, every rank answered, and
+the verdict took the next run state. That is so at 1.25 times the capacity as at ten, so the benchmark's capacity suffered from it too, and its shares hid most of the loss.
+
+Three runs of each on an idle machine, in turn. The three rates followed each other without a rest, and each figure is the mean of nine stretches:
+
+| A run state at most every | Analysed at 44, 100 and 400 steps a second | The stores' CPU for a step at 400 | The executors' |
+|---|---|---|---|
+| 25 ms | 37.3, 37.0, 36.6 | 13.7 ms | 13.0 ms |
+| 100 ms | 41.7, 44.3, 42.1 | 10.7 ms | 12.1 ms |
+
+The busier worker's core was full in every row, so nothing waits. Single stretches at one rate differ by 10% or more either way, and the executors' time for the same work moves with them. So much of the
+spread between runs is the machine's, and taking the best of three noisy means for the capacity makes the benchmark strict.
+
+We did not keep the plain 100 ms. A small run's `put` waits for its verdict, and quick analyses would empty their window in that time. Instead only the offers wait, for 100 ms or until a quarter
+of the backlog is committed, and their verdicts follow within 25 ms. That makes 20 run states a second. Under overload the accepted steps now come in somewhat longer bursts.
