@@ -40,6 +40,12 @@ FLOODED_BATCH_S = 0.025
 
 One run state for each skipped step would take up the workers' time.
 """
+FLOODED_OFFER_S, FLOODED_OFFER_SHARE = 0.1, 1 / 4
+"""Under overload, new offers wait for this long, or until this share of the backlog has been committed.
+
+Every rank answers an offer, and its verdict takes another run state. So offering each credit as it comes free
+would take a tenth of a small worker's time. Verdicts do not wait, because a `put` may be waiting for them.
+"""
 PREPARING_S = 2.0
 """How long `wait_for_analysis` still waits for a recipe once a job of a higher priority is ready.
 
@@ -61,6 +67,8 @@ class Admission:
         """The highest priority among the recipes that are still being made ready for the run's first step."""
         self._first_offer_at: float | None = None
         self._sent, self._sent_at = run_state, 0.0
+        self._offered, self._offered_at = run_state, 0.0
+        """The run state after the latest round of offers, and its time."""
         self._jobs: Sequence[JobEntry] = []
         self._running: list[JobEntry] = []
         """The running jobs that receive this run's steps."""
@@ -269,10 +277,17 @@ class Admission:
     def publish(self, now: float) -> RunState | None:
         """Makes offers. Returns the run state if it should go out: rarely, while verdicts are far ahead."""
         is_first_skip = self.run_state.bottleneck and not self._sent.bottleneck  # The status should say so.
-        if self._is_flooded and now - self._sent_at < FLOODED_BATCH_S and not is_first_skip:
+        is_flooded = self._is_flooded and not is_first_skip
+        if is_flooded and now - self._sent_at < FLOODED_BATCH_S:
             return None
         self._admit_copies()  # They free the ranks' buffers for the offers.
-        self._offer(now)
+        if is_flooded and self._offers_can_wait(now):
+            self._refused_before = max(self._refused_before, self.run_state.schedule.reached + 1)
+            if self.run_state.schedule.offers == self._sent.schedule.offers:
+                return None
+        else:
+            self._offer(now)
+            self._offered, self._offered_at = self.run_state, now
         self._note_preparing(now)
         if not self.has_news:
             return None
@@ -292,6 +307,14 @@ class Admission:
         schedule = self._sent.schedule
         backlog = sum(step < schedule.reached for step in schedule.kept)
         return backlog >= MIN_BACKLOG and self._refused_before > schedule.reached
+
+    def _offers_can_wait(self, now: float) -> bool:
+        backlog = set(self._offered.schedule.kept)
+        return (
+            now - self._offered_at < FLOODED_OFFER_S
+            and len(backlog.difference(self.run_state.schedule.kept)) < FLOODED_OFFER_SHARE * len(backlog)
+            and self._urgent(self.run_state) == self._urgent(self._sent)
+        )
 
     def _urgent(self, run_state: RunState) -> tuple[object, ...]:
         """Returns the parts of a run state whose changes are sent at once, without batching.
