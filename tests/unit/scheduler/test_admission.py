@@ -310,6 +310,32 @@ def test_a_window_gets_unbroken_stretches_beside_a_slow_analysis(slowdown):
     assert max(later - earlier for earlier, later in pairwise([*full, 400])) < 400 / 3
 
 
+@pytest.mark.parametrize(("put_a_second", "commits_a_second"), [(100, 40), (500, 40), (4000, 40), (500, 250)])
+def test_a_flood_takes_few_run_states_and_never_leaves_the_workers_idle(put_a_second, commits_a_second):
+    jobs, admission, state = [job(1)], Admission(RunState()), ProgressReport(1, ranks=PUTTING)
+    roomy = Budget(64, 32, ahead=32, room=64.0, costs={1: 1.0})
+    admission.install(Placement(1, run=RUN.id, jobs=jobs, revision=1), roomy)
+    sent, committed, sent_at, offered_at = admission.run_state, 0, [], {}
+    for millisecond in range(2000):
+        now, reached = millisecond / 1000, millisecond * put_a_second // 1000
+        backlog = [step for step in sent.schedule.admitted if committed <= step < reached]
+        if millisecond % (1000 // commits_a_second) == 0:
+            assert backlog or now < 0.5
+            committed = backlog[0] + 1 if backlog else committed
+        votes, watermarks = frozenset(sent.schedule.offers), {1: Watermark(committed)}
+        state = altered(
+            state, revision=1, adopted=1, yes=votes, reached=reached, low=reached, watermarks=watermarks
+        )
+        admission.absorb(state, now)
+        if news := admission.publish(now):
+            sent = news
+            sent_at.append(now)
+            offered_at |= dict.fromkeys(sent.schedule.offers, now)
+        assert now < 0.5 or all(now - offered_at[step] < 0.03 for step in sent.schedule.offers)
+    assert sum(now >= 1 for now in sent_at) <= max(20, commits_a_second / 4)
+    assert all("behind" in skip.reason for skip in sent.skips if skip.start > put_a_second)
+
+
 def test_a_stuck_pipeline_is_suspended_only_once_the_window_is_full_and_only_until_it_moves():
     driven = Driven(job(1), job(2))
     driven.hear(stuck=frozenset([2]))

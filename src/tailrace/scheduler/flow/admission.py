@@ -452,7 +452,7 @@ class Admission:
         was_present = self.progress is not None and self.progress.present
         if not (was_present and progress.present):
             return RECOVERY
-        refused = (
+        refused = self._is_flooded or (
             steps.start < self._refused_before and steps.stop <= self._refused_before + self.budget.ahead
         )
         if self._refusal is None or not refused:
