@@ -83,7 +83,7 @@ offers 1.25, 3 and 12 times the best rung in turn, three times over. Five runs i
 I had meant the first row for the capacity, but it is the lower one in every run. At 1.25 times the backlog grows throughout the stretch, so the workers also take in pieces that they have
 yet to analyse. The old rungs had the same bias, which with the drift explains shares over 100%. The capacity is now the best of the three rates, and **by that the target is missed**.
 
-The loss is real: 14 of the 15 floods were slower than the stretch before, by 3.4 steps a second on average. We looked for it on a busy Zen 5, where the ranks could not always reach the rate.
+The loss looked real: 14 of the 15 floods were slower than the stretch before, by 3.4 steps a second on average. We looked for it on a busy Zen 5, where the ranks could not always reach the rate.
 
 | Guess | Trial | Result |
 |---|---|---|
@@ -111,3 +111,6 @@ spread between runs is the machine's, and taking the best of three noisy means f
 
 We did not keep the plain 100 ms. A small run's `put` waits for its verdict, and quick analyses would empty their window in that time. Instead only the offers wait, for 100 ms or until a quarter
 of the backlog is committed, and their verdicts follow within 25 ms. That makes 20 run states a second. Under overload the accepted steps now come in somewhat longer bursts.
+
+With that, five runs in a row of the unchanged benchmark gave 94, 91, 97, 100 and 95%, at 9.9 to 12 times the capacity. The margin is within the noise of a run. The stretches at 1.25 times were again
+the slowest in four of them, as their backlog is still growing.
