@@ -31,7 +31,7 @@ def whole_points(rows: int) -> tuple[slice, int]:
 
 def models_of(field: Field, visits: Iterable[Visit] = ()) -> dict[str, Model]:
     chunks = Chunks(field)
-    extras = {visit.name: _running_sum(field, visit.sum) for visit in visits}
+    extras = {visit.name: _running_sum(field, visit.sum) for visit in visits if not visit.refusal}
     if field.extras:
         extras |= {name: _running_sum(field, spec) for name, spec in sparse(field.shape[0]).items()}
         extras["pod"] = Pod(field)
@@ -76,7 +76,7 @@ def _running_sum(field: Field, spec: Sum) -> RunningSum:
         gains, offsets = field.draw(step)
         return int(gains @ of_gain + offsets @ of_offset)
 
-    return RunningSum(cache(of_step), ranks=frozenset(ranks.tolist()))
+    return RunningSum(cache(of_step), ranks=frozenset(np.flatnonzero(np.bincount(ranks)).tolist()))
 
 
 def _differs(name: str, got, expected, scale=None) -> str | None:
