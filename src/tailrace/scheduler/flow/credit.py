@@ -158,7 +158,8 @@ class Credit:
             window = set().union(*(self._held[pipeline.id] for pipeline in pipelines))
             reserve = self._reserve(room, priority, pipelines)
             self._levels.append(Level(priority, pipelines, window, limit, room - reserve))
-            room -= (budget.ahead + 1) * self._step_cost(pipelines) + (0 if budget.is_lean else 1)
+            if any(pipeline.id not in budget.summarised for pipeline in pipelines):  # Summaries take no room.
+                room -= (budget.ahead + 1) * self._step_cost(pipelines) + (0 if budget.is_lean else 1)
 
     def has_slot(self, progress: ProgressReport, late_before: int) -> bool:
         """Whether every rank will have a slot for one more step. Only a level of summaries makes that matter.
