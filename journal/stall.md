@@ -166,7 +166,7 @@ with their steps half a period apart. These are the runs' medians on an idle Zen
 So the stall is 1.04 to 1.06 times that of 0.4.0. A typical rank still takes 1.17 times as long. On the Zen 3 one thread's survey adds 13 to 16 µs to a copy of 80, and huge pages
 gain only 1 to 7 µs, so that does not explain all of the 40.
 
-On L the alert took 25, 25, 28 and 17 ms at 237cd60, against 16, 15 and a disturbed 42 at e9c3403. The workers' intake changed between the two as well, and we have not found the cause.
+On L the alert took 25, 25, 28 and 17 ms at 237cd60, against 16, 15 and a disturbed 42 at e9c3403. The [quickest ranks' elements](summaries.md#the-quickest-ranks-elements) were in its way.
 
 **The first step.** With `buffer` it had been reserved before the bridge knew of the loan. So it had a summary, whose pass the first `put` waited for. The first loan now cuts it anew, which took that stall on L from 15 ms to 2.1 in one run.
 That `put` still gives the thread up to 5 ms. We did not have it send by itself: only the loop may write to the control link, and static arrays need the thread anyway. Not waiting

@@ -179,7 +179,50 @@ steps stayed in the slots and no rank could vote. In the simulator, on links tha
 Ranks then free their slots early, and not when a vote needs one. They go by the tightest rank's number, or a rank with small pieces would hold so many steps that none was offered.
 With real processes on links that carry a tenth, the alert got 30 steps of 30 beside a window of the whole field, after 0.4 s.
 
-The price is paid at steps of 0.1 s with four slots, where there is no time to wait for the reports. With a lag beside the window, that priority lost 1 step of 40 on quick links, and 12 if the solver held the GIL.
+That rule (5c64c54) had a price at short steps, where there is no time to wait for the reports: the scheduler refused steps that the ranks had room for. These are 60 steps in the simulator,
+with four slots, a lag beside the window, and a solver that holds the GIL. Each cell is for steps of 0.05 and 0.1 s.
+
+| Slots are counted | The window's `ok` results on quick links | The alert's skips on links that carry a tenth |
+|---|---|---|
+| Never | 60, 60 | 24, 38 |
+| Always | 0, 0 | 0, 0 |
+| Always, and ranks free the latest step's slot too if a lag will need it | 0, 0 | 1, 0 |
+| While a rank holds a step from before its last two | 0, 14 | 0, 1 |
+| **While a rank holds an uncommitted step from before its last one** (f0a58d9) | 60, 60 | 0, 0 |
+
+A committed step in a slot says nothing about the links, since a lag keeps it there. With steps of 0.03 s even a quick commit comes two steps late, so a step gets 0.1 s at least.
+The alert then loses two or three steps of 60 on slow links. At 0.02 s four slots are too few with any rule.
+
+A job with fewer than four slots is refused below an alert, and one with a time window never has a lean budget. So the rule meets neither.
+
+**Memory.** Each priority kept one step's room from those below it, even if it was sent only summaries. With room for four or five steps, an alert thus cost
+the job below it a third of its steps on quick links, and a window there never filled. Such a priority now keeps nothing.
+
+## The quickest ranks' elements
+
+On L the alert had gone from 15 ms to 25. We suspected the new order of sending, the limit on TCP windows, and threads that receive a whole piece in one turn.
+A trace of every message showed something older. The ranks of a node finish their copies over 22 ms, and the quickest paused for about 15. So its elements began to arrive 7 ms
+before the last `put` returned, and 13 ms before the last summary. They took up the workers' two cores, and each later hop of the alert waited.
+
+We changed the options from step to step in one run on an idle machine. Each has ten steps, in ms. The stall was 33 to 35 in all of them.
+
+| Option | Alert: median (range) | Last of the three results |
+|---|---|---|
+| A pause as long as the copy, and 12 ms at least (196fc19) | 30 (11-114) | 292 |
+| The same, and the report leaves with the summaries | 52 (9-76) | 338 |
+| The same, with no limit on TCP windows | 35 (11-91) | 319 |
+| The same, and a thread receives 8 MiB in one turn | 30 (9-67) | 336 |
+| A pause of the copy's time and 12 ms | 12 (6-141) | 350 |
+| Twice the copy's time and 12 ms | 6 (6-10) | 333 |
+| 50 ms | 6 (6-9) | 347 |
+
+So none of the suspects alone was the cause, and we do not know which change made the collision dearer: e9c3403 took 12 ms on that machine, with a worst step of 31.
+The pause is now four times the copy's time, between 12 and 50 ms (8b42a62), which leaves S as it was. Three runs gave alerts of 8.4, 6.4 and 7.4 ms. The other results pay about 30 ms of their 330.
+
+## Narrowing and the time taken
+
+The goal for `astype` to half the width was 0.4% of a 5 s step. With 48 MB of float64 a rank stalls for 13 to 14 ms, and its threads take 10 to 11. That is 0.46 to 0.49%, against 0.62 to 0.64%
+without narrowing. With 96 MB it is 0.61 to 0.70%. Halving the bytes does not halve either part: the pass still reads all of them, and only about half of the threads' time is sending.
 
 ## An alert alone
 
