@@ -14,8 +14,9 @@ class Invariants:
     def __init__(self, cluster, simulation, storm, is_memory_least=False):
         """`is_memory_least` says that the workers may have no more than `submit` demands."""
         self.violations = []
-        self.runs = set()
-        """The runs that the simulation's ranks have been in."""
+        self.left_behind = [set() for _ in range(simulation.size)]
+        """By rank: the steps that it had pending, or had voted for, when it left a run."""
+        self._in_run = {}
         self._is_memory_least, self._workers_at_offer = is_memory_least, {}
         self._cluster, self._simulation, self._storm = cluster, simulation, storm
         self._holders = defaultdict(set)
@@ -37,8 +38,10 @@ class Invariants:
 
     def _check_rank(self, machine):
         rank = machine.join.rank
+        if self._in_run.get(rank) not in (None, machine.session):
+            self.left_behind[rank].update(machine.outbox.abandoned, machine._owed)
+        self._in_run[rank] = machine.session
         if session := machine.session:
-            self.runs.add(session.run)
             buffers = session.buffers
             self._require(
                 min(buffers.reserved, default=machine.position) >= machine.position,

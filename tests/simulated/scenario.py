@@ -310,15 +310,13 @@ class _Scenario:
         # A lost step was admitted, so a lag counts it, even if no rank lived to hear that.
         lost = {got.step for reader in readers for got in reader.reading.results if got.status == "lost"}
         excuses = Excuses(lost=self.storm, failed=frozenset(self.names if self.storm else ()))
+        # Nobody is left who knows such a step's verdict, or its rank left it for a run on new workers.
         unknown = self.storm and all(
-            step < unknown_before < FOREVER
-            for closed, unknown_before in zip(simulation.closed, simulation.unknown_before, strict=True)
+            step < simulation.unknown_before[rank] < FOREVER or step in self.invariants.left_behind[rank]
+            for rank, closed in enumerate(simulation.closed)
             for step in (closed.undelivered if closed else ())
         )
-        # With the scheduler and all workers away, ranks leave their pending steps for a run on new workers.
-        has_left_run = self.storm and len(self.invariants.runs) > 1
-        # Otherwise `close` gave up, or nobody is left who knows those steps' verdicts.
-        if has_left_run or self.cut_short or unknown:
+        if self.cut_short or unknown:  # If the run was cut short, `close` gave up.
             excuses = replace(excuses, undelivered=True)
         return judge(record, users.models(self.size, sorted(accepted | lost), self.storm, lost), excuses)
 
