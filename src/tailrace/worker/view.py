@@ -153,7 +153,7 @@ class View:
                 )
                 return not any(cursor and key.step in cursor.stored for cursor in cursors)
             case Kind.PIECE if key.step >= 0:
-                return not self.run_state.is_needed(key.step, key.readers)
+                return not self.run_state.is_needed(key.step, key.readers) or self._was_sent_in_vain(key)
             case Kind.PIECE:
                 return key.step not in self._static_revisions
             case Kind.TIMESTAMP | Kind.EMPTY:  # They prove the admission, until every rank has heard of it.
@@ -181,6 +181,15 @@ class View:
                     key.step, self.pipelines[key.pipeline]
                 )
         return False
+
+    def _was_sent_in_vain(self, key: Key) -> bool:
+        """Whether a piece came before its verdict, for jobs that have since been cancelled.
+
+        Their room goes to the others at once, while a paused rank may hold the verdict up for any time.
+        """
+        return key.step in self.run_state.schedule.offers and all(
+            pipeline in self.pipelines and pipeline not in self.analyses for pipeline in key.readers
+        )
 
     def _is_indexed(self, step: int, pipeline: Pipeline) -> bool:
         """Whether a step's shards are captured, or may yet be."""
