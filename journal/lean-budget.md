@@ -93,6 +93,17 @@ are `pending`, so the first promise does not cover them.
 Those steps were first reported as `skipped`. But they had been admitted, and a rank with nothing to send may have had them `accepted`, which breaks the third promise with no fault.
 They are now `lost`, like any admitted step that some rank never delivers. The pipeline keeps its leases and only the pieces go, so no verdict is ever taken back.
 
+At first a step could go whenever the run state allowed it no second copy. That did not prove that no rank had been told `accepted`. A rank that the hung analysis does not
+read needs no second copy. And a scheduler may allow the copies, and die with the only worker that has heard of it. The simulator lost a step that rank 0 had had accepted in that way,
+both to the next run and to a move of the other ranks' only copies. There are now two rules:
+
+- Each rank's end marker names the steps that it leaves undelivered, and a step goes only if all of them name it. So a run that was killed, or that has ranks with nothing to send,
+  frees no room, and the next job may be refused until the hung one is cancelled. Holding back `accepted` from such ranks was not built, since they would wait for an analysis that does not read them.
+- A new scheduler allows the second copies of any step of which a worker reports a replicated piece. The other ranks then hand it over too.
+
+A rank that holds the GIL sends a piece before its verdict, which a paused rank can hold up for any time. If the job was cancelled meanwhile, its pieces stayed while the others got their room.
+In 15 stories they took up to 22% of a worker's room, and none overfilled it, but nothing ruled that out. Workers now drop them at the cancel.
+
 ### During a run
 
 We first thought that a run in progress had no need of this, with only 2 of 360 stories starving. But those had five workers, where giving up cover doubles the room.

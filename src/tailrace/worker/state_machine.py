@@ -221,7 +221,10 @@ class Store(Machine):
             self._held_timestamps() if run_state.vacated else [],
         )
         names, delivered = list(self._documents), self._ranks.delivered_steps()
-        return m.Report(seal.epoch, placement, run_state, watermarks, names, suspects, timestamps, delivered)
+        copied = self._ranks.replicated_steps(m.Kind.PIECE)
+        return m.Report(
+            seal.epoch, placement, run_state, watermarks, names, suspects, timestamps, delivered, copied
+        )
 
     def _find_download(self, name: str) -> tuple[Message, Payload] | None:
         if self._installed and self._installed.name == name:

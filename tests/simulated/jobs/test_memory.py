@@ -209,25 +209,51 @@ def test_a_hung_analysis_loses_pending_steps_if_the_next_run_needs_their_room(st
         }
 
 
+def accepted_and_dropped(story):
+    """Opens the next run beside the hung analysis. Returns the dropped steps that some rank had accepted."""
+    world, first = story.world, story.simulation
+    assert world.run(2 * STUCK_S, lambda: all(first.closed))
+    following = Simulation(world, SIZE, 1.0, 4 * PIECE_BYTES, name="next")
+    assert world.run(2 * STUCK_S, lambda: all(node.machine.session for node in following.nodes))
+    world.hung.clear()
+    assert world.run(20, lambda: story.reader.done)
+    accepted = {put.step for log in first.logs() for put in log.puts if put.final == "accepted"}
+    return [got.step for got in story.results if got.reason == DROPPED and got.step in accepted]
+
+
 @pytest.mark.parametrize("holds_gil", [False, True])
 @pytest.mark.usefixtures("without_spare_cover")
-def test_a_step_that_makes_way_is_not_called_skipped_after_a_rank_with_nothing_to_send_had_it_accepted(
-    holds_gil,
-):
+def test_a_step_does_not_make_way_after_a_rank_with_nothing_to_send_had_it_accepted(holds_gil):
     with tight_story(3.2, analysis="tail", waits=True, holds_gil=holds_gil) as story:
-        world, first = story.world, story.simulation
-        world.hung.add(100)
-        world.run(10)
+        first = story.simulation
+        story.world.hung.add(100)
+        story.world.run(10)
         first.last_step = first.position + 1
-        assert world.run(STUCK_S + 15, lambda: all(first.closed))
-        following = Simulation(world, SIZE, 1.0, 4 * PIECE_BYTES, name="next")
-        assert world.run(STUCK_S, lambda: all(node.machine.session for node in following.nodes))
-        world.hung.clear()
-        assert world.run(20, lambda: story.reader.done)
-        dropped = [got.step for got in story.results if "next run" in got.reason]
-        assert dropped and {first.receipts[0][step][0].status for step in dropped} == {"accepted"}
+        assert accepted_and_dropped(story) == []
+        pending = first.closed[1].undelivered
+        assert pending and {first.receipts[0][step][0].status for step in pending} == {"accepted"}
+        assert set(pending) <= set(used(story.reader))
         record = Record(first.logs(), [story.reader.reading])
         assert judge(record, users.models(SIZE, used(story.reader)), Excuses(undelivered=True)) == []
+
+
+@pytest.mark.parametrize(("workers", "steps"), [(3, 5.1), (4, 4.4), (4, 6.2), (5, 4.1)])
+@pytest.mark.usefixtures("without_spare_cover")
+def test_a_step_is_saved_if_only_a_lost_scheduler_knew_of_its_second_copy(workers, steps):
+    with tight_story(steps, workers) as story:
+        world, first, root = story.world, story.simulation, story.primary(0)
+        world.hung.add(100)
+        step, first.last_step = first.position, first.position + 1
+        assert world.run(3, lambda: all(len(receipts) > step for receipts in first.receipts))
+        # The run state that allows the closing ranks' second copies gets no further than the root.
+        root.machine._relay.pass_down = lambda message: None
+        assert world.run(3, lambda: first.receipts[0][step][0].status == "accepted")
+        world.kill(root)
+        world.kill(story.cluster.scheduler)
+        story.cluster.restart_scheduler()
+        assert accepted_and_dropped(story) == []
+        assert not any(closed.undelivered for closed in first.closed)
+        assert step in used(story.reader)
 
 
 def test_the_last_two_workers_copy_no_more_of_a_hung_analysis_steps_than_they_have_room_for():
@@ -418,3 +444,24 @@ def test_a_cancelled_job_ends_before_the_steps_that_are_withheld_from_it(monkeyp
         )
         withheld = [step for step, left_out in run_state.schedule.withheld.items() if 200 in left_out]
         assert withheld and run_state.end_of(pipeline) <= min(withheld)
+
+
+def test_pieces_sent_before_their_verdict_go_with_their_cancelled_job():
+    """A paused rank holds the verdict up, while the others are offered the room that the cancel frees."""
+    with tight_story(5.2, holds_gil=True) as story:
+
+        def steps_held_for(pipeline):
+            keys = (key for node in story.cluster.workers for key in node.machine._replicas.items)
+            return {key.step for key in keys if key.readers == (pipeline,)}
+
+        other = story.submit(200, "rare")
+        story.world.run(5)
+        story.simulation.halted.add(0)
+        story.world.run(10)
+        assert steps_held_for(100) & set(story.scheduler.registry.admission.run_state.schedule.offers)
+        story.cancel(100)
+        story.world.run(10)
+        assert steps_held_for(200) and not steps_held_for(100)
+        story.simulation.go_on()
+        story.reader = other
+        assert story.finish() == []

@@ -275,12 +275,11 @@ class RunSession:
         Once no step is pending, no worker needs the rest.
         """
         self.sent_end_marker = True
+        key = m.Key(m.Kind.END_MARKER, solver.position, self._rank)
+        end_marker = m.EndMarkerCopy(key, solver.failure, frozenset(self._outbox.pending()))
         self._outbox.abandon()
         self._static_pieces.clear()
-        self._add(
-            m.EndMarkerCopy(m.Key(m.Kind.END_MARKER, solver.position, self._rank), failure=solver.failure),
-            b"",
-        )
+        self._add(end_marker, b"")
 
     def _add(self, copy: m.Copy, payload: Payload) -> OutboxEntry:
         entry = self._outbox.entries[copy.key.step] = OutboxEntry(admitted=True)

@@ -29,6 +29,8 @@ class RankSummary(Struct, frozen=True, array_like=True):
     """Some of the ranks that are known to be dead, or were given up."""
     failure: str = ""
     """What a rank said as it closed because of an error."""
+    undelivered: frozenset[int] | None = None
+    """The steps that every rank's end marker names as undelivered. None where there is no rank."""
 
     def merge(self, other: "RankSummary") -> "RankSummary":
         return RankSummary(
@@ -38,6 +40,7 @@ class RankSummary(Struct, frozen=True, array_like=True):
             disconnected=some_ranks(self.disconnected | other.disconnected),
             gone=some_ranks(self.gone | other.gone),
             failure=self.failure or other.failure,
+            undelivered=in_both(self.undelivered, other.undelivered),
         )
 
 
@@ -51,11 +54,7 @@ class Votes(Struct, frozen=True, array_like=True):
     """The offers that an earlier scheduler is known to have admitted."""
 
     def merge(self, other: "Votes") -> "Votes":
-        if self.yes is None or other.yes is None:
-            yes = other.yes if self.yes is None else self.yes
-        else:
-            yes = self.yes & other.yes
-        return Votes(yes, self.no | other.no, self.admitted | other.admitted)
+        return Votes(in_both(self.yes, other.yes), self.no | other.no, self.admitted | other.admitted)
 
     def adds_to(self, sent: "Votes") -> bool:
         new_yes = (self.yes or frozenset()) - (sent.yes or frozenset())
@@ -168,6 +167,13 @@ class ProgressReport(Message):
             or self.contracts.adds_to(sent.contracts)
             or self.pipelines.adds_to(sent.pipelines)
         )
+
+
+def in_both(one: frozenset[int] | None, other: frozenset[int] | None) -> frozenset[int] | None:
+    """The steps that two groups of ranks have in common. None stands for a group with no rank."""
+    if one is None or other is None:
+        return other if one is None else one
+    return one & other
 
 
 def some_ranks(ranks: frozenset[int] | set[int]) -> frozenset[int]:

@@ -102,6 +102,8 @@ class TimestampCopy(Copy):
 class EndMarkerCopy(Copy):
     failure: str = ""
     """The error that made the rank close."""
+    undelivered: frozenset[int] = frozenset()
+    """The steps that were still pending as it left, and that it will therefore never call accepted."""
 
 
 class StateCopy(Copy):
@@ -420,6 +422,8 @@ class Report(Message):
     """The timestamps that it holds, once the run's ranks have left."""
     delivered: frozenset[int] = frozenset()
     """The steps of which it holds a replicated copy. A worker that is then benched can say so only here."""
+    copied: frozenset[int] = frozenset()
+    """Those of them with a replicated piece, which shows that a scheduler allowed their second copies."""
 
 
 class CheckEpoch(Message):

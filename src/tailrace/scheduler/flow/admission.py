@@ -115,6 +115,15 @@ class Admission:
         self._inherited_offers = set(self.run_state.schedule.offers)
         self._delivered_offers = self._inherited_offers & delivered
 
+    def inherit_copies(self, copied: Set[int]) -> None:
+        """Allows the second copies that the earlier scheduler had allowed, as the workers' pieces show.
+
+        Some rank may have had such a step accepted, so the other ranks must be able to hand it over too.
+        """
+        schedule = self.run_state.schedule
+        unreplicated = [step for step in schedule.unreplicated if step not in copied]
+        self._run_state = replace(self.run_state, schedule=replace(schedule, unreplicated=unreplicated))
+
     @property
     def serial(self) -> int:
         return self._sent.schedule.serial

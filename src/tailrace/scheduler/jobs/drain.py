@@ -35,13 +35,14 @@ def are_all_stuck(jobs: Iterable[JobEntry], run_state: RunState, progress: Progr
     return bool(behind) and behind <= progress.pipelines.stuck
 
 
-def with_room_for_next_run(run_state: RunState, budget: Budget) -> RunState:
+def with_room_for_next_run(run_state: RunState, budget: Budget, progress: ProgressReport | None) -> RunState:
     """Drops the pieces of the latest pending steps, until jobs like these would fit beside the rest.
 
-    Those pieces were neither committed nor had room for a second copy, so their ranks left them undelivered.
-    The steps are `lost` and not skipped, because a rank with nothing to send may have had them accepted.
-    Only a pipeline's last steps go, so no other result can depend on them.
+    A step goes only if every rank has said that it left it undelivered. The run state cannot show that, since
+    a rank that the hung analysis does not read needs no second copy to be told `accepted`.
+    Only a pipeline's last steps go, so no other result can depend on them. They end up `lost`.
     """
+    undelivered = (progress and progress.ranks.undelivered) or frozenset()
     budget, unreplicated = budget.without_cover or budget, run_state.schedule.unreplicated
     cursors = {pipeline: cursor for pipeline, cursor in run_state.cursors.items() if not cursor.is_draining}
     held = sum(
@@ -49,7 +50,7 @@ def with_room_for_next_run(run_state: RunState, budget: Budget) -> RunState:
         for pipeline, cursor in cursors.items()
         for step in cursor.leased
     )
-    for step in sorted(unreplicated, reverse=True):
+    for step in sorted(undelivered.intersection(unreplicated), reverse=True):
         for pipeline, cursor in cursors.items():
             if (
                 held + NEXT_RUN_STEPS > budget.room

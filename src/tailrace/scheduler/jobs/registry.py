@@ -108,7 +108,8 @@ class JobRegistry:
 
     def open(self, run: Run) -> None:
         """Starts a new run. The old one's unfinished jobs drain, or end if they are peeks or cancelled."""
-        run_state = drain.with_room_for_next_run(self.admission.run_state, self.admission.budget)
+        admission = self.admission
+        run_state = drain.with_room_for_next_run(admission.run_state, admission.budget, admission.progress)
         cursors = {pipeline: cursor for pipeline, cursor in run_state.cursors.items() if cursor.is_draining}
         for job in self._own():
             if job.is_peek or job.state == "cancelling":

@@ -122,8 +122,9 @@ class Takeover:
         if self.may_be_outdated(placement) and have_moved_on and not admission.run_state.vacated:
             admission.forget_verdicts()
         elif self.inherited and placement.run and placement.members[placement.root].id not in reports:
-            theirs = (report for report in reports.values() if report.placement.run == placement.run)
+            theirs = [report for report in reports.values() if report.placement.run == placement.run]
             admission.inherit_offers({step for report in theirs for step in report.delivered})
+            admission.inherit_copies({step for report in theirs for step in report.copied})
         self.inherited, self._checked = False, {}
 
     def _ranks(self) -> CheckedRanks:

@@ -10,6 +10,7 @@ from tailrace.protocol.control.progress_report import (
     ProgressReport,
     RankSummary,
     Votes,
+    in_both,
     some_ranks,
 )
 from tailrace.protocol.state_machine import Link
@@ -43,6 +44,11 @@ class RankSession:
     @property
     def has_left(self) -> bool:
         return self.end_marker is not None or self.gone
+
+    @property
+    def undelivered(self) -> frozenset[int]:
+        """The steps that it is known to have left pending. A rank that died may have had any accepted."""
+        return self.end_marker.undelivered if self.end_marker else frozenset()
 
     def cannot_supply(self, step: int) -> bool:
         status = self.status
@@ -78,8 +84,10 @@ def count_votes(
     reached, low, since, stall_s, answered, adopted = 0, FOREVER, 0, 0.0, FOREVER, FOREVER
     putting = active = left = False
     failure = ""
+    undelivered: frozenset[int] | None = None
     for session in sessions.values():
         status, reached = session.status, max(reached, session.reached)
+        undelivered = in_both(undelivered, session.undelivered)
         if status:
             reached, stall_s = max(reached, status.position), max(stall_s, status.stall_s)
             failure, admitted = failure or status.failure, admitted | status.admitted
@@ -111,7 +119,7 @@ def count_votes(
         low=low,
         votes=Votes(yes, no & offers, admitted & offers),
         contracts=ContractSummary(answered, adopted, since),
-        ranks=RankSummary(putting, active, left, disconnected, gone, failure),
+        ranks=RankSummary(putting, active, left, disconnected, gone, failure, undelivered),
         stall_s=stall_s,
         in_slots=in_slots,
     )

@@ -71,11 +71,14 @@ class Ranks:
 
     def delivered_steps(self) -> frozenset[int]:
         """The steps of this run of which the worker holds a replicated copy. Only admitted ones have one."""
+        return self.replicated_steps(m.Kind.PIECE, m.Kind.TIMESTAMP, m.Kind.EMPTY)
+
+    def replicated_steps(self, *kinds: m.Kind) -> frozenset[int]:
+        """The steps of this run of which the worker holds a replicated copy of one of these kinds."""
         return frozenset(
             key.step
             for key, item in self._replicas.items.items()
-            if item.shared and key.kind in (m.Kind.PIECE, m.Kind.TIMESTAMP, m.Kind.EMPTY)
-            if not self._view.is_draining(key)
+            if item.shared and key.kind in kinds and not self._view.is_draining(key)
         )
 
     def amend(self) -> None:
