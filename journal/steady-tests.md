@@ -40,3 +40,9 @@ The tests of solvers that hold the GIL lift the limits on the catch-up. So they 
 
 The test of a failover under the GIL passed without `finish_failover`, because a handshake over loopback fits into the ordinary turn.
 Its rank now ends that turn amid the handshake, as a slow link would, and the test fails without the longer wait.
+
+## Ranks that outlive their run
+
+The test in which an operator gives up silent ranks failed in one whole run of three, and in one of eight runs alone.
+If the test was slow to stop the woken ranks, they caught up past the end of the aborted run, and the judge wanted results for those steps too.
+A pause of 0.3 s there made it fail each time. The judge is now told that the run was given up, and the test itself demands a result for every step that the run had reached.

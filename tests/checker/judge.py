@@ -123,7 +123,7 @@ def judge(record: Record, models: Mapping[str, Model], excuses: Excuses | None =
     for reading in record.readings:
         model = models.get(reading.analysis)
         about = [
-            *_sequence(reading, steps),
+            *_sequence(reading, steps, excuses),
             *_since(reading),
             *_inputs(reading, steps, model),
             *_values(reading, model),
@@ -220,7 +220,7 @@ def _sizes(log: RankLog, used: set[int], alert_alone: set[int]) -> Iterator[Viol
             )
 
 
-def _sequence(reading: Reading, steps: Steps) -> Iterator[Violation]:
+def _sequence(reading: Reading, steps: Steps, excuses: Excuses) -> Iterator[Violation]:
     asked = range(reading.start, reading.stop, reading.stride)
     last = -1
     for got in reading.results:
@@ -233,6 +233,7 @@ def _sequence(reading: Reading, steps: Steps) -> Iterator[Violation]:
         last = max(last, got.step)
     seen = {got.step for got in reading.results}.union(reading.missed)
     first = min(seen, default=steps.put_by_any)
+    ended_by_ranks = steps.all_closed and not excuses.given_up
     for step in range(reading.start, min(reading.stop, max(last, steps.put_by_any)), reading.stride):
         if step in seen:
             continue
@@ -240,7 +241,7 @@ def _sequence(reading: Reading, steps: Steps) -> Iterator[Violation]:
             yield Violation("saved", step, "accepted, but never reported")
         elif first < step < last:
             yield Violation("whole", step, "missing from the results")
-        elif first < step < steps.put_by_all and steps.all_closed and steps.told[step]["skipped"]:
+        elif first < step < steps.put_by_all and ended_by_ranks and steps.told[step]["skipped"]:
             yield Violation("bounded", step, "skipped, but never reported")
     if not reading.ended:
         yield Violation("whole", None, "the results never came to an end")

@@ -115,6 +115,8 @@ class Excuses(Struct, frozen=True):
     """Analyses that may hang, and so be skipped for steps that their equals get."""
     undelivered: bool = False
     """Ranks may have closed while the cluster was out of reach."""
+    given_up: bool = False
+    """An operator ended the run while its ranks went on, so nobody reports the steps that they skip later."""
     lateness_s: float = 0.0
     """How long the operating system may keep a rank off the processor."""
     queueing: bool = False

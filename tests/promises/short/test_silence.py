@@ -95,10 +95,12 @@ def test_silent_ranks_end_their_run_only_when_they_are_given_up(stack, tmp_path)
     with run.asleep(1), tailrace.Client(cluster.address) as client:
         run.shows(lambda status: len(silent(status, "rank")) == 6, "the sleeping ranks")
         assert run.shows(lambda status: status.state == "overloaded", "the skips").run.state == "running"
+        reached = client.status().run.step
         client.give_up()
         assert run.analyst.wait() == 0
         assert client.status().run.state == "aborted"
-    run.finish(undelivered=True)
+    results = report.live(run.finish(undelivered=True, given_up=True))["total"].results
+    assert results[-1].step >= reached - 1, "every step from before the end is reported"
 
 
 FAILING = """
