@@ -65,6 +65,12 @@ A piece on a worker used to prove to a new scheduler that its step was admitted.
 A closing rank hands its steps over one at a time, newest first. A piece that was still without its verdict took that turn and could not use it, so with the scheduler away
 the admitted steps before it were never made safe. Only admitted steps now count.
 
+## A primary that needs no dial
+
+On a crowded machine, results still came one step late in 2 runs of 40. A trace of one showed a rank whose two holders had changed places.
+It had links to both, so it dialled nothing, and its turn ended after the route but before the new primary's assignment. A change of primary now prolongs the turn as a dial does.
+With that assignment held back for 20 or 60 ms, 6 runs of 18 were a step late before, and none of 18 after.
+
 ## Why the simulator's failover is sometimes a step late
 
 The story in which results resume with the next `put` misses that put for about one seed in eight. That comes from the simulator. Its turn lasts 20 ms where a real `put` waits up to 150 ms,

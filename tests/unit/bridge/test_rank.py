@@ -450,6 +450,18 @@ def test_a_turn_waits_for_a_handshake_that_was_given_up_but_not_again_for_a_sile
     assert rank.is_reaching_holders == waits
 
 
+def test_a_turn_waits_for_the_assignment_of_a_primary_that_needs_no_dial(driven):
+    rank = driven.rank
+    for _ in range(TIMEOUTS.retry):
+        rank.tick(frozenset())
+    assert not rank.is_reaching_holders
+    driven.hear("spare", m.Route(2, ["spare", "old"]))
+    assert rank.is_reaching_holders
+    for _ in range(TIMEOUTS.retry):
+        rank.tick(frozenset())
+    assert not rank.is_reaching_holders
+
+
 @pytest.mark.parametrize("is_alive", [False, True])
 def test_a_turn_waits_after_a_ping_until_the_route_comes_or_the_worker_turns_out_dead(driven, is_alive):
     rank = driven.rank

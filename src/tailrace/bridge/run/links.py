@@ -38,7 +38,7 @@ class Links:
         self._awaits_answer = False
         """Whether the primary has yet to say which of the offered copies it wants."""
         self._asked_at = 0
-        """The tick of the latest dial or offer."""
+        """The tick of the latest dial, offer or change of primary."""
         self._disconnected = False
         """The control link to the primary has broken, and no other has taken its place."""
         self._refusing: set[str] = set()
@@ -53,7 +53,7 @@ class Links:
 
     @property
     def is_connecting(self) -> bool:
-        """Whether it has just dialled or been pinged, so that a few round trips should restore what it had.
+        """Whether it has just dialled, moved or been pinged, so that a few round trips should restore it.
 
         That is a control link to each holder, and a primary that has asked for the copies which it lacks.
         """
@@ -87,6 +87,7 @@ class Links:
             self._drop_bulk()
             self.primary, self._disconnected = None, False
             self.silent_ticks = self._unheard_ticks = self._stale_ticks = 0
+            self._asked_at = self._machine.ticks  # Its assignment is due, even if it needs no dial.
         self.epoch, self.holders = epoch, holders
         self._refusing &= set(holders)
         self._unanswering &= set(holders)
