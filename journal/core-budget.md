@@ -115,7 +115,7 @@ for small pieces through both the store and the executors.
 
 Three alternate runs on a quiet Zen 3, with every answer right. The second column also has the other changes between the two commits. The 0.78 was
 the machine's first use of its memory, and the host kept the first column's first two runs waiting somewhat longer. The second column still had
-the huge pages and the thread for spare buffers, and was not measured again without them.
+the huge pages and the thread for spare buffers. [Without them](headline-figures.md) the figures for each core and the top rate were the same.
 
 | | `e9c3403` | `d258f94` |
 |---|---|---|
