@@ -150,13 +150,39 @@ on 128 machines of two cores, and its 256 workers on 64 of eight. The pieces wer
 
 ## The runs of 0.5.0: the close is the worst moment
 
-Halden's full size ran for the first time, at f2b3740, as did the last of the three runs of 1/16. The other two were at f017fa7. Their figures are in the benchmarks.
+Halden's full size ran for the first time, at f2b3740, as did the last of the three runs of 1/16. The other two were at f017fa7. One machine was killed in each.
+
+| With pieces of 48 MB | Halden | 1/16 of Halden | 1/16, with longer steps, two runs |
+|---|---|---|---|
+| Time between steps (s) | 45 | 5 | 7 |
+| Plain sockets: the median machine, and the slowest (s) | 17, over 50 | 5.0, over 8 | The same |
+| Steps, and those skipped | 12, 0 | 36, **1** | 22, 0 in each |
+| `put`: median, worst (ms) | 6.8, 105 | 6.6, 67 | 6.8, 74 and 7.1, 73 |
+| Alert: median, worst (s) | 1.2, 2.1 | 0.19, 0.34 | 0.17, 0.44 and 0.20, 0.38 |
+| POD: median, worst (s) | 15, 70 | 4.6, 28 | 5.5, 29 and 5.0, 20 |
+| `close`: median, worst (s) | 53, 71 | 13, 28 | 15, 29 and 12, 20 |
+| Evictions of healthy workers | **11** | 0 | 0 |
 
 We expected the killed machine to be the worst moment, and it was not: in all four runs the POD's last result was. When the ranks close, they have their last steps
 copied to the standbys. The POD's state and partial results travel between the same workers, and we think that they wait behind those tiles, since the PCA and
 the derivative were far less late. At full size the copies also silenced links, and all 11 evictions came in the half minute after the last `put`.
 
 The copies are needed only if the analyses do not finish soon, and here they were about to. [full-links.md](full-links.md) has what we did about it.
+
+## The same runs after that
+
+These are the runs in the benchmarks: Halden's pieces at 795ec88, its steps at 0cb4598, the three of 1/16 at f9658f8 (two) and 4754af2, and the capped link at 83cfd14.
+An earlier run of 1/16 at 83cfd14, with 15 s steps and a kill, skipped none of 12 either.
+
+At full size the last POD result now came after 17 s, like the others, `close` fell from 71 s to 18 s, and the alert from 1.2 s to 0.21 s. We had estimated 0.3 to 0.5 s.
+The machines were not the same as before, so this is no controlled comparison. But the POD's median delay, which is nearly all transfer, was much the same: 16 s against 15.
+
+Plain sockets were a poor guide to what would fit. With 6 MB pieces their median machine needed 4 s, and a few connections starved for over 16 s, so we chose 4.3 MB.
+Tailrace then had every step analysed after a median of 1.6 s. Larger pieces would very likely have fitted, so 4.3 MB is not the network's limit.
+We think that the limited windows spare the tunnels the losses that plain sockets cause, but did not test that.
+
+In that run one machine was evicted twice, with no fault of our making. Its CPU time doubled in those 20 s, which the failovers may have caused or may have followed.
+Its log shows nothing else.
 
 ## Choice
 
