@@ -1,0 +1,32 @@
+# Bugs
+
+One file for each bug, named `NUMBER-name.md`. Numbers below 800 were known in 0.5.0, and later finds count from 801.
+The open ones are also in the README's [known issues](../../README.md#known-issues). Every tester is a model, and is named after the part that it tested.
+
+| Numbers | Kind |
+|---|---|
+| 1xx | The cluster loses accepted data, or stops. |
+| 2xx | An analysis gives a wrong answer. |
+| 3xx | A campaign loses or mixes states and rows. |
+| 4xx | A job, an input or the environment brings the cluster down. |
+| 5xx | An analysis holds up the simulation, or a higher priority. |
+| 6xx | The client, the commands or the dashboard mislead. |
+| 7xx | The checks hide faults. |
+
+The harms, worst first, are **lost** (confirmed data), **wrong** (an answer), **hole** (security), **stops** (a crash or hang) and **promise** (any other).
+An entry has this form. Bugs of one cause share the account of their design.
+
+```markdown
+# 101: A returned worker drops the last copy
+
+State: fixed. Harm: lost. Found by the record tester.
+
+## How it showed
+## Cause
+## Fix
+## Test
+## Cost
+## What did not work
+```
+
+The state is `fixed`, `partly fixed`, `open` or `no fix possible`.
