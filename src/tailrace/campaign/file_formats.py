@@ -16,7 +16,7 @@ from msgspec.structs import astuple, replace
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import StateMap, StateSlot
 from tailrace.protocol.state import formats, snapshots
-from tailrace.protocol.state.snapshots import History, Segment, Signature, Snapshot, Times
+from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, Signature, Snapshot, Times
 
 FORMAT = 2
 _MOST_PIPELINES = 1 << 20
@@ -37,6 +37,9 @@ class _Run(Struct):
     end: int
     follows: str
     checkpoints: tuple[int, ...] = ()
+    times: tuple[tuple[int, float], ...] = ()
+    arrays: str = ""
+    unserved: bool = False
 
 
 class _Identity(Struct):
@@ -105,8 +108,8 @@ class _Parts(Struct):
 def encode_history(history: History) -> bytes:
     """Folders are stored by their names alone, so that the directory can be moved."""
     runs = [
-        _Run(segment.run, segment.first_step, segment.end, segment.follows, segment.checkpoints)
-        for segment in history.segments
+        _Run(s.run, s.first_step, s.end, s.follows, s.clock.checkpoints, s.clock.times, s.arrays, s.unserved)
+        for s in history.segments
     ]
     states = [
         _State(
@@ -133,7 +136,16 @@ def encode_history(history: History) -> bytes:
 def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts]) -> History:
     manifest = formats.decode(text, _Manifest, FORMAT, path)
     segments = [
-        Segment(r.run, r.first_step, r.end, r.follows, r.checkpoints) for r in manifest.history.segments
+        Segment(
+            run=each.run,
+            first_step=each.first_step,
+            end=each.end,
+            follows=each.follows,
+            clock=Clock(each.checkpoints, tuple(map(Moment._make, each.times))),
+            arrays=each.arrays,
+            unserved=each.unserved,
+        )
+        for each in manifest.history.segments
     ]
     states = [
         Snapshot(

@@ -7,6 +7,7 @@ That file is made before any folder and replaced last, so a save that fails leav
 import os
 import pickle
 import re
+import shutil
 import zipfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -51,6 +52,7 @@ def write_history(lock: storage.WriterLock, history: History) -> None:
     draft = lock.new_draft()
     with _durable(draft) as file:
         file.write(file_formats.encode_history(history))
+    _sync(lock.directory)  # The folders that it names must not vanish in a loss of power.
     draft.replace(lock.directory / MANIFEST)
     _sync(lock.directory)
 
@@ -69,7 +71,17 @@ def _folders(directory: Path) -> set[str]:
 
 
 def size_of(folder: Path) -> int:
-    return sum(file.stat().st_size for file in folder.iterdir())
+    """It is 0 for a folder that is gone."""
+    return sum(file.stat().st_size for file in folder.iterdir()) if storage.exists(folder) else 0
+
+
+def copy_state(source: Path, folder: Path) -> None:
+    """Returns once the copy is on disk."""
+    folder.mkdir()
+    for path in source.iterdir():
+        with path.open("rb") as original, _durable(folder / path.name) as copy:
+            shutil.copyfileobj(original, copy)
+    _sync(folder)
 
 
 def read_parts(folder: Path) -> Parts:

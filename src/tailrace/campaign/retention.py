@@ -5,7 +5,7 @@ from collections.abc import Iterable, Set
 from itertools import dropwhile
 from typing import TypeAlias
 
-from tailrace.protocol.state import snapshots
+from tailrace.protocol.state import lineage, snapshots
 from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, History, Snapshot
 
 DEFAULT_CHECKPOINTS = 100
@@ -18,10 +18,12 @@ _Place: TypeAlias = tuple[int, str]
 def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[Snapshot]:
     """Thins the states out until they fit the room. `lines` are those of the states that are being saved.
 
-    The states of another line that a run has superseded neither count nor go, since that run may have
-    forgotten its first step. The states of such a run itself do, once a restart has passed it over.
+    A run that counted from 0 may have forgotten its first step, so the states from before it neither count
+    nor go. The states of such a run itself do, once a restart has passed it over. Of the states that were
+    rolled back, only those of `lines` go.
     """
     states, stops = _without_passed_ends(history.snapshots), snapshots.surviving(history.segments)
+    earlier = {segment.run for segment in lineage.before_latest_start(history.segments)}
     later = dropwhile(lambda segment: segment.run not in stops, history.segments)
     undone = {segment.run for segment in later if not segment.first_step and segment.run not in stops}
 
@@ -30,7 +32,7 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
 
     places: dict[_Place, list[Snapshot]] = defaultdict(list)
     for state in sorted(states, key=lambda each: each.step):
-        if survives(state) or state.line in lines or state.run in undone:
+        if survives(state) or (state.line in lines and state.run not in earlier) or state.run in undone:
             places[state.step, state.run].append(state)
     fixed = _latest(filter(survives, states))
     gone: set[Snapshot] = set()

@@ -46,8 +46,8 @@ def propose(
             raise FileNotFoundError(
                 f"{resume} has no {files.MANIFEST}: resume takes a path given to job.save"
             )
-        files.read_history(path)
-        request = replace(request, resume=str(path))
+        latest = next((each.run for each in reversed(files.read_history(path).segments)), "")
+        request = replace(request, resume=str(path), resumed_run=latest)
     answer, _ = loops.call(directory.ask(request, m.Answer, pickled, directory.timeout_s))
     if answer.refusal:
         raise JobRefused(f"job {request.name!r} is refused: {answer.refusal}")

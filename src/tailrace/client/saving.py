@@ -2,21 +2,20 @@
 
 import asyncio
 import secrets
-import shutil
 import time
 from collections import Counter
-from functools import reduce
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from tailrace import storage
 from tailrace.campaign import files, retention
 from tailrace.campaign.file_formats import Parts
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.net.waiting import logger
 from tailrace.protocol.control.jobs import JobSpec
-from tailrace.protocol.state import snapshots
+from tailrace.protocol.state import lineage
 from tailrace.protocol.state.snapshots import History, Snapshot
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire.campaign_messages import Pin, Pinned, Write, Written
@@ -34,7 +33,10 @@ class _DisturbedError(ClusterError):
     """The cluster changed during a save, so that another try may succeed."""
 
 
-async def save(directory: Directory, campaign: int, name: str, path: Path, keep_bytes: int | None) -> None:
+async def save(
+    directory: Directory, campaign: int, name: str, path: Path, keep_bytes: int | None, keeps: bool = False
+) -> None:
+    """With `keeps`, the directory is a recorder's, and stays the one in which later runs look for states."""
     try:
         path.mkdir(parents=True, exist_ok=True)
     except FileExistsError:
@@ -48,6 +50,7 @@ async def save(directory: Directory, campaign: int, name: str, path: Path, keep_
         while True:
             try:
                 await _try_to_save(directory, campaign, path, keep_bytes, lock, misses)
+                await directory.ask(Pin(campaign, str(path), keeps), Pinned, patience_s=directory.timeout_s)
                 return
             except _DisturbedError as error:
                 deadline = deadline or time.monotonic() + directory.timeout_s
@@ -105,27 +108,29 @@ async def _try_to_save(
         for each in held.history.snapshots
         if (misses[each.id] < MISSES_OF_A_LOST_STATE if each.held else each.id in in_files)
     ]
-    everything = await _with_folders(
-        directory, path, [before, elsewhere, History(held.history.segments, present)], misses
+    saved = History(
+        lineage.merged_segments(before, elsewhere.segments), [*before.snapshots, *elsewhere.snapshots]
     )
+    segments = lineage.merged_segments(saved, held.history.segments)
+    if len(segments) > len(before.segments):  # A new run is noted even if its states take long, or fail.
+        await asyncio.to_thread(files.write_history, lock, History(segments, before.snapshots))
+    others = [*elsewhere.snapshots, *present]
+    everything = await _with_folders(directory, path, History(segments, before.snapshots), others, misses)
     kept = retention.to_keep(everything, {each.line for each in present}, keep_bytes)
     if not lock.is_held():
         raise ClusterError(f"it was held up for so long that it is no longer the writer of {path}")
     await asyncio.to_thread(files.write_history, lock, History(everything.segments, kept))
-    if source != str(path):
-        await directory.ask(Pin(campaign, str(path)), Pinned, patience_s=directory.timeout_s)
 
 
 async def _with_folders(
-    directory: Directory, path: Path, histories: list[History], misses: Counter[tuple[int, int]]
+    directory: Directory, path: Path, own: History, others: list[Snapshot], misses: Counter[tuple[int, int]]
 ) -> History:
-    """Merges histories, of which the first is the directory's own, and gives each state a folder there."""
-    segments = reduce(snapshots.merged_segments, (history.segments for history in histories))
-    order = {segment.run: place for place, segment in enumerate(segments)}
-    merged = {(s.id, s.step, s.is_checkpoint): s for history in histories for s in history.snapshots}
+    """Adds states to the directory's own history, and gives each a folder there."""
+    order = {segment.run: place for place, segment in enumerate(own.segments)}
+    merged = {(s.id, s.step, s.is_checkpoint): s for s in (*own.snapshots, *others)}
     states = sorted(merged.values(), key=lambda each: (order.get(each.run, -1), each.state_version))
-    folders = {each.id: each.folder for each in histories[0].snapshots}
-    sizes = {each.id: each.size_bytes for each in histories[0].snapshots if each.size_bytes}
+    folders = {each.id: each.folder for each in own.snapshots}
+    sizes = {each.id: each.size_bytes for each in own.snapshots if each.size_bytes}
     new = {each.id: each for each in states if each.id not in folders}
     folders |= {
         key: str(path / f"step-{each.state_version}-{secrets.token_hex(6)}") for key, each in new.items()
@@ -133,10 +138,17 @@ async def _with_folders(
     if in_memory := [replace(each, folder=folders[key]) for key, each in new.items() if each.held]:
         await _write(directory, in_memory, misses)
     for each in (each for each in new.values() if not each.held):
-        await asyncio.to_thread(shutil.copytree, each.folder, folders[each.id])
+        try:
+            await asyncio.to_thread(files.copy_state, Path(each.folder), Path(folders[each.id]))
+        except FileNotFoundError:
+            if storage.exists(Path(each.folder)):
+                raise
+            logger.warning("%s is gone, so the save leaves that state out.", each.folder)
+            del folders[each.id]
     for key in folders.keys() - sizes.keys():
         sizes[key] = await asyncio.to_thread(files.size_of, Path(folders[key]))
-    return History(segments, [replace(s, folder=folders[s.id], size_bytes=sizes[s.id]) for s in states])
+    placed = [replace(s, folder=folders[s.id], size_bytes=sizes[s.id]) for s in states if s.id in folders]
+    return History(own.segments, placed)
 
 
 async def _write(directory: Directory, states: list[Snapshot], misses: Counter[tuple[int, int]]) -> None:

@@ -9,7 +9,6 @@ from pathlib import Path
 import dask.array as da
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import files, recipes, retention
@@ -138,60 +137,6 @@ def test_a_state_is_cut_anew_from_the_partitions_that_overlap(before, after):
         np.testing.assert_array_equal(dict(rechunk.states())[target.partition][target.number], chunk(target))
 
 
-def checkpoint(run, step):
-    return Snapshot("x", None, 1, run, 1, ord(run), step - 1, step, is_checkpoint=True)
-
-
-ROLLED_BACK = History(
-    [Segment("a", 0, 25), Segment("b", 11, 15, "a")], [checkpoint("a", 11), checkpoint("a", 21)]
-)
-FORGOTTEN = History([Segment("a", 0, 25), Segment("b", 0, 12)], [checkpoint("a", 21), checkpoint("b", 11)])
-PASSED = History(
-    [Segment("a", 0, 25), Segment("b", 0, 40, "", (31,))], [checkpoint("a", 21), checkpoint("b", 31)]
-)
-THINNED = History([Segment("a", 0, 25), Segment("b", 0, 50, "", (31, 41))], PASSED.snapshots)
-UNDONE = History(
-    [*FORGOTTEN.segments, Segment("d", 21, 30, "a")], [checkpoint("a", 11), *FORGOTTEN.snapshots]
-)
-
-
-@pytest.mark.parametrize(
-    ("history", "first_step", "stops", "origin"),
-    [
-        (ROLLED_BACK, 11, {"a": 11}, 11),
-        (ROLLED_BACK, 21, {"a": 21}, 21),
-        (ROLLED_BACK, 23, {"a": 11, "b": 23}, 11),
-        (ROLLED_BACK, 5, {"a": 5}, None),
-        (FORGOTTEN, 23, {"a": 23}, 21),
-        (FORGOTTEN, 11, {"b": 11}, 11),
-        (FORGOTTEN, 0, {}, None),
-        (PASSED, 21, {"a": 21}, 21),
-        (THINNED, 21, {"b": 21}, None),
-        (UNDONE, 11, {"a": 11}, 11),
-    ],
-)
-def test_a_run_takes_the_furthest_state_of_its_own_history(history, first_step, stops, origin):
-    history = snapshots.with_run(history, "c", first_step)
-    assert {run: stop for run, stop in snapshots.surviving(history.segments).items() if run != "c"} == stops
-    assert next((each.step for each in reversed(snapshots.usable(history, "x"))), None) == origin
-
-
-@pytest.mark.parametrize(("clock", "follows"), [(11, "a"), (0, "e"), (30, "e")])
-def test_only_a_clock_that_goes_on_from_the_checkpoint_shows_a_second_mistake(clock, follows):
-    """The run "b" was a mistake too, and "d" has undone it. Both "a" and "e" have a state for step 11."""
-    segments = [
-        Segment("a", 0, 25),
-        Segment("b", 0, 40, "", (31, 36)),
-        Segment("d", 21, 30, "a"),
-        Segment("e", 0, 12, "", (11,)),
-    ]
-    states = [
-        replace(checkpoint(run, 11), since=0, times=snapshots.Times(first, first + 10))
-        for run, first in (("a", 0), ("e", clock))
-    ]
-    assert snapshots.with_run(History(segments, states), "c", 11).segments[-1].follows == follows
-
-
 def test_the_sample_of_format_1_resumes():
     """It is the time average of phi = step + the cell's number, on 2 by 2 ranks, after steps 0 to 4."""
     (origin,) = snapshots.usable(files.read_history(SAMPLE), "x")[-1:]
@@ -256,6 +201,8 @@ def test_a_run_that_forgot_its_first_step_thins_only_its_own_states():
     new = [saved("b", step, line=2) for step in (10, 20, 30, 40, 50)]
     kept = retention.to_keep(History([Segment("a", 0, 30), Segment("b", 0, 50)], old + new), {2}, 3000)
     assert kept == [*old, new[0], *new[-2:]]
+    held_too = retention.to_keep(History([Segment("a", 0, 30), Segment("b", 0, 50)], old + new), {1, 2}, 3000)
+    assert held_too == kept  # A standing cluster still has the old line's states, and saves those as well.
     again = History([Segment("a", 0, 30), Segment("b", 0, 50), Segment("c", 0, 5)], kept)
     assert retention.to_keep(again, {3}, 3000) == kept
     undone = History([Segment("a", 0, 30), Segment("b", 0, 50), Segment("c", 30, 35, "a")], kept)

@@ -246,6 +246,10 @@ class Campaign(Struct, frozen=True):
     attempts: list[Attempt] = []
     history: History = History()
     """Its earlier runs and their states. The states of running jobs are not included."""
+    is_kept: bool = False
+    """Whether `saved` is a recorder's directory."""
+    first_run: str = ""
+    """The run of its first attempt, which may no longer be listed."""
 
     @property
     def document(self) -> str:

@@ -6,6 +6,7 @@ from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.steering import Setting
 from tailrace.protocol.control.step_timings import TimingSummary
+from tailrace.protocol.state.snapshots import Clock
 from tailrace.protocol.state_machine import Message
 
 NO_REVISION = -1
@@ -134,6 +135,8 @@ class ProgressReport(Message):
     """The workers' measured step times. The root leaves them out while they are unchanged."""
     in_slots: frozenset[int] = frozenset()
     """The steps that take up a slot on some rank. They are reported only under `Schedule.guarded_slots`."""
+    clock: Clock | None = None
+    """The run's checkpoints and times. Only the root reports them."""
 
     @property
     def present(self) -> bool:
@@ -155,6 +158,7 @@ class ProgressReport(Message):
             pipelines=self.pipelines.merge(other.pipelines),
             timings=self.timings.merge(other.timings),
             in_slots=self.in_slots | other.in_slots,
+            clock=self.clock or other.clock,
         )
 
     def adds_to(self, sent: "ProgressReport") -> bool:

@@ -9,9 +9,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 KEPT_CHECKPOINTS = 2
-MOST_SEGMENTS = 256
-TIME_STEP_SLACK = 4
-"""How many times longer than its average a run's time step may be, where its clock goes on from another's."""
 
 
 class Signature(Struct, frozen=True):
@@ -48,6 +45,30 @@ class Times(NamedTuple):
     last: float | None = None
 
 
+class Moment(NamedTuple):
+    step: int
+    time: float
+
+
+class Clock(Struct, frozen=True, array_like=True):
+    """What rank 0's timestamps have told of a run. Its size does not grow with the run."""
+
+    checkpoints: tuple[int, ...] = ()
+    """For its last checkpoints that are known: the steps that a restart would begin with."""
+    times: tuple[Moment, ...] = ()
+    """The first that is known, the last before each of those checkpoints, and the last of all."""
+
+    def merge(self, other: "Clock") -> "Clock":
+        checkpoints = sorted({*self.checkpoints, *other.checkpoints})[-KEPT_CHECKPOINTS:]
+        known = sorted({*self.times, *other.times})
+        marked = [each for step in checkpoints for each in [m for m in known if m.step < step][-1:]]
+        return Clock(tuple(checkpoints), tuple(sorted({*known[:1], *marked, *known[-1:]})))
+
+    def may_have_checkpoint(self, step: int) -> bool:
+        is_forgotten = len(self.checkpoints) == KEPT_CHECKPOINTS and step < self.checkpoints[0]
+        return is_forgotten or step in self.checkpoints
+
+
 class Segment(Struct, frozen=True):
     """One run of a campaign."""
 
@@ -57,15 +78,14 @@ class Segment(Struct, frozen=True):
     """It has put the steps before this one, as far as is known."""
     follows: str = ""
     """The run that put the step before its first."""
-    checkpoints: tuple[int, ...] = ()
-    """For its last checkpoints that are known: the steps that a restart would begin with."""
+    clock: Clock = Clock()
+    arrays: str = ""
+    """A digest of the names, shapes and types of its arrays."""
+    unserved: bool = False
+    """The recipe has had no job in it, because it was refused or is not yet compiled."""
 
     def with_checkpoints(self, steps: Iterable[int]) -> "Segment":
-        return replace(self, checkpoints=tuple(sorted({*self.checkpoints, *steps})[-KEPT_CHECKPOINTS:]))
-
-    def may_have_checkpoint(self, step: int) -> bool:
-        is_forgotten = len(self.checkpoints) == KEPT_CHECKPOINTS and step < self.checkpoints[0]
-        return is_forgotten or step in self.checkpoints
+        return replace(self, clock=self.clock.merge(Clock(tuple(steps))))
 
 
 class Snapshot(Struct, frozen=True):
@@ -136,112 +156,13 @@ class RestoreSource(Struct, frozen=True):
 
 
 def surviving(segments: Sequence[Segment]) -> dict[str, int]:
-    """For each run in the history of the latest: the step from which a later run supersedes it."""
-    stops: dict[str, int] = {}
+    """For the latest run and then each that it follows: the step from which a later run supersedes it."""
+    unseen, stops = {segment.run: segment for segment in segments}, {}
     wanted, stop = segments[-1].run if segments else "", sys.maxsize
-    for segment in reversed(segments):
-        if segment.run == wanted:
-            stops[segment.run] = stop
-            wanted, stop = segment.follows, min(stop, segment.first_step)
+    while segment := unseen.pop(wanted, None):
+        stops[segment.run] = stop
+        wanted, stop = segment.follows, min(stop, segment.first_step)
     return stops
-
-
-def with_run(history: History, run: str, first_step: int) -> History:
-    """Adds a run, after the one whose checkpoint it has most likely restarted from.
-
-    A run whose clock shows that it should have begun at this step is passed over, unless another follows it.
-    """
-    if any(segment.run == run for segment in history.segments):
-        return history
-    followed = {segment.follows for segment in history.segments}
-    segments = [
-        segment
-        for segment in history.segments
-        if segment.run in followed or not _should_have_begun_at(history, segment, first_step)
-    ]
-    before = _rolled_back_into(segments, first_step) or _likeliest_before(
-        replace(history, segments=segments), first_step
-    )
-    segment = Segment(run, first_step, first_step, before.run if before else "")
-    return History([*history.segments, segment][-MOST_SEGMENTS:], history.snapshots)
-
-
-def _rolled_back_into(segments: Sequence[Segment], first_step: int) -> Segment | None:
-    """The earlier run in the latest one's history that put the step before, if a run has gone on from it.
-
-    Such a rollback passes over any run that was abandoned in between, whatever checkpoints that marked.
-    """
-    stops = surviving(segments)
-    return next(
-        (
-            segment
-            for segment in segments
-            if segment.first_step < first_step <= stops.get(segment.run, 0) <= segment.end
-        ),
-        None,
-    )
-
-
-def _likeliest_before(history: History, first_step: int) -> Segment | None:
-    """The latest run to have begun before the step.
-
-    It gives way if it never came so far, or has no checkpoint there, and another does. So a run that was
-    started with a wrong `first_step` drops out of the history again.
-    """
-    earlier = [segment for segment in history.segments if segment.first_step < first_step]
-    exact = {each.run for each in history.snapshots if each.is_exact_for(first_step)}
-    if any(segment.run in exact for segment in earlier):
-        earlier = [
-            segment for segment in earlier if segment.run in exact or segment.may_have_checkpoint(first_step)
-        ]
-    superseded = {segment.follows for segment in earlier} - exact
-    candidates = (segment for segment in reversed(earlier) if segment.run not in superseded)
-    return max(candidates, key=lambda segment: min(segment.end, first_step), default=None)
-
-
-def _should_have_begun_at(history: History, segment: Segment, step: int) -> bool:
-    """Whether a run counted from 0, while its clock went on from another run's checkpoint for the step."""
-    if segment.first_step:
-        return False
-    others = [each for each in history.snapshots if each.run != segment.run and each.is_exact_for(step)]
-    return any(
-        _goes_on_in_time(own, s) for own in history.snapshots if own.run == segment.run for s in others
-    )
-
-
-def _goes_on_in_time(state: Snapshot, other: Snapshot) -> bool:
-    """Whether a state's first step comes just after the other's last in time, though not by its number."""
-    (first, last), end, since = state.times, other.times.last, state.since
-    if (
-        first is None
-        or last is None
-        or end is None
-        or since is None
-        or since >= min(state.state_version, other.state_version)
-    ):
-        return False
-    time_step, steps_between = (
-        (last - first) / (state.state_version - since),
-        other.step - other.state_version + since,
-    )
-    return 0 < first - end <= TIME_STEP_SLACK * steps_between * time_step
-
-
-def is_ambiguous(segments: Sequence[Segment], run: str, step: int) -> bool:
-    """Whether the run counted from 0, although an earlier run has a checkpoint at the step.
-
-    It may have been meant to start over, or to restart there. A later restart at that step could mean either.
-    """
-    place = next(
-        (n for n, segment in enumerate(segments) if segment.run == run and not segment.first_step), 0
-    )
-    return any(step in segment.checkpoints for segment in segments[:place])
-
-
-def merged_segments(older: Sequence[Segment], newer: Sequence[Segment]) -> list[Segment]:
-    others = {segment.run: segment for segment in older}
-    merged = [segment.with_checkpoints(others.pop(segment.run, segment).checkpoints) for segment in newer]
-    return [*others.values(), *merged][-MOST_SEGMENTS:]
 
 
 def usable(history: History, analysis: str) -> list[Snapshot]:
@@ -249,28 +170,6 @@ def usable(history: History, analysis: str) -> list[Snapshot]:
     stops = surviving(history.segments)
     own = (s for s in history.snapshots if s.analysis == analysis and s.state_version < stops.get(s.run, 0))
     return sorted(own, key=attrgetter("state_version", "step"))
-
-
-def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Snapshot]:
-    """The states that stay in memory: those at the analysis' last checkpoints, and its latest.
-
-    With room for all checkpoints, as many superseded states stay, since the run that superseded them may have
-    been a mistake. Each goes once that run may have written a checkpoint of its own in the same place, unless
-    that run's clock shows the mistake.
-    """
-    alive = usable(history, analysis)
-    kept = furthest(alive, checkpoints)
-    if checkpoints < KEPT_CHECKPOINTS:
-        return kept
-    marks = Segment("", 0, 0).with_checkpoints(each.step for each in alive if each.is_checkpoint)
-    own = (s for s in history.snapshots if s.analysis == analysis and s not in alive)
-    others = (
-        each
-        for each in own
-        if not marks.may_have_checkpoint(each.step)
-        or _should_have_begun_at(history, history.segments[-1], each.step)
-    )
-    return furthest(sorted(others, key=attrgetter("state_version", "step")), checkpoints) + kept
 
 
 def furthest(ascending: Iterable[Snapshot], checkpoints: int) -> list[Snapshot]:

@@ -26,6 +26,8 @@ class Propose(Message):
     replace: bool = False
     deadline_s: float | None = None
     resume: str = ""
+    resumed_run: str = ""
+    """The latest run that is noted in that directory."""
 
 
 class Pin(Message):
@@ -34,6 +36,8 @@ class Pin(Message):
     campaign: int
     saved: str = ""
     """If set, nothing is pinned: a save has ended, and later runs can find states in this directory."""
+    keeps: bool = False
+    """That directory is a recorder's, so a save to any other is only a backup."""
 
 
 class Pinned(Message):

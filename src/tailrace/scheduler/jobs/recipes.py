@@ -20,11 +20,12 @@ from tailrace.protocol.control.placement import (
     Placement,
     Watermark,
 )
-from tailrace.protocol.state import snapshots
-from tailrace.protocol.state.snapshots import History, RestoreSource
+from tailrace.protocol.state import lineage
+from tailrace.protocol.state.snapshots import Clock, History, RestoreSource, Segment
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.campaign_messages import Compiled, Pin, Pinned, Propose
+from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Submit
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.scheduler.jobs.registry import JobRegistry
@@ -48,6 +49,27 @@ class _Offer(NamedTuple):
 
     def is_for(self, run: str, epoch: int) -> bool:
         return (self.compiled.run, self.epoch) == (run, epoch)
+
+
+def _carries_on(old: Campaign, request: Propose, is_mid_run: bool) -> bool:
+    """Whether a replacement belongs to the campaign of the recipe that it replaces, and so gets its history.
+
+    It does not if it names the directory of another campaign, or leaves a recorder's for an empty one between
+    two runs, which is how a user starts over.
+    """
+    if request.resume in ("", old.saved):
+        return True
+    if not request.resumed_run:
+        return is_mid_run or not old.is_kept
+    return request.resumed_run in [segment.run for segment in old.history.segments[-1:]] or (
+        not old.is_kept and any(attempt.run == request.resumed_run for attempt in old.attempts)
+    )
+
+
+def _segment(run: Run, first_step: int) -> Segment:
+    arrays = sorted((name, layout.shape, layout.dtype) for name, layout in run.layouts.items())
+    digest = hashlib.sha256(repr(arrays).encode()).hexdigest()[:16]
+    return Segment(run.id, first_step, first_step, arrays=digest, unserved=True)
 
 
 class Campaigns:
@@ -80,8 +102,11 @@ class Campaigns:
         )
         if registry.run and registry.admission.run_state.schedule.reached > registry.run.first_step:
             new = replace(new, joined=registry.run.id)
+        if old and _carries_on(old, request, bool(new.joined)):
+            saved = new.saved or old.saved
+            is_kept = old.is_kept and saved == old.saved
+            new = replace(new, history=old.history, saved=saved, cluster=old.cluster, is_kept=is_kept)
         if old:
-            new = replace(new, history=old.history, saved=new.saved or old.saved, cluster=old.cluster)
             self._table.retire_campaign(old.name, "replaced")
         self._table.put_campaign(new)
         registry.documents[new.document] = recipe
@@ -128,7 +153,8 @@ class Campaigns:
         if campaign is None or not campaign.is_active:
             return Pinned(History(), "it was cancelled or replaced, which lets go of its states")
         if request.saved:
-            self._table.put_campaign(replace(campaign, saved=request.saved))
+            if request.keeps or not campaign.is_kept:
+                self._table.put_campaign(replace(campaign, saved=request.saved, is_kept=request.keeps))
             return Pinned(History())
         self._pin_states(campaign, ticks)
         return Pinned(self._with_live_states(campaign, self._registry.admission.run_state.schedule.reached))
@@ -156,10 +182,24 @@ class Campaigns:
                 self._pin_states(campaign, ticks)
                 self._start(campaign, offer, placement)
             del self._offers[offer.compiled.campaign]
+        self._note_run()
         self._drop_orphans(placement)
         self._held_until = {pipeline: until for pipeline, until in self._held_until.items() if ticks < until}
         admission.release_states(keep=self._held_until.keys())
         admission.await_recipes(self._unready_priorities() if may_wait else ())
+
+    def _note_run(self) -> None:
+        """Enters the run in the history of each recipe that came before it, without waiting for a job."""
+        run, first_step = self._registry.open_run, self._first_step()
+        if run is None or first_step is None:
+            return
+        for campaign in [
+            c for c in self._table.campaigns.values() if c.awaits(run.id) and c.joined != run.id
+        ]:
+            if all(segment.run != run.id for segment in campaign.history.segments):
+                history = lineage.with_run(self._with_live_states(campaign, 0), _segment(run, first_step))
+                history = History(lineage.recent(history.segments), campaign.history.snapshots)
+                self._table.put_campaign(replace(campaign, history=history))
 
     def _review(self) -> None:
         """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
@@ -170,9 +210,9 @@ class Campaigns:
         for job in [job for job in registry.jobs.values() if job.holds_states and job.is_over]:
             if any(pipeline.past and pipeline.past.awaits for pipeline in job.pipelines):
                 continue  # It took no step, and so has ended before the job that it replaces.
-            campaign = self._table.active_campaign(job.name) if self._is_inherited(job) else None
+            campaign = self._table.active_campaign(job.name)
             self._table.put(replace(job, holds_states=False))
-            if campaign:
+            if campaign and self._is_inherited(job, campaign):
                 ended = [
                     each
                     for pipeline in job.pipelines
@@ -211,14 +251,14 @@ class Campaigns:
             else None
         )
 
-    def _is_inherited(self, job: JobEntry) -> bool:
-        """Whether its states belong to the active recipe of its name: its own, or one that replaced it."""
+    def _is_inherited(self, job: JobEntry, campaign: Campaign) -> bool:
+        """Whether the job's states belong to the recipe: its own, or one that has carried on from that."""
         own = self._table.campaigns.get(job.campaign)
-        return own is not None and own.state != "cancelled"
+        return own is not None and own.cluster == campaign.cluster
 
     def _live_pipelines(self, campaign: Campaign) -> Iterator[tuple[JobEntry, Pipeline]]:
         for job in self._registry.unfinished():
-            if job.name == campaign.name and self._is_inherited(job):
+            if self._is_inherited(job, campaign):
                 yield from ((job, pipeline) for pipeline in job.pipelines if pipeline.past)
 
     def _stuck(self) -> Set[int]:
@@ -240,12 +280,19 @@ class Campaigns:
         states = [*history.snapshots, *live]
         # Noting each checkpoint as it comes would change the placement, which all workers must then be sent.
         marked = [each for each in (states if reached else history.snapshots) if each.is_checkpoint]
+        progress = self._registry.admission.progress
+        clock = progress.clock if reached and progress and progress.clock else Clock()
         segments = [
-            replace(segment, end=max(segment.end, reached)) if run and segment.run == run.id else segment
+            replace(segment, end=max(segment.end, reached), clock=segment.clock.merge(clock))
+            if run and segment.run == run.id
+            else segment
             for segment in history.segments
         ]
+        with_marks = {each.run for each in marked}
         segments = [
             segment.with_checkpoints(each.step for each in marked if each.run == segment.run)
+            if segment.run in with_marks
+            else segment
             for segment in segments
         ]
         return History(segments, states)
@@ -259,7 +306,7 @@ class Campaigns:
         for job in latest:
             pasts = {pipeline.name: pipeline.past for pipeline in job.pipelines if pipeline.past}
             worthy = [
-                s for n, past in pasts.items() for s in snapshots.worth_keeping(whole, n, past.checkpoints)
+                s for n, past in pasts.items() for s in lineage.worth_keeping(whole, n, past.checkpoints)
             ]
             kept = [each for each in dict.fromkeys(kept) if each in worthy]
         return History(whole.segments, kept)
@@ -301,14 +348,16 @@ class Campaigns:
         assert run
         assert first_step is not None
         known = restore_sources.with_saved(self._with_live_states(campaign, 0), offer.compiled.saved)
-        history = snapshots.with_run(known, run.id, first_step)
+        history = lineage.with_run(known, _segment(run, first_step))
         digest = hashlib.sha256(f"{campaign.id} {run.id}".encode()).digest()
         job_id, kept = (int.from_bytes(digest[:8]) >> 4) + 1, campaign.history.snapshots
         error = offer.compiled.error
         pasts = [] if error else self._restore_sources(campaign, job_id, offer.packed, history)
         request = Submit(job_id, campaign.priority, replace=True)
         error = error or registry.submit(request, offer.packed, placement, campaign.id)
+        segments = lineage.recent(history.segments)
         if not error:
+            segments = [replace(each, unserved=False) if each.run == run.id else each for each in segments]
             job = registry.jobs[job_id]
             pipelines = [
                 replace(
@@ -324,8 +373,9 @@ class Campaigns:
             origins = [past.origin for past in pasts if past and past.origin and past.origin.run != run.id]
             kept = kept + [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins]
         attempts = [*campaign.attempts, Attempt(run.id, job_id, error, offer.worker)][-RETAINED_ATTEMPTS:]
+        first_run = campaign.first_run or run.id
         self._table.put_campaign(
-            replace(campaign, attempts=attempts, history=History(history.segments, kept))
+            replace(campaign, attempts=attempts, history=History(segments, kept), first_run=first_run)
         )
 
     def _restore_sources(

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import AnalysisSpec
 from tailrace.protocol.control.placement import RESUMED, Checkpoint, JobEntry, Pipeline, Watermark
-from tailrace.protocol.state import snapshots
+from tailrace.protocol.state import lineage, snapshots
 from tailrace.protocol.state.snapshots import (
     KEPT_CHECKPOINTS,
     PADDED,
@@ -52,7 +52,7 @@ def with_saved(history: History, saved: History) -> History:
     ]
     held = {each.id for each in own if each.held}
     others = [replace(each, held=each.id in held) for each in saved.snapshots]
-    return History(snapshots.merged_segments(saved.segments, history.segments), others + own)
+    return History(lineage.merged_segments(saved, history.segments), others + own)
 
 
 def restore_source_of(
@@ -74,11 +74,7 @@ def restore_source_of(
     if fitting := [each for each in usable if not _change(each.signature, signature)]:
         resumed = _resumed(fresh, origin := fitting[-1], analysis, first_step)
         is_restart = origin.run != history.segments[-1].run
-        if (
-            is_restart
-            and resumed.is_whole
-            and snapshots.is_ambiguous(history.segments, origin.run, first_step)
-        ):
+        if is_restart and resumed.is_whole and lineage.is_ambiguous(history.segments, origin.run, first_step):
             return replace(resumed, note=f"{resumed.note} {AMBIGUOUS}", is_whole=not signature.shapes)
         return resumed
     if before := past or next(reversed(usable), None):

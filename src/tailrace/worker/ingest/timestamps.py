@@ -1,8 +1,11 @@
 """The steps' timestamps. Rank 0 sends them to the root, and they travel down the relay tree."""
 
+from math import isfinite
+
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.control.placement import Pipeline
 from tailrace.protocol.control.run_state import Schedule
+from tailrace.protocol.state.snapshots import Clock, Moment
 from tailrace.protocol.wire.messages import TimestampCopy
 
 
@@ -12,8 +15,13 @@ def timestamp_of(copy: TimestampCopy) -> Timestamp:
 
 class Timestamps:
     def __init__(self) -> None:
-        self.latest_checkpoint: int | None = None
+        self.clock = Clock()
         self._by_step: dict[int, Timestamp] = {}
+
+    @property
+    def latest_checkpoint(self) -> int | None:
+        """The latest step that was put as a checkpoint."""
+        return self.clock.checkpoints[-1] - 1 if self.clock.checkpoints else None
 
     def of(self, pipeline: Pipeline) -> dict[int, Timestamp]:
         """Returns the pipeline's timestamps by step. For a pipeline of this run, the dict stays current."""
@@ -25,14 +33,14 @@ class Timestamps:
 
     def add(self, timestamp: Timestamp) -> None:
         self._by_step[timestamp.step] = timestamp
-        if timestamp.checkpoints:
-            self.latest_checkpoint = max(timestamp.checkpoints[-1], self.latest_checkpoint or 0)
+        times = (Moment(timestamp.step, timestamp.time),) if isfinite(timestamp.time) else ()
+        self.clock = self.clock.merge(Clock(tuple(step + 1 for step in timestamp.checkpoints), times))
 
     def clear(self, *, new_run: bool) -> None:
         """Forgets the timestamps, which the root sends again in each epoch."""
         self._by_step.clear()
         if new_run:
-            self.latest_checkpoint = None
+            self.clock = Clock()
 
     def drop_expired(self, schedule: Schedule) -> None:
         for step in [step for step in self._by_step if schedule.is_expired(step)]:

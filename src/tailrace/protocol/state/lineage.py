@@ -1,0 +1,197 @@
+"""Which run a restart goes on from. These functions change nothing.
+
+Each run follows the one that put the step before its first. A run and those before it are its ancestry,
+and a restart goes on in the ancestry of the latest run. So what a rollback has superseded stays superseded,
+however little is known of the run that rolled back.
+
+There are two exceptions, for runs that began at the wrong step. A run drops out if its clock shows that.
+And a run that counted from 0 may have forgotten its first step, so the runs before it remain candidates.
+"""
+
+from collections.abc import Iterator, Sequence
+from operator import attrgetter
+
+from msgspec.structs import replace
+
+from tailrace.protocol.state.snapshots import (
+    KEPT_CHECKPOINTS,
+    Clock,
+    History,
+    Moment,
+    Segment,
+    Snapshot,
+    furthest,
+    surviving,
+    usable,
+)
+
+RECENT_SEGMENTS = 256
+TIME_STEP_SLACK = 4
+"""How many times longer than its average a time step may be, where one run's clock goes on from another's."""
+
+
+def with_run(history: History, new: Segment) -> History:
+    """Adds a run after the one that it restarted from. A run that a job has served keeps its place."""
+    known = next((each for each in history.segments if each.run == new.run), None)
+    if known and not known.unserved:
+        return history
+    earlier = [each for each in history.segments if each is not known]
+    new = replace(new, follows=_predecessor(History(earlier, history.snapshots), new))
+    return History([*earlier, _merged(known, new) if known else new], history.snapshots)
+
+
+def merged_segments(older: History, newer: Sequence[Segment]) -> list[Segment]:
+    """The runs of both, in order. One that was noted without the older ones in view is linked to them."""
+    known = {each.run: each for each in older.segments}
+    by_run = known | {each.run: _merged(known.get(each.run, each), each) for each in newer}
+    merged: list[Segment] = []
+    for run in interleaved(list(known), [each.run for each in newer]):
+        segment = by_run[run]
+        if segment.unserved and not segment.follows:
+            segment = replace(segment, follows=_predecessor(History(merged, older.snapshots), segment))
+        merged.append(segment)
+    return merged
+
+
+def interleaved(older: Sequence[str], newer: Sequence[str]) -> list[str]:
+    """The runs of two lists, each of which may lack some. One that only `newer` has goes before its next."""
+    runs, known, place = list(older), set(older), len(older)
+    for run in reversed(newer):
+        if run in known:
+            place = runs.index(run)
+        else:
+            runs.insert(place, run)
+    return runs
+
+
+def recent(segments: Sequence[Segment]) -> list[Segment]:
+    """The runs that a cluster keeps in memory: the latest, and the nearest in the last one's ancestry."""
+    ancestry = set(list(surviving(segments))[:RECENT_SEGMENTS])
+    older = [each for each in segments[:-RECENT_SEGMENTS] if each.run in ancestry]
+    return [*older, *segments[-RECENT_SEGMENTS:]]
+
+
+def before_latest_start(segments: Sequence[Segment]) -> Sequence[Segment]:
+    """The runs before the first in the latest run's ancestry, if that one counted from 0."""
+    stops = surviving(segments)
+    place = next((n for n, each in enumerate(segments) if each.run in stops), 0)
+    return segments[:place] if place and not segments[place].first_step else []
+
+
+def is_ambiguous(segments: Sequence[Segment], run: str, step: int) -> bool:
+    """Whether the run counted from 0, although an earlier run has a checkpoint at the step.
+
+    It may have been meant to start over, or to restart there. A later restart at that step could mean either.
+    """
+    place = next((n for n, each in enumerate(segments) if each.run == run and not each.first_step), 0)
+    return any(step in each.clock.checkpoints for each in segments[:place])
+
+
+def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Snapshot]:
+    """The states that stay in memory: those at the analysis' last checkpoints, and its latest.
+
+    With room for all checkpoints, as many superseded states stay, since the run that superseded them may have
+    begun at the wrong step. Those from before a run that counted from 0 come first. One that was rolled back
+    goes once there may be another checkpoint in its place, unless the latest run's clock shows a mistake.
+    """
+    segments = list(history.segments)
+    while len(segments) > 1 and segments[-1].unserved:  # Such a run has made no state that needs the room.
+        segments.pop()
+    history = History(segments, history.snapshots)
+    alive = usable(history, analysis)
+    kept = furthest(alive, checkpoints)
+    if checkpoints < KEPT_CHECKPOINTS:
+        return kept
+    marks = Clock().merge(Clock(tuple(each.step for each in alive if each.is_checkpoint)))
+    earlier = {run for stops in _ancestries(before_latest_start(history.segments)) for run in stops}
+    others = [
+        each
+        for each in sorted(history.snapshots, key=attrgetter("state_version", "step"))
+        if each.analysis == analysis and each not in alive
+    ]
+    spare = [each for each in others if each.run in earlier] or [
+        each
+        for each in others
+        if not marks.may_have_checkpoint(each.step)
+        or _should_have_begun_at(history, history.segments[-1], each.step)
+    ]
+    return furthest(spare, checkpoints) + kept
+
+
+def _merged(older: Segment, newer: Segment) -> Segment:
+    return replace(
+        newer,
+        end=max(older.end, newer.end),
+        follows=newer.follows or older.follows,
+        clock=older.clock.merge(newer.clock),
+        unserved=older.unserved and newer.unserved,
+    )
+
+
+def _ancestries(segments: Sequence[Segment]) -> Iterator[dict[str, int]]:
+    """As `surviving`, for the latest run and then for the last before each start from step 0."""
+    while segments:
+        yield surviving(segments)
+        segments = before_latest_start(segments)
+
+
+def _predecessor(history: History, new: Segment) -> str:
+    """The run that put the step before the new run's first.
+
+    Each ancestry has one such run. The latest gives way to an earlier one only if that has a checkpoint there
+    and it has none, or if it never came so far.
+    """
+    step = new.first_step
+    # A run with other arrays that the recipe could not serve is of another simulation.
+    segments = [each for each in history.segments if not each.unserved or each.arrays == new.arrays]
+    followed = {each.follows for each in segments}
+    segments = [s for s in segments if s.run in followed or not _should_have_begun_at(history, s, step)]
+    candidates: list[Segment] = []
+    for stops in _ancestries(segments):
+        own = [each for each in segments if each.run in stops and each.first_step < step]
+        if own and not candidates and stops[own[-1].run] <= own[-1].end:
+            return own[-1].run  # Another run has gone on from it, so it was no mistake.
+        candidates += own[-1:]
+    if certain := [each for each in candidates if _can_restart(history, each, step)]:
+        candidates = [each for each in candidates if each in certain or each.clock.may_have_checkpoint(step)]
+    return max(candidates, key=lambda each: min(each.end, step)).run if candidates else ""
+
+
+def _can_restart(history: History, segment: Segment, step: int) -> bool:
+    """Whether the run is known to have had a checkpoint for the step, or to have ended there."""
+    return (
+        step in segment.clock.checkpoints
+        or step == segment.end
+        or any(each.run == segment.run and each.is_exact_for(step) for each in history.snapshots)
+    )
+
+
+def _should_have_begun_at(history: History, segment: Segment, step: int) -> bool:
+    """Whether a run's clock goes on from another run's checkpoint for the step, though its numbers do not."""
+    if segment.first_step >= step or not (own := _moments(history, segment)):
+        return False
+    for other in history.segments:
+        if other.run != segment.run and other.first_step < step and _can_restart(history, other, step):
+            before = [each for each in _moments(history, other) if each.step < step]
+            if before and own[0].step < before[-1].step:
+                steps_between = step - before[-1].step + own[0].step - segment.first_step
+                longest = TIME_STEP_SLACK * steps_between * max(_time_step(own), _time_step(before))
+                is_new_start = len(before) > 1 and own[0].time <= before[0].time
+                if longest and not is_new_start and 0 <= own[0].time - before[-1].time <= longest:
+                    return True
+    return False
+
+
+def _moments(history: History, segment: Segment) -> list[Moment]:
+    """All that is known of a run's times, by step. Earlier releases noted them only in the states."""
+    known = dict(segment.clock.times)
+    for state in (each for each in history.snapshots if each.run == segment.run):
+        for step, time in (state.since, state.times.first), (state.state_version, state.times.last):
+            if step is not None and time is not None and step >= segment.first_step:
+                known.setdefault(step, time)
+    return sorted(map(Moment._make, known.items()))
+
+
+def _time_step(moments: list[Moment]) -> float:
+    first, last = moments[0], moments[-1]
+    return max(0.0, last.time - first.time) / max(1, last.step - first.step)

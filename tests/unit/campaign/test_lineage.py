@@ -1,0 +1,132 @@
+"""Which run a restart goes on from, and which superseded states stay in memory."""
+
+import pytest
+from msgspec.structs import replace
+
+from tailrace.protocol.state import lineage, snapshots
+from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, Snapshot
+
+
+def checkpoint(run, step):
+    return Snapshot("x", None, 1, run, 1, ord(run), step - 1, step, is_checkpoint=True)
+
+
+def restarted(history, first_step, arrays=""):
+    return lineage.with_run(history, Segment("c", first_step, first_step, arrays=arrays, unserved=True))
+
+
+def timed(run, first_step, times, checkpoints=(), follows=""):
+    """A run as the root worker notes it, step by step."""
+    clock = Clock()
+    for step, time in enumerate(times, first_step):
+        clock = clock.merge(
+            Clock(tuple(each for each in checkpoints if each <= step + 1), (Moment(step, time),))
+        )
+    return Segment(run, first_step, first_step + len(times), follows, clock)
+
+
+ROLLED_BACK = History(
+    [Segment("a", 0, 25), Segment("b", 11, 15, "a")], [checkpoint("a", 11), checkpoint("a", 21)]
+)
+FORGOTTEN = History([Segment("a", 0, 25), Segment("b", 0, 12)], [checkpoint("a", 21), checkpoint("b", 11)])
+PASSED = History(
+    [Segment("a", 0, 25), Segment("b", 0, 40, "", Clock((31,)))], [checkpoint("a", 21), checkpoint("b", 31)]
+)
+THINNED = History([Segment("a", 0, 25), Segment("b", 0, 50, "", Clock((31, 41)))], PASSED.snapshots)
+UNDONE = History(
+    [*FORGOTTEN.segments, Segment("d", 21, 30, "a")], [checkpoint("a", 11), *FORGOTTEN.snapshots]
+)
+PASSED_AND_UNDONE = History([*PASSED.segments, Segment("d", 21, 25, "a")], PASSED.snapshots)
+
+
+@pytest.mark.parametrize(
+    ("history", "first_step", "stops", "origin"),
+    [
+        (ROLLED_BACK, 11, {"a": 11}, 11),
+        (ROLLED_BACK, 21, {"a": 11, "b": 21}, 11),
+        (ROLLED_BACK, 23, {"a": 11, "b": 23}, 11),
+        (ROLLED_BACK, 5, {"a": 5}, None),
+        (FORGOTTEN, 23, {"a": 23}, 21),
+        (FORGOTTEN, 11, {"b": 11}, 11),
+        (FORGOTTEN, 0, {}, None),
+        (PASSED, 21, {"a": 21}, 21),
+        (THINNED, 21, {"b": 21}, None),
+        (UNDONE, 11, {"a": 11}, 11),
+        (PASSED_AND_UNDONE, 31, {"a": 21, "d": 31}, 21),
+    ],
+)
+def test_a_run_takes_the_furthest_state_of_its_own_history(history, first_step, stops, origin):
+    history = restarted(history, first_step)
+    assert {run: stop for run, stop in snapshots.surviving(history.segments).items() if run != "c"} == stops
+    assert next((each.step for each in reversed(snapshots.usable(history, "x"))), None) == origin
+
+
+@pytest.mark.parametrize(("clock", "follows"), [(11, "a"), (0, "e"), (30, "e")])
+def test_only_a_clock_that_goes_on_from_the_checkpoint_shows_a_second_mistake(clock, follows):
+    """The run "b" was a mistake too, and "d" has undone it. Both "a" and "e" have a state for step 11."""
+    segments = [
+        Segment("a", 0, 25),
+        Segment("b", 0, 40, "", Clock((31, 36))),
+        Segment("d", 21, 30, "a"),
+        Segment("e", 0, 12, "", Clock((11,))),
+    ]
+    states = [
+        replace(checkpoint(run, 11), since=0, times=snapshots.Times(first, first + 10))
+        for run, first in (("a", 0), ("e", clock))
+    ]
+    assert restarted(History(segments, states), 11).segments[-1].follows == follows
+
+
+@pytest.mark.parametrize(
+    ("first_step", "times", "follows"),
+    [
+        (0, [10 + k for k in range(12)], "a"),
+        (0, [10 + k / 10 for k in range(12)], "a"),
+        (0, [9 + k for k in range(12)], "a"),
+        (0, range(12), "b"),
+        (5, range(10, 13), "a"),
+        (5, range(5, 8), "b"),
+        (9, range(9, 10), "b"),
+    ],
+)
+def test_the_times_of_the_runs_tell_a_wrong_first_step_without_any_state(first_step, times, follows):
+    true = timed("a", 0, range(12), checkpoints=(5, 10))
+    second = timed("b", first_step, times, checkpoints=(10,), follows="a" if first_step else "")
+    assert restarted(History([true, second]), 10).segments[-1].follows == follows
+
+
+def test_a_clock_that_stands_still_shows_no_mistake():
+    runs = [timed("a", 0, [0] * 12, checkpoints=(5, 10)), timed("b", 5, [0] * 3, follows="a")]
+    assert restarted(History(runs), 10).segments[-1].follows == "b"
+
+
+@pytest.mark.parametrize(("arrays", "stops"), [("own", {"a": 11, "b": 21}), ("other", {"a": 21})])
+def test_a_rollback_without_a_job_counts_unless_it_is_of_another_simulation(arrays, stops):
+    """The run "b" was noted on a new cluster, which had not read the directory."""
+    saved = History(ROLLED_BACK.segments[:1], ROLLED_BACK.snapshots)
+    segments = lineage.merged_segments(saved, [Segment("b", 11, 11, arrays=arrays, unserved=True)])
+    found = snapshots.surviving(restarted(History(segments, saved.snapshots), 21, "own").segments)
+    assert {run: stop for run, stop in found.items() if run != "c"} == stops
+
+
+def test_the_directory_keeps_every_run_and_a_cluster_the_recent_ones():
+    saved = [Segment(str(n), n, n + 1, str(n - 1) if n else "") for n in range(3 * lineage.RECENT_SEGMENTS)]
+    held = lineage.recent(restarted(History(saved), 2).segments)
+    assert (list(snapshots.surviving(held)), len(held)) == (["c", "1", "0"], lineage.RECENT_SEGMENTS + 2)
+    assert lineage.merged_segments(History(saved), held) == [*saved, held[-1]]
+
+
+def test_a_run_that_counted_from_0_drops_no_true_state_from_memory():
+    states = [checkpoint("a", 10), checkpoint("b", 10)]
+    history = History([Segment("a", 0, 12), Segment("b", 0, 12)], states)
+    assert set(lineage.worth_keeping(history, "x", 2)) == set(states)
+
+
+def test_a_run_that_has_no_job_yet_drops_no_state_from_memory():
+    """Whom it follows is decided again once the directory has been read."""
+    states = [checkpoint("a", step) for step in (10, 20)]
+    history = restarted(History([Segment("a", 0, 25)], states), 20)
+    assert set(lineage.worth_keeping(history, "x", 2)) == set(states)
+    assert (
+        lineage.worth_keeping(restarted(History([Segment("a", 0, 25)], states), 10), "x", 1)[-1] == states[-1]
+    )
