@@ -151,6 +151,7 @@ class Store(Machine):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
         self._ranks.watch(heard, self._stale)
+        self._replicas.watch()
         self._helpers.watch()
         if self.running:
             self.pipelines.load_fetched()
@@ -216,10 +217,7 @@ class Store(Machine):
         placement, run_state = self.view.placement, self.view.run_state
         if placement.version in seal.known:
             placement = Placement(epoch=placement.epoch, revision=placement.revision)
-        watermarks, timestamps = (
-            self._results.watermarks(),
-            self._held_timestamps() if run_state.vacated else [],
-        )
+        watermarks, timestamps = self._results.watermarks(), self._held_timestamps()
         names, delivered = list(self._documents), self._ranks.delivered_steps()
         copied = self._ranks.replicated_steps(m.Kind.PIECE)
         return m.Report(
@@ -243,7 +241,7 @@ class Store(Machine):
             case m.Got():
                 self._replicas.confirm(worker, message.keys)
             case m.Have():
-                self.send(link, m.Got(self._replicas.consider(link, message.keys)))
+                self.send(link, m.Got(self._replicas.consider(link, message, shared=not message.is_spare)))
             case m.Want():
                 self._replicas.supply(link, message.keys)
             case m.Lack():
@@ -267,11 +265,13 @@ class Store(Machine):
         names = copy.blobs if isinstance(copy, m.StateCopy) else []
         parts = self._incoming[link].claim(names, replicas.blobs_beside(key)) if names else {}
         if parts is None:  # It builds on a state that is not here, so it is asked for in full.
-            self.send(link, m.Got(replicas.consider(link, [key])))
+            self.send(link, m.Got(replicas.consider(link, m.Have([key]), shared=True)))
             return
-        if not replicas.is_coming(key) or replicas.get(key):
+        # A copy that nobody has offered is the second copy of something that its sender has just made.
+        is_unasked = not replicas.is_coming(key)
+        if is_unasked or replicas.get(key):
             self.send(link, m.Got([key]))
-        replicas.add(copy, payload, shared=True, blobs=parts)
+        replicas.add(copy, payload, shared=is_unasked, blobs=parts)
 
     def _from_stranger(self, link: Link, message: Message, payload: Payload) -> None:
         match message:

@@ -112,10 +112,10 @@ class View:
         """Whether the item may be sent to another worker yet.
 
         A job's static piece or program must wait until all workers know the job, or the receiver would drop
-        it as obsolete. A step's piece must wait until the scheduler has found room for a second copy.
+        it as obsolete. A piece of this run must wait until the scheduler has found room for a second copy.
         """
         if key.kind is Kind.PIECE and key.step >= 0:
-            return key.step not in self.run_state.schedule.unreplicated
+            return self.is_draining(key) or key.step not in self.run_state.schedule.unreplicated
         if key.kind is Kind.PROGRAM:
             return self._revisions.get(key.pipeline, 0) <= self.run_state.revision
         return key.step >= 0 or self._static_revisions.get(key.step, 0) <= self.run_state.revision

@@ -133,6 +133,8 @@ class Have(Message):
     """The sender holds these items. The receiver answers with `Want` or `Got`."""
 
     keys: list[Key]
+    is_spare: bool = False
+    """From a rank's former primary: these need no second copy on the workers, as the rank should have one."""
 
 
 class Want(Message):
@@ -419,7 +421,7 @@ class Report(Message):
     documents: list[str]
     suspects: list[str]
     timestamps: list[Timestamp] = []
-    """The timestamps that it holds, once the run's ranks have left."""
+    """The timestamps that it holds, for jobs that drain beside the next run."""
     delivered: frozenset[int] = frozenset()
     """The steps of which it holds a replicated copy. A worker that is then benched can say so only here."""
     copied: frozenset[int] = frozenset()

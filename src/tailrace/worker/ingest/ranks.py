@@ -130,8 +130,8 @@ class Ranks:
             case m.Copy() if _is_well_formed(attach.rank, message):
                 self._take(session, message, payload)
             case m.Have() if not self._view.is_sealed:
-                keys = [key for key in message.keys if _may_send(attach.rank, key)]
-                self._machine.send(link, m.Got(self._replicas.consider(link, keys)))
+                offer = m.Have([key for key in message.keys if _may_send(attach.rank, key)])
+                self._machine.send(link, m.Got(self._replicas.consider(link, offer, shared=False)))
             case m.Lack():
                 self._replicas.ask_elsewhere(link, message.keys)
             case m.Replicate():

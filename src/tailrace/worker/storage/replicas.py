@@ -3,6 +3,9 @@
 Tiles, timestamps, end markers, deaths, carried state and results are all items. Whoever has one tells its
 holders (`Have`); a holder asks one source for what it lacks (`Want`), and confirms to them all (`Got`).
 A worker that is no longer a holder keeps its copy until both holders have confirmed.
+
+A tile whose second copy is still its rank's belongs on the primary alone. When that rank moves, the old
+primary offers the tile to the new one as a spare, in case the rank can no longer send it.
 """
 
 from collections import Counter
@@ -10,6 +13,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from tailrace.protocol.state_machine import Link, Machine, Payload
+from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.blobs import Blobs, messages
 from tailrace.protocol.wire.messages import Channel, Copy, Got, Have, Key, Kind, Lack, TileCopy, Want
 from tailrace.worker.cluster.peers import Peers, channel_for
@@ -23,7 +27,7 @@ class Item:
     copy: Copy
     payload: Payload
     shared: bool
-    """False while only its rank has another copy."""
+    """Whether it belongs on both holders. False while only its rank is known to have had another copy."""
     waiting: set[int] = field(default_factory=set)
     """The holders that have yet to confirm it in this epoch."""
     blobs: Blobs = field(default_factory=dict)
@@ -31,6 +35,18 @@ class Item:
     @property
     def parts(self) -> list[Payload]:
         return [self.payload, *self.blobs.values()]
+
+
+@dataclass(slots=True)
+class _Expected:
+    """An item that has been offered, and has yet to arrive."""
+
+    offered_at: int
+    sources: list[Link] = field(default_factory=list)
+    is_asked: bool = False
+    """Whether the first source has been asked to send it."""
+    shared: bool = False
+    """Whether some source has it as a shared item. It then stays one, whichever source sends it."""
 
 
 class Replicas:
@@ -48,8 +64,7 @@ class Replicas:
         self.results: dict[Key, Item] = {}
         self._machine, self._peers, self._view = machine, peers, view
         self._added, self._replicated = added, replicated
-        self._sources: dict[Key, list[Link]] = {}
-        """For each item on its way, the links that have offered it. The first has been asked to send it."""
+        self._expected: dict[Key, _Expected] = {}
         self._moving: set[Key] = set()
         """The items that were announced in this epoch, and that some holder has yet to confirm."""
         self._backlog: list[Key] = []
@@ -64,7 +79,7 @@ class Replicas:
 
     def is_coming(self, key: Key) -> bool:
         """Whether it is here, or on its way."""
-        return key in self._table(key) or key in self._sources
+        return key in self._table(key) or key in self._expected
 
     def pieces_coming(self, pipeline: int) -> set[tuple[int, int]]:
         """The steps and ranks whose tiles for the pipeline are all here, or partly on their way."""
@@ -73,7 +88,7 @@ class Replicas:
         counts = Counter((copy.key.step, copy.key.partition) for copy in here)
         needed = {(c.key.step, c.key.partition): c.counts[c.key.readers.index(pipeline)] for c in here}
         whole = {piece for piece, count in counts.items() if count == needed[piece]}
-        return whole | {(key.step, key.partition) for key in self._sources if pipeline in key.readers}
+        return whole | {(key.step, key.partition) for key in self._expected if pipeline in key.readers}
 
     def blobs_beside(self, key: Key) -> Iterator[Blobs]:
         """Returns the blobs of each state held here that has the key's partition and pipeline."""
@@ -98,7 +113,7 @@ class Replicas:
         return channel_for(item.payload) is channel_for(payload) is Channel.CONTROL
 
     def seal(self) -> None:
-        self._sources.clear()
+        self._expected.clear()
 
     def install(self, view: View, is_void: Callable[[Key], bool]) -> None:
         self._view = view
@@ -108,15 +123,22 @@ class Replicas:
             *(k for k in self.items if is_void(k) or view.is_obsolete(k)),
         ]:
             self.drop(key)
-        for key, item in list(self.items.items()):
-            if not item.shared and view.holders(key)[0] != view.me:
+        for key, item in self.items.items():
+            is_spare = key.kind is Kind.PIECE or view.lacks_verdict(key)
+            if not is_spare and view.holders(key)[0] != view.me:
                 item.shared = True
-                # Its rank sends it to the new primary, and this link may be full.
-                if key.kind is Kind.PIECE or view.lacks_verdict(key):
-                    self.drop(key)
         unconfirmed = [item for item in self.results.values() if item.waiting]
         self._backlog = [key for key, item in self.results.items() if not item.waiting]
-        self._announce([item for item in self.items.values() if item.shared] + unconfirmed)
+        self._announce([*self.items.values(), *unconfirmed])
+
+    def watch(self) -> None:
+        """Asks for the spares that their ranks have not offered in time.
+
+        A rank gets the first chance, because it may have moved to get away from its old primary's full link.
+        """
+        for key, expected in self._expected.items():
+            if not expected.is_asked and self._machine.ticks - expected.offered_at >= TIMEOUTS.uneasy:
+                self._ask(key)
 
     def announce_more(self) -> None:
         """Announces more of the older results to their holders.
@@ -135,26 +157,34 @@ class Replicas:
 
         A `fresh` item was made on this worker, so it is sent to the other holder without asking first.
         """
-        key = copy.key
-        for link in self._sources.pop(key, ()):
-            self._machine.send(link, Got([key]))
-        if key in self._table(key) or self._view.is_obsolete(key):
-            return
-        item = self._table(key)[key] = Item(copy, payload, shared=False, blobs=blobs or {})
-        self._added(item)
-        if not shared:
-            return
-        if fresh or self._view.holders(key)[0] == self._view.me:
-            self.share(key, fresh=fresh)
-        else:
-            item.shared = True
+        key, expected = copy.key, self._stop_expecting(copy.key)
+        if key not in self._table(key) and not self._view.is_obsolete(key):
+            self._table(key)[key] = Item(copy, payload, shared=False, blobs=blobs or {})
+            self._added(self._table(key)[key])
+        if fresh:
+            self.share(key, fresh=True)
+        elif shared or (expected and expected.shared):
+            self._adopt(key)
 
     def share(self, key: Key, *, fresh: bool = False) -> None:
-        """Has the standby hold the item too."""
-        item = self.get(key)
-        if item is None or item.shared or not self._view.may_share(key):
+        """Has the standby hold the item too, as soon as that is allowed."""
+        if (item := self.get(key)) and not item.shared and self._view.may_share(key):
+            self._pass_on(item, fresh=fresh)
+
+    def _adopt(self, key: Key) -> None:
+        """Takes on the duty of keeping an item on both of its holders, as its sender may now drop it."""
+        if (item := self.get(key)) is None or item.shared:
             return
-        item.shared = True
+        holders = self._view.holders(key)
+        if holders[0] == self._view.me:
+            self._pass_on(item, fresh=False)
+        else:
+            item.shared = True
+            if self._view.me not in holders and not self._view.is_sealed:
+                self._announce([item])
+
+    def _pass_on(self, item: Item, *, fresh: bool) -> None:
+        key, item.shared = item.copy.key, True
         item.waiting = set(self._view.holders(key)) - {self._view.me}
         if not item.waiting:
             self._replicated(key)
@@ -165,15 +195,23 @@ class Replicas:
             else:
                 self._machine.send(link, Have([key]))
 
-    def consider(self, link: Link, keys: Iterable[Key]) -> list[Key]:
-        """Asks `link` for those of its keys that nobody else is sending. Returns those not needed."""
+    def consider(self, link: Link, offer: Have, *, shared: bool) -> list[Key]:
+        """Asks `link` for the offered items that nobody else is sending. Returns those not needed."""
         wanted, needless = [], []
-        for key in keys:
+        for key in offer.keys:
             if key in self._table(key) or self._view.is_obsolete(key):
                 needless.append(key)
+                if shared:
+                    self._adopt(key)
+                continue
+            expected = self._expected.setdefault(key, _Expected(self._machine.ticks))
+            expected.shared = expected.shared or shared
+            if expected.is_asked or offer.is_spare:
+                expected.sources.append(link)
             else:
-                self._sources.setdefault(key, []).append(link)
-                wanted += [key] * (len(self._sources[key]) == 1)
+                expected.sources.insert(0, link)
+                expected.is_asked = True
+                wanted.append(key)
         if wanted:
             self._machine.send(link, Want(wanted))
         return needless
@@ -192,24 +230,24 @@ class Replicas:
                 item.waiting.remove(worker)
                 if not item.waiting:
                     self._moving.discard(key)
-                    if self._view.me in self._view.holders(key):
+                    if self._view.me in self._keepers(item):
                         self._replicated(key)
                     else:
                         self.drop(key)
 
     def closed(self, link: Link) -> None:
-        self.ask_elsewhere(link, list(self._sources))
+        self.ask_elsewhere(link, list(self._expected))
 
     def ask_elsewhere(self, link: Link, keys: Iterable[Key]) -> None:
         """Removes `link` as a source of these keys, and asks the next source for what it was to send."""
         for key in keys:
-            if link in (links := self._sources.get(key, [])):
-                asked = links[0] == link
-                links[:] = [other for other in links if other != link]
-                if not links:
-                    del self._sources[key]
-                elif asked:
-                    self._machine.send(links[0], Want([key]))
+            if (expected := self._expected.get(key)) and link in expected.sources:
+                was_asked = expected.is_asked and expected.sources[0] == link
+                expected.sources = [other for other in expected.sources if other != link]
+                if not expected.sources:
+                    del self._expected[key]
+                elif was_asked:
+                    self._ask(key)
 
     def forget_results(self) -> None:
         """Drops the results of jobs that the placement no longer lists."""
@@ -218,14 +256,27 @@ class Replicas:
 
     def collect(self) -> None:
         """Drops what the latest run state has made obsolete."""
-        for key in self._view.obsolete([*self.items, *self._sources]):
+        for key in self._view.obsolete([*self.items, *self._expected]):
             self.drop(key)
 
     def drop(self, key: Key) -> None:
         self._table(key).pop(key, None)
         self._moving.discard(key)
-        for link in self._sources.pop(key, ()):
+        self._stop_expecting(key)
+
+    def _ask(self, key: Key) -> None:
+        self._expected[key].is_asked = True
+        self._machine.send(self._expected[key].sources[0], Want([key]))
+
+    def _stop_expecting(self, key: Key) -> _Expected | None:
+        expected = self._expected.pop(key, None)
+        for link in expected.sources if expected else ():
             self._machine.send(link, Got([key]))
+        return expected
+
+    def _keepers(self, item: Item) -> list[int]:
+        """The workers on which the item belongs."""
+        return self._view.holders(item.copy.key)[: 2 if item.shared else 1]
 
     def _link_for(self, item: Item, worker: int) -> Link:
         if isinstance(item.copy, TileCopy) and not item.copy.is_summary:
@@ -237,15 +288,15 @@ class Replicas:
             self._machine.send(link, message, payload)
 
     def _announce(self, items: list[Item]) -> None:
-        keys: dict[Link, list[Key]] = {}
+        keys: dict[tuple[Link, bool], list[Key]] = {}
         for item in items:
             key = item.copy.key
-            item.waiting = set(self._view.holders(key)) - {self._view.me}
+            item.waiting = set(self._keepers(item)) - {self._view.me}
             for worker in sorted(item.waiting):
                 self._moving.add(key)
-                keys.setdefault(self._link_for(item, worker), []).append(key)
-        for link, its_keys in keys.items():
-            self._machine.send(link, Have(sorted(its_keys)))
+                keys.setdefault((self._link_for(item, worker), item.shared), []).append(key)
+        for (link, shared), its_keys in keys.items():
+            self._machine.send(link, Have(sorted(its_keys), is_spare=not shared))
 
     def _table(self, key: Key) -> dict[Key, Item]:
         return self.results if key.kind is Kind.RESULT else self.items
