@@ -24,7 +24,7 @@ class Invariants:
         self._committed = {}
         """By pipeline: the furthest that any coordinator has committed."""
         self._judged = [0] * simulation.size
-        self._watermarks, self._cancelled = {}, set()
+        self._watermarks, self._cancelled, self._withheld = {}, set(), {}
         self._checks = {Rank: self._check_rank, Store: self._check_store, Scheduler: self._check_scheduler}
         cluster.world.check = self._check
 
@@ -73,6 +73,7 @@ class Invariants:
             if pipeline < 200
             and pipeline in pipelines
             and pipeline not in self._cancelled
+            and pipeline not in self._withheld.get(step, ())
             and watermark <= step
             if step in pipelines[pipeline].steps and rank in reads and len(self._holders[step, rank]) < 2
         ]
@@ -116,6 +117,7 @@ class Invariants:
     def _check_scheduler(self, scheduler):
         run_state = scheduler.registry.admission.run_state
         schedule = run_state.schedule
+        self._withheld |= {step: schedule.withheld.get(step, ()) for step in schedule.offers}
         for step in schedule.offers:
             self._workers_at_offer.setdefault(step, len(scheduler.placement.members))
         self._require(

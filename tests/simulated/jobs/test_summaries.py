@@ -2,6 +2,7 @@
 
 import pytest
 
+from tailrace.protocol.wire.documents import MOST_STEPS
 from tests.checker.judge import USED, judge
 from tests.checker.records import Record
 from tests.simulated import users
@@ -119,6 +120,52 @@ def test_summaries_and_a_lower_priority_take_nothing_from_each_other_in_little_m
         assert {got.status for got in story.results} == {"ok"}
         assert story.results[-1].step >= story.simulation.position - 2
         assert invariants.violations == []
+
+
+@pytest.mark.parametrize("holds_gil", [False, True])
+@pytest.mark.parametrize("trouble", ["hangs", "is slow", "has slow links"])
+def test_the_steps_of_a_lower_job_with_small_pieces_do_not_fill_the_ranks(trouble, holds_gil):
+    story = Story(analysis="peak", period_s=PERIOD_S, holds_gil=holds_gil)
+    story.submit(200, "corner", priority=-1)
+    if trouble == "hangs":
+        story.world.hung.add(200)
+    elif trouble == "is slow":
+        story.world.pipeline_task_s[200] = 10 * PERIOD_S
+    else:
+        story.world.bulk_s = 10 * PERIOD_S
+    story.world.run(2 * MOST_STEPS * PERIOD_S)
+    assert {got.status for got in story.results} == {"ok"}
+    assert story.results[-1].step >= story.simulation.position - 2
+
+
+@pytest.mark.parametrize("holds_gil", [False, True])
+def test_two_lower_priorities_on_slow_links_cost_the_summaries_no_step(holds_gil):
+    with users.rows_by_rank(PIECE_BYTES // 8):
+        story = Story(
+            analysis="peak", period_s=PERIOD_S, buffer_bytes=4 * PIECE_BYTES + 100, holds_gil=holds_gil
+        )
+        story.submit(200, "corner", priority=-1)
+        story.submit(300, "total", priority=-2)
+        story.world.run(5)
+        story.world.bulk_s = 4 * PERIOD_S
+        story.world.run(60 * PERIOD_S)
+        assert {got.status for got in story.results} == {"ok"}
+
+
+@pytest.mark.parametrize("holds_gil", [False, True])
+def test_the_large_pieces_of_a_lower_job_do_not_shrink_the_window_of_a_higher_one(holds_gil):
+    with users.rows_by_rank(PIECE_BYTES // 8):
+        story = Story(
+            analysis="corner", period_s=PERIOD_S, buffer_bytes=4 * PIECE_BYTES + 100, holds_gil=holds_gil
+        )
+        story.submit(200, "total", priority=-1)
+        story.world.run(5)
+        story.world.hung.add(100)
+        story.world.run(20 * PERIOD_S)
+        story.world.hung.clear()
+        story.world.run(5)
+        assert {got.status for got in story.results} == {"ok"}
+        assert story.finish() == []
 
 
 def models(story):

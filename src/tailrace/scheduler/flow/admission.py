@@ -365,13 +365,13 @@ class Admission:
         credit = Credit(self.run_state, running, self.budget, most_steps, self._budgets)
         late_before = progress.low - max(1, int(rate * COMMITTING_S))
         for step in candidates:
-            has_slot = credit.has_slot(progress, late_before)
+            taken_slots = credit.taken_slots(progress, late_before)
             # Ranks that have yet to report the latest step may have freed a slot since their last report.
             may_wait = progress.low < schedule.reached and step > start + rate * REPORTING_S
-            if room <= 0 or (may_wait and not has_slot):
+            if room <= 0 or (may_wait and taken_slots >= self.budget.slots):
                 break
             slowest_rank = progress.low if progress.present else None
-            room -= self._record(step, credit.grant(step, slowest_rank, has_slot=has_slot))
+            room -= self._record(step, credit.grant(step, slowest_rank, taken_slots=taken_slots))
         if not progress.pipelines.stuck:
             self._use(self._planned)
         elif credit.is_top_starved():  # Their steps were admitted when there was more room, as before a loss.

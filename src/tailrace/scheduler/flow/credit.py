@@ -6,8 +6,10 @@ of one priority share their verdicts, and a lower level can hold only the memory
 spare.
 
 Ranks keep the steps of the top level, so their slots are its window. Levels that are sent only summaries take
-no slots, and so the top level is the first that is sent elements. With a time window it may have more steps
-than there are slots. Below a level of summaries, a step then needs a free slot while the links are behind.
+neither slots nor memory, and so the top level is the first that is sent elements. Some levels may have more
+steps than there are slots: one with a time window, those below the top, and a top level whose slots are few
+only because a lower one's pieces are large. Ranks hand those steps over to the workers. While the links are
+too slow for that, a step with elements needs a free slot, unless it is for the highest level.
 
 Under a lean budget the top level's steps are charged for one copy. A lower level's are charged for two, since
 the ranks must be rid of them as soon as the top level is done.
@@ -114,6 +116,12 @@ def top_pipelines(active: Mapping[int, list[Pipeline]], budget: Budget) -> list[
     return next(bulky, None) or next(iter(active.values()), [])
 
 
+def outgrows_slots(top: list[Pipeline], active: Mapping[int, list[Pipeline]], budget: Budget) -> bool:
+    """Whether the top level may have more steps than the ranks can keep."""
+    is_displaced = any(active.get(priority) == top for priority in budget.own_slots)
+    return is_displaced or any(pipeline.stretch > 1 for pipeline in top)
+
+
 def _spare_steps(room: float, pipelines: list[Pipeline]) -> int:
     """How many steps' worth of `room` to leave unused.
 
@@ -152,7 +160,7 @@ class Credit:
         for priority, pipelines in active.items():
             limit = min(MAX_CREDITS, most_steps)
             if pipelines[0].id in self._top:
-                limit = min(limit, self._free_slots())
+                limit = min(limit, self._top_window(priority))
             if (stretch := max(pipeline.stretch for pipeline in pipelines)) > 1:
                 limit = max(limit, stretch + budget.ahead)
             window = set().union(*(self._held[pipeline.id] for pipeline in pipelines))
@@ -161,8 +169,8 @@ class Credit:
             if any(pipeline.id not in budget.summarised for pipeline in pipelines):  # Summaries take no room.
                 room -= (budget.ahead + 1) * self._step_cost(pipelines) + (0 if budget.is_lean else 1)
 
-    def has_slot(self, progress: ProgressReport, late_before: int) -> bool:
-        """Whether every rank will have a slot for one more step. Only a level of summaries makes that matter.
+    def taken_slots(self, progress: ProgressReport, late_before: int) -> int:
+        """How many slots the steps that have been offered will take up on some rank.
 
         Ranks whose links keep up free a slot in time, though their last reports may not show it. So slots are
         counted only while a rank holds a step before `late_before` that has yet to be committed.
@@ -171,12 +179,12 @@ class Credit:
         bulky = self._held.keys() - budget.summarised
         needed = {step for pipeline in bulky for step in self._held[pipeline]}
         if not any(step < late_before for step in needed & progress.in_slots):
-            return True
+            return 0
         for pipeline in bulky & run_state.cursors.keys():
             needed.update(run_state.cursors[pipeline].leased)
-        return sum(step >= progress.low or step in progress.in_slots for step in needed) < budget.slots
+        return sum(step >= progress.low or step in progress.in_slots for step in needed)
 
-    def grant(self, step: int, slowest_rank: int | None, *, has_slot: bool = True) -> Grant:
+    def grant(self, step: int, slowest_rank: int | None, *, taken_slots: int = 0) -> Grant:
         """Takes the credits of the pipelines that get the step.
 
         `slowest_rank` is that rank's next step, or None while some rank has yet to say where it is.
@@ -198,7 +206,7 @@ class Credit:
             if pipelines and refusal is None:
                 if not self._has_room(level, pipelines, step):
                     refusal = self._explain(level, slowest_rank)
-                elif not has_slot and any(each.id not in self._budget.summarised for each in pipelines):
+                elif not self._has_slot(level, pipelines, taken_slots):
                     refusal = NO_SLOT
                 if refusal:
                     self.full.add(refused := level.priority)
@@ -262,6 +270,21 @@ class Credit:
             return max(in_use, below_top + self._budget.cost(self._top))
         # A further buffer is of use only while the workers have room for a step in each.
         return max(in_use, below_top + max(1, free_slots))
+
+    def _top_window(self, priority: int) -> int:
+        """The top level's window is the slots that it would have without the lower levels."""
+        budget = self._budget
+        if self._top <= budget.summarised:
+            top = [pipeline for pipeline in self._pipelines if pipeline.id in self._top]
+            return MAX_CREDITS - kept_lags(top, budget)
+        return self._free_slots() + budget.own_slots.get(priority, budget.slots) - budget.slots
+
+    def _has_slot(self, level: Level, asking: list[Pipeline], taken_slots: int) -> bool:
+        """A level below the top leaves a quarter of the slots to those above it."""
+        if level is self._levels[0] or all(each.id in self._budget.summarised for each in asking):
+            return True
+        slots = self._budget.slots
+        return taken_slots < (slots if asking[0].id in self._top else slots - slots // 4)
 
     def _free_slots(self) -> int:
         """How many of the top level's steps the ranks can keep, beside lags and steps that lack a copy."""
@@ -334,7 +357,8 @@ class Credit:
         needed = 1 + max(0, min(rarer, level.limit - 1, self._budget.credits - 1))
         if level.window and (stretch := self._stretch_to_begin(level, asking, step)):
             needed = max(needed, stretch, min(RESTART_WINDOWS * stretch, int(RESTART_SHARE * level.limit)))
-        cost = self._step_cost(asking)
+        if not (cost := self._step_cost(asking)):
+            return len(level.window) + needed <= level.limit
         if asking[0].id in self._top and not level.window and self._budget.is_lean:
             # A level that has just been displaced from the top is owed more copies than may ever fit.
             # The reserve gives way too, since it may be only this step that frees a lag's second copy.

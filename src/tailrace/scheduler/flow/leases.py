@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.placement import JobEntry, Pipeline, Watermark
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import Cursor, RunState, Skip
-from tailrace.scheduler.flow.credit import UNREADY, active_pipelines, kept_lags, top_pipelines
+from tailrace.scheduler.flow.credit import UNREADY, active_pipelines, kept_lags, outgrows_slots, top_pipelines
 from tailrace.scheduler.placement.memory_plan import Budget
 
 EARLIER_OVERLOAD = "overload: other analyses were behind when the job started"
@@ -183,18 +183,20 @@ def _lease(pipeline: Pipeline, run_state: RunState, admitted: Sequence[int]) -> 
 def _guarded_slots(run_state: RunState, running: Sequence[JobEntry], budget: Budget) -> int:
     active = active_pipelines(run_state, running)
     top = top_pipelines(active, budget)
-    has_time_window = any(pipeline.stretch > 1 for pipeline in top)
-    return budget.slots if has_time_window and top != next(iter(active.values())) else 0
+    bulky = [level for level in active.values() if any(each.id not in budget.summarised for each in level)]
+    may_fill = len(bulky) > 1 or (bulky and outgrows_slots(top, active, budget))
+    return budget.slots if may_fill and len(active) > 1 else 0
 
 
 def _kept(run_state: RunState, running: Sequence[JobEntry], budget: Budget) -> list[int]:
     """Returns the steps whose second copy stays on the ranks.
 
-    These are the top level's steps in progress and its latest lags. None stay if a pipeline has a time
-    window, because its backlog would not fit in a rank's buffers.
+    These are the top level's steps in progress and its latest lags. None stay if its backlog might not
+    fit in a rank's buffers.
     """
-    pipelines = top_pipelines(active_pipelines(run_state, running), budget)
-    if any(pipeline.stretch > 1 for pipeline in pipelines):
+    active = active_pipelines(run_state, running)
+    pipelines = top_pipelines(active, budget)
+    if outgrows_slots(pipelines, active, budget):
         return []
     cursors = [run_state.cursors[pipeline.id] for pipeline in pipelines if pipeline.id in run_state.cursors]
     in_progress = {step for cursor in cursors for step in cursor.uncommitted()}

@@ -55,9 +55,13 @@ class Demand:
         for pipeline, priority, spec in claims:
             own = self._read[pipeline]
             apart = own <= tiles.own_copy_share(spec.depth) * largest
-            shared = sum(self._read[other.pipeline] for other in claims if other.priority >= priority)
-            self.pinned[pipeline] = np.where(apart, own, np.minimum(self.piece, shared))
+            self.pinned[pipeline] = np.where(apart, own, self.piece_from(priority))
             self.whole += np.where(apart, own, 0)
+
+    def piece_from(self, priority: int) -> Bytes:
+        """At most what each rank sends for the pipelines of this priority and above."""
+        higher = (self._read[claim.pipeline] for claim in self.claims if claim.priority >= priority)
+        return np.minimum(self.piece, sum(higher))
 
     def with_reserved(self, reserved: Bytes) -> Self:
         other = copy(self)

@@ -45,7 +45,7 @@ class Budget:
     credits: int = MAX_CREDITS
     """How many whole steps may be offered or in progress at once. Lags and state are reserved apart."""
     slots: int = 1
-    """How many steps the tightest rank can hold."""
+    """How many steps with elements the tightest rank can hold."""
     ahead: int = 1
     """How many future steps may be offered at once."""
     room: float = float(MAX_CREDITS)
@@ -66,6 +66,8 @@ class Budget:
     """Whether the analyses can run on the present workers, with cover or without."""
     summarised: frozenset[int] = frozenset()
     """The pipelines that ranks send no elements for. A step that only they get takes no slot."""
+    own_slots: dict[int, int] = field(default_factory=dict)
+    """By priority, where that is more than `slots`: how many there would be without the lower priorities."""
     without_cover: "Budget | None" = None
     """What to fall back on if suspended pipelines leave no room for a step.
 
@@ -280,7 +282,26 @@ def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
     plain_slots = min(map(buffer_slots, map(int, demand.passed), run.buffer_bytes))
     # A rank whose thread runs only inside `put` needs to see two offers: its vote goes out a step early.
     ahead = max(1, min(2, slots, credits), min(slots // 2, plain_slots // 2, (credits + 1) // parts))
-    return replace(budget, credits=credits, ahead=ahead, shortfall=shortfall)
+    if budget.summarised:  # They need neither slots nor credits.
+        ahead = max(2, ahead)
+    return _sharing_slots(replace(budget, credits=credits, ahead=ahead, shortfall=shortfall), demand)
+
+
+def _sharing_slots(budget: Budget, demand: Demand) -> Budget:
+    """Keeps the lower priorities from taking the ranks' room that the higher ones would have without them.
+
+    A rank holds `MOST_STEPS` of all kinds, so steps with elements leave half to the summaries above them.
+    """
+    priorities = {claim.priority for claim in demand.claims}
+    bulky = {claim.priority for claim in demand.claims if claim.pipeline not in budget.summarised}
+    summarised = {claim.priority for claim in demand.claims if claim.pipeline in budget.summarised}
+    most = MOST_STEPS // 2 if bulky and summarised and max(summarised) > min(bulky) else MOST_STEPS
+    slots, own_slots = min(most, budget.slots), {}
+    for priority in sorted(priorities)[1:]:
+        own = min(most, *map(buffer_slots, map(int, demand.piece_from(priority)), demand.run.buffer_bytes))
+        if own > slots:
+            own_slots[priority] = own
+    return replace(budget, slots=slots, own_slots=own_slots)
 
 
 def _least_room(budget: Budget, demand: Demand) -> float:
