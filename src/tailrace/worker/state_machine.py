@@ -440,5 +440,6 @@ class Store(Machine):
             pipelines=self.pipelines.summary(uploading),
             settled=self._replicas.settled,
             timings=TimingSummary.of(self.timing),
+            clock=self._timestamps.clock if view.me == view.placement.root else None,
         )
         return own.merge(self._ranks.progress())
