@@ -19,6 +19,7 @@ from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.wire import fragments
+from tailrace.scheduler.recovery import epochs
 from tailrace.scheduler.recovery.takeover import Predecessor
 from tailrace.scheduler.state_machine import Running, Scheduler
 from tailrace.worker.cluster import relay
@@ -47,14 +48,17 @@ class Cluster:
         self.world, self.machines = world, machines
         self._numbers = count()
         self.workers = []
+        self.first_epoch = 0
+        """What the contact file hands on to the next scheduler."""
+        self._marks = random.Random(workers)
         self.restart_scheduler()
         for _ in range(workers):
             self.add_worker()
 
     def restart_scheduler(self):
         earlier = self.world.nodes.get("scheduler")
-        incarnation = 1000 + int(self.world.now * 1000)
-        self.scheduler = self.world.start("scheduler", Scheduler(incarnation, None, RANK_TIMEOUT_TICKS))
+        self.first_epoch = epochs.new_term(self.first_epoch, self._marks.getrandbits(epochs.MARK_BITS))
+        self.scheduler = self.world.start("scheduler", Scheduler(self.first_epoch, None, RANK_TIMEOUT_TICKS))
         if earlier:
             is_silent = earlier.alive or not earlier.powered
             self.scheduler.machine.predecessor = Predecessor.SILENT if is_silent else Predecessor.ENDED

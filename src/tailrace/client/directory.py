@@ -48,10 +48,12 @@ class Directory:
             await asyncio.sleep(TICK_S)
 
     async def describe(self) -> m.Overview:
-        return self._remember((await self.ask(self._question, m.Overview))[0])
+        question = self._question
+        return self._remember(question, (await self.ask(question, m.Overview))[0])
 
     async def describe_once(self) -> m.Overview:
-        return self._remember((await self.caller.ask(SCHEDULER, self._question, m.Overview))[0])
+        question = self._question
+        return self._remember(question, (await self.caller.ask(SCHEDULER, question, m.Overview))[0])
 
     async def describe_run(self) -> m.Overview:
         """Like `describe`, but a run that its first rank has left is never open.
@@ -87,8 +89,12 @@ class Directory:
             self._run = await self.fetch(run_id, Run)
         return self._run
 
-    def _remember(self, overview: m.Overview) -> m.Overview:
-        if overview.placement and overview.placement.version > self.placement.version:
+    def _remember(self, question: m.Describe, overview: m.Overview) -> m.Overview:
+        """A new cluster's epochs may be lower, so versions only order answers that overtook each other."""
+        was_overtaken = question != self._question
+        if overview.placement and not (
+            was_overtaken and overview.placement.version <= self.placement.version
+        ):
             self.placement = overview.placement
             self.caller.forget({SCHEDULER, *(member.address for member in self.placement.members)})
         return overview

@@ -7,7 +7,8 @@ from typing import TypeVar
 
 from tailrace.errors import ClusterError
 from tailrace.net.connection import Connection
-from tailrace.net.locator import Locator
+from tailrace.net.contact import Contact
+from tailrace.net.locator import WATCH_S, Locator
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 
@@ -19,9 +20,17 @@ class _UnreachedError(ClusterError):
     """The connection never opened, so the peer has not seen the question."""
 
 
+class RefusedError(_UnreachedError):
+    """The peer's machine has said that nothing listens at its address."""
+
+
 class _Channel:
-    def __init__(self, token: str, use: Use) -> None:
+    def __init__(self, token: str, scheduler: Contact | None) -> None:
+        self.scheduler = scheduler
+        """The scheduler that it leads to, or None if it leads to a worker."""
+        use = Use.SCHEDULER_LINK if scheduler else Use.PLAIN
         self.connection = Connection(self, token, dialled=True, use=use)
+        self.ending = Ending.UNKNOWN
         self.answer: asyncio.Future[tuple[Message, Payload] | str] = (
             asyncio.get_running_loop().create_future()
         )
@@ -35,6 +44,7 @@ class _Channel:
 
     def lost(self, reason: str, ending: Ending) -> None:
         if not self.answer.done():
+            self.ending = ending
             self.answer.set_result(reason)
 
 
@@ -60,17 +70,16 @@ class Caller:
             raise ValueError("the client is closed")
         ask_at = partial(self._ask_at, address, question, payload, patience_s)
         if address != SCHEDULER:
-            answer, load = await ask_at(address)
+            answer, load = await ask_at(None)
         else:
             known = await self._locator.find()
-            self._token = known.token
+            self._locator.watch()
             try:
-                answer, load = await ask_at(known.address)
+                answer, load = await ask_at(known)
             except _UnreachedError as error:
                 if (found := await self._locator.find_again()) == known:
-                    raise ClusterError(self._locator.explain(str(error))) from None
-                self._token = found.token
-                answer, load = await ask_at(found.address)
+                    raise type(error)(self._locator.explain(str(error))) from None
+                answer, load = await ask_at(found)
         assert isinstance(answer, kind)
         return answer, load
 
@@ -84,13 +93,17 @@ class Caller:
         self.forget(set())
 
     async def _ask_at(
-        self, address: str, question: Message, payload: Payload, patience_s: float, target: str
+        self, address: str, question: Message, payload: Payload, patience_s: float, scheduler: Contact | None
     ) -> tuple[Message, Payload]:
-        """Uses an idle connection to `address`, or else dials `target`."""
-        channel, opening = self._reuse(address), None
+        """Asks on an idle connection, or else dials the worker at `address`, or the scheduler."""
+        self._token = scheduler.token if scheduler else self._token
+        channel, tasks = self._reuse(address, scheduler), []
         if channel is None:
-            channel = _Channel(self._token, Use.SCHEDULER_LINK if address == SCHEDULER else Use.PLAIN)
-            opening = asyncio.create_task(channel.connection.open(target))
+            channel = _Channel(self._token, scheduler)
+            target, name = (scheduler.address, scheduler.name) if scheduler else (address, address)
+            tasks.append(asyncio.create_task(channel.connection.open(target, name)))
+        if scheduler:
+            tasks.append(asyncio.create_task(self._end_once_replaced(channel)))
         try:
             channel.connection.send(question, payload)
             channel.connection.drain()
@@ -100,22 +113,34 @@ class Caller:
                 channel.connection.heard = False
             answer = channel.answer.result()
             if isinstance(answer, str):
-                raise (ClusterError if channel.connection.proven else _UnreachedError)(answer)
+                if channel.connection.proven:
+                    raise ClusterError(answer)
+                raise (RefusedError if channel.ending is Ending.REFUSED else _UnreachedError)(answer)
         except BaseException:
             channel.connection.close()
-            if opening:
-                opening.cancel()
             raise
+        finally:
+            for task in tasks:
+                task.cancel()
         channel.answer = asyncio.get_running_loop().create_future()
         self._idle[address].append(channel)
         if self._closed:
             self.close()
         return answer
 
-    def _reuse(self, address: str) -> _Channel | None:
+    async def _end_once_replaced(self, channel: _Channel) -> None:
+        """A scheduler that is paused or cut off would keep a patient question waiting to the end."""
+        while self._locator.known == channel.scheduler:
+            await asyncio.sleep(WATCH_S)
+            await self._locator.find_again()
+        channel.lost("another scheduler has taken its place", Ending.UNKNOWN)
+
+    def _reuse(self, address: str, scheduler: Contact | None) -> _Channel | None:
         while self._idle[address]:
             channel = self._idle[address].pop()
-            if not channel.answer.done():  # It is done if the link broke while idle.
+            if channel.scheduler != scheduler:
+                channel.connection.close()
+            elif not channel.answer.done():  # It is done if the link broke while idle.
                 channel.connection.heard = False
                 return channel
         return None

@@ -9,6 +9,7 @@ import errno
 import socket
 from bisect import bisect_right
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 from typing import Protocol, cast
@@ -61,6 +62,8 @@ class Connection(asyncio.BufferedProtocol):
     ) -> None:
         self.token = token
         """The cluster's token, which may be changed until `open`. None only on a socket pair with a child."""
+        self.names: Sequence[str] = ()
+        """The names that the accepting end goes by, if not its socket's address. `open` sets a dialler's."""
         self.heard = False
         """Set by every byte from a proven peer, for the owner to clear."""
         self.proven = False
@@ -82,8 +85,12 @@ class Connection(asyncio.BufferedProtocol):
         self._forks_before = _sender.forks()
         self._timer: asyncio.TimerHandle | None = None
 
-    async def open(self, address: str) -> None:
-        """Dials the address. A failure is not raised, but reported to the listener like any later one."""
+    async def open(self, address: str, name: str = "") -> None:
+        """Dials the address, which is also the peer's name by default.
+
+        A failure is not raised, but reported to the listener like any later one.
+        """
+        self.names = [name or address]
         connecting = asyncio.create_task(self._connect(address))
         try:
             for _ in range(round(CONNECT_TIMEOUT_S / CHECK_S)):
@@ -253,11 +260,11 @@ class Connection(asyncio.BufferedProtocol):
         return cast(socket.socket, self._transport.get_extra_info("socket"))
 
     async def _connect(self, address: str) -> None:
-        """Tries each of the host's addresses. It counts as a refusal only if all of them refuse."""
-        loop, errors = asyncio.get_running_loop(), list[OSError]()
+        """Tries each of the host's addresses. It counts as a refusal only if all answer with a reset."""
+        loop, errors, targets = asyncio.get_running_loop(), list[OSError](), list[str]()
         host, port = contact.split(address)
         try:
-            for target in await hosts.resolve(host):
+            for target in (targets := await hosts.resolve(host)):
                 try:
                     await loop.create_connection(lambda: self, target, port)
                     return
@@ -267,13 +274,15 @@ class Connection(asyncio.BufferedProtocol):
             errors.append(error)
         other = next((each for each in errors if not isinstance(each, ConnectionRefusedError)), None)
         cause = (other or errors[0]).strerror or "timed out"
-        self.fail(f"{address} cannot be reached: {cause}", Ending.UNKNOWN if other else Ending.REFUSED)
+        is_refused = not other and all([await sockets.answers_with_reset(each, port) for each in targets])
+        self.fail(f"{address} cannot be reached: {cause}", Ending.REFUSED if is_refused else Ending.UNKNOWN)
 
     def _parse(self, transport: asyncio.Transport) -> frames.Parser:
         if self.token is not None:
             sockets.tune(self._socket)
             self._await_handshake(round(HANDSHAKE_TIMEOUT_S / CHECK_S))
-            yield from handshake.shake(self.token.encode(), transport.write, dialled=self._dialled)
+            names = self.names or [contact.join(*self._socket.getsockname()[:2])]
+            yield from handshake.shake(self.token.encode(), transport.write, names, dialled=self._dialled)
             self._cancel_timer()
         if self._use is Use.CONTROL_LINK:
             sockets.make_control_link(self._socket)

@@ -3,22 +3,35 @@
 import os
 import tempfile
 from pathlib import Path
-from typing import TypeAlias
+from typing import Annotated, TypeAlias
 from urllib.parse import urlsplit
 
 import msgspec
 
 from tailrace.errors import ClusterError
+from tailrace.protocol.state_machine import SCHEDULER
 
 TOKEN_VARIABLE = "TAILRACE_TOKEN"
 
 Address: TypeAlias = str | os.PathLike[str]
 
 
+class MalformedError(ClusterError):
+    """The contact file can be read, but no scheduler has written it."""
+
+
 class Contact(msgspec.Struct, frozen=True):
+    """How to reach a scheduler. An address that is no file gives only the first three fields."""
+
     host: str
-    port: int
+    port: Annotated[int, msgspec.Meta(ge=0, le=65535)]
     token: str
+    name: str = SCHEDULER
+    """Whom the token is proved to. It is the scheduler's own address, even if a tunnel leads there."""
+    cluster: str = ""
+    """The id that each scheduler hands on to the next. One that finds no file makes a new one."""
+    epoch: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] = 0
+    """The scheduler's first epoch, which no other scheduler has."""
 
     @property
     def address(self) -> str:
@@ -63,7 +76,7 @@ def read(address: Address) -> Contact:
     except OSError as error:
         raise ClusterError(f"the contact file {text} cannot be read: {error.strerror}") from None
     except msgspec.DecodeError as error:
-        raise ClusterError(
+        raise MalformedError(
             f"the contact file {text} is empty, unfinished or not the scheduler's own: {error}"
         ) from None
 
@@ -73,6 +86,8 @@ def write(path: Path, contact: Contact) -> None:
     try:
         with tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False) as draft:
             draft.write(msgspec.json.encode(contact))
+            draft.flush()
+            os.fsync(draft.fileno())  # A file that a loss of power has left empty would end the cluster.
         os.replace(draft.name, path)
     except OSError as error:
         raise ClusterError(f"the contact file {path} cannot be written: {error.strerror}") from None

@@ -1,12 +1,15 @@
 """Both ends of a connection first prove the cluster's token, which never crosses the wire itself.
 
 The proofs are blocks of fixed size, and nothing else is parsed until they have been checked.
+
+The dialler's proof names the peer that it means to reach. Whoever has taken a dead process' port therefore
+cannot pass that proof on to a living one.
 """
 
 import hmac
 import secrets
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from tailrace import __version__
 from tailrace.errors import ClusterError
@@ -17,8 +20,11 @@ MAGIC = b"tailrace"
 PROOF_BYTES = 32
 
 
-def shake(token: bytes, write: Callable[[bytes], None], *, dialled: bool) -> Parser:
-    """Ends once the peer has proved the token, and raises ClusterError if it does not."""
+def shake(token: bytes, write: Callable[[bytes], None], names: Sequence[str], *, dialled: bool) -> Parser:
+    """Ends once the peer has proved the token, and raises ClusterError if it does not.
+
+    A dialler gives one name, that of the peer. The other end gives all the names that it goes by.
+    """
     mine = GREETING.pack(MAGIC, __version__.encode(), secrets.token_bytes(16))
     write(mine)
     theirs = bytes((yield GREETING.size))
@@ -30,11 +36,16 @@ def shake(token: bytes, write: Callable[[bytes], None], *, dialled: bool) -> Par
         raise ClusterError(f"the peer runs Tailrace {named!r}, and this process {__version__!r}")
     # The dialler goes first, so that a stranger who connects gets nothing to test guesses against.
     my_role, their_role = (b"dial", b"take") if dialled else (b"take", b"dial")
-    proof = hmac.digest(token, my_role + mine + theirs, "sha256")
+    own, expected = my_role + mine + theirs, their_role + theirs + mine
     if dialled:
-        write(proof)
-    expected = hmac.digest(token, their_role + theirs + mine, "sha256")
-    if not hmac.compare_digest(bytes((yield PROOF_BYTES)), expected):
+        write(_proof(token, own, names[0]))
+    given = bytes((yield PROOF_BYTES))
+    meant = next((name for name in names if hmac.compare_digest(given, _proof(token, expected, name))), None)
+    if meant is None:
         raise ClusterError("the peer has another token, so it belongs to another cluster")
     if not dialled:
-        write(proof)
+        write(_proof(token, own, meant))
+
+
+def _proof(token: bytes, greetings: bytes, name: str) -> bytes:
+    return hmac.digest(token, greetings + name.encode(), "sha256")

@@ -15,12 +15,14 @@ PAUSE_GROWTH = 1.3
 LONGEST_PAUSE_S = 10.0
 """At this pause between reads, 4,096 ranks without a scheduler open the file about 550 times a second."""
 READ_PATIENCE_S = 2.0
+WATCH_S = 2.0
+"""Between two reads while all seems well. A scheduler that is paused or cut off closes no link."""
 
 _random = random.SystemRandom()  # Ranks often seed the shared generator alike.
 
 
 class Locator:
-    """Remembers the last contact, and reads the file again only once that contact has failed.
+    """Remembers the last contact, and reads the file again once that has failed, or if it is watched.
 
     It reads in a daemon thread, one read at a time, so a stalled file system holds up nothing, not even exit.
     """
@@ -28,24 +30,24 @@ class Locator:
     def __init__(self, address: str, longest_pause_s: float = LONGEST_PAUSE_S) -> None:
         self._address = address
         self._longest_pause_s = longest_pause_s
-        self._known: Contact | None = None
+        self.known: Contact | None = None
         self._unreadable = ""
         """Why the last read failed, if it did."""
         self._reading: asyncio.Future[None] | None = None
         self._pause_s = FIRST_PAUSE_S
-        self._next_read = 0.0
+        self._next_read = self._read_at = 0.0
 
     async def find(self) -> Contact:
         """The last known contact. Only if there is none does it wait for a read, or raise ClusterError."""
-        return self._known or await self.find_again()
+        return self.known or await self.find_again()
 
     async def find_again(self) -> Contact:
         """Like `find`, but first waits a little for a new read, if one is due."""
         self.failed()
         if self._reading:
             await asyncio.wait([self._reading], timeout=READ_PATIENCE_S)
-        if self._known:
-            return self._known
+        if self.known:
+            return self.known
         raise ClusterError(self._unreadable or f"the file system has not answered for {self._address}")
 
     def reached(self) -> None:
@@ -59,9 +61,14 @@ class Locator:
             threading.Thread(target=self._read, args=(loop,), name="tailrace-contact", daemon=True).start()
             self._reading = loop.create_future()
 
+    def watch(self) -> None:
+        """Starts a read if the last one is older than `WATCH_S`."""
+        if time.monotonic() - self._read_at >= WATCH_S:
+            self.failed()
+
     def explain(self, reason: str) -> str:
         """Adds to the reason why a dial failed that the address came from a file."""
-        if "://" in self._address or not self._known:
+        if "://" in self._address or not self.known:
             return reason
         if self._unreadable:
             return f"{reason}, and {self._unreadable}"
@@ -77,8 +84,9 @@ class Locator:
 
     def _finish(self, found: Contact | None, unreadable: str) -> None:
         assert self._reading
-        self._known, self._unreadable = found or self._known, unreadable
+        self.known, self._unreadable = found or self.known, unreadable
         self._pause_s = min(self._longest_pause_s, self._pause_s * PAUSE_GROWTH)
-        self._next_read = time.monotonic() + self._pause_s * _random.uniform(0.5, 1)
+        self._read_at = time.monotonic()
+        self._next_read = self._read_at + self._pause_s * _random.uniform(0.5, 1)
         self._reading.set_result(None)
         self._reading = None

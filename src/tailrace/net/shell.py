@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from itertools import count
@@ -12,6 +12,7 @@ from typing import Any, Generic, TypeVar
 from tailrace.errors import ClusterError
 from tailrace.net import connection, frames
 from tailrace.net.connection import Connection
+from tailrace.net.contact import Contact
 from tailrace.net.locator import LONGEST_PAUSE_S, Locator
 from tailrace.protocol.state_machine import (
     SCHEDULER,
@@ -49,12 +50,16 @@ class Shell(Generic[M]):
     ) -> None:
         self.machine = machine
         self.token = token
+        self.names: Sequence[str] = ()
+        """What those who dial this process may call it in the handshake."""
         self.trouble = ""
         """Why the scheduler could not be reached the last time, if it could not."""
         self.connections: dict[Link, Connection] = {}
         self._scheduler = scheduler
         self._locator = Locator(scheduler, self.longest_pause_s)
         self._scheduler_link: Link | None = None
+        self._contact: Contact | None = None
+        """Where that link leads, once it has been looked up."""
         self._unproven: set[Link] = set()
         """The links to the scheduler that have not passed the handshake."""
         self._lock = lock or nullcontext()
@@ -84,8 +89,21 @@ class Shell(Generic[M]):
         made = Connection(
             _Listener(self, link), token, dialled=dialled, allocate=partial(self.allocate, link)
         )
+        made.names = self.names
         self.connections[link] = made
         return made
+
+    def may_join(self, found: Contact) -> bool:
+        """Whether to dial the scheduler that the contact file names."""
+        return True
+
+    def follow_contact(self) -> None:
+        """Leaves a scheduler once the contact file names another, even if it may still be alive."""
+        self._locator.watch()
+        link, is_replaced = self._scheduler_link, self._contact not in (None, self._locator.known)
+        if is_replaced and link is not None and link in self.connections:
+            self._unproven.discard(link)
+            self.connections[link].fail("another scheduler has taken its place")
 
     def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
         return frames.allocate(message, size_bytes)
@@ -123,7 +141,7 @@ class Shell(Generic[M]):
         if use is Use.SCHEDULER_LINK:
             self._watched_link = link
         if address == SCHEDULER:
-            self._scheduler_link = link
+            self._scheduler_link, self._contact = link, None
             self._unproven.add(link)
             self.spawn(self._open_scheduler(made))
         else:
@@ -200,8 +218,10 @@ class Shell(Generic[M]):
         except ClusterError as error:
             made.fail(str(error))
         else:
-            self.token = made.token = found.token
-            await made.open(found.address)
+            if self.may_join(found):
+                self._contact = found
+                self.token = made.token = found.token
+                await made.open(found.address, found.name)
 
     def _reread_contact(self, link: Link) -> None:
         """Rereads the contact file after a dial that never reached the scheduler, which may have moved."""

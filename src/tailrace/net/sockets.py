@@ -1,5 +1,6 @@
 """TCP's side of a link: its options, and what its end proves."""
 
+import asyncio
 import errno
 import socket
 import struct
@@ -24,6 +25,8 @@ LEAST_WINDOW_BYTES = 128 << 10
 MOST_WINDOW_BYTES = 1 << 30
 
 # These are Linux's numbers, which the `socket` module does not name.
+IP_RECVERR = 11
+IPV6_RECVERR = 25
 TCP_THIN_LINEAR_TIMEOUTS = 16
 TCP_RTO_MAX_MS = 44
 TCP_CLOSE_WAIT = 8
@@ -90,6 +93,35 @@ def is_unanswered(sock: socket.socket) -> bool:
     """Whether the peer's machine has missed a probe of `keep_probing`, and sent nothing since."""
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, SINCE_HEARD_MS.size)
     return bool(min(SINCE_HEARD_MS.unpack(info)) > 2000 * PROBE_S)
+
+
+async def answers_with_reset(host: str, port: int) -> bool:
+    """Whether the machine at this numeric address itself says that nothing listens on the port.
+
+    The kernel also reports ICMP's "port unreachable" as a refusal, though only firewalls send that for TCP.
+    A socket that asks for such messages gets them in its queue of errors, and a reset leaves that empty.
+    """
+    loop, has_ended = asyncio.get_running_loop(), asyncio.Event()
+    family, level, option = (
+        (socket.AF_INET6, socket.IPPROTO_IPV6, IPV6_RECVERR)
+        if ":" in host
+        else (socket.AF_INET, socket.IPPROTO_IP, IP_RECVERR)
+    )
+    with suppress(OSError), socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as probe:
+        probe.setsockopt(level, option, 1)
+        error = probe.connect_ex((host, port))
+        if error == errno.EINPROGRESS:
+            loop.add_writer(probe.fileno(), has_ended.set)
+            try:
+                await has_ended.wait()
+            finally:
+                loop.remove_writer(probe.fileno())
+            error = probe.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+        try:
+            probe.recv(1, socket.MSG_ERRQUEUE)
+        except BlockingIOError:
+            return error == errno.ECONNREFUSED
+    return False
 
 
 def ending_of_error(number: int | None) -> Ending:

@@ -2,25 +2,21 @@
 
 import asyncio
 import logging
-import os
-import secrets
 import socket
 import time
-from contextlib import closing, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
-from tailrace.net.calls import PATIENCE_S, Caller
 from tailrace.net.connection import Connection, Traffic
-from tailrace.net.contact import TOKEN_VARIABLE, Contact
+from tailrace.net.contact import Contact
 from tailrace.net.shell import Shell
 from tailrace.net.system import hosts
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Link, Message, Payload
-from tailrace.protocol.wire.messages import Count, Counted, Join, Wait
+from tailrace.protocol.wire.messages import Counted, Join, Wait
+from tailrace.scheduler import succession
 from tailrace.scheduler.audit import AuditLog
 from tailrace.scheduler.recovery.takeover import Predecessor
 from tailrace.scheduler.state_machine import Scheduler
@@ -38,75 +34,43 @@ def serve(
     lost_timeout_s: float | None = None,
     rank_timeout_s: float = 5.0,
 ) -> None:
-    """Runs a scheduler until SIGTERM or SIGINT.
-
-    The token is TAILRACE_TOKEN, else that of the contact file which is being replaced, so that a
-    restarted scheduler is known to its workers, else a new one.
-    """
-    token = os.environ.get(TOKEN_VARIABLE) or _earlier_token(contact_file)
+    """Runs a scheduler until SIGTERM or SIGINT. Raises ClusterError once another takes the contact file."""
+    earlier = succession.read_earlier(contact_file)
+    token = succession.choose_token(contact_file, earlier)
     file_limit = loops.raise_file_limit()
 
     async def main(stop: asyncio.Event) -> None:
-        predecessor = await _find_predecessor(contact_file) if contact_file else Predecessor.NONE
+        predecessor = (
+            await succession.find_predecessor(contact_file) if contact_file and earlier else Predecessor.NONE
+        )
         listener = loops.listen(host, port)
         reachable = hosts.advertised(host, socket.gethostname())
-        own = Contact(reachable, listener.getsockname()[1], token)
+        own = succession.succeed(earlier, reachable, listener.getsockname()[1], token)
         machine = Scheduler(
-            time.time_ns() // 1_000_000,
+            own.epoch,
             None if lost_timeout_s is None else round(lost_timeout_s / TICK_S),
             round(rank_timeout_s / TICK_S),
         )
         machine.predecessor = predecessor
         shell = _SchedulerShell(machine, token, file_limit)
+        shell.names = [own.name, SCHEDULER]  # Those who have no contact file cannot know its name.
         shell.start()
         server = await asyncio.get_running_loop().create_server(
             shell.accept, sock=listener, backlog=loops.BACKLOG
         )
+        successor = asyncio.Future[Contact]()
         if contact_file:
             contact.write(contact_file, own)
+            successor = asyncio.create_task(succession.await_successor(contact_file, own))
+            successor.add_done_callback(lambda _: stop.set())
         logger.info("listening at %s", own.address)
         await stop.wait()
         server.close()
         shell.stop()
+        if successor.done():
+            raise ClusterError(f"the scheduler at {successor.result().address} has taken over {contact_file}")
 
     loops.serve(main)
-
-
-async def _find_predecessor(contact_file: Path) -> Predecessor:
-    """Raises ClusterError if it is alive: taking its file would split its users between two clusters."""
-    if not storage.exists(contact_file):
-        return Predecessor.NONE
-    address = str(contact_file.absolute())
-    try:
-        with closing(Caller(address)) as caller:
-            await caller.ask(SCHEDULER, Count(), Counted)
-    except (ClusterError, ValueError):
-        return Predecessor.SILENT if _is_silent(address) else Predecessor.ENDED
-    raise ClusterError(
-        f"the scheduler of {contact_file} is still running: stop it, or choose another contact file"
-    )
-
-
-def _is_silent(contact_file: str) -> bool:
-    """Whether the machine that the file names neither takes a connection nor refuses it."""
-    try:
-        earlier = contact.read(contact_file)
-        socket.create_connection((earlier.host, earlier.port), PATIENCE_S).close()
-    except (ClusterError, ValueError, ConnectionRefusedError, socket.gaierror):
-        return False
-    except OSError:
-        return True
-    return False
-
-
-def _earlier_token(contact_file: Path | None) -> str:
-    if contact_file is None:
-        raise ClusterError(f"nobody could learn the token: set {TOKEN_VARIABLE}, or name a contact file")
-    with suppress(OSError, ClusterError):
-        found = contact_file.stat()
-        if found.st_uid == os.getuid() and not found.st_mode & 0o077:
-            return contact.read(contact_file).token
-    return secrets.token_urlsafe(32)
 
 
 class _SchedulerShell(Shell[Scheduler]):

@@ -28,6 +28,7 @@ from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed
 from tailrace.scheduler.membership.rendezvous import Rendezvous, is_rank_of
 from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
 from tailrace.scheduler.rebalance import Balance, StepBoundaries
+from tailrace.scheduler.recovery import epochs
 from tailrace.scheduler.recovery.sealing import Sealing
 from tailrace.scheduler.recovery.takeover import Predecessor, Takeover
 
@@ -47,7 +48,7 @@ class Running:
 
 class Scheduler(Machine):
     def __init__(self, incarnation: int, lost_timeout_ticks: int | None, rank_timeout_ticks: int) -> None:
-        """`incarnation` is the first epoch, and should exceed those of earlier schedulers."""
+        """`incarnation` is the first epoch, from `epochs.new_term`."""
         super().__init__()
         self.placement = Placement()
         self.membership = Membership()
@@ -58,7 +59,7 @@ class Scheduler(Machine):
         """Set by the shell, to label runs with."""
         self.predecessor = Predecessor.NONE
         """Set by the shell, from the contact file that this scheduler replaces."""
-        self._first_epoch = self._epoch = incarnation
+        self._epoch = incarnation
         self._rank_timeout_ticks = rank_timeout_ticks
         self._run_state = RunState()
         """The latest run state that was sent under the present placement."""
@@ -138,7 +139,8 @@ class Scheduler(Machine):
                     obstacle = self.waiting_for
                 elif not registry.may_make_way():
                     obstacle = "the end of the run before it"
-        if run := self._rendezvous.form_run(f"{self._epoch:x}", obstacle):
+        # Recordings outlive a cluster, and the time keeps its runs' ids apart from those of another.
+        if run := self._rendezvous.form_run(f"{int(self.unix_time):x}{self._epoch:x}", obstacle):
             self._giving_up_until, self._is_run_forming = 0, True
             is_sequel = any(
                 each.cohort and each.instance == run.instances[0] for each in self._rendezvous.joins.values()
@@ -158,7 +160,7 @@ class Scheduler(Machine):
             self._begin_seal()
 
     def _begin_seal(self) -> None:
-        self._epoch += 1
+        self._epoch = epochs.after(self._epoch)
         if isinstance(self.phase, Running):
             self.phase = Sealing(self, self.membership, self.absences, self._takeover)
         self.phase.ask_all(self._epoch, self.placement)
@@ -239,7 +241,7 @@ class Scheduler(Machine):
         )
         self.membership.departed.discard(register.member.id)
         if register.epoch > self._epoch:
-            self._epoch = register.epoch
+            self._epoch = epochs.new_term(register.epoch, epochs.mark_of(self._epoch))
             self._begin_seal()
         elif isinstance(self.phase, Sealing):
             self.phase.ask(self.membership.workers[link], self._epoch)
@@ -331,7 +333,8 @@ class Scheduler(Machine):
             self._is_run_forming = False
         admission.give_up_ranks(self._ranks_given_up)
         registry.end_jobs()
-        self._request_handler.serve(self.placement)
+        if not self._has_heard_of_a_run:  # A recipe would erase that run's jobs, as a new run would.
+            self._request_handler.serve(self.placement)
         self._campaigns.serve(self.placement, self.ticks)
         if registry.table.revision != self.placement.revision:
             if registry.needs_new_epoch(self.placement):
@@ -451,6 +454,18 @@ class Scheduler(Machine):
         for link, join in list(self._rendezvous.joins.items()):
             self._direct(link, join)
 
+    def _supersedes(self, known: tuple[int, int]) -> bool:
+        """Whether a client should drop the placement of this version for the present one."""
+        placement = self.placement
+        # An earlier scheduler's reader would take an empty placement to mean that its job is gone.
+        if (
+            not (epochs.have_one_maker(known[0], self._epoch) or placement.documents())
+            and self._may_yet_learn
+        ):
+            return False
+        is_own = epochs.have_one_maker(placement.epoch, self._epoch)
+        return placement.version != known if is_own else placement.version > known
+
     def _overview(self, known: tuple[int, int] | None) -> m.Overview:
         registry, progress = self.registry, self.registry.admission.progress
         # A simulation may be restarted before the old one is known to be dead. Then the new arrays are meant.
@@ -458,9 +473,6 @@ class Scheduler(Machine):
         dying = progress and (progress.ranks.disconnected or (restarted and not progress.present))
         is_open = registry.open_run and registry.open_run.id == self.placement.run and not dying
         rejected = self._rendezvous.state.reason if self._rendezvous.state.fatal else ""
-        # An earlier scheduler's reader would take an empty placement to mean that its job is gone.
-        knows_earlier = known is not None and known[0] < self._first_epoch
-        is_premature = knows_earlier and self._may_yet_learn and not self.placement.documents()
-        placement = None if self.placement.version == known or is_premature else self.placement
+        placement = self.placement if known is None or self._supersedes(known) else None
         open_run = self.placement.run if is_open else ""
         return m.Overview(placement, open_run, self.waiting_for, rejected, self.absences.silences())

@@ -1,6 +1,7 @@
 """The store's process: its sockets, its shared memory and its executors."""
 
 import asyncio
+import gc
 import logging
 import os
 import secrets
@@ -77,6 +78,11 @@ def serve(
 
     async def main(stop: asyncio.Event) -> None:
         await asyncio.to_thread(executors.prepare)
+        while not stop.is_set():
+            await serve_one_cluster(stop)
+            gc.collect()  # That unmaps the old store's memory.
+
+    async def serve_one_cluster(stop: asyncio.Event) -> None:
         route = host if host and host not in hosts.WILDCARDS else await _route_to(scheduler, stop)
         if not route:
             return
@@ -91,13 +97,17 @@ def serve(
             limits.ceilings(),
         )
         shell = _StoreShell(Store(member), scheduler=scheduler, token=secrets.token_hex())
+        shell.names = [own]
         shell.start()
         server = await asyncio.get_running_loop().create_server(
             shell.accept, sock=listener, backlog=loops.BACKLOG
         )
         logger.info("listening at %s", own)
-        await stop.wait()
-        await shell.hand_over()
+        stopping: asyncio.Future[bool] = asyncio.create_task(stop.wait())
+        await asyncio.wait([stopping, shell.cluster_ended], return_when=asyncio.FIRST_COMPLETED)
+        stopping.cancel()
+        if not shell.cluster_ended.done():
+            await shell.hand_over()
         server.close()
         shell.stop()
         if shell.machine.refusal:
@@ -125,6 +135,9 @@ class _StoreShell(Shell[Store]):
     def __init__(self, machine: Store, *, scheduler: str, token: str) -> None:
         super().__init__(machine, scheduler=scheduler, token=token)
         member = machine.member
+        self.cluster_ended = asyncio.Future[bool]()
+        """Done once the contact file names another cluster, which must get nothing of this one's."""
+        self._cluster: str | None = None
         self._arena = Arena(limits.arena_span_bytes(member.memory_limit_bytes or member.most_bytes))
         own = psutil.Process().memory_info()
         self._started_bytes: int = own.rss - own.shared
@@ -159,6 +172,14 @@ class _StoreShell(Shell[Store]):
             async with asyncio.timeout(HANDOVER_TIMEOUT_S):
                 while not self.machine.may_leave:
                     await asyncio.sleep(TICK_S / 2)
+
+    def may_join(self, found: contact.Contact) -> bool:
+        if self._cluster is None:
+            self._cluster = found.cluster
+        if found.cluster != self._cluster and not self.cluster_ended.done():
+            logger.warning("the contact file names a new cluster, so this worker starts again, empty")
+            self.cluster_ended.set_result(True)
+        return not self.cluster_ended.done()
 
     def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
         if isinstance(message, TileCopy):
@@ -250,6 +271,7 @@ class _StoreShell(Shell[Store]):
     def tick(self) -> None:
         self._intake.tick(self._step_timer.link_bytes_per_s)
         self._measure()
+        self.follow_contact()
         super().tick()
         self._arena.tick(self._arena_room_bytes)
         for link, executor in list(self._executors.items()):
@@ -270,6 +292,7 @@ class _StoreShell(Shell[Store]):
         super().stop()
         for executor in self._executors.values():
             executor.kill()
+        self._arena.close()
 
     def _check_memory(self) -> None:
         """Kills the largest executor if the worker is over its limit, and the executors are to blame."""

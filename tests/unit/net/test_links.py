@@ -25,8 +25,6 @@ from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
 from tailrace.protocol.state_machine import SCHEDULER, Ending, Use
 from tailrace.protocol.wire.messages import Beat, Count, Counted, Wait
-from tailrace.scheduler.process import _find_predecessor
-from tailrace.scheduler.recovery.takeover import Predecessor
 from tests.promises.harness.processes import paused
 from tests.system import eventually
 
@@ -52,12 +50,12 @@ class Link:
             server.bind(("127.0.0.1", 0))
             if listening:
                 server.listen()
-            loops.call(self.connection.open(contact.join(*server.getsockname())))
+            loops.call(self.connection.open(address := contact.join(*server.getsockname())))
             if not listening:
                 return
             self.peer = server.accept()[0]
         self.peer.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", WAIT_S, 0))
-        shake = handshake.shake(token.encode(), self.peer.sendall, dialled=False)
+        shake = handshake.shake(token.encode(), self.peer.sendall, [address], dialled=False)
         with suppress(StopIteration, ClusterError):
             need = next(shake)
             while True:
@@ -326,17 +324,6 @@ def test_a_worker_that_hangs_up_on_a_living_scheduler_finds_its_successor(tmp_pa
             on_loop(shell.hangup, -1)
         eventually(lambda: loops.call(shell._locator.find()) == successor)
         on_loop(shell.stop)
-
-
-def test_a_scheduler_tells_a_predecessor_that_has_ended_from_one_whose_machine_is_silent(tmp_path):
-    path = tmp_path / "contact.json"
-    assert asyncio.run(_find_predecessor(path)) is Predecessor.NONE
-    with socket.socket() as unused:
-        unused.bind(("127.0.0.1", 0))
-        contact.write(path, contact.Contact(*unused.getsockname(), "token"))
-        assert asyncio.run(_find_predecessor(path)) is Predecessor.ENDED
-        with mock.patch.object(socket, "create_connection", side_effect=TimeoutError):
-            assert asyncio.run(_find_predecessor(path)) is Predecessor.SILENT
 
 
 def test_a_rank_names_a_stale_contact_file(tmp_path):

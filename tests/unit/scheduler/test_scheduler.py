@@ -7,6 +7,7 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
+from tailrace.scheduler.recovery import epochs
 from tailrace.scheduler.recovery.takeover import Predecessor
 from tailrace.scheduler.state_machine import Running, Scheduler, Sealing
 from tests.unit.machines import RANK_TIMEOUT_TICKS, DrivenScheduler, Driver, job_document, member
@@ -55,10 +56,11 @@ def test_a_restarted_scheduler_with_only_new_workers_does_not_at_once_take_a_job
 def test_a_restarted_scheduler_with_only_new_workers_lets_a_reader_keep_its_placement():
     cluster = DrivenScheduler()
     cluster.machine.predecessor = Predecessor.ENDED
-    cluster.hear("reader", m.Describe((7, 1)))
+    earlier = (epochs.new_term(0, mark=7), 1)
+    cluster.hear("reader", m.Describe(earlier))
     assert [overview.placement for overview in cluster.take("reader", m.Overview)] == [None]
     cluster.tick(TIMEOUTS.rejoin)
-    cluster.hear("reader", m.Describe((7, 1)))
+    cluster.hear("reader", m.Describe(earlier))
     assert [overview.placement for overview in cluster.take("reader", m.Overview)] == [cluster.placement]
 
 

@@ -13,10 +13,12 @@ def age(placement: Placement, run_state: RunState) -> tuple[bool, bool, int, int
     """Returns a sort key by which newer placements and run states come later.
 
     A placement that has never had a job holds nothing that could be lost, so it gives way to any that has.
-    The jobs of an earlier scheduler therefore come back however late its workers are.
+    The jobs of an earlier scheduler therefore come back however late its workers are. Between two placements
+    that have had jobs, only the epochs decide.
     """
     has_had_jobs = placement.revision > 0
-    return has_had_jobs, bool(placement.run), placement.epoch, placement.revision, run_state.schedule.serial
+    has_been_used = has_had_jobs or bool(placement.run)
+    return has_had_jobs, has_been_used, placement.epoch, placement.revision, run_state.schedule.serial
 
 
 def newest_of(reports: Mapping[str, Report]) -> tuple[str, Placement, RunState]:

@@ -26,7 +26,7 @@ class Predecessor(Enum):
     """No contact file is replaced, so any workers are already dialling this scheduler's address."""
     ENDED = TIMEOUTS.failover
     SILENT = TIMEOUTS.dead_link
-    """Its machine has closed no link, so its idle workers notice nothing until their links time out."""
+    """It has closed no link, so its workers notice nothing until they can read the new contact file."""
 
 
 class Takeover:

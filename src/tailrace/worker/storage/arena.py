@@ -59,6 +59,11 @@ class Arena:
         """How many idle buffers are still to be given back."""
         self._ticks = 0
 
+    def close(self) -> None:
+        """The memory goes back to the system with the last buffer that refers to it."""
+        self._wanted.clear()  # That ends any `prepare`.
+        os.close(self.fd)
+
     @property
     def resident_bytes(self) -> int:
         return os.fstat(self.fd).st_blocks * 512

@@ -1,0 +1,88 @@
+"""A scheduler and its contact file: taking the file over, and giving way to the next scheduler that does.
+
+The file decides which scheduler leads the cluster. It also hands on the cluster's id, its token, and the
+epoch that the next scheduler must exceed.
+"""
+
+import asyncio
+import logging
+import os
+import secrets
+from contextlib import closing, suppress
+from pathlib import Path
+
+from tailrace import storage
+from tailrace.errors import ClusterError
+from tailrace.net import contact
+from tailrace.net.calls import Caller, RefusedError
+from tailrace.net.contact import TOKEN_VARIABLE, Contact
+from tailrace.net.locator import WATCH_S, Locator
+from tailrace.protocol.state_machine import SCHEDULER
+from tailrace.protocol.wire.messages import Count, Counted
+from tailrace.scheduler.recovery import epochs
+from tailrace.scheduler.recovery.takeover import Predecessor
+
+logger = logging.getLogger("tailrace")
+
+
+def read_earlier(contact_file: Path | None) -> Contact | None:
+    """Returns what the file says, or None if no scheduler has written it.
+
+    A file that cannot be read raises ClusterError, because replacing it would end its cluster.
+    """
+    if contact_file is None or not storage.exists(contact_file):
+        return None
+    try:
+        return contact.read(contact_file.absolute())
+    except contact.MalformedError:
+        return None
+
+
+async def find_predecessor(contact_file: Path) -> Predecessor:
+    """Asks the scheduler that the file names. Raises ClusterError if it answers, as it needs no successor."""
+    try:
+        with closing(Caller(str(contact_file.absolute()))) as caller:
+            await caller.ask(SCHEDULER, Count(), Counted)
+    except RefusedError:
+        return Predecessor.ENDED
+    except ClusterError:
+        return Predecessor.SILENT
+    raise ClusterError(
+        f"the scheduler of {contact_file} is still running: stop it, or choose another contact file"
+    )
+
+
+def choose_token(contact_file: Path | None, earlier: Contact | None) -> str:
+    """Returns TAILRACE_TOKEN, else the earlier scheduler's if it has stayed private, else a new one."""
+    if token := os.environ.get(TOKEN_VARIABLE):
+        return token
+    if contact_file is None:
+        raise ClusterError(f"nobody could learn the token: set {TOKEN_VARIABLE}, or name a contact file")
+    if earlier:
+        found = contact_file.stat()
+        if found.st_uid == os.getuid() and not found.st_mode & 0o077:
+            return earlier.token
+        logger.warning("others had access to %s, so the cluster goes on with a new token", contact_file)
+    return secrets.token_urlsafe(32)
+
+
+def succeed(earlier: Contact | None, host: str, port: int, token: str) -> Contact:
+    """Returns the contact of a scheduler that takes the earlier one's place, or else begins a cluster."""
+    return Contact(
+        host,
+        port,
+        token,
+        name=contact.join(host, port),
+        cluster=(earlier and earlier.cluster) or secrets.token_hex(8),
+        epoch=epochs.new_term(earlier.epoch if earlier else 0, secrets.randbits(epochs.MARK_BITS)),
+    )
+
+
+async def await_successor(contact_file: Path, own: Contact) -> Contact:
+    """Returns once another scheduler has written the file."""
+    locator = Locator(str(contact_file.absolute()), longest_pause_s=0)
+    while True:
+        await asyncio.sleep(WATCH_S)
+        with suppress(ClusterError):  # A file that is missing names no successor.
+            if (found := await locator.find_again()).epoch not in (0, own.epoch):
+                return found
